@@ -1,0 +1,40 @@
+package reprise.capture;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import reprise.model.TableDigests;
+
+/** A production database and its gateways, as {@code capture start} and {@code stop} see them. */
+public interface CaptureSource {
+  /**
+   * Starts recording into a vault folder, and saves the exact starting state there as blobs {@code
+   * base/0}, {@code base/1} and so on. If it fails, nothing is left recording.
+   */
+  CompletableFuture<Opening> start(String folder);
+
+  /** Stops recording and has every gateway seal its stream. It may be repeated. */
+  CompletableFuture<Closing> stop(String folder, Opening opening);
+
+  /**
+   * @param backend {@code store} or {@code postgres}, or {@code import} for stamps alone
+   * @param database identifies the production database, so that replay can refuse it
+   */
+  record Opening(
+      String backend, String database, long wallMicros, int baseParts, TableDigests digests) {}
+
+  /**
+   * @param streams one for every gateway incarnation that could serve in the window. The capture is
+   *     complete only if each is sealed and has no hole.
+   * @param gaps those that the source itself knows of
+   * @param caveats what cannot be replayed exactly, named before a replay starts
+   */
+  record Closing(
+      List<String> streams,
+      long wallMicros,
+      TableDigests digests,
+      List<Gap> gaps,
+      List<Caveat> caveats) {}
+
+  /** Requests that are undecidable for one reason. */
+  record Caveat(String reason, String example, long requests) {}
+}

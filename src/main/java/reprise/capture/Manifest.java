@@ -1,0 +1,32 @@
+package reprise.capture;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is known of one capture.
+ *
+ * @param folder its vault folder, never shared with another capture of the same name
+ * @param closing null while it is recording
+ * @param bytes the size of one copy of its requests, result rows included
+ * @param rowBytes the part of that which is result rows
+ */
+public record Manifest(
+    String name,
+    String folder,
+    State state,
+    CaptureSource.Opening opening,
+    CaptureSource.@Nullable Closing closing,
+    long requests,
+    long sessions,
+    long bytes,
+    long rowBytes,
+    List<Gap> gaps) {
+
+  /** Only a complete capture can be planned or replayed. */
+  public enum State {
+    RECORDING,
+    COMPLETE,
+    GAP
+  }
+}

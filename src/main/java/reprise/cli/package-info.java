@@ -1,0 +1,5 @@
+/** The commands. */
+@NullMarked
+package reprise.cli;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,61 @@
+package reprise.model;
+
+import java.util.concurrent.CompletionException;
+
+/** An error whose message is meant for the user. It crosses the network with its kind. */
+public final class Failure extends RuntimeException {
+  /** Why the work ended, and the exit code that says so. */
+  public enum Kind {
+    BAD_INPUT(2),
+    REFUSED(3),
+    FAILED(4),
+    /** A node did not answer. The work may or may not have happened. */
+    UNREACHABLE(4);
+
+    public final int exitCode;
+
+    Kind(int exitCode) {
+      this.exitCode = exitCode;
+    }
+  }
+
+  public final Kind kind;
+
+  public Failure(Kind kind, String message) {
+    super(message, null, false, false);
+    this.kind = kind;
+  }
+
+  public static Failure badInput(String message) {
+    return new Failure(Kind.BAD_INPUT, message);
+  }
+
+  public static Failure refused(String message) {
+    return new Failure(Kind.REFUSED, message);
+  }
+
+  public static Failure failed(String message) {
+    return new Failure(Kind.FAILED, message);
+  }
+
+  public static Failure unreachable(String message) {
+    return new Failure(Kind.UNREACHABLE, message);
+  }
+
+  /** Strips the wrapper that futures put around an error. */
+  public static Throwable unwrap(Throwable error) {
+    return error instanceof CompletionException && error.getCause() != null
+        ? error.getCause()
+        : error;
+  }
+
+  public static boolean is(Kind kind, Throwable error) {
+    return unwrap(error) instanceof Failure failure && failure.kind == kind;
+  }
+
+  /** One line for a user or a log. */
+  public static String describe(Throwable error) {
+    Throwable cause = unwrap(error);
+    return cause instanceof Failure ? String.valueOf(cause.getMessage()) : cause.toString();
+  }
+}

@@ -1,0 +1,21 @@
+package reprise.model;
+
+/**
+ * What a request returned, in production or in a replay. {@link OutcomeBuilder} makes one.
+ *
+ * @param sqlState the error's code, or empty on success
+ * @param rowCount rows returned, or affected by a statement that returns none
+ * @param digest of the returned rows as a multiset, and of their order as far as it is defined
+ * @param sample for people only: an error's message, or the first rows, each as the body of a
+ *     DataRow message. Plans leave it out.
+ * @param micros how long the database took, timed in the gateway
+ */
+public record Outcome(String sqlState, long rowCount, long digest, byte[] sample, long micros) {
+  public boolean failed() {
+    return !sqlState.isEmpty();
+  }
+
+  public boolean sameResultAs(Outcome other) {
+    return digest == other.digest && rowCount == other.rowCount && sqlState.equals(other.sqlState);
+  }
+}

@@ -1,0 +1,56 @@
+package reprise.model;
+
+import java.util.List;
+
+/**
+ * One captured request.
+ *
+ * @param session not negative, and unique in the capture
+ * @param opens true for the first request of a transaction, an autocommit statement included
+ * @param closes true if no transaction is open after it: a commit, a rollback, an autocommit read
+ *     or a failed autocommit write
+ * @param startMicros when it arrived, from the start of the capture
+ * @param touches its stamp: what orders it against other sessions. The request that opens a
+ *     snapshot reads everything that is read or written under it. A commit writes what it changed.
+ *     One that lost a conflict reads that instead.
+ * @param reads what this statement itself depended on. It makes no edges, and explains mismatches.
+ */
+public record Request(
+    OrderKey key,
+    long session,
+    Kind kind,
+    boolean opens,
+    boolean closes,
+    long startMicros,
+    Call call,
+    List<Touch> touches,
+    List<Touch> reads,
+    Outcome outcome,
+    Check check) {
+
+  /** What the request does. An autocommit write is a write and a commit. */
+  public enum Kind {
+    READ,
+    WRITE,
+    COMMIT,
+    ROLLBACK,
+    /** A step that replay needs and no client sent. It has an ID, and is not counted. */
+    AUXILIARY
+  }
+
+  /** How a replay's outcome is judged against the captured one. */
+  public enum Check {
+    EXACT,
+    /** Which rows come back is the database's choice, as with LIMIT and no order. */
+    ROW_COUNT,
+    /** It failed from outside the data, as by a cancel. Replay repeats the effect only. */
+    INTERRUPTED,
+    /** It cannot be repeated exactly, so it is never a match and never a regression. */
+    UNDECIDABLE
+  }
+
+  public Request withTouches(List<Touch> stamp) {
+    return new Request(
+        key, session, kind, opens, closes, startMicros, call, stamp, reads, outcome, check);
+  }
+}

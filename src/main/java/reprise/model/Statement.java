@@ -1,0 +1,35 @@
+package reprise.model;
+
+import java.util.List;
+
+/**
+ * A statement's shape: what all its executions share. Captures store each one once a block.
+ *
+ * @param text the SQL, with {@code $1}, {@code $2} and so on where the arguments go
+ * @param inline true if the client sent the arguments as literals in the text. Each argument is
+ *     then a literal's source text, and splicing them in gives back the client's exact bytes.
+ * @param parameterTypes type OIDs as the client declared them, 0 where it did not
+ * @param parameterFormats as in a Bind message: none, one for all, or one each; 1 is binary
+ * @param resultFormats likewise, for the result's columns
+ * @param columnTypes type OIDs of the result's columns where known, to show binary rows as text
+ */
+public record Statement(
+    String text,
+    boolean inline,
+    List<Integer> parameterTypes,
+    List<Integer> parameterFormats,
+    List<Integer> resultFormats,
+    List<Integer> columnTypes) {
+  public static final Statement COMMIT = plain("COMMIT");
+  public static final Statement ROLLBACK = plain("ROLLBACK");
+
+  /** A statement with text arguments of undeclared types, and text results. */
+  public static Statement plain(String text) {
+    return new Statement(text, false, List.of(), List.of(), List.of(), List.of());
+  }
+
+  /** Whether the item at {@code index} is binary, under a Bind message's list of formats. */
+  public static boolean isBinary(List<Integer> formats, int index) {
+    return !formats.isEmpty() && formats.get(formats.size() == 1 ? 0 : index) == 1;
+  }
+}

@@ -1,0 +1,24 @@
+package reprise.model;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** A database's row data in brief: each table's row count and an order-free digest of its rows. */
+public record TableDigests(SortedMap<String, Digest> tables) {
+  public static final TableDigests NONE = new TableDigests(new TreeMap<>());
+
+  /** One table's rows. */
+  public record Digest(long rows, long sum) {}
+
+  /** The tables that differ, or that only one side has. */
+  public List<String> differences(TableDigests other) {
+    return Stream.concat(tables.keySet().stream(), other.tables.keySet().stream())
+        .distinct()
+        .sorted()
+        .filter(table -> !Objects.equals(tables.get(table), other.tables.get(table)))
+        .toList();
+  }
+}

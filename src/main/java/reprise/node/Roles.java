@@ -1,0 +1,61 @@
+package reprise.node;
+
+import java.util.concurrent.CompletableFuture;
+import reprise.capture.CaptureSource;
+import reprise.model.Done;
+import reprise.plan.Planner;
+import reprise.postgres.PostgresBackend;
+import reprise.replay.Agent;
+import reprise.replay.Gate;
+import reprise.replay.TestDatabase;
+import reprise.runtime.Cluster;
+import reprise.runtime.Env;
+import reprise.runtime.Node;
+import reprise.runtime.RpcServer;
+import reprise.store.backend.StoreBackend;
+import reprise.store.cluster.StoreNode;
+import reprise.vault.Recorder;
+
+/** Chooses the parts for a node's role and the cluster's back end. */
+public final class Roles {
+  private Roles() {}
+
+  /** Starts a node's logic, in a process or in the simulator, and completes once it listens. */
+  public static CompletableFuture<Done> start(
+      Env env, Cluster cluster, Node node, RpcServer control) {
+    CompletableFuture<?> started =
+        switch (node.role()) {
+          case GATEWAY -> startGateway(env, cluster, node, control);
+          case STORE -> StoreNode.start(env, cluster, node, control);
+          case RECORDER -> Recorder.start(env, cluster, node, control);
+          case PLANNER -> Planner.start(env, cluster, node, control);
+          case AGENT -> Agent.start(env, cluster, node, control);
+        };
+    return started.thenCompose(_ -> control.listen(node.control()));
+  }
+
+  public static CaptureSource captureSource(Env env, Cluster cluster) {
+    return cluster.usesPostgres()
+        ? PostgresBackend.captureSource(env, cluster)
+        : StoreBackend.captureSource(env, cluster);
+  }
+
+  public static TestDatabase testDatabase(Env env, Cluster cluster) {
+    return cluster.usesPostgres()
+        ? PostgresBackend.testDatabase(env, cluster)
+        : StoreBackend.testDatabase(env, cluster);
+  }
+
+  private static CompletableFuture<?> startGateway(
+      Env env, Cluster cluster, Node node, RpcServer control) {
+    return (cluster.usesPostgres()
+            ? PostgresBackend.startGateway(env, cluster, node, control)
+            : StoreBackend.startGateway(env, cluster, node, control))
+        .thenAccept(
+            backend -> {
+              if (node.side() == Node.Side.TEST) {
+                Gate.start(env, cluster, node, control, backend);
+              }
+            });
+  }
+}

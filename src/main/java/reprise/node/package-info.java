@@ -1,0 +1,5 @@
+/** Puts each role's parts together. */
+@NullMarked
+package reprise.node;
+
+import org.jspecify.annotations.NullMarked;

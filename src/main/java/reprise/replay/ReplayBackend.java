@@ -1,0 +1,32 @@
+package reprise.replay;
+
+import java.util.concurrent.CompletableFuture;
+import reprise.model.Outcome;
+import reprise.plan.Step;
+
+/** The test database, as the gate in a test gateway sees it. */
+public interface ReplayBackend {
+  /** Prepares for an attempt that {@link TestDatabase#beginAttempt} began. */
+  Sessions join(String attempt);
+
+  /** The sessions of one attempt. */
+  interface Sessions {
+    Session open(long session);
+
+    /** Drops every session. No step may be started after it. */
+    void close();
+  }
+
+  /** One replayed session. It gets one step at a time, and only when that step may run. */
+  interface Session {
+    /**
+     * Completes once the request has finished, which for a commit means durable and visible to
+     * every later snapshot. The database's errors are outcomes. A failed future means that the
+     * attempt cannot go on.
+     */
+    CompletableFuture<Outcome> execute(long position, Step.Work work);
+
+    /** Called after the session's last step. */
+    void close();
+  }
+}

@@ -1,0 +1,35 @@
+package reprise.replay;
+
+import java.util.concurrent.CompletableFuture;
+import reprise.capture.Manifest;
+import reprise.model.Done;
+import reprise.model.TableDigests;
+import reprise.runtime.Progress;
+
+/** The test database, as the coordinator sees it. */
+public interface TestDatabase {
+  /** Puts the capture's base in place. Refused for production's own database. */
+  CompletableFuture<Done> restore(Manifest capture, Progress progress);
+
+  /** Refused unless the rows are the capture's base and the capture can be replayed here. */
+  CompletableFuture<Done> checkReady(Manifest capture);
+
+  /**
+   * Begins an attempt at a run, fences the one before, and returns what gateways join it with.
+   *
+   * <p>A later attempt repeats requests that may have run already. The database must answer those
+   * as it first did, with no second effect. One that cannot fails, and the run is inconclusive.
+   *
+   * @param fault what {@code --inject} names, or empty
+   */
+  CompletableFuture<String> beginAttempt(Manifest capture, String run, boolean first, String fault);
+
+  /** Promises that no later attempt will repeat a request below this position. */
+  CompletableFuture<Done> forgetBelow(String attempt, long position);
+
+  /** Ends the run. It may be repeated. */
+  CompletableFuture<FinalState> finish(Manifest capture, String run, String attempt);
+
+  /** {@code foreignWrites} counts the commits that were not the replay's. */
+  record FinalState(TableDigests digests, long foreignWrites) {}
+}

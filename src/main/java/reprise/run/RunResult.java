@@ -1,0 +1,48 @@
+package reprise.run;
+
+import java.util.List;
+
+/**
+ * How a run ended.
+ *
+ * @param reason why it is inconclusive, or empty
+ * @param captured the capture's count of requests
+ * @param differingTables tables whose final state is not production's
+ * @param seconds spent replaying, without plan and restore
+ * @param longestStallMs the longest time in which no request finished though one was due
+ * @param takeovers times that an agent's lanes moved to others
+ * @param attempts 1, plus the restarts after losing a gateway or the sequencer
+ */
+public record RunResult(
+    Verdict verdict,
+    String reason,
+    long captured,
+    Counts counts,
+    FinalState finalState,
+    List<String> differingTables,
+    double seconds,
+    long longestStallMs,
+    int takeovers,
+    int attempts) {
+
+  /** The answer, and its exit code. */
+  public enum Verdict {
+    CONSISTENT(0),
+    REGRESSIONS(1),
+    REFUSED(3),
+    INCONCLUSIVE(4);
+
+    public final int exitCode;
+
+    Verdict(int exitCode) {
+      this.exitCode = exitCode;
+    }
+  }
+
+  /** The test database's rows against production's. Unknown if the run did not reach its end. */
+  public enum FinalState {
+    EQUAL,
+    DIFFERENT,
+    UNKNOWN
+  }
+}

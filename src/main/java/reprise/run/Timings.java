@@ -1,0 +1,29 @@
+package reprise.run;
+
+import java.util.List;
+import org.HdrHistogram.Histogram;
+
+/**
+ * A run's speed. Every duration is in microseconds, and the three totals are over all requests.
+ *
+ * @param databaseMicros spent in the test database
+ * @param graphMicros spent waiting for another session's request, when otherwise ready
+ * @param replayerMicros spent waiting for the replayer: for the plan to arrive, or to be sent
+ * @param readyToSent from when a request could run until it was sent
+ * @param behindSchedule from when the captured pace wanted it until it was sent; empty flat out
+ */
+public record Timings(
+    List<Shape> shapes,
+    List<Second> timeline,
+    long databaseMicros,
+    long graphMicros,
+    long replayerMicros,
+    Histogram readyToSent,
+    Histogram behindSchedule) {
+
+  /** One statement text's latencies, in production and in the run. */
+  public record Shape(String statement, Histogram production, Histogram replay) {}
+
+  /** The requests that finished in one second of the run. */
+  public record Second(long second, long requests, long p50Micros, long p99Micros) {}
+}

@@ -1,0 +1,84 @@
+package reprise.runtime;
+
+import java.util.function.Consumer;
+import reprise.model.ByteReader;
+import reprise.model.ByteWriter;
+import reprise.model.Failure;
+
+/** Length-prefixed messages over a link. */
+final class Frames implements Link.Receiver {
+  static final int MAX_BYTES = 256 << 20;
+  private static final int KEPT_BUFFER_BYTES = 4 << 20;
+
+  private final Link link;
+  private final Consumer<ByteReader> onFrame;
+  private final Runnable onClosed;
+  private ByteWriter partial = new ByteWriter(0);
+  private ByteWriter outgoing = new ByteWriter();
+  private boolean broken;
+
+  Frames(Link link, Consumer<ByteReader> onFrame, Runnable onClosed) {
+    this.link = link;
+    this.onFrame = onFrame;
+    this.onClosed = onClosed;
+  }
+
+  void send(Consumer<ByteWriter> body) {
+    outgoing.truncate(0);
+    body.accept(outgoing.int32(0));
+    if (outgoing.size() > MAX_BYTES) {
+      outgoing = new ByteWriter();
+      throw Failure.badInput(
+          "a message between nodes is over the limit of " + (MAX_BYTES >> 20) + " MiB");
+    }
+    outgoing.setInt32(0, outgoing.size() - Integer.BYTES);
+    link.send(outgoing.array(), 0, outgoing.size());
+    if (outgoing.size() > KEPT_BUFFER_BYTES) {
+      outgoing = new ByteWriter();
+    }
+  }
+
+  @Override
+  public void received(byte[] bytes, int offset, int length) {
+    if (partial.size() == 0) {
+      int used = deliver(bytes, offset, length);
+      partial.raw(bytes, offset + used, length - used);
+      return;
+    }
+    partial.raw(bytes, offset, length);
+    byte[] buffered = partial.array();
+    int used = deliver(buffered, 0, partial.size());
+    if (used > 0) {
+      int left = partial.size() - used;
+      if (buffered.length > KEPT_BUFFER_BYTES) {
+        partial = new ByteWriter(left);
+      }
+      partial.truncate(0);
+      partial.raw(buffered, used, left);
+    }
+  }
+
+  /** Hands over every whole frame, and returns the bytes used. */
+  private int deliver(byte[] bytes, int offset, int length) {
+    var in = new ByteReader(bytes, offset, length);
+    int used = 0;
+    while (!broken && in.remaining() >= Integer.BYTES) {
+      int size = in.int32();
+      if (size < 0 || size > MAX_BYTES) {
+        broken = true;
+        link.close();
+      } else if (size > in.remaining()) {
+        break;
+      } else {
+        onFrame.accept(new ByteReader(bytes, in.skip(size), size));
+        used = in.position() - offset;
+      }
+    }
+    return broken ? length : used;
+  }
+
+  @Override
+  public void closed() {
+    onClosed.run();
+  }
+}

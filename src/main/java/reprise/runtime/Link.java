@@ -1,0 +1,46 @@
+package reprise.runtime;
+
+import javax.net.ssl.SSLEngine;
+
+/** One TCP connection. A partition is silent: only a timeout tells of it. */
+public interface Link {
+  /** Starts delivery. Nothing is delivered before this call. */
+  void receive(Receiver receiver);
+
+  /**
+   * Copies the bytes to the send buffer, which is flushed once the loop's ready input has been
+   * handled. A closed link drops them.
+   */
+  void send(byte[] bytes, int offset, int length);
+
+  default void send(byte[] bytes) {
+    send(bytes, 0, bytes.length);
+  }
+
+  /**
+   * False while the send buffer is over its limit. {@link Receiver#drained} tells when it clears.
+   */
+  boolean writable();
+
+  /** Stops or restarts reading from the socket. Bytes already read may still arrive. */
+  void reading(boolean on);
+
+  /** Sends what is buffered in the clear, and all later bytes in both directions through TLS. */
+  void startTls(SSLEngine engine);
+
+  boolean isLoopback();
+
+  /** Sends what is buffered, then closes. {@link Receiver#closed} follows, later. */
+  void close();
+
+  /** Takes a link's input. */
+  interface Receiver {
+    /** The next bytes, cut anywhere. The array is reused after the call. */
+    void received(byte[] bytes, int offset, int length);
+
+    default void drained() {}
+
+    /** Called once, whichever side closed. */
+    void closed();
+  }
+}

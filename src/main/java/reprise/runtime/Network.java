@@ -1,0 +1,22 @@
+package reprise.runtime;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import reprise.model.Done;
+
+/** TCP. Between nodes, use {@link RpcServer} and {@link RpcClient} on top of it. */
+public interface Network {
+  /** Who is at the other end. */
+  enum Trust {
+    /** A node or the CLI: authenticated before the link is handed over, and TLS beyond loopback. */
+    CLUSTER,
+    /** A database client or server: plain bytes, until the protocol starts TLS. */
+    FOREIGN
+  }
+
+  /** Fails with a message for the user if the port is in use. */
+  CompletableFuture<Done> listen(Address address, Trust trust, Consumer<Link> accepted);
+
+  /** Fails as unreachable within a few seconds. */
+  CompletableFuture<Link> connect(Address address, Trust trust);
+}

@@ -1,0 +1,38 @@
+package reprise.runtime;
+
+import org.jspecify.annotations.Nullable;
+
+/** One process of the cluster. It uses {@link #PORTS} ports from {@code port} on. */
+public record Node(String name, Role role, @Nullable Side side, String host, int port) {
+  public static final int PORTS = 3;
+
+  /** A node's job. */
+  public enum Role {
+    GATEWAY,
+    STORE,
+    RECORDER,
+    PLANNER,
+    AGENT
+  }
+
+  /** The database that a gateway or store node belongs to. */
+  public enum Side {
+    PRODUCTION,
+    TEST
+  }
+
+  /** Where other nodes and the CLI call it. */
+  public Address control() {
+    return new Address(host, port);
+  }
+
+  /** A gateway's SQL port, or a store node's shard port. */
+  public Address data() {
+    return new Address(host, port + 1);
+  }
+
+  /** Metrics and health, over HTTP. */
+  public Address http() {
+    return new Address(host, port + 2);
+  }
+}

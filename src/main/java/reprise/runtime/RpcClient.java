@@ -1,0 +1,185 @@
+package reprise.runtime;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import reprise.model.ByteReader;
+import reprise.model.ByteWriter;
+import reprise.model.Codec;
+import reprise.model.Failure;
+
+/**
+ * Calls one {@link RpcServer}, and connects whenever it has to. It never repeats a message. Those
+ * on one connection arrive in order, but an old connection's may arrive after a new one's. A call
+ * that times out or loses its connection fails as {@link Failure.Kind#UNREACHABLE}.
+ */
+public final class RpcClient {
+  private static final Duration SWEEP = Duration.ofMillis(50);
+
+  /** A connection that is this silent when a call times out is replaced. */
+  private static final long SILENCE_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final Env env;
+  private final Address address;
+  private @Nullable Connection connection;
+  private long lastCall;
+
+  private record Pending<R>(Codec<R> codec, CompletableFuture<R> reply, long deadline) {
+    void complete(ByteReader in) {
+      reply.complete(codec.reader().apply(in));
+    }
+  }
+
+  public RpcClient(Env env, Address address) {
+    this.env = env;
+    this.address = address;
+  }
+
+  public <Q, R> CompletableFuture<R> call(Method<Q, R> method, Q request, Duration timeout) {
+    var reply = new CompletableFuture<R>();
+    long call = ++lastCall;
+    Connection current = connection();
+    try {
+      current.send(call, method, request);
+      current.await(call, new Pending<>(method.reply(), reply, env.nanoTime() + timeout.toNanos()));
+    } catch (Failure tooLarge) {
+      reply.completeExceptionally(tooLarge);
+    }
+    return reply;
+  }
+
+  /** Sends a message that gets no reply, and may be lost. */
+  public <Q> void tell(Method<Q, ?> method, Q request) {
+    connection().send(RpcServer.NO_REPLY, method, request);
+  }
+
+  /** False while the peer is behind in reading what was sent. */
+  public boolean writable() {
+    return connection == null || connection.link == null || connection.link.writable();
+  }
+
+  /** Fails the calls under way. A later call connects again. */
+  public void close() {
+    if (connection != null) {
+      connection.drop("the connection was closed");
+    }
+  }
+
+  private Connection connection() {
+    if (connection == null) {
+      connection = new Connection();
+      env.execute(connection::connect);
+    }
+    return connection;
+  }
+
+  private final class Connection {
+    private final Long2ObjectLinkedOpenHashMap<Pending<?>> pending =
+        new Long2ObjectLinkedOpenHashMap<>();
+    private final List<byte[]> unsent = new ArrayList<>();
+    private @Nullable Link link;
+    private @Nullable Frames frames;
+    private long lastHeard = env.nanoTime();
+    private boolean sweeping;
+    private boolean dropped;
+
+    void connect() {
+      env.network()
+          .connect(address, Network.Trust.CLUSTER)
+          .whenComplete(
+              (opened, error) -> {
+                if (error != null) {
+                  drop(Failure.describe(error));
+                } else if (dropped) {
+                  opened.close();
+                } else {
+                  start(opened);
+                }
+              });
+    }
+
+    private void start(Link opened) {
+      var started = new Frames(opened, this::received, () -> drop("the connection was lost"));
+      link = opened;
+      frames = started;
+      unsent.forEach(message -> started.send(out -> out.raw(message)));
+      unsent.clear();
+      opened.receive(started);
+    }
+
+    <Q> void send(long call, Method<Q, ?> method, Q request) {
+      Consumer<ByteWriter> body =
+          out -> method.request().writer().accept(request, out.varint(call).int32(method.id()));
+      if (frames != null) {
+        frames.send(body);
+      } else {
+        var out = new ByteWriter();
+        body.accept(out);
+        unsent.add(out.toArray());
+      }
+    }
+
+    void await(long call, Pending<?> waiting) {
+      pending.put(call, waiting);
+      keepSweeping();
+    }
+
+    private void received(ByteReader in) {
+      lastHeard = env.nanoTime();
+      Pending<?> waiting = pending.remove(in.varint());
+      int status = in.int8();
+      if (waiting == null) {
+        return;
+      }
+      if (status == RpcServer.SUCCESS) {
+        waiting.complete(in);
+      } else {
+        waiting.reply.completeExceptionally(
+            new Failure(Failure.Kind.values()[status - 1], in.string()));
+      }
+    }
+
+    private void keepSweeping() {
+      if (!sweeping && !pending.isEmpty()) {
+        sweeping = true;
+        env.schedule(SWEEP, this::sweep);
+      }
+    }
+
+    private void sweep() {
+      sweeping = false;
+      long now = env.nanoTime();
+      var expired = new ArrayList<Pending<?>>();
+      pending.values().removeIf(waiting -> now - waiting.deadline >= 0 && expired.add(waiting));
+      if (!expired.isEmpty() && pending.isEmpty() && now - lastHeard > SILENCE_NANOS) {
+        drop("no answer in time");
+      }
+      fail(expired, "no answer in time");
+      keepSweeping();
+    }
+
+    void drop(String why) {
+      if (dropped) {
+        return;
+      }
+      dropped = true;
+      connection = null;
+      if (link != null) {
+        link.close();
+      }
+      var lost = new ArrayList<>(pending.values());
+      pending.clear();
+      fail(lost, why);
+    }
+
+    private void fail(List<Pending<?>> calls, String why) {
+      calls.forEach(
+          waiting ->
+              waiting.reply.completeExceptionally(Failure.unreachable(address + ": " + why)));
+    }
+  }
+}

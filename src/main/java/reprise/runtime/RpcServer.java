@@ -1,0 +1,114 @@
+package reprise.runtime;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reprise.model.ByteReader;
+import reprise.model.Done;
+import reprise.model.Failure;
+
+/**
+ * Answers {@link RpcClient}s. A handler's {@link Failure} reaches the caller. Any other error is a
+ * bug: it stops the node, whose state can no longer be trusted.
+ */
+public final class RpcServer {
+  /** The call number of a message that wants no reply. */
+  static final long NO_REPLY = 0;
+
+  /** A reply's status byte. Otherwise it is a failure's kind plus one. */
+  static final int SUCCESS = 0;
+
+  private static final Logger LOG = LoggerFactory.getLogger(RpcServer.class);
+
+  private final Env env;
+  private final Int2ObjectMap<Handler<?, ?>> handlers = new Int2ObjectOpenHashMap<>();
+
+  private record Handler<Q, R>(Method<Q, R> method, Function<Q, CompletableFuture<R>> work) {}
+
+  public RpcServer(Env env) {
+    this.env = env;
+  }
+
+  public <Q, R> RpcServer on(Method<Q, R> method, Function<Q, CompletableFuture<R>> work) {
+    if (handlers.put(method.id(), new Handler<>(method, work)) != null) {
+      throw new IllegalStateException("two handlers for " + method.name());
+    }
+    return this;
+  }
+
+  /** For a handler that answers at once. */
+  public <Q, R> RpcServer answer(Method<Q, R> method, Function<Q, R> work) {
+    return on(method, request -> CompletableFuture.completedFuture(work.apply(request)));
+  }
+
+  public CompletableFuture<Done> listen(Address address) {
+    return env.network().listen(address, Network.Trust.CLUSTER, Caller::new);
+  }
+
+  private final class Caller {
+    private final Frames frames;
+
+    Caller(Link link) {
+      frames = new Frames(link, this::dispatch, () -> {});
+      link.receive(frames);
+    }
+
+    private void dispatch(ByteReader in) {
+      long call = in.varint();
+      Handler<?, ?> handler = handlers.get(in.int32());
+      if (handler == null) {
+        fail(
+            call,
+            Failure.failed("the node does not know this request: check its role and version"));
+      } else {
+        run(handler, call, in);
+      }
+    }
+
+    private <Q, R> void run(Handler<Q, R> handler, long call, ByteReader in) {
+      CompletableFuture<R> result;
+      try {
+        result = handler.work.apply(handler.method.request().reader().apply(in));
+      } catch (Failure failure) {
+        fail(call, failure);
+        return;
+      }
+      result
+          .thenAccept(
+              reply -> {
+                if (call != NO_REPLY) {
+                  frames.send(
+                      out ->
+                          handler
+                              .method
+                              .reply()
+                              .writer()
+                              .accept(reply, out.varint(call).int8(SUCCESS)));
+                }
+              })
+          .whenComplete(
+              (_, error) -> {
+                if (error != null) {
+                  fail(call, Failure.unwrap(error));
+                }
+              });
+    }
+
+    private void fail(long call, Throwable error) {
+      if (!(error instanceof Failure failure)) {
+        Futures.crash(env, error);
+      } else if (call == NO_REPLY) {
+        LOG.debug("dropped a message: {}", failure.getMessage());
+      } else {
+        frames.send(
+            out ->
+                out.varint(call)
+                    .int8(failure.kind.ordinal() + 1)
+                    .string(Failure.describe(failure)));
+      }
+    }
+  }
+}

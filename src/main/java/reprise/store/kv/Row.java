@@ -1,0 +1,4 @@
+package reprise.store.kv;
+
+/** A stored row. */
+public record Row(byte[] key, byte[] value) {}

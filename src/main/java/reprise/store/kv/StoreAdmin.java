@@ -1,0 +1,49 @@
+package reprise.store.kv;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import reprise.model.Done;
+import reprise.model.TableDigests;
+
+/** What capture and replay ask of the store beyond transactions. Every call may be repeated. */
+public interface StoreAdmin {
+  /** Tells this store from every other, for its whole life. */
+  CompletableFuture<String> identity();
+
+  /** Each table that has rows at the snapshot, the catalog included. */
+  CompletableFuture<TableDigests> digests(Snapshot snapshot);
+
+  /**
+   * Opens a window, or is refused while another is open. The base stays readable until unpinned.
+   */
+  CompletableFuture<Snapshot> openWindow(String folder);
+
+  /** Closes the window. Its end stays readable until unpinned. */
+  CompletableFuture<ClosedWindow> closeWindow(String folder);
+
+  /** Lets go of the window's base, and of its end if it is closed. */
+  CompletableFuture<Done> unpin(String folder);
+
+  /** Removes every table, and ends any replay. The log before it is dropped. */
+  CompletableFuture<Done> reset();
+
+  /** Writes rows in bulk after a reset, with no conflict check. */
+  CompletableFuture<Done> load(String table, List<Row> rows);
+
+  /**
+   * Begins an attempt and ends the one before. The first attempt of a run starts it afresh. Later
+   * ones keep its tickets' answers, and are refused if the store has since left that run.
+   *
+   * @param fault a fault to plant for this run, as {@code --inject} names it, or empty
+   */
+  CompletableFuture<Long> beginAttempt(String run, boolean first, String fault);
+
+  /** Promises that no ticket below this position will be repeated, so its versions can go. */
+  CompletableFuture<Done> forgetBelow(long attempt, long position);
+
+  /** Stops the run's planted fault, and counts the commits since it began that had no ticket. */
+  CompletableFuture<Long> endRun(String run);
+
+  /** {@code roster} names each gateway incarnation that was told of the window. */
+  record ClosedWindow(Snapshot end, List<String> roster) {}
+}

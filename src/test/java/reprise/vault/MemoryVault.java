@@ -1,0 +1,63 @@
+package reprise.vault;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import reprise.model.Done;
+
+/** A vault with no recorders behind it. */
+public final class MemoryVault implements Vault {
+  private final SortedMap<String, SortedMap<String, byte[]>> folders = new TreeMap<>();
+
+  @Override
+  public CompletableFuture<Done> put(String folder, String key, byte[] bytes) {
+    byte[] earlier = folders.computeIfAbsent(folder, _ -> new TreeMap<>()).putIfAbsent(key, bytes);
+    if (earlier != null && !Arrays.equals(earlier, bytes)) {
+      throw new AssertionError(folder + " " + key + " was written again with other bytes");
+    }
+    return completedFuture(Done.DONE);
+  }
+
+  @Override
+  public CompletableFuture<Done> putRecomputable(String folder, Map<String, byte[]> blobs) {
+    blobs.forEach((key, bytes) -> put(folder, key, bytes));
+    return completedFuture(Done.DONE);
+  }
+
+  @Override
+  public CompletableFuture<Optional<byte[]>> get(String folder, String key) {
+    return completedFuture(Optional.ofNullable(blobs(folder).get(key)));
+  }
+
+  @Override
+  public CompletableFuture<List<String>> keys(String folder, String prefix) {
+    return startingWith(blobs(folder).keySet(), prefix);
+  }
+
+  @Override
+  public CompletableFuture<List<String>> folders(String prefix) {
+    return startingWith(folders.keySet(), prefix);
+  }
+
+  @Override
+  public CompletableFuture<Done> delete(String folder) {
+    folders.remove(folder);
+    return completedFuture(Done.DONE);
+  }
+
+  private Map<String, byte[]> blobs(String folder) {
+    return folders.getOrDefault(folder, Collections.emptySortedMap());
+  }
+
+  private static CompletableFuture<List<String>> startingWith(Set<String> names, String prefix) {
+    return completedFuture(names.stream().filter(name -> name.startsWith(prefix)).toList());
+  }
+}
