@@ -2,6 +2,7 @@ package reprise.capture;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import reprise.model.Done;
 import reprise.model.TableDigests;
 
 /** A production database and its gateways, as {@code capture start} and {@code stop} see them. */
@@ -14,6 +15,12 @@ public interface CaptureSource {
 
   /** Stops recording and has every gateway seal its stream. It may be repeated. */
   CompletableFuture<Closing> stop(String folder, Opening opening);
+
+  /**
+   * Ends whatever a start into this folder left behind when its command was killed. It may be
+   * repeated, and does nothing if that start never began or another folder is being recorded.
+   */
+  CompletableFuture<Done> abandon(String folder);
 
   /**
    * @param backend {@code store} or {@code postgres}, or {@code import} for stamps alone

@@ -27,5 +27,18 @@ public interface Vault {
   /** Sorted, on the same terms as {@link #keys}. */
   CompletableFuture<List<String>> folders(String prefix);
 
+  /** Later writes to the folder are refused. */
   CompletableFuture<Done> delete(String folder);
+
+  /**
+   * Has the recorders read their copies of blobs that were {@link #put}, and replaces those that
+   * are missing or damaged from a good one. Answers in the order of the keys.
+   */
+  CompletableFuture<List<Copies>> verify(String folder, List<String> keys);
+
+  /**
+   * @param good the verified copies, after repair. Under two only if every copy is lost.
+   * @param repaired how many of them had been damaged or missing
+   */
+  record Copies(String key, int good, int repaired) {}
 }

@@ -53,6 +53,14 @@ public final class MemoryVault implements Vault {
     return completedFuture(Done.DONE);
   }
 
+  @Override
+  public CompletableFuture<List<Copies>> verify(String folder, List<String> keys) {
+    return completedFuture(
+        keys.stream()
+            .map(key -> new Copies(key, blobs(folder).containsKey(key) ? 3 : 0, 0))
+            .toList());
+  }
+
   private Map<String, byte[]> blobs(String folder) {
     return folders.getOrDefault(folder, Collections.emptySortedMap());
   }
