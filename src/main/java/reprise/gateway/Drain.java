@@ -1,0 +1,17 @@
+package reprise.gateway;
+
+import reprise.model.Codec;
+import reprise.model.Done;
+import reprise.runtime.Method;
+
+/**
+ * How far a gateway is in retiring.
+ *
+ * @param sessions those that are still open
+ * @param finished true once none is left and its streams are sealed: stopping it makes no gap
+ */
+public record Drain(int sessions, boolean finished) {
+  /** Makes the gateway turn new clients away. It answers at once: repeat it until finished. */
+  public static final Method<Done, Drain> METHOD =
+      Method.of("gateway.drain", Codec.DONE, Codec.json(Drain.class));
+}

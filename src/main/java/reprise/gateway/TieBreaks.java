@@ -1,0 +1,23 @@
+package reprise.gateway;
+
+/**
+ * The minor parts of one incarnation's order keys in one capture. They grow, no other incarnation
+ * makes the same one, and they follow the clock, so that gateways' requests interleave as they
+ * came.
+ */
+public final class TieBreaks {
+  private static final int MICROS_PER_TICK = 4;
+
+  private final int slot;
+  private long tick;
+
+  public TieBreaks(Incarnation incarnation) {
+    slot = incarnation.slot();
+  }
+
+  /** {@code micros} counts from the start of the capture. It may stand still or go back. */
+  public long next(long micros) {
+    tick = Math.max(tick + 1, micros / MICROS_PER_TICK);
+    return tick << Incarnation.SLOT_BITS | slot;
+  }
+}

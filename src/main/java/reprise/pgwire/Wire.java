@@ -1,0 +1,258 @@
+package reprise.pgwire;
+
+import java.util.function.Consumer;
+import javax.net.ssl.SSLEngine;
+import org.jspecify.annotations.Nullable;
+import reprise.model.ByteReader;
+import reprise.model.ByteWriter;
+import reprise.model.Failure;
+import reprise.runtime.Link;
+
+/** A link that carries PostgreSQL messages, to a client or to a server. */
+public final class Wire {
+  /** The largest message, and so the largest statement, parameter list or row. */
+  public static final int MAX_MESSAGE_BYTES = 64 << 20;
+
+  /** The limit until a client has shown who it is. */
+  public static final int MAX_STARTUP_BYTES = 10_000;
+
+  private static final int KEPT_BUFFER_BYTES = 16 << 10;
+
+  /** While paused, reading goes on up to this, which spares most pauses two system calls. */
+  private static final int READ_AHEAD_BYTES = 64 << 10;
+
+  /** Takes a wire's input. */
+  public interface Handler {
+    /** A {@link Failure} thrown from here comes back through {@link #violated}. */
+    void message(Frame frame);
+
+    /** The peer broke the protocol or a limit. Nothing more is read, and the wire closes next. */
+    void violated(String why);
+
+    default void drained() {}
+
+    /** Called once, whichever side closed, and even while paused. */
+    void closed();
+  }
+
+  private final Link link;
+  private Handler handler;
+  private @Nullable Consumer<Startup> startup;
+  private @Nullable Consumer<Boolean> tlsAnswer;
+  private ByteWriter unread = new ByteWriter(0);
+  private int unreadFrom;
+  private ByteWriter outgoing = new ByteWriter();
+  private int limit = MAX_MESSAGE_BYTES;
+  private boolean paused;
+  private boolean reading = true;
+  private boolean delivering;
+  private boolean closed;
+
+  /** Nothing is delivered before {@link #start}. */
+  public Wire(Link link, Handler handler) {
+    this.link = link;
+    this.handler = handler;
+  }
+
+  public void start() {
+    link.receive(new Input());
+  }
+
+  /** Passes all later input to another handler. */
+  public void handTo(Handler next) {
+    handler = next;
+  }
+
+  /** Reads the next packet as a start-up packet. */
+  public void expectStartup(Consumer<Startup> receiver) {
+    startup = receiver;
+  }
+
+  /** Asks a server for TLS, and passes on whether it agreed. */
+  public void requestTls(Consumer<Boolean> answer) {
+    tlsAnswer = answer;
+    send(Startup.Encrypt.TLS);
+  }
+
+  public void startTls(SSLEngine engine) {
+    link.startTls(engine);
+  }
+
+  /** Sets the size of the largest message that the peer may send. */
+  public void limit(int bytes) {
+    limit = bytes;
+  }
+
+  public void send(Message message) {
+    outgoing.truncate(0);
+    message.writeTo(outgoing);
+    link.send(outgoing.array(), 0, outgoing.size());
+    if (outgoing.size() > KEPT_BUFFER_BYTES) {
+      outgoing = new ByteWriter();
+    }
+  }
+
+  /** Sends a message whose body is already encoded. */
+  public void send(char type, byte[] body, int offset, int length) {
+    outgoing.truncate(0);
+    outgoing.int8(type).int32(length + Integer.BYTES);
+    link.send(outgoing.array(), 0, outgoing.size());
+    link.send(body, offset, length);
+  }
+
+  /** Passes a message on as it is. */
+  public void forward(Frame frame) {
+    link.send(frame.bytes(), frame.offset(), frame.length());
+  }
+
+  /** Sends whole messages that were built ahead, or the one-byte answer to a request to encrypt. */
+  public void sendRaw(byte[] bytes) {
+    link.send(bytes);
+  }
+
+  /** False while the peer is behind. {@link Handler#drained} tells when it has caught up. */
+  public boolean writable() {
+    return link.writable();
+  }
+
+  public boolean isLoopback() {
+    return link.isLoopback();
+  }
+
+  /** Delivers no further message until {@link #resume}. */
+  public void pause() {
+    paused = true;
+  }
+
+  /** Delivers what has waited, before it returns unless it is called from a handler. */
+  public void resume() {
+    paused = false;
+    if (!delivering) {
+      deliverUnread();
+    }
+  }
+
+  /** Sends what is buffered and closes. {@link Handler#closed} follows, later. */
+  public void close() {
+    if (!closed) {
+      closed = true;
+      link.close();
+    }
+  }
+
+  private void deliverUnread() {
+    unreadFrom += deliver(unread.array(), unreadFrom, unread.size() - unreadFrom);
+    int left = unread.size() - unreadFrom;
+    if (unreadFrom > 0 && unreadFrom >= left) {
+      byte[] bytes = unread.array();
+      if (bytes.length > KEPT_BUFFER_BYTES) {
+        unread = new ByteWriter(left);
+      }
+      unread.truncate(0);
+      unread.raw(bytes, unreadFrom, left);
+      unreadFrom = 0;
+    }
+    throttle();
+  }
+
+  private void throttle() {
+    boolean wanted = !paused || unread.size() - unreadFrom < READ_AHEAD_BYTES;
+    if (wanted != reading && !closed) {
+      reading = wanted;
+      link.reading(wanted);
+    }
+  }
+
+  /** Hands over whole messages, and returns the bytes used. */
+  private int deliver(byte[] bytes, int offset, int length) {
+    int used = 0;
+    delivering = true;
+    try {
+      while (!paused && !closed && used < length) {
+        int size = deliverOne(bytes, offset + used, length - used);
+        if (size == 0) {
+          break;
+        }
+        used += size;
+      }
+    } catch (Failure malformed) {
+      handler.violated(Failure.describe(malformed));
+      close();
+    } finally {
+      delivering = false;
+    }
+    return closed ? length : used;
+  }
+
+  private int deliverOne(byte[] bytes, int offset, int available) {
+    if (tlsAnswer != null) {
+      Consumer<Boolean> answer = tlsAnswer;
+      tlsAnswer = null;
+      if (available > 1 || (bytes[offset] != 'S' && bytes[offset] != 'N')) {
+        throw Failure.badInput("invalid answer to the request for TLS");
+      }
+      answer.accept(bytes[offset] == 'S');
+      return 1;
+    }
+    Consumer<Startup> receiver = startup;
+    int typeBytes = receiver == null ? 1 : 0;
+    if (available < typeBytes + Integer.BYTES) {
+      return 0;
+    }
+    int size = new ByteReader(bytes, offset + typeBytes, Integer.BYTES).int32();
+    checkSize(size, receiver == null ? limit : MAX_STARTUP_BYTES);
+    if (size > available - typeBytes) {
+      return 0;
+    }
+    if (receiver == null) {
+      handler.message(new Frame(bytes, offset, size + 1));
+      return size + 1;
+    }
+    startup = null;
+    Startup packet =
+        Startup.parse(new ByteReader(bytes, offset + Integer.BYTES, size - Integer.BYTES));
+    if (packet instanceof Startup.Encrypt && available > size) {
+      throw Failure.badInput("received unencrypted data after the request to encrypt");
+    }
+    receiver.accept(packet);
+    return size;
+  }
+
+  private static void checkSize(int size, int most) {
+    if (size < Integer.BYTES) {
+      throw Failure.badInput("invalid message length " + size);
+    }
+    if (size > most) {
+      throw Failure.badInput(
+          "a message of " + size + " bytes is over the limit of " + most + " bytes");
+    }
+  }
+
+  private final class Input implements Link.Receiver {
+    @Override
+    public void received(byte[] bytes, int offset, int length) {
+      if (closed) {
+        return;
+      }
+      if (unread.size() == 0) {
+        int used = deliver(bytes, offset, length);
+        unread.raw(bytes, offset + used, length - used);
+        throttle();
+      } else {
+        unread.raw(bytes, offset, length);
+        deliverUnread();
+      }
+    }
+
+    @Override
+    public void drained() {
+      handler.drained();
+    }
+
+    @Override
+    public void closed() {
+      closed = true;
+      handler.closed();
+    }
+  }
+}
