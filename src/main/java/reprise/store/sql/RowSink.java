@@ -1,0 +1,26 @@
+package reprise.store.sql;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import reprise.model.Done;
+import reprise.runtime.Futures;
+
+/** Takes a statement's rows as they are made. */
+public interface RowSink {
+  /** Comes first, for a statement that returns rows. A shape passes the same list each time. */
+  default void columns(List<ResultColumn> columns) {}
+
+  /**
+   * The body of a DataRow message, valid during the call. A row of COPY TO has one column, which
+   * starts at {@code offset + 6} and is the body of its CopyData message.
+   */
+  void row(byte[] body, int offset, int length);
+
+  /** Follows each row of a statement with ORDER BY: a hash of the values that it is ordered by. */
+  void sortKey(long hash);
+
+  /** The engine waits for this between pages of rows. Failing it ends the statement. */
+  default CompletableFuture<Done> ready() {
+    return Futures.done();
+  }
+}
