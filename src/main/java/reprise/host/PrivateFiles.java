@@ -1,0 +1,83 @@
+package reprise.host;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** Durable changes to files and folders that only their owner can read. */
+public final class PrivateFiles {
+  static final FileAttribute<?> OWNER_ONLY = permissions("rw-------");
+  private static final FileAttribute<?> OWNER_ONLY_FOLDER = permissions("rwx------");
+
+  private PrivateFiles() {}
+
+  /** Creates a folder and those above it, if need be. */
+  public static void createFolder(Path folder) {
+    if (!Files.isDirectory(folder)) {
+      createFolder(parent(folder));
+      try {
+        Files.createDirectories(folder, OWNER_ONLY_FOLDER);
+      } catch (IOException error) {
+        throw new UncheckedIOException(error);
+      }
+      syncFolderOf(folder);
+    }
+  }
+
+  /** Creates or replaces a file atomically. */
+  public static void write(Path file, String text) {
+    createFolder(parent(file));
+    try {
+      Path draft = Files.createTempFile(parent(file), ".", ".draft", OWNER_ONLY);
+      Files.writeString(draft, text);
+      try (var channel = FileChannel.open(draft, WRITE)) {
+        channel.force(true);
+      }
+      Files.move(draft, file, ATOMIC_MOVE);
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+    syncFolderOf(file);
+  }
+
+  /** Deletes a file or a whole folder, if it exists. */
+  public static void delete(Path path) {
+    if (Files.exists(path, LinkOption.NOFOLLOW_LINKS)) {
+      try (Stream<Path> tree = Files.walk(path)) {
+        for (Path entry : tree.sorted(Comparator.reverseOrder()).toList()) {
+          Files.deleteIfExists(entry);
+        }
+      } catch (IOException error) {
+        throw new UncheckedIOException(error);
+      }
+      syncFolderOf(path);
+    }
+  }
+
+  static void syncFolderOf(Path path) {
+    try (var channel = FileChannel.open(parent(path))) {
+      channel.force(true);
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+  }
+
+  static Path parent(Path path) {
+    return Objects.requireNonNull(path.toAbsolutePath().getParent());
+  }
+
+  private static FileAttribute<?> permissions(String text) {
+    return PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(text));
+  }
+}

@@ -1,0 +1,112 @@
+package reprise.sim;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+
+/** A host that runs one process and keeps its disk across restarts. Any fault is valid any time. */
+public final class Machine {
+  private final Simulation sim;
+  private final String host;
+  private final Function<Env, CompletableFuture<?>> boot;
+  private final SimDisk disk;
+  SimProcess process;
+  boolean powered = true;
+  long clockOffsetMicros;
+  private boolean ready;
+
+  Machine(Simulation sim, String host, Function<Env, CompletableFuture<?>> boot) {
+    this.sim = sim;
+    this.host = host;
+    this.boot = boot;
+    disk = new SimDisk(sim);
+  }
+
+  public String host() {
+    return host;
+  }
+
+  public SimDisk disk() {
+    return disk;
+  }
+
+  /** The loop of the latest process. Once that has died, nothing given to it runs. */
+  public Env env() {
+    return process;
+  }
+
+  /** False after a kill, a power loss or a {@link reprise.runtime.Halt}. */
+  public boolean isUp() {
+    return process != null && process.alive;
+  }
+
+  /** True once this start's boot has completed. */
+  public boolean isReady() {
+    return isUp() && ready;
+  }
+
+  public boolean isPaused() {
+    return isUp() && process.paused;
+  }
+
+  /** The value of a counter or gauge of the latest process. */
+  public long metric(String name) {
+    return process.metric(name);
+  }
+
+  /** Starts a process, unless one is up. It boots once the simulation runs. */
+  public void start() {
+    if (isUp()) {
+      return;
+    }
+    powered = true;
+    ready = false;
+    var started = new SimProcess(sim, this);
+    process = started;
+    started.execute(() -> Futures.detach(started, boot.apply(started).thenRun(() -> ready = true)));
+    sim.network().retryStalled();
+  }
+
+  /** Like kill -9: connections close, and unsynced writes stay in the page cache. */
+  public void kill() {
+    if (isUp()) {
+      process.end(false);
+      disk.processEnded();
+    }
+  }
+
+  /** Connections vanish silently, and unsynced writes are kept, dropped or torn. */
+  public void losePower() {
+    powered = false;
+    if (isUp()) {
+      process.end(true);
+      disk.processEnded();
+    }
+    disk.losePower();
+  }
+
+  public void restart() {
+    kill();
+    start();
+  }
+
+  public void pause() {
+    process.paused = true;
+  }
+
+  public void resume() {
+    process.resume();
+  }
+
+  /** Moves the wall clock, forward or back. */
+  public void jumpClock(Duration by) {
+    clockOffsetMicros += by.toNanos() / 1000;
+  }
+
+  @Override
+  public String toString() {
+    return host;
+  }
+}
