@@ -56,7 +56,7 @@ public final class PageBuilder implements AutoCloseable {
               page.work(
                   Flags.of(work.kind(), work.opens(), work.closes(), work.check(), digest),
                   statements.computeIfAbsent(work.call().statement(), _ -> statements.size()),
-CallFormat.encode(work.call().statement()),
+                  CallFormat.encode(work.call().statement()),
                   work.startMicros(),
                   digest);
           CallFormat.writeBody(work.call(), work.expected(), body);
