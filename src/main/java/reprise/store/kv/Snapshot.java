@@ -9,5 +9,11 @@ import org.jspecify.annotations.Nullable;
  * @param schemaTimestamp that of the last change to the catalog that it sees: a cache key, which is
  *     never used again, even after a reset
  * @param window the capture window that it falls in
+ * @param fault what a replay has planted in the reads under it
  */
-public record Snapshot(long timestamp, long schemaTimestamp, @Nullable Window window) {}
+public record Snapshot(
+    long timestamp, long schemaTimestamp, @Nullable Window window, @Nullable PlantedFault fault) {
+  public Snapshot(long timestamp, long schemaTimestamp, @Nullable Window window) {
+    this(timestamp, schemaTimestamp, window, null);
+  }
+}

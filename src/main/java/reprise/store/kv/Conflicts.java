@@ -1,0 +1,149 @@
+package reprise.store.kv;
+
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import reprise.model.ByteReader;
+import reprise.model.ByteWriter;
+import reprise.model.Hashes;
+import reprise.store.kv.WriteSet.Change;
+import reprise.store.kv.WriteSet.Scope;
+import reprise.store.kv.WriteSet.TableWrites;
+
+/**
+ * What was committed since the oldest snapshot that may still commit. It holds whole keys, so it
+ * never reports a conflict that is not one.
+ */
+final class Conflicts {
+  /** Each row's last commit, oldest first. */
+  private final Object2LongLinkedOpenHashMap<RowId> rows = new Object2LongLinkedOpenHashMap<>();
+
+  private final Map<String, Table> tables = new HashMap<>();
+
+  /** Each transaction's commit, oldest first. */
+  private final Long2LongLinkedOpenHashMap transactions = new Long2LongLinkedOpenHashMap();
+
+  private static final class Table {
+    final String name;
+    long lastWrite;
+    long lastExclusive;
+
+    Table(String name) {
+      this.name = name;
+    }
+  }
+
+  private record RowId(String table, byte[] key, int hash) {
+    RowId(String table, byte[] key) {
+      this(table, key, (int) Hashes.of(key) + table.hashCode());
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof RowId row
+          && hash == row.hash
+          && Arrays.equals(key, row.key)
+          && table.equals(row.table);
+    }
+
+    @Override
+    public int hashCode() {
+      return hash;
+    }
+  }
+
+  boolean loses(long snapshot, WriteSet writeSet) {
+    for (TableWrites writes : writeSet.tables()) {
+      Table table = tables.get(writes.table());
+      if (table == null || table.lastWrite <= snapshot) {
+        continue;
+      }
+      if (writes.scope() != Scope.ROWS || table.lastExclusive > snapshot) {
+        return true;
+      }
+      for (Change change : writes.changes()) {
+        if (rows.getLong(new RowId(table.name, change.key())) > snapshot) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** When a transaction committed, or 0. It is known for as long as its snapshot may commit. */
+  long committedAt(long transaction) {
+    return transactions.get(transaction);
+  }
+
+  void add(LogRecord.Committed commit) {
+    if (commit.position() == LogRecord.NO_TICKET) {
+      transactions.put(commit.transaction(), commit.timestamp());
+    }
+    for (TableWrites writes : commit.writes().tables()) {
+      if (writes.scope() != Scope.ROWS) {
+        addExclusive(writes.table(), commit.timestamp());
+        continue;
+      }
+      Table table = table(writes.table());
+      table.lastWrite = commit.timestamp();
+      for (Change change : writes.changes()) {
+        rows.putAndMoveToLast(new RowId(table.name, change.key()), commit.timestamp());
+      }
+    }
+  }
+
+  void addExclusive(String name, long timestamp) {
+    Table table = table(name);
+    table.lastWrite = timestamp;
+    table.lastExclusive = timestamp;
+  }
+
+  /** Forgets the commits that a snapshot sees. */
+  void forgetUpTo(long snapshot) {
+    while (!rows.isEmpty() && rows.getLong(rows.firstKey()) <= snapshot) {
+      rows.removeFirstLong();
+    }
+    while (!transactions.isEmpty() && transactions.get(transactions.firstLongKey()) <= snapshot) {
+      transactions.removeFirstLong();
+    }
+    tables.values().removeIf(table -> table.lastWrite <= snapshot);
+  }
+
+  void write(ByteWriter out) {
+    out.varint(tables.size());
+    for (Table table : new TreeMap<>(tables).values()) {
+      out.string(table.name).varint(table.lastWrite).varint(table.lastExclusive);
+    }
+    out.varint(rows.size());
+    for (var row : rows.object2LongEntrySet()) {
+      out.string(row.getKey().table()).bytes(row.getKey().key()).varint(row.getLongValue());
+    }
+    out.varint(transactions.size());
+    for (var transaction : transactions.long2LongEntrySet()) {
+      out.int64(transaction.getLongKey()).varint(transaction.getLongValue());
+    }
+  }
+
+  static Conflicts read(ByteReader in) {
+    var conflicts = new Conflicts();
+    for (int left = in.count(); left > 0; left--) {
+      Table table = conflicts.table(in.string());
+      table.lastWrite = in.varint();
+      table.lastExclusive = in.varint();
+    }
+    for (int left = in.count(); left > 0; left--) {
+      conflicts.rows.put(new RowId(conflicts.table(in.string()).name, in.bytes()), in.varint());
+    }
+    for (int left = in.count(); left > 0; left--) {
+      conflicts.transactions.put(in.int64(), in.varint());
+    }
+    return conflicts;
+  }
+
+  private Table table(String name) {
+    return tables.computeIfAbsent(name, Table::new);
+  }
+}

@@ -1,0 +1,231 @@
+package reprise.store.kv;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Hashes;
+
+/**
+ * A run of neighbouring rows with all their versions, packed in one array so that the garbage
+ * collector sees a few objects for every 64 rows. A <em>slot</em> is a row's place in key order. A
+ * <em>version</em> is an offset in the array, and links to the row's version before it.
+ */
+final class Leaf {
+  static final int MAX_ROWS = 64;
+  static final int NONE = -1;
+
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+  // A version's fields. The value follows the key, and a deletion's value length is NONE.
+  private static final int PREVIOUS = 0;
+  private static final int TIMESTAMP = 4;
+  private static final int VALUE_LENGTH = 12;
+  private static final int KEY_LENGTH = 16;
+  private static final int KEY = 20;
+
+  /** No key in this leaf is lower. */
+  final byte[] low;
+
+  /** Whether it waits in {@link VersionedRows}' queue of leaves to sweep. */
+  boolean queued;
+
+  private final long[] heads = new long[MAX_ROWS];
+  private final int[] newest = new int[MAX_ROWS];
+  private int rows;
+  private byte[] data;
+  private int used;
+
+  Leaf(byte[] low, int capacity) {
+    this.low = low;
+    this.data = new byte[capacity];
+  }
+
+  /** A key's first eight bytes, as a number that orders keys the same way. */
+  static long head(byte[] key) {
+    if (key.length >= Long.BYTES) {
+      return (long) LONG.get(key, 0) ^ Long.MIN_VALUE;
+    }
+    long head = 0;
+    for (int i = 0; i < key.length; i++) {
+      head |= (key[i] & 0xFFL) << (56 - 8 * i);
+    }
+    return head ^ Long.MIN_VALUE;
+  }
+
+  static int sizeOf(byte[] key, byte @Nullable [] value) {
+    return KEY + key.length + (value == null ? 0 : value.length);
+  }
+
+  int rows() {
+    return rows;
+  }
+
+  int bytes() {
+    return used;
+  }
+
+  boolean hasRoomFor(int size) {
+    return size <= data.length - used;
+  }
+
+  /** The key's slot, or the complement of the slot that it would take. */
+  int find(byte[] key, long head) {
+    int from = 0;
+    int to = rows;
+    while (from < to) {
+      int slot = (from + to) >>> 1;
+      int order = heads[slot] != head ? Long.compare(heads[slot], head) : compare(slot, key);
+      if (order == 0) {
+        return slot;
+      } else if (order < 0) {
+        from = slot + 1;
+      } else {
+        to = slot;
+      }
+    }
+    return ~from;
+  }
+
+  int compare(int slot, byte[] key) {
+    int start = newest[slot] + KEY;
+    return Arrays.compareUnsigned(data, start, start + keyLength(newest[slot]), key, 0, key.length);
+  }
+
+  byte[] key(int slot) {
+    int start = newest[slot] + KEY;
+    return Arrays.copyOfRange(data, start, start + keyLength(newest[slot]));
+  }
+
+  /** The version that a snapshot sees, or {@link #NONE}. */
+  int visible(int slot, long snapshot) {
+    int version = newest[slot];
+    while (version != NONE && timestamp(version) > snapshot) {
+      version = previous(version);
+    }
+    return version;
+  }
+
+  int previous(int version) {
+    return (int) INT.get(data, version + PREVIOUS);
+  }
+
+  long timestamp(int version) {
+    return (long) LONG.get(data, version + TIMESTAMP);
+  }
+
+  boolean exists(int version) {
+    return version != NONE && valueLength(version) != NONE;
+  }
+
+  byte @Nullable [] value(int version) {
+    return exists(version)
+        ? Arrays.copyOfRange(data, version + KEY + keyLength(version), version + size(version))
+        : null;
+  }
+
+  /** Covers the key and the value. */
+  long hash(int version) {
+    return Hashes.of(data, version + KEY_LENGTH, size(version) - KEY_LENGTH);
+  }
+
+  /** Adds a row's newest version at what {@link #find} returned. There must be room. */
+  void put(int found, byte[] key, long timestamp, byte @Nullable [] value) {
+    int slot = found < 0 ? ~found : found;
+    if (found < 0) {
+      System.arraycopy(heads, slot, heads, slot + 1, rows - slot);
+      System.arraycopy(newest, slot, newest, slot + 1, rows - slot);
+      heads[slot] = head(key);
+      newest[slot] = NONE;
+      rows++;
+    }
+    INT.set(data, used + PREVIOUS, newest[slot]);
+    LONG.set(data, used + TIMESTAMP, timestamp);
+    INT.set(data, used + VALUE_LENGTH, value == null ? NONE : value.length);
+    INT.set(data, used + KEY_LENGTH, key.length);
+    System.arraycopy(key, 0, data, used + KEY, key.length);
+    if (value != null) {
+      System.arraycopy(value, 0, data, used + KEY + key.length, value.length);
+    }
+    newest[slot] = used;
+    used += sizeOf(key, value);
+  }
+
+  /** Moves the upper half of the rows to a new leaf. */
+  Leaf split(Retention retention, byte[] scratch) {
+    int kept = rows / 2;
+    var upper = new Leaf(key(kept), 0);
+    upper.rows = rows - kept;
+    System.arraycopy(heads, kept, upper.heads, 0, upper.rows);
+    System.arraycopy(newest, kept, upper.newest, 0, upper.rows);
+    upper.pack(this, retention, 0, scratch);
+    rows = kept;
+    pack(this, retention, 0, scratch);
+    return upper;
+  }
+
+  /**
+   * Drops what no snapshot can see, and makes room for {@code extra} bytes.
+   *
+   * @return whether anything is left that a later horizon would drop
+   */
+  boolean collect(Retention retention, int extra, byte[] scratch) {
+    return pack(this, retention, extra, scratch);
+  }
+
+  /** Copies this leaf's live versions, which lie in {@code source}'s array, to its own. */
+  private boolean pack(Leaf source, Retention retention, int extra, byte[] scratch) {
+    byte[] packed = source.used <= scratch.length ? scratch : new byte[source.used];
+    int size = 0;
+    int keptRows = 0;
+    boolean collectable = false;
+    for (int slot = 0; slot < rows; slot++) {
+      int version = newest[slot];
+      boolean deleted = !source.exists(version);
+      if (deleted && source.timestamp(version) <= retention.horizon() && !retention.oneMore()) {
+        continue;
+      }
+      collectable |= deleted;
+      heads[keptRows] = heads[slot];
+      newest[keptRows++] = size;
+      int oldToKeep = retention.oneMore() ? 2 : 1;
+      while (version != NONE) {
+        int length = source.size(version);
+        System.arraycopy(source.data, version, packed, size, length);
+        boolean last = source.timestamp(version) <= retention.horizon() && --oldToKeep == 0;
+        version = last ? NONE : source.previous(version);
+        INT.set(packed, size + PREVIOUS, version == NONE ? NONE : size + length);
+        collectable |= version != NONE;
+        size += length;
+      }
+    }
+    int needed = Math.addExact(size, extra);
+    if (data.length < needed + needed / 8 || data.length / 2 > needed) {
+      data = new byte[withSlack(needed)];
+    }
+    System.arraycopy(packed, 0, data, 0, size);
+    rows = keptRows;
+    used = size;
+    return collectable;
+  }
+
+  static int withSlack(int bytes) {
+    return Math.addExact(bytes, bytes / 4);
+  }
+
+  private int keyLength(int version) {
+    return (int) INT.get(data, version + KEY_LENGTH);
+  }
+
+  private int valueLength(int version) {
+    return (int) INT.get(data, version + VALUE_LENGTH);
+  }
+
+  private int size(int version) {
+    return KEY + keyLength(version) + Math.max(0, valueLength(version));
+  }
+}

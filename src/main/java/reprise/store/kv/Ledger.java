@@ -1,0 +1,375 @@
+package reprise.store.kv;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import reprise.model.ByteReader;
+import reprise.model.ByteWriter;
+import reprise.model.Failure;
+import reprise.store.kv.Run.Answer;
+import reprise.store.kv.Run.Kind;
+import reprise.store.kv.StoreAdmin.ClosedWindow;
+
+/**
+ * The sequencer's state machine. Each decision becomes a {@link LogRecord}, which it applies to
+ * itself and hands to the log. Another ledger that applies the same records has the same state.
+ *
+ * <p>It knows nothing of durability: its caller holds an answer back until the records so far are
+ * safe.
+ */
+public final class Ledger {
+  private final Consumer<LogRecord> log;
+
+  private String identity = "";
+  private long timestamp;
+  private long lastReset;
+  private long oldestWriter;
+  private Retention retention = Retention.EVERYTHING;
+  private long attempt;
+  private boolean attemptLive;
+  private @Nullable Run run;
+  private Conflicts conflicts = new Conflicts();
+  private Windows windows = new Windows();
+  private final LongArrayList schemaChanges = new LongArrayList();
+  private final SortedMap<String, Long> sequences = new TreeMap<>();
+
+  public Ledger(Consumer<LogRecord> log) {
+    this.log = log;
+  }
+
+  /** The last timestamp handed out. */
+  public long timestamp() {
+    return timestamp;
+  }
+
+  public String identity() {
+    return identity;
+  }
+
+  /** Begins a sequencer's term. The very first founds the store, under {@code newIdentity}. */
+  public void takeOver(String newIdentity) {
+    if (identity.isEmpty()) {
+      identity = newIdentity;
+      reset(0);
+    } else {
+      decide(new LogRecord.Elected());
+    }
+  }
+
+  public Snapshot snapshotAt(long at) {
+    return new Snapshot(at, schemaAt(at), windowAt(at));
+  }
+
+  /** The ticket's first snapshot, which is at {@code at} if this is the first call. */
+  public Snapshot snapshotFor(Ticket ticket, long at) {
+    Run current = admit(ticket);
+    if (current.answer(ticket.position()).kind() == Kind.UNANSWERED) {
+      decide(new LogRecord.TicketSnapshot(ticket.position(), at));
+    }
+    Answer first = current.answer(ticket.position());
+    if (first.kind() != Kind.SNAPSHOT) {
+      throw Failure.failed("request " + ticket.position() + " was first a commit");
+    }
+    long taken = first.timestamp();
+    return new Snapshot(taken, schemaAt(taken), null, current.faultAt(ticket.position()));
+  }
+
+  /** A repeat, known by its ticket or else by {@code transaction}, gets the first answer. */
+  public CommitResult commit(
+      long snapshot, WriteSet writes, long transaction, @Nullable Ticket ticket) {
+    if (ticket != null) {
+      return commitFor(ticket, snapshot, writes);
+    }
+    long committed = conflicts.committedAt(transaction);
+    if (committed == 0 && !loses(snapshot, writes)) {
+      committed = timestamp + 1;
+      decide(new LogRecord.Committed(committed, transaction, LogRecord.NO_TICKET, writes));
+    }
+    long at = committed == 0 ? timestamp : committed;
+    return new CommitResult(committed != 0, at, windowAt(at));
+  }
+
+  private CommitResult commitFor(Ticket ticket, long snapshot, WriteSet writes) {
+    Run current = admit(ticket);
+    long position = ticket.position();
+    if (current.answer(position).kind() == Kind.UNANSWERED) {
+      PlantedFault fault = current.faultAt(position);
+      decide(
+          loses(snapshot, writes)
+              ? new LogRecord.TicketLost(position, timestamp)
+              : new LogRecord.Committed(
+                  timestamp + 1, 0, position, fault == null ? writes : fault.surviving(writes)));
+    }
+    Answer first = current.answer(position);
+    if (first.kind() == Kind.SNAPSHOT) {
+      throw Failure.failed("request " + position + " was first a snapshot");
+    }
+    return new CommitResult(first.kind() == Kind.COMMITTED, first.timestamp(), null);
+  }
+
+  private boolean loses(long snapshot, WriteSet writes) {
+    if (snapshot < oldestWriter) {
+      throw VersionedRows.tooOld();
+    }
+    return conflicts.loses(snapshot, writes);
+  }
+
+  public long nextValues(String sequence, int count) {
+    long last = sequences.getOrDefault(sequence, 0L);
+    decide(new LogRecord.SequenceAdvanced(sequence, last + count));
+    return last + 1;
+  }
+
+  public Snapshot openWindow(String folder, long wallMicros) {
+    Windows.Span open = windows.current();
+    if (open != null && !open.window.folder().equals(folder)) {
+      throw Failure.refused("another capture is recording: " + open.window.folder());
+    } else if (open == null && windows.named(folder) != null) {
+      throw Failure.refused("this capture has already stopped: " + folder);
+    } else if (open == null) {
+      decide(new LogRecord.WindowOpened(timestamp + 1, folder, wallMicros));
+    }
+    return snapshotAt(windows.latest().window.timestamp());
+  }
+
+  /** Puts a gateway on the roster of the open window, if there is one. */
+  public void enroll(String incarnation) {
+    Windows.Span open = windows.current();
+    if (open != null && !open.roster.contains(incarnation)) {
+      decide(new LogRecord.Enrolled(incarnation));
+    }
+  }
+
+  /** Whether a timestamp lies in a window whose roster lacks the gateway. */
+  public boolean missesRoster(String incarnation, long at) {
+    Windows.Span span = windows.at(at);
+    return span != null && !span.roster.contains(incarnation);
+  }
+
+  public ClosedWindow closeWindow(String folder) {
+    Windows.Span span = windows.named(folder);
+    if (span == null) {
+      throw Failure.refused("the store has no capture window " + folder);
+    } else if (span.isOpen()) {
+      decide(new LogRecord.WindowClosed(timestamp + 1));
+    }
+    return new ClosedWindow(snapshotAt(span.end), List.copyOf(span.roster));
+  }
+
+  public void unpin(String folder) {
+    decide(new LogRecord.Unpinned(folder));
+  }
+
+  /** A late copy of the same {@code request} does nothing. */
+  public void reset(long request) {
+    if (windows.current() != null) {
+      throw Failure.refused("the store cannot be reset while a capture is recording");
+    } else if (request == lastReset && timestamp > 0) {
+      return;
+    }
+    lastReset = request;
+    oldestWriter = ++timestamp;
+    retention = new Retention(timestamp, false);
+    attemptLive = false;
+    run = null;
+    conflicts = new Conflicts();
+    windows = new Windows();
+    sequences.clear();
+    schemaChanges.clear();
+    schemaChanges.add(timestamp);
+    log.accept(origin(true));
+  }
+
+  public void load(RowPage rows) {
+    decide(new LogRecord.Loaded(timestamp + 1, rows));
+  }
+
+  public long beginAttempt(String name, boolean first, String fault) {
+    PlantedFault.parse(fault, timestamp);
+    if (!first) {
+      runNamed(name);
+    }
+    decide(new LogRecord.AttemptBegun(name, fault));
+    return attempt;
+  }
+
+  public void forgetBelow(long ofAttempt, long position) {
+    if (position > liveRun(ofAttempt).forgottenBelow) {
+      decide(new LogRecord.TicketsForgotten(position));
+    }
+  }
+
+  public long endRun(String name) {
+    Run ended = runNamed(name);
+    decide(new LogRecord.RunEnded());
+    return ended.foreignCommits;
+  }
+
+  /** Lets go of what neither a snapshot from {@code oldestOpen} on, a ticket nor a window needs. */
+  public void collect(long oldestOpen) {
+    long needed = Math.min(oldestOpen, run == null ? timestamp : run.oldestSnapshot());
+    long writer = Math.clamp(needed, oldestWriter, timestamp);
+    long horizon = Math.max(retention.horizon(), Math.min(writer, windows.oldestPin()));
+    if (writer > oldestWriter || horizon > retention.horizon()) {
+      decide(
+          new LogRecord.Horizon(writer, new Retention(horizon, run != null && run.readsStale())));
+    }
+  }
+
+  /** The state as a record from which a log can begin, once images of the rows have followed it. */
+  public LogRecord.Origin checkpoint() {
+    return origin(false);
+  }
+
+  public void apply(LogRecord record) {
+    switch (record) {
+      case LogRecord.Origin origin -> restore(origin);
+      case LogRecord.Image _, LogRecord.ImagesComplete _ -> {}
+      case LogRecord.Elected _ -> attemptLive = false;
+      case LogRecord.Committed commit -> {
+        conflicts.add(commit);
+        commit.writes().tables().forEach(writes -> noteWrite(writes.table(), commit.timestamp()));
+        if (commit.position() != LogRecord.NO_TICKET) {
+          run().remember(commit.position(), new Answer(Kind.COMMITTED, commit.timestamp()));
+        } else if (run != null && !commit.writes().tables().isEmpty()) {
+          run.foreignCommits++;
+        }
+      }
+      case LogRecord.Loaded load -> {
+        conflicts.addExclusive(load.rows().table(), load.timestamp());
+        noteWrite(load.rows().table(), load.timestamp());
+        if (run != null) {
+          run.foreignCommits++;
+        }
+      }
+      case LogRecord.TicketLost lost ->
+          run().remember(lost.position(), new Answer(Kind.LOST, lost.after()));
+      case LogRecord.TicketSnapshot taken ->
+          run().remember(taken.position(), new Answer(Kind.SNAPSHOT, taken.snapshot()));
+      case LogRecord.AttemptBegun begun -> {
+        if (run == null || !run.name.equals(begun.run())) {
+          run = new Run(begun.run(), timestamp);
+        }
+        run.plant(begun.fault());
+        attempt++;
+        attemptLive = true;
+      }
+      case LogRecord.TicketsForgotten forgotten -> run().forgetBelow(forgotten.below());
+      case LogRecord.RunEnded _ -> run().plant("");
+      case LogRecord.WindowOpened opened ->
+          windows.open(new Window(opened.timestamp(), opened.folder(), opened.wallMicros()));
+      case LogRecord.Enrolled enrolled -> windows.latest().roster.add(enrolled.incarnation());
+      case LogRecord.WindowClosed closed -> windows.latest().end = closed.timestamp();
+      case LogRecord.Unpinned unpinned -> {
+        Windows.Span span = windows.named(unpinned.folder());
+        if (span != null) {
+          span.unpin();
+        }
+      }
+      case LogRecord.SequenceAdvanced moved -> sequences.put(moved.sequence(), moved.last());
+      case LogRecord.Horizon horizon -> {
+        oldestWriter = horizon.oldestWriter();
+        retention = horizon.retention();
+        conflicts.forgetUpTo(oldestWriter);
+        schemaChanges.removeElements(0, schemaIndex(retention.horizon()));
+      }
+    }
+    if (record instanceof LogRecord.Timed timed) {
+      timestamp = timed.timestamp();
+    }
+  }
+
+  private void decide(LogRecord record) {
+    apply(record);
+    log.accept(record);
+  }
+
+  private void noteWrite(String table, long at) {
+    if (table.equals(Storage.CATALOG)) {
+      schemaChanges.add(at);
+    }
+  }
+
+  private long schemaAt(long at) {
+    // A snapshot below the horizon cannot be read, and must not find a cached schema either.
+    return at < retention.horizon() ? -at : schemaChanges.getLong(schemaIndex(at));
+  }
+
+  private int schemaIndex(long at) {
+    int index = schemaChanges.size() - 1;
+    while (schemaChanges.getLong(index) > at) {
+      index--;
+    }
+    return index;
+  }
+
+  private @Nullable Window windowAt(long at) {
+    Windows.Span span = windows.at(at);
+    return span == null ? null : span.window;
+  }
+
+  private Run run() {
+    return Objects.requireNonNull(run);
+  }
+
+  private Run runNamed(String name) {
+    if (run == null || !run.name.equals(name)) {
+      throw Failure.refused(
+          "the test store has been restored or replayed on since run " + name + " began");
+    }
+    return run;
+  }
+
+  private Run liveRun(long ofAttempt) {
+    if (!attemptLive || ofAttempt != attempt) {
+      throw Failure.refused("attempt " + ofAttempt + " of the replay is over");
+    }
+    return run();
+  }
+
+  private Run admit(Ticket ticket) {
+    Run current = liveRun(ticket.attempt());
+    if (ticket.position() < current.forgottenBelow) {
+      throw Failure.refused("the store was told to forget request " + ticket.position());
+    }
+    return current;
+  }
+
+  private LogRecord.Origin origin(boolean empty) {
+    var out = new ByteWriter();
+    out.string(identity).int64(lastReset).varint(oldestWriter).varint(attempt).bool(attemptLive);
+    out.bool(run != null);
+    if (run != null) {
+      run.write(out);
+    }
+    conflicts.write(out);
+    windows.write(out);
+    Codecs.writeList(schemaChanges, out, out::varint);
+    out.varint(sequences.size());
+    sequences.forEach((name, last) -> out.string(name).varint(last));
+    return new LogRecord.Origin(timestamp, empty, retention, out.toArray());
+  }
+
+  private void restore(LogRecord.Origin origin) {
+    var in = new ByteReader(origin.ledger());
+    retention = origin.retention();
+    identity = in.string();
+    lastReset = in.int64();
+    oldestWriter = in.varint();
+    attempt = in.varint();
+    attemptLive = in.bool();
+    run = in.bool() ? Run.read(in) : null;
+    conflicts = Conflicts.read(in);
+    windows = Windows.read(in);
+    schemaChanges.clear();
+    schemaChanges.addAll(Codecs.readList(in, in::varint));
+    sequences.clear();
+    for (int left = in.count(); left > 0; left--) {
+      sequences.put(in.string(), in.varint());
+    }
+  }
+}

@@ -1,0 +1,144 @@
+package reprise.store.kv;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.model.TableDigests;
+
+/**
+ * The store's ledger and rows in one thread, with no log and no network: every future is complete
+ * on return. Its one caller is told of every window, and rosters stay empty. It has no clock, so
+ * windows open at time 0 and a planted slowdown does nothing.
+ */
+public final class MemoryStore implements Storage, StoreAdmin {
+  private static final int COMMITS_PER_COLLECTION = 1024;
+
+  private final VersionedRows rows = new VersionedRows((_, _) -> true);
+  private final Ledger ledger = new Ledger(rows::apply);
+  private final OpenSnapshots open = new OpenSnapshots();
+  private long requests;
+
+  public MemoryStore() {
+    this("memory");
+  }
+
+  public MemoryStore(String identity) {
+    ledger.takeOver(identity);
+  }
+
+  @Override
+  public CompletableFuture<Snapshot> snapshot(@Nullable Ticket ticket) {
+    return answer(
+        () -> {
+          long now = ledger.timestamp();
+          Snapshot taken =
+              ticket == null ? ledger.snapshotAt(now) : ledger.snapshotFor(ticket, now);
+          open.hold(taken.timestamp());
+          return taken;
+        });
+  }
+
+  @Override
+  public void release(Snapshot snapshot) {
+    open.release(snapshot.timestamp());
+  }
+
+  @Override
+  public CompletableFuture<List<byte @Nullable []>> get(
+      Snapshot snapshot, String table, List<byte[]> keys) {
+    return answer(() -> rows.get(snapshot, table, keys));
+  }
+
+  @Override
+  public CompletableFuture<List<Row>> scan(
+      Snapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
+    return answer(() -> rows.scan(snapshot, table, from, to, limit, Long.MAX_VALUE).rows());
+  }
+
+  @Override
+  public CompletableFuture<CommitResult> commit(
+      Snapshot snapshot, WriteSet writes, @Nullable Ticket ticket) {
+    if (++requests % COMMITS_PER_COLLECTION == 0) {
+      ledger.collect(open.oldest(snapshot.timestamp()));
+    }
+    return answer(() -> ledger.commit(snapshot.timestamp(), writes, requests, ticket));
+  }
+
+  @Override
+  public CompletableFuture<Long> nextValues(String sequence, int count) {
+    return answer(() -> ledger.nextValues(sequence, count));
+  }
+
+  @Override
+  public CompletableFuture<String> identity() {
+    return answer(ledger::identity);
+  }
+
+  @Override
+  public CompletableFuture<TableDigests> digests(Snapshot snapshot) {
+    return answer(
+        () ->
+            new TableDigests(
+                rows.digest(snapshot.timestamp(), VersionedRows.Cursor.START, Long.MAX_VALUE)
+                    .found()));
+  }
+
+  @Override
+  public CompletableFuture<Snapshot> openWindow(String folder) {
+    return answer(() -> ledger.openWindow(folder, 0));
+  }
+
+  @Override
+  public CompletableFuture<ClosedWindow> closeWindow(String folder) {
+    return answer(() -> ledger.closeWindow(folder));
+  }
+
+  @Override
+  public CompletableFuture<Done> unpin(String folder) {
+    return perform(() -> ledger.unpin(folder));
+  }
+
+  @Override
+  public CompletableFuture<Done> reset() {
+    return perform(() -> ledger.reset(++requests));
+  }
+
+  @Override
+  public CompletableFuture<Done> load(String table, List<Row> loaded) {
+    return perform(() -> ledger.load(RowPage.of(table, loaded)));
+  }
+
+  @Override
+  public CompletableFuture<Long> beginAttempt(String run, boolean first, String fault) {
+    return answer(() -> ledger.beginAttempt(run, first, fault));
+  }
+
+  @Override
+  public CompletableFuture<Done> forgetBelow(long attempt, long position) {
+    return perform(() -> ledger.forgetBelow(attempt, position));
+  }
+
+  @Override
+  public CompletableFuture<Long> endRun(String run) {
+    return answer(() -> ledger.endRun(run));
+  }
+
+  private static CompletableFuture<Done> perform(Runnable work) {
+    return answer(
+        () -> {
+          work.run();
+          return Done.DONE;
+        });
+  }
+
+  private static <T> CompletableFuture<T> answer(Supplier<T> work) {
+    try {
+      return CompletableFuture.completedFuture(work.get());
+    } catch (Failure failure) {
+      return CompletableFuture.failedFuture(failure);
+    }
+  }
+}

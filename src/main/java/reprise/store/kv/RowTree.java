@@ -1,0 +1,99 @@
+package reprise.store.kv;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One table's rows between two clearings, in key order: a sorted list of leaves. */
+final class RowTree {
+  /** A leaf that holds more than this is split, unless it is a single row. */
+  static final int LEAF_BYTES = 32 << 10;
+
+  private final List<Leaf> leaves = new ArrayList<>(List.of(new Leaf(new byte[0], 0)));
+  private final LongArrayList lowHeads = LongArrayList.of(Long.MIN_VALUE);
+
+  /** Takes rows in key order, until it returns false. */
+  interface Visitor {
+    boolean visit(Leaf leaf, int slot);
+  }
+
+  Leaf leafFor(byte[] key, long head) {
+    return leaves.get(indexOf(key, head));
+  }
+
+  /** Visits the rows from a key on, and returns whether it reached the end. */
+  boolean walk(byte[] from, Visitor visitor) {
+    long head = Leaf.head(from);
+    int first = indexOf(from, head);
+    int found = leaves.get(first).find(from, head);
+    int slot = found < 0 ? ~found : found;
+    for (int index = first; index < leaves.size(); index++, slot = 0) {
+      for (Leaf leaf = leaves.get(index); slot < leaf.rows(); slot++) {
+        if (!visitor.visit(leaf, slot)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** Adds a row's newest version, and returns the leaf that took it. */
+  Leaf put(
+      byte[] key, long timestamp, byte @Nullable [] value, Retention retention, byte[] scratch) {
+    long head = Leaf.head(key);
+    int size = Leaf.sizeOf(key, value);
+    while (true) {
+      int index = indexOf(key, head);
+      Leaf leaf = leaves.get(index);
+      int found = leaf.find(key, head);
+      if (found == ~Leaf.MAX_ROWS) {
+        // Keys that arrive in order leave full leaves behind them.
+        byte[] last = leaf.key(Leaf.MAX_ROWS - 1);
+        int capacity = Leaf.withSlack(Math.min(leaf.bytes(), LEAF_BYTES));
+        insert(index + 1, new Leaf(Arrays.copyOf(last, last.length + 1), capacity));
+      } else if (found < 0 && leaf.rows() == Leaf.MAX_ROWS) {
+        insert(index + 1, leaf.split(retention, scratch));
+      } else if (leaf.hasRoomFor(size)) {
+        leaf.put(found, key, timestamp, value);
+        return leaf;
+      } else {
+        leaf.collect(retention, size, scratch);
+        if (leaf.bytes() > LEAF_BYTES && leaf.rows() > 1) {
+          insert(index + 1, leaf.split(retention, scratch));
+        }
+      }
+    }
+  }
+
+  void removeIfEmpty(Leaf leaf) {
+    if (leaf.rows() == 0 && leaf.low.length > 0) {
+      int index = indexOf(leaf.low, Leaf.head(leaf.low));
+      leaves.remove(index);
+      lowHeads.removeLong(index);
+    }
+  }
+
+  private void insert(int index, Leaf leaf) {
+    leaves.add(index, leaf);
+    lowHeads.add(index, Leaf.head(leaf.low));
+  }
+
+  /** The last leaf whose low bound is not above the key. */
+  private int indexOf(byte[] key, long head) {
+    long[] heads = lowHeads.elements();
+    int from = 0;
+    int to = lowHeads.size() - 1;
+    while (from < to) {
+      int middle = (from + to + 1) >>> 1;
+      if (heads[middle] < head
+          || (heads[middle] == head && Arrays.compareUnsigned(leaves.get(middle).low, key) <= 0)) {
+        from = middle;
+      } else {
+        to = middle - 1;
+      }
+    }
+    return from;
+  }
+}

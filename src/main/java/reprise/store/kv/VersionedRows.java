@@ -1,0 +1,336 @@
+package reprise.store.kv;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+import reprise.model.ByteWriter;
+import reprise.model.Failure;
+import reprise.model.TableDigests.Digest;
+
+/**
+ * One partition of the rows, with every version that a snapshot may still read. It applies the log
+ * in order. A leaf drops its old versions when it runs out of room, so most writes leave no work.
+ */
+public final class VersionedRows {
+  private static final byte[] FIRST_KEY = {};
+  private static final int SWEEPS_PER_HORIZON = 2048;
+
+  private final BiPredicate<String, byte[]> holds;
+
+  /** Each table's trees, by the timestamp of the clearing that began them. */
+  private final Map<String, NavigableMap<Long, RowTree>> tables = new HashMap<>();
+
+  private final NavigableSet<String> names = new TreeSet<>();
+  private final ArrayDeque<Sweep> sweeps = new ArrayDeque<>();
+  private final ArrayDeque<Clearing> clearings = new ArrayDeque<>();
+  private final byte[] scratch = new byte[2 * RowTree.LEAF_BYTES];
+  private Retention retention = Retention.EVERYTHING;
+  private long timestamp;
+
+  /** A leaf that may never fill up again, and has garbage once the horizon reaches {@code due}. */
+  private record Sweep(RowTree tree, Leaf leaf, long due) {}
+
+  private record Clearing(NavigableMap<Long, RowTree> trees, long timestamp) {}
+
+  /** A place in a walk over all tables. */
+  public record Cursor(String table, long clearedAt, byte[] key) {
+    public static final Cursor START = new Cursor("", 0, FIRST_KEY);
+  }
+
+  /** A step of such a walk. {@code next} is null after the last. */
+  public record Step<T>(T found, @Nullable Cursor next) {}
+
+  /** {@code cut} tells that a limit ended the scan, so that more rows may follow. */
+  public record Scanned(List<Row> rows, boolean cut) {}
+
+  /** {@code holds} says which tables' keys belong to this partition. */
+  public VersionedRows(BiPredicate<String, byte[]> holds) {
+    this.holds = holds;
+  }
+
+  /** That of the last commit applied. */
+  public long timestamp() {
+    return timestamp;
+  }
+
+  public void apply(LogRecord record) {
+    switch (record) {
+      case LogRecord.Committed commit ->
+          commit.writes().tables().forEach(writes -> write(writes, commit.timestamp()));
+      case LogRecord.Loaded load -> {
+        String table = load.rows().table();
+        RowTree tree = trees(table).lastEntry().getValue();
+        load.rows().forEach((key, _, value) -> put(table, tree, key, load.timestamp(), value));
+      }
+      case LogRecord.Origin origin -> {
+        if (origin.empty()) {
+          tables.clear();
+          names.clear();
+          sweeps.clear();
+          clearings.clear();
+        }
+        retain(origin.retention());
+      }
+      case LogRecord.Horizon horizon -> retain(horizon.retention());
+      default -> {}
+    }
+    if (record instanceof LogRecord.Timed timed) {
+      timestamp = timed.timestamp();
+    }
+  }
+
+  /** Adds versions that {@link #image} gave. They must all come before any later commit. */
+  public void restore(RowPage page) {
+    RowTree tree = treeSince(page.table(), page.clearedAt());
+    page.forEach((key, written, value) -> put(page.table(), tree, key, written, value));
+  }
+
+  public List<byte @Nullable []> get(Snapshot snapshot, String table, List<byte[]> keys) {
+    RowTree tree = readable(snapshot.timestamp(), table);
+    var values = new ArrayList<byte @Nullable []>(keys.size());
+    for (byte[] key : keys) {
+      long head = Leaf.head(key);
+      Leaf leaf = tree == null ? null : tree.leafFor(key, head);
+      int slot = leaf == null ? -1 : leaf.find(key, head);
+      values.add(leaf == null || slot < 0 ? null : read(snapshot, table, leaf, slot, false));
+    }
+    return values;
+  }
+
+  /** Stops at {@code limit} rows, or once they take {@code maxBytes}. */
+  public Scanned scan(
+      Snapshot snapshot,
+      String table,
+      byte[] from,
+      byte @Nullable [] to,
+      int limit,
+      long maxBytes) {
+    RowTree tree = readable(snapshot.timestamp(), table);
+    var rows = new ArrayList<Row>();
+    long[] bytes = {0};
+    if (tree != null && limit > 0) {
+      tree.walk(
+          from,
+          (leaf, slot) -> {
+            if (to != null && leaf.compare(slot, to) >= 0) {
+              return false;
+            }
+            byte[] value = read(snapshot, table, leaf, slot, true);
+            if (value != null) {
+              byte[] key = leaf.key(slot);
+              rows.add(new Row(key, value));
+              bytes[0] += key.length + value.length;
+            }
+            return rows.size() < limit && bytes[0] < maxBytes;
+          });
+    }
+    return new Scanned(rows, rows.size() >= limit || bytes[0] >= maxBytes);
+  }
+
+  /** Digests about {@code budget} rows from a cursor on. Join the steps with {@link #addUp}. */
+  public Step<SortedMap<String, Digest>> digest(long snapshot, Cursor from, long budget) {
+    checkNotTooOld(snapshot);
+    var found = new TreeMap<String, Digest>();
+    var digester = new Digester(snapshot, budget);
+    for (String table : names.tailSet(from.table(), true)) {
+      RowTree tree = readable(snapshot, table);
+      digester.rows = 0;
+      digester.sum = 0;
+      if (tree != null) {
+        tree.walk(table.equals(from.table()) ? from.key() : FIRST_KEY, digester);
+      }
+      if (digester.rows > 0) {
+        found.put(table, new Digest(digester.rows, digester.sum));
+      }
+      if (digester.stoppedAt != null) {
+        return new Step<>(found, new Cursor(table, 0, digester.stoppedAt));
+      }
+    }
+    return new Step<>(found, null);
+  }
+
+  public static void addUp(SortedMap<String, Digest> total, SortedMap<String, Digest> part) {
+    part.forEach(
+        (table, digest) ->
+            total.merge(
+                table, digest, (a, b) -> new Digest(a.rows() + b.rows(), a.sum() + b.sum())));
+  }
+
+  /** About {@code maxBytes} of the kept versions up to a timestamp, for a checkpoint. */
+  public Step<List<RowPage>> image(long upTo, Cursor from, int maxBytes) {
+    var pages = new ArrayList<RowPage>();
+    int room = maxBytes;
+    for (String table : names.tailSet(from.table(), true)) {
+      long since = table.equals(from.table()) ? from.clearedAt() : 0;
+      for (var tree : trees(table).subMap(since, true, upTo, true).entrySet()) {
+        boolean resumed = table.equals(from.table()) && tree.getKey() == from.clearedAt();
+        var imager = new Imager(upTo, room);
+        tree.getValue().walk(resumed ? from.key() : FIRST_KEY, imager);
+        pages.add(new RowPage(table, tree.getKey(), imager.out.toArray()));
+        room -= imager.out.size();
+        if (imager.stoppedAt != null) {
+          return new Step<>(pages, new Cursor(table, tree.getKey(), imager.stoppedAt));
+        }
+      }
+    }
+    return new Step<>(pages, null);
+  }
+
+  static Failure tooOld() {
+    return Failure.failed("snapshot too old: the store no longer keeps the rows that it saw");
+  }
+
+  private void checkNotTooOld(long snapshot) {
+    if (snapshot < retention.horizon()) {
+      throw tooOld();
+    }
+  }
+
+  private @Nullable RowTree readable(long snapshot, String table) {
+    checkNotTooOld(snapshot);
+    NavigableMap<Long, RowTree> trees = tables.get(table);
+    Map.Entry<Long, RowTree> tree = trees == null ? null : trees.floorEntry(snapshot);
+    return tree == null ? null : tree.getValue();
+  }
+
+  private static byte @Nullable [] read(
+      Snapshot snapshot, String table, Leaf leaf, int slot, boolean scanning) {
+    int version = leaf.visible(slot, snapshot.timestamp());
+    PlantedFault fault = snapshot.fault();
+    if (fault != null && version != Leaf.NONE) {
+      byte[] key = leaf.key(slot);
+      long written = leaf.timestamp(version);
+      if (fault.hides(table, key, scanning)) {
+        return null;
+      } else if (fault.readsStale(table, key, written)) {
+        return written > fault.base() ? leaf.value(leaf.previous(version)) : null;
+      }
+    }
+    return leaf.value(version);
+  }
+
+  private void write(WriteSet.TableWrites writes, long at) {
+    RowTree tree =
+        writes.scope() == WriteSet.Scope.CLEAR
+            ? treeSince(writes.table(), at)
+            : trees(writes.table()).lastEntry().getValue();
+    for (WriteSet.Change change : writes.changes()) {
+      put(writes.table(), tree, change.key(), at, change.value());
+    }
+  }
+
+  private void put(String table, RowTree tree, byte[] key, long at, byte @Nullable [] value) {
+    if (holds.test(table, key)) {
+      Leaf leaf = tree.put(key, at, value, retention, scratch);
+      if (!leaf.queued && (value == null || leaf.bytes() > RowTree.LEAF_BYTES)) {
+        leaf.queued = true;
+        sweeps.add(new Sweep(tree, leaf, at));
+      }
+    }
+  }
+
+  private NavigableMap<Long, RowTree> trees(String table) {
+    return tables.computeIfAbsent(
+        table,
+        _ -> {
+          names.add(table);
+          return new TreeMap<>(Map.of(0L, new RowTree()));
+        });
+  }
+
+  private RowTree treeSince(String table, long clearedAt) {
+    NavigableMap<Long, RowTree> trees = trees(table);
+    return trees.computeIfAbsent(
+        clearedAt,
+        _ -> {
+          clearings.add(new Clearing(trees, clearedAt));
+          return new RowTree();
+        });
+  }
+
+  private void retain(Retention next) {
+    retention = next;
+    while (!clearings.isEmpty() && clearings.getFirst().timestamp() <= next.horizon()) {
+      Clearing clearing = clearings.remove();
+      clearing.trees().headMap(clearing.timestamp()).clear();
+    }
+    int budget = Math.min(SWEEPS_PER_HORIZON, sweeps.size());
+    while (budget-- > 0 && sweeps.getFirst().due() <= next.horizon()) {
+      Sweep sweep = sweeps.remove();
+      Leaf leaf = sweep.leaf();
+      leaf.queued = leaf.collect(next, 0, scratch) && !next.oneMore();
+      if (leaf.queued) {
+        sweeps.add(new Sweep(sweep.tree(), leaf, timestamp));
+      } else {
+        sweep.tree().removeIfEmpty(leaf);
+      }
+    }
+  }
+
+  private static final class Digester implements RowTree.Visitor {
+    private final long snapshot;
+    private long budget;
+    long rows;
+    long sum;
+    byte @Nullable [] stoppedAt;
+
+    Digester(long snapshot, long budget) {
+      this.snapshot = snapshot;
+      this.budget = budget;
+    }
+
+    @Override
+    public boolean visit(Leaf leaf, int slot) {
+      if (budget-- <= 0) {
+        stoppedAt = leaf.key(slot);
+        return false;
+      }
+      int version = leaf.visible(slot, snapshot);
+      if (leaf.exists(version)) {
+        rows++;
+        sum += leaf.hash(version);
+      }
+      return true;
+    }
+  }
+
+  private static final class Imager implements RowTree.Visitor {
+    private final long upTo;
+    private final int maxBytes;
+    private final IntArrayList versions = new IntArrayList();
+    final ByteWriter out = new ByteWriter();
+    byte @Nullable [] stoppedAt;
+
+    Imager(long upTo, int maxBytes) {
+      this.upTo = upTo;
+      this.maxBytes = maxBytes;
+    }
+
+    @Override
+    public boolean visit(Leaf leaf, int slot) {
+      byte[] key = leaf.key(slot);
+      if (out.size() >= maxBytes) {
+        stoppedAt = key;
+        return false;
+      }
+      for (int at = leaf.visible(slot, upTo); at != Leaf.NONE; at = leaf.previous(at)) {
+        versions.push(at);
+      }
+      while (!versions.isEmpty()) {
+        int version = versions.popInt();
+        RowPage.pack(out, key, leaf.timestamp(version), leaf.value(version));
+      }
+      return true;
+    }
+  }
+}
