@@ -2,7 +2,9 @@ package reprise.model;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link ByteWriter} wrote. Reading past the end throws a {@link Failure}. */
@@ -94,6 +96,19 @@ public final class ByteReader {
   public String string() {
     int length = smallVarint();
     return new String(buffer, skip(length), length, UTF_8);
+  }
+
+  public <T> T value(Codec<T> codec) {
+    return codec.reader().apply(this);
+  }
+
+  public <T> List<T> list(Codec<T> codec) {
+    int count = count();
+    var items = new ArrayList<T>(count);
+    for (int i = 0; i < count; i++) {
+      items.add(value(codec));
+    }
+    return items;
   }
 
   /** Passes over {@code length} bytes and returns where they start in {@link #array}. */

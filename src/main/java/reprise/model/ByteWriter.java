@@ -6,6 +6,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the binary form that {@link ByteReader} reads. Fixed-width numbers are big-endian. */
@@ -91,6 +92,17 @@ public final class ByteWriter {
 
   public ByteWriter string(String text) {
     return bytes(text.getBytes(UTF_8));
+  }
+
+  public <T> ByteWriter value(T value, Codec<T> codec) {
+    codec.writer().accept(value, this);
+    return this;
+  }
+
+  public <T> ByteWriter list(List<T> items, Codec<T> codec) {
+    varint(items.size());
+    items.forEach(item -> value(item, codec));
+    return this;
   }
 
   /** Overwrites four bytes written earlier, such as a length. */

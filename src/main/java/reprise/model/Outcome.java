@@ -11,6 +11,14 @@ package reprise.model;
  * @param micros how long the database took, timed in the gateway
  */
 public record Outcome(String sqlState, long rowCount, long digest, byte[] sample, long micros) {
+  public static Outcome readFrom(ByteReader in) {
+    return new Outcome(in.string(), in.varint(), in.int64(), in.bytes(), in.varint());
+  }
+
+  public void writeTo(ByteWriter out) {
+    out.string(sqlState).varint(rowCount).int64(digest).bytes(sample).varint(micros);
+  }
+
   public boolean failed() {
     return !sqlState.isEmpty();
   }

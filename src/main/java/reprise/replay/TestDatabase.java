@@ -24,6 +24,9 @@ public interface TestDatabase {
    */
   CompletableFuture<String> beginAttempt(Manifest capture, String run, boolean first, String fault);
 
+  /** Whether a run can go on in a later attempt. If not, a silent gateway is worth waiting for. */
+  boolean canRepeat();
+
   /** Promises that no later attempt will repeat a request below this position. */
   CompletableFuture<Done> forgetBelow(String attempt, long position);
 

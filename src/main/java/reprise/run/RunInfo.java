@@ -16,6 +16,7 @@ public record RunInfo(
     String capture,
     Plan plan,
     Instant started,
+    boolean restore,
     double speed,
     boolean skipIdle,
     boolean unordered,

@@ -21,6 +21,15 @@ public record Timings(
     Histogram readyToSent,
     Histogram behindSchedule) {
 
+  public static Timings none() {
+    return new Timings(List.of(), List.of(), 0, 0, 0, histogram(), histogram());
+  }
+
+  /** Grows as needed, and is exact to one percent. */
+  public static Histogram histogram() {
+    return new Histogram(2);
+  }
+
   /** One statement text's latencies, in production and in the run. */
   public record Shape(String statement, Histogram production, Histogram replay) {}
 

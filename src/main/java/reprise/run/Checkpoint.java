@@ -1,0 +1,46 @@
+package reprise.run;
+
+import java.util.List;
+import reprise.model.Codec;
+
+/**
+ * All that a run needs to go on, as of one moment.
+ *
+ * @param marks one for each lane
+ * @param findings those since the checkpoint before
+ */
+public record Checkpoint(Standing standing, List<Mark> marks, List<Finding> findings) {
+  private static final Codec<Standing> STANDING = Codec.json(Standing.class);
+
+  static final Codec<Checkpoint> CODEC =
+      new Codec<>(
+          (checkpoint, out) ->
+              out.value(checkpoint.standing, STANDING)
+                  .list(checkpoint.marks, Mark.CODEC)
+                  .list(checkpoint.findings, Finding.CODEC),
+          in -> new Checkpoint(in.value(STANDING), in.list(Mark.CODEC), in.list(Finding.CODEC)));
+
+  /**
+   * The run's totals, and where its sessions are.
+   *
+   * @param gateways the names of those that hold the attempt's sessions
+   */
+  public record Standing(
+      String attempt,
+      List<String> gateways,
+      Counts counts,
+      long elapsedMillis,
+      long longestStallMs,
+      int takeovers,
+      int attempts) {}
+
+  /** Every request up to this position has been judged, in every lane. */
+  public long compared() {
+    return marks.stream().mapToLong(Mark::compared).min().orElseThrow();
+  }
+
+  /** No request up to this position is ever repeated, in any lane. */
+  public long settled() {
+    return marks.stream().mapToLong(Mark::settled).min().orElseThrow();
+  }
+}

@@ -1,0 +1,103 @@
+package reprise.run;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import reprise.model.ByteReader;
+import reprise.model.ByteWriter;
+import reprise.model.Codec;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+import reprise.vault.Vault;
+
+/**
+ * One run's blobs in the vault. Each coordinator writes under a term of its own, so that one that
+ * wakes from a pause cannot disturb its successor. Checkpoints form a chain, each naming its
+ * parent.
+ */
+record RunFolder(Env env, Vault vault, String run) {
+  static final String PREFIX = "run/";
+  static final String INFO = "info";
+  static final String TERMS = "term/";
+  static final String CHECKPOINTS = "checkpoint/";
+  static final String TIMINGS = "timings/";
+  static final String RESULTS = "result/";
+
+  private static final int FORMAT = 1;
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  /** A checkpoint and the key of the one before it, which is empty for the first. */
+  record Entry(String parent, Checkpoint checkpoint) {
+    static final Codec<Entry> CODEC =
+        new Codec<>(
+            (entry, out) -> out.string(entry.parent).value(entry.checkpoint, Checkpoint.CODEC),
+            in -> new Entry(in.string(), in.value(Checkpoint.CODEC)));
+  }
+
+  /** Sorts by term, then by sequence. */
+  static String key(String kind, long term, long sequence) {
+    return String.format(Locale.ROOT, "%s%012x/%08x", kind, term, sequence);
+  }
+
+  static long termOf(String key) {
+    return Long.parseLong(key.substring(key.indexOf('/') + 1, key.lastIndexOf('/')), 16);
+  }
+
+  <T> CompletableFuture<Done> put(String key, Codec<T> codec, T value) {
+    return putBytes(key, new ByteWriter().varint(FORMAT).value(value, codec).toArray());
+  }
+
+  /** Makes sure of a blob whose writer may have died before it was confirmed. */
+  CompletableFuture<Done> confirm(String key) {
+    return getBytes(key).thenCompose(bytes -> putBytes(key, bytes));
+  }
+
+  <T> CompletableFuture<T> get(String key, Codec<T> codec) {
+    return getBytes(key)
+        .thenApply(
+            bytes -> {
+              var in = new ByteReader(bytes);
+              long format = in.varint();
+              if (format != FORMAT) {
+                throw Failure.refused(
+                    "run " + run + " has format " + format + ", which needs a newer Reprise");
+              }
+              return codec.reader().apply(in);
+            });
+  }
+
+  CompletableFuture<List<String>> keys(String kind) {
+    return Futures.retry(env, PATIENCE, () -> vault.keys(PREFIX + run, kind));
+  }
+
+  CompletableFuture<Optional<String>> lastKey(String kind) {
+    return keys(kind)
+        .thenApply(keys -> keys.isEmpty() ? Optional.empty() : Optional.of(keys.getLast()));
+  }
+
+  <T> CompletableFuture<Optional<T>> last(String kind, Codec<T> codec) {
+    return lastKey(kind)
+        .thenCompose(
+            key ->
+                key.isEmpty()
+                    ? completedFuture(Optional.<T>empty())
+                    : get(key.get(), codec).thenApply(Optional::of));
+  }
+
+  private CompletableFuture<Done> putBytes(String key, byte[] bytes) {
+    return Futures.retry(env, PATIENCE, () -> vault.put(PREFIX + run, key, bytes));
+  }
+
+  private CompletableFuture<byte[]> getBytes(String key) {
+    return Futures.retry(env, PATIENCE, () -> vault.get(PREFIX + run, key))
+        .thenApply(
+            found ->
+                found.orElseThrow(() -> Failure.failed("run " + run + " has lost its " + key)));
+  }
+}

@@ -1,0 +1,94 @@
+package reprise.run;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import reprise.model.Codec;
+import reprise.model.Done;
+import reprise.model.Failure;
+
+/** One coordinator's hold on a run: the only writer of its checkpoints, timings and result. */
+public final class RunLog {
+  /** A term's low bits are random, so that two coordinators that start at once differ. */
+  private static final int RANDOM_BITS = 16;
+
+  private final RunFolder folder;
+  private final long term;
+  private String head = "";
+  private long sequence;
+
+  private RunLog(RunFolder folder, long term) {
+    this.folder = folder;
+    this.term = term;
+  }
+
+  /** Takes a term above every earlier one. */
+  static CompletableFuture<RunLog> claim(RunFolder folder) {
+    return folder
+        .lastKey(RunFolder.TERMS)
+        .thenCompose(
+            last -> {
+              long number = (last.map(RunFolder::termOf).orElse(0L) >> RANDOM_BITS) + 1;
+              long term = number << RANDOM_BITS | folder.env().random().nextInt(1 << RANDOM_BITS);
+              return folder
+                  .put(RunFolder.key(RunFolder.TERMS, term, 0), Codec.DONE, Done.DONE)
+                  .thenApply(_ -> new RunLog(folder, term));
+            });
+  }
+
+  public long term() {
+    return term;
+  }
+
+  /** Refused if a later coordinator has claimed the run. */
+  public CompletableFuture<Done> checkCurrent() {
+    return folder
+        .lastKey(RunFolder.TERMS)
+        .thenApply(
+            last -> {
+              if (RunFolder.termOf(last.orElseThrow()) != term) {
+                throw takenOver(folder.run());
+              }
+              return Done.DONE;
+            });
+  }
+
+  public static Failure takenOver(String run) {
+    return Failure.failed("another command has taken over run " + run);
+  }
+
+  /** Finds the last checkpoint, which the next one will follow. Fence its writer first. */
+  public CompletableFuture<Optional<Checkpoint>> recover() {
+    return folder
+        .lastKey(RunFolder.CHECKPOINTS)
+        .thenCompose(
+            last -> {
+              if (last.isEmpty()) {
+                return completedFuture(Optional.empty());
+              }
+              head = last.get();
+              return folder
+                  .confirm(head)
+                  .thenCompose(_ -> folder.get(head, RunFolder.Entry.CODEC))
+                  .thenApply(entry -> Optional.of(entry.checkpoint()));
+            });
+  }
+
+  /** One at a time: a checkpoint must be confirmed before its child is written. */
+  public CompletableFuture<Done> save(Checkpoint checkpoint) {
+    var entry = new RunFolder.Entry(head, checkpoint);
+    head = RunFolder.key(RunFolder.CHECKPOINTS, term, ++sequence);
+    return folder.put(head, RunFolder.Entry.CODEC, entry);
+  }
+
+  /** Saves the timings so far. A coordinator's death loses the samples since the last call. */
+  public CompletableFuture<Done> save(Timings timings) {
+    return folder.put(
+        RunFolder.key(RunFolder.TIMINGS, term, ++sequence), TimingsCodec.CODEC, timings);
+  }
+
+  public CompletableFuture<Done> save(RunResult result) {
+    return folder.put(RunFolder.key(RunFolder.RESULTS, term, 0), Runs.RESULT, result);
+  }
+}

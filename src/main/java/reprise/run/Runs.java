@@ -1,0 +1,180 @@
+package reprise.run;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import reprise.model.Codec;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+import reprise.vault.Vault;
+
+/** The runs in the vault. */
+public final class Runs {
+  static final Codec<RunResult> RESULT = Codec.json(RunResult.class);
+
+  private static final Codec<RunInfo> INFO = Codec.json(RunInfo.class);
+  private static final DateTimeFormatter STAMP =
+      DateTimeFormatter.ofPattern("yyyyMMdd-HHmmss", Locale.ROOT).withZone(ZoneOffset.UTC);
+  private static final int BATCH = 50_000;
+
+  private final Env env;
+  private final Vault vault;
+
+  public Runs(Env env, Vault vault) {
+    this.env = env;
+    this.vault = vault;
+  }
+
+  /** A name that sorts by time. */
+  public String newName(Instant started) {
+    return String.format(
+        Locale.ROOT, "%s-%04x", STAMP.format(started), env.random().nextInt(1 << 16));
+  }
+
+  public CompletableFuture<Done> create(RunInfo info) {
+    return folder(info.run()).put(RunFolder.INFO, INFO, info);
+  }
+
+  public CompletableFuture<RunLog> claim(String run) {
+    return RunLog.claim(folder(run));
+  }
+
+  /** Oldest first. */
+  public CompletableFuture<List<RunInfo>> list() {
+    return vault
+        .folders(RunFolder.PREFIX)
+        .thenCompose(
+            names ->
+                Futures.all(
+                    names.stream()
+                        .map(
+                            name ->
+                                folder(name.substring(RunFolder.PREFIX.length()))
+                                    .last(RunFolder.INFO, INFO))
+                        .toList()))
+        .thenApply(
+            found ->
+                found.stream()
+                    .flatMap(Optional::stream)
+                    .sorted(Comparator.comparing(RunInfo::started))
+                    .toList());
+  }
+
+  /** Bad input if there is no such run. */
+  public CompletableFuture<RunInfo> info(String run) {
+    return folder(run)
+        .last(RunFolder.INFO, INFO)
+        .thenApply(
+            info ->
+                info.orElseThrow(
+                    () ->
+                        Failure.badInput(
+                            "there is no run " + run + "; `reprise runs` lists them")));
+  }
+
+  /** Empty while the run is going, and if its coordinator was killed. */
+  public CompletableFuture<Optional<RunResult>> result(String run) {
+    RunFolder folder = folder(run);
+    return folder
+        .lastKey(RunFolder.TERMS)
+        .thenCompose(
+            term ->
+                term.isEmpty()
+                    ? completedFuture(Optional.empty())
+                    : folder.last(
+                        RunFolder.key(RunFolder.RESULTS, RunFolder.termOf(term.get()), 0), RESULT));
+  }
+
+  public CompletableFuture<Timings> timings(String run) {
+    return folder(run)
+        .last(RunFolder.TIMINGS, TimingsCodec.CODEC)
+        .thenApply(timings -> timings.orElseGet(Timings::none));
+  }
+
+  /** Hands over every finding in request order, a batch at a time, and waits for each batch. */
+  public CompletableFuture<Done> findings(
+      String run, Function<List<Finding>, CompletableFuture<?>> consumer) {
+    RunFolder folder = folder(run);
+    var unordered = new PriorityQueue<Finding>(Comparator.comparingLong(Finding::request));
+    var batch = new ArrayList<Finding>();
+    Function<Long, CompletableFuture<Done>> release =
+        through ->
+            Futures.repeat(
+                () -> {
+                  while (batch.size() < BATCH
+                      && !unordered.isEmpty()
+                      && unordered.element().request() <= through) {
+                    batch.add(unordered.remove());
+                  }
+                  if (batch.isEmpty() || (batch.size() < BATCH && through != Long.MAX_VALUE)) {
+                    return completedFuture(false);
+                  }
+                  List<Finding> full = List.copyOf(batch);
+                  batch.clear();
+                  return consumer.apply(full).thenApply(_ -> true);
+                });
+    return checkpointsWithFindings(folder)
+        .thenCompose(
+            keys ->
+                Futures.forEach(
+                    keys,
+                    1,
+                    key ->
+                        folder
+                            .get(key, RunFolder.Entry.CODEC)
+                            .thenCompose(
+                                entry -> {
+                                  unordered.addAll(entry.checkpoint().findings());
+                                  return release.apply(entry.checkpoint().compared());
+                                })))
+        .thenCompose(_ -> release.apply(Long.MAX_VALUE));
+  }
+
+  public CompletableFuture<Done> delete(String run) {
+    return info(run).thenCompose(_ -> vault.delete(RunFolder.PREFIX + run));
+  }
+
+  /** Walks the chain back to where nothing had been found yet. The keys come oldest first. */
+  private static CompletableFuture<Deque<String>> checkpointsWithFindings(RunFolder folder) {
+    var keys = new ArrayDeque<String>();
+    return folder
+        .lastKey(RunFolder.CHECKPOINTS)
+        .thenCompose(
+            last -> {
+              String[] next = {last.orElse("")};
+              return Futures.repeat(
+                  () ->
+                      next[0].isEmpty()
+                          ? completedFuture(false)
+                          : folder
+                              .get(next[0], RunFolder.Entry.CODEC)
+                              .thenApply(
+                                  entry -> {
+                                    if (!entry.checkpoint().findings().isEmpty()) {
+                                      keys.addFirst(next[0]);
+                                    }
+                                    next[0] = entry.parent();
+                                    return entry.checkpoint().standing().counts().mismatches() > 0;
+                                  }));
+            })
+        .thenApply(_ -> keys);
+  }
+
+  private RunFolder folder(String run) {
+    return new RunFolder(env, vault, run);
+  }
+}
