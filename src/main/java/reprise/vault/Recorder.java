@@ -1,19 +1,152 @@
 package reprise.vault;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import reprise.model.Done;
+import reprise.model.Failure;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
+import reprise.runtime.Futures;
 import reprise.runtime.Node;
 import reprise.runtime.RpcServer;
+import reprise.vault.Protocol.Changes;
+import reprise.vault.Protocol.Checked;
+import reprise.vault.Protocol.Cursor;
+import reprise.vault.Protocol.Holding;
+import reprise.vault.Protocol.Listing;
+import reprise.vault.Protocol.Name;
+import reprise.vault.Protocol.Status;
 
 /** A capture node. */
 public final class Recorder {
-  private Recorder() {}
+  private static final Duration SAVE_MARKS = Duration.ofMillis(500);
+  private static final int CHANGES_AT_ONCE = 4096;
+  private static final int MAX_CHECKS = 64;
+  private static final int READS_PER_CHECK = 2;
+
+  private final BlobStore store;
+  private final Standing standing;
+  private final Repair repair;
+  private int checks;
+
+  private Recorder(Env env, Cluster cluster, Node node) {
+    store = new BlobStore(env);
+    standing = new Standing(env, node.name(), store);
+    List<Remote> peers =
+        Remote.all(env, cluster).stream().filter(peer -> !peer.name.equals(node.name())).toList();
+    repair = new Repair(env, store, standing, peers);
+  }
 
   /** Adds its handlers to {@code control}, and completes once the node may listen. */
   public static CompletableFuture<Done> start(
       Env env, Cluster cluster, Node node, RpcServer control) {
-    throw new UnsupportedOperationException("not built yet");
+    var recorder = new Recorder(env, cluster, node);
+    control
+        .answer(Protocol.PING, _ -> recorder.standing.status())
+        .on(Protocol.PUT, recorder::put)
+        .answer(Protocol.DELETE, recorder::delete)
+        .on(Protocol.GET, recorder::get)
+        .answer(Protocol.KEYS, recorder::keys)
+        .answer(Protocol.FOLDERS, recorder::folders)
+        .on(Protocol.CHECK, recorder::check)
+        .answer(Protocol.CHANGES, recorder::changes);
+    return recorder
+        .store
+        .load()
+        .thenCompose(_ -> recorder.standing.load())
+        .thenApply(
+            done -> {
+              recorder.repair.start();
+              Futures.every(env, SAVE_MARKS, recorder.standing::save);
+              return done;
+            });
+  }
+
+  private CompletableFuture<Status> put(Protocol.Put put) {
+    return Futures.all(
+            put.blobs().stream()
+                .map(
+                    blob ->
+                        store.put(new Name(put.folder(), blob.key()), blob.bytes(), put.durable()))
+                .toList())
+        .thenApply(_ -> standing.status());
+  }
+
+  private Status delete(String folder) {
+    store.delete(folder);
+    return standing.status();
+  }
+
+  private CompletableFuture<Protocol.Copy> get(Name name) {
+    boolean current = standing.isCurrent();
+    return store
+        .read(name)
+        .thenApply(read -> new Protocol.Copy(current, read.holding(), read.bytes()));
+  }
+
+  private Listing keys(Name prefix) {
+    String folder = prefix.folder();
+    return new Listing(
+        standing.isCurrent(),
+        store.keys(folder, prefix.key()),
+        store.isDeleted(folder) ? List.of(folder) : List.of());
+  }
+
+  private Listing folders(String prefix) {
+    return new Listing(standing.isCurrent(), store.folders(prefix), store.deletedFolders(prefix));
+  }
+
+  private CompletableFuture<Checked> check(Protocol.Check check) {
+    if (checks >= MAX_CHECKS) {
+      throw Failure.unreachable("its disk is too far behind");
+    }
+    checks++;
+    boolean current = standing.isCurrent();
+    var holdings = new HashMap<String, Holding>();
+    return Futures.forEach(
+            check.keys(),
+            READS_PER_CHECK,
+            key ->
+                checkOne(new Name(check.folder(), key))
+                    .thenAccept(found -> holdings.put(key, found)))
+        .whenComplete((_, _) -> checks--)
+        .thenApply(
+            _ ->
+                new Checked(
+                    current,
+                    check.keys().stream().map(key -> requireNonNull(holdings.get(key))).toList()));
+  }
+
+  private CompletableFuture<Holding> checkOne(Name name) {
+    return store
+        .read(name)
+        .thenCompose(
+            read ->
+                read.holding() == Holding.GOOD || read.holding() == Holding.DELETED
+                    ? completedFuture(read.holding())
+                    : repair
+                        .copy(name)
+                        .thenCompose(_ -> store.read(name))
+                        .thenApply(
+                            again ->
+                                again.holding().isGood() ? Holding.REPAIRED : again.holding()));
+  }
+
+  private Changes changes(Cursor cursor) {
+    long incarnation = standing.status().incarnation();
+    long after = cursor.incarnation() == incarnation ? cursor.position() : 0;
+    var page = store.changesAfter(after).entrySet().stream().limit(CHANGES_AT_ONCE).toList();
+    long next = page.size() < CHANGES_AT_ONCE ? store.lastChange() : page.getLast().getKey();
+    return new Changes(
+        page.stream().map(Map.Entry::getValue).toList(),
+        new Cursor(incarnation, next),
+        store.lastChange(),
+        standing.marks());
   }
 }

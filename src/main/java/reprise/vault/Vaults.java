@@ -7,7 +7,8 @@ import reprise.runtime.Env;
 public final class Vaults {
   private Vaults() {}
 
+  /** A client for one loop. It opens its connections when it first needs them. */
   public static Vault connect(Env env, Cluster cluster) {
-    throw new UnsupportedOperationException("not built yet");
+    return new RecorderVault(env, cluster);
   }
 }

@@ -1,0 +1,127 @@
+package reprise.vault;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import reprise.model.ByteReader;
+import reprise.model.ByteWriter;
+import reprise.model.Codec;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.model.Hashes;
+import reprise.runtime.Method;
+
+/** What clients and recorders say to a recorder. */
+final class Protocol {
+  static final int RECORDERS = 3;
+  static final int QUORUM = 2;
+
+  /** A blob's full name. */
+  record Name(String folder, String key) {
+    /** The recorder that is asked for it first. */
+    int home() {
+      return Math.floorMod(Hashes.of(Hashes.of(folder), Hashes.of(key)), RECORDERS);
+    }
+
+    @Override
+    public String toString() {
+      return key + " in " + folder;
+    }
+  }
+
+  record Blob(String key, byte[] bytes) {}
+
+  record Put(String folder, boolean durable, List<Blob> blobs) {}
+
+  /**
+   * @param incarnation changes with every start
+   * @param current whether it has caught up since that start
+   */
+  record Status(long incarnation, boolean current) {}
+
+  /** What a recorder has under a name. */
+  enum Holding {
+    GOOD,
+    /** Good now, and copied from a peer for this request. */
+    REPAIRED,
+    /** The blob exists, and this recorder has no good copy. */
+    DAMAGED,
+    ABSENT,
+    DELETED;
+
+    boolean isGood() {
+      return this == GOOD || this == REPAIRED;
+    }
+  }
+
+  /** {@code bytes} is empty unless the holding is good. */
+  record Copy(boolean current, Holding holding, byte[] bytes) {}
+
+  record Listing(boolean current, List<String> names, List<String> deletedFolders) {}
+
+  record Check(String folder, List<String> keys) {}
+
+  record Checked(boolean current, List<Holding> holdings) {}
+
+  /** A durable blob, or with no key a deleted folder. */
+  record Change(String folder, @Nullable String key) {}
+
+  /** A place in the list of changes of one incarnation of a recorder. */
+  record Cursor(long incarnation, long position) {}
+
+  /**
+   * @param end the position of the recorder's latest change
+   * @param marks the highest {@link Standing} mark that it has seen of each recorder and itself
+   */
+  record Changes(List<Change> changes, Cursor next, long end, Map<String, Long> marks) {}
+
+  private static final Codec<Name> NAME =
+      new Codec<>(
+          (name, out) -> out.string(name.folder).string(name.key),
+          in -> new Name(in.string(), in.string()));
+  private static final Codec<Status> STATUS =
+      new Codec<>(
+          (status, out) -> out.int64(status.incarnation).bool(status.current),
+          in -> new Status(in.int64(), in.bool()));
+  private static final Codec<Copy> COPY =
+      new Codec<>(
+          (copy, out) -> out.bool(copy.current).int8(copy.holding.ordinal()).bytes(copy.bytes),
+          in -> new Copy(in.bool(), Holding.values()[in.int8()], in.bytes()));
+
+  static final Method<Done, Status> PING = Method.of("vault.ping", Codec.DONE, STATUS);
+  static final Method<Put, Status> PUT =
+      Method.of("vault.put", new Codec<>(Protocol::writePut, Protocol::readPut), STATUS);
+  static final Method<String, Status> DELETE = Method.of("vault.delete", Codec.STRING, STATUS);
+  static final Method<Name, Copy> GET = Method.of("vault.get", NAME, COPY);
+
+  /** The name's key is a prefix. */
+  static final Method<Name, Listing> KEYS =
+      Method.of("vault.keys", NAME, Codec.json(Listing.class));
+
+  static final Method<String, Listing> FOLDERS =
+      Method.of("vault.folders", Codec.STRING, Codec.json(Listing.class));
+  static final Method<Check, Checked> CHECK =
+      Method.of("vault.check", Codec.json(Check.class), Codec.json(Checked.class));
+  static final Method<Cursor, Changes> CHANGES =
+      Method.of("vault.changes", Codec.json(Cursor.class), Codec.json(Changes.class));
+
+  private Protocol() {}
+
+  static Failure deleted(String folder) {
+    return Failure.refused(folder + " has been deleted");
+  }
+
+  private static void writePut(Put put, ByteWriter out) {
+    out.string(put.folder).bool(put.durable).varint(put.blobs.size());
+    put.blobs.forEach(blob -> out.string(blob.key).bytes(blob.bytes));
+  }
+
+  private static Put readPut(ByteReader in) {
+    var put = new Put(in.string(), in.bool(), new ArrayList<>());
+    for (int left = in.count(); left > 0; left--) {
+      put.blobs.add(new Blob(in.string(), in.bytes()));
+    }
+    return put;
+  }
+}

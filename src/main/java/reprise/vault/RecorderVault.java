@@ -1,0 +1,251 @@
+package reprise.vault;
+
+import static reprise.vault.Protocol.QUORUM;
+import static reprise.vault.Protocol.RECORDERS;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.runtime.Cluster;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+import reprise.runtime.Method;
+import reprise.vault.Protocol.Blob;
+import reprise.vault.Protocol.Checked;
+import reprise.vault.Protocol.Copy;
+import reprise.vault.Protocol.Holding;
+import reprise.vault.Protocol.Listing;
+import reprise.vault.Protocol.Name;
+import reprise.vault.Protocol.Put;
+
+/**
+ * The vault's client. A good copy is believed from any recorder, and absence only from two that
+ * have caught up.
+ */
+final class RecorderVault implements Vault {
+  private static final Duration PATIENCE = Duration.ofSeconds(15);
+  private static final Duration LIST_SILENCE = Duration.ofMillis(200);
+  private static final Duration WRITE_SILENCE = Duration.ofMillis(400);
+  private static final Duration CHECK_SILENCE = Duration.ofSeconds(2);
+  private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(60);
+  private static final int MESSAGE_BYTES = 1 << 20;
+  private static final int MESSAGES_UNDER_WAY = 6;
+  private static final int CHECKED_KEYS = 32;
+
+  private record Batch(int home, List<Blob> blobs) {}
+
+  private final Env env;
+  private final List<Remote> remotes;
+
+  RecorderVault(Env env, Cluster cluster) {
+    this.env = env;
+    remotes = Remote.all(env, cluster);
+  }
+
+  @Override
+  public CompletableFuture<Done> put(String folder, String key, byte[] bytes) {
+    var put = new Put(folder, true, List.of(new Blob(key, bytes)));
+    return patiently(() -> QuorumWrite.run(remotes, Protocol.PUT, put, bytes.length));
+  }
+
+  @Override
+  public CompletableFuture<Done> delete(String folder) {
+    return patiently(() -> QuorumWrite.run(remotes, Protocol.DELETE, folder, 0));
+  }
+
+  /** A blob goes to its home recorder and the next, which is where {@link #get} looks first. */
+  @Override
+  public CompletableFuture<Done> putRecomputable(String folder, Map<String, byte[]> blobs) {
+    var batches = new ArrayList<Batch>();
+    var open = new Batch[RECORDERS];
+    long[] sizes = new long[RECORDERS];
+    new TreeMap<>(blobs)
+        .forEach(
+            (key, bytes) -> {
+              int home = new Name(folder, key).home();
+              if (open[home] == null || sizes[home] + bytes.length > MESSAGE_BYTES) {
+                open[home] = new Batch(home, new ArrayList<>());
+                sizes[home] = 0;
+                batches.add(open[home]);
+              }
+              open[home].blobs.add(new Blob(key, bytes));
+              sizes[home] += bytes.length + key.length();
+            });
+    return Futures.forEach(
+        batches, MESSAGES_UNDER_WAY, batch -> patiently(() -> putTwice(folder, batch)));
+  }
+
+  private CompletableFuture<Done> putTwice(String folder, Batch batch) {
+    var put = new Put(folder, false, batch.blobs);
+    return Round.run(
+            Remote.inTurn(remotes, batch.home),
+            WRITE_SILENCE,
+            remote -> remote.call(Protocol.PUT, put),
+            acks -> QUORUM - acks.size(),
+            _ -> false)
+        .thenApply(
+            round -> {
+              if (round.answers().size() < QUORUM) {
+                throw round.tooFew();
+              }
+              return Done.DONE;
+            });
+  }
+
+  @Override
+  public CompletableFuture<Optional<byte[]>> get(String folder, String key) {
+    var name = new Name(folder, key);
+    return patiently(
+        () ->
+            Round.search(remotes, name, RecorderVault::provenAbsent)
+                .thenApply(round -> found(name, round)));
+  }
+
+  private static Optional<byte[]> found(Name name, Round<Copy> round) {
+    List<Copy> copies = round.answers();
+    if (copies.stream().anyMatch(copy -> copy.holding() == Holding.DELETED)) {
+      return Optional.empty();
+    }
+    if (!copies.isEmpty() && copies.getLast().holding().isGood()) {
+      return Optional.of(copies.getLast().bytes());
+    }
+    if (provenAbsent(copies)) {
+      return Optional.empty();
+    }
+    if (copies.size() == RECORDERS && copies.stream().allMatch(Copy::current)) {
+      throw Failure.refused("no good copy is left of " + name);
+    }
+    throw round.tooFew();
+  }
+
+  private static boolean provenAbsent(List<Copy> copies) {
+    return copies.stream().anyMatch(copy -> copy.holding() == Holding.DELETED)
+        || copies.stream()
+                .filter(copy -> copy.current() && copy.holding() == Holding.ABSENT)
+                .count()
+            >= QUORUM;
+  }
+
+  @Override
+  public CompletableFuture<List<String>> keys(String folder, String prefix) {
+    return list(Protocol.KEYS, new Name(folder, prefix))
+        .thenApply(all -> all.deletedFolders().isEmpty() ? all.names() : List.of());
+  }
+
+  @Override
+  public CompletableFuture<List<String>> folders(String prefix) {
+    return list(Protocol.FOLDERS, prefix)
+        .thenApply(
+            all -> {
+              var deleted = new HashSet<>(all.deletedFolders());
+              return all.names().stream().filter(name -> !deleted.contains(name)).toList();
+            });
+  }
+
+  /** The union of the recorders' listings. */
+  private <Q> CompletableFuture<Listing> list(Method<Q, Listing> method, Q request) {
+    return gather(
+            LIST_SILENCE,
+            remote -> remote.call(method, request),
+            listings -> listings.stream().filter(Listing::current).count() >= QUORUM)
+        .thenApply(
+            listings ->
+                new Listing(
+                    true,
+                    listings.stream()
+                        .flatMap(one -> one.names().stream())
+                        .sorted()
+                        .distinct()
+                        .toList(),
+                    listings.stream().flatMap(one -> one.deletedFolders().stream()).toList()));
+  }
+
+  @Override
+  public CompletableFuture<List<Copies>> verify(String folder, List<String> keys) {
+    Copies[] results = new Copies[keys.size()];
+    List<Integer> starts =
+        IntStream.iterate(0, at -> at < keys.size(), at -> at + CHECKED_KEYS).boxed().toList();
+    return Futures.forEach(
+            starts,
+            MESSAGES_UNDER_WAY,
+            start ->
+                check(folder, keys.subList(start, Math.min(keys.size(), start + CHECKED_KEYS)))
+                    .thenAccept(some -> System.arraycopy(some, 0, results, start, some.length)))
+        .thenApply(_ -> List.of(results));
+  }
+
+  private CompletableFuture<Copies[]> check(String folder, List<String> keys) {
+    var check = new Protocol.Check(folder, keys);
+    return gather(
+            CHECK_SILENCE,
+            remote -> remote.call(Protocol.CHECK, check, CHECK_TIMEOUT),
+            answers ->
+                IntStream.range(0, keys.size()).allMatch(at -> isSettled(copies(answers, at))))
+        .thenApply(
+            answers ->
+                IntStream.range(0, keys.size())
+                    .mapToObj(at -> tally(keys.get(at), copies(answers, at)))
+                    .toArray(Copies[]::new));
+  }
+
+  private static List<Copy> copies(List<Checked> answers, int index) {
+    return answers.stream()
+        .map(answer -> new Copy(answer.current(), answer.holdings().get(index), new byte[0]))
+        .toList();
+  }
+
+  /** Whether the blob is known to have two good copies, or none. */
+  private static boolean isSettled(List<Copy> copies) {
+    if (copies.stream().anyMatch(copy -> copy.holding().isGood())) {
+      return tally("", copies).good() >= QUORUM;
+    }
+    return copies.size() == RECORDERS || provenAbsent(copies);
+  }
+
+  private static Copies tally(String key, List<Copy> copies) {
+    return new Copies(
+        key,
+        (int) copies.stream().filter(copy -> copy.current() && copy.holding().isGood()).count(),
+        (int) copies.stream().filter(copy -> copy.holding() == Holding.REPAIRED).count());
+  }
+
+  /** Hears every healthy recorder, and the others too if that is not enough. */
+  private <R> CompletableFuture<List<R>> gather(
+      Duration silence, Function<Remote, CompletableFuture<R>> ask, Predicate<List<R>> enough) {
+    return patiently(
+        () -> {
+          long now = env.nanoTime();
+          int healthy = (int) remotes.stream().filter(remote -> remote.isHealthy(now)).count();
+          return Round.run(
+                  Remote.inTurn(remotes, 0),
+                  silence,
+                  ask,
+                  answers ->
+                      Math.max(
+                          Math.max(healthy, QUORUM) - answers.size(), enough.test(answers) ? 0 : 1),
+                  enough)
+              .thenApply(
+                  round -> {
+                    if (!enough.test(round.answers())) {
+                      throw round.tooFew();
+                    }
+                    return round.answers();
+                  });
+        });
+  }
+
+  private <T> CompletableFuture<T> patiently(Supplier<CompletableFuture<T>> attempt) {
+    return Futures.retry(env, PATIENCE, attempt);
+  }
+}
