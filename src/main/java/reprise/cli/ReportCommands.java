@@ -1,10 +1,132 @@
 package reprise.cli;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import reprise.model.Failure;
+import reprise.model.Json;
+import reprise.report.Comparison;
+import reprise.report.Reports;
+import reprise.report.TerminalText;
+import reprise.run.RunResult.Verdict;
+import reprise.vault.Vaults;
+import tools.jackson.core.json.JsonWriteFeature;
+import tools.jackson.databind.ObjectWriter;
+import tools.jackson.databind.node.ObjectNode;
 
-/** The top-level commands of one area. */
+/** The commands that read a run. */
 final class ReportCommands {
-  static final List<Class<?>> ALL = List.of();
+  static final List<Class<?>> ALL =
+      List.of(Mismatches.class, Explain.class, Report.class, Compare.class);
 
   private ReportCommands() {}
+
+  abstract static class ReadsRuns extends ClusterCommand {
+    @Option(
+        names = "--no-values",
+        description = "Leave out parameters, literals, rows and error messages.")
+    boolean noValues;
+
+    static Reports reports(Context context) {
+      return new Reports(
+          context.env(), context.cluster(), Vaults.connect(context.env(), context.cluster()));
+    }
+
+    static Reply reply(int exitCode, Reports.Written<?> written) {
+      ObjectNode json = Json.MAPPER.valueToTree(written.content());
+      json.put("report", written.html().toString());
+      return new Reply(exitCode, json, written.text() + "\nReport: " + written.html());
+    }
+  }
+
+  @Command(name = "mismatches", description = "Print every mismatch of a run, as JSON Lines.")
+  static final class Mismatches extends ReadsRuns {
+    @Parameters(paramLabel = "RUN")
+    String run;
+
+    @Override
+    CompletableFuture<Reply> run(Context context) {
+      // Some terminals obey control characters beyond ASCII, which JSON lets through.
+      ObjectWriter json = Json.MAPPER.writer().with(JsonWriteFeature.ESCAPE_NON_ASCII);
+      return reports(context)
+          .mismatches(
+              run, !noValues, line -> context.out().print(json.writeValueAsString(line) + "\n"))
+          .thenApply(_ -> new Reply(0, "", ""));
+    }
+  }
+
+  @Command(name = "explain", description = "Show one request, its results and its predecessors.")
+  static final class Explain extends ReadsRuns {
+    @Parameters(index = "0", paramLabel = "RUN")
+    String run;
+
+    @Parameters(index = "1", paramLabel = "REQUEST", description = "The request's ID.")
+    long request;
+
+    @Override
+    CompletableFuture<Reply> run(Context context) {
+      return reports(context)
+          .explain(run, request, !noValues)
+          .thenApply(found -> new Reply(0, found, TerminalText.of(found).stripTrailing()));
+    }
+  }
+
+  @Command(name = "report", description = "Write a run's report as HTML, JSON and JUnit XML.")
+  static final class Report extends ReadsRuns {
+    @Parameters(paramLabel = "RUN")
+    String run;
+
+    @Override
+    CompletableFuture<Reply> run(Context context) {
+      return reports(context)
+          .write(run, !noValues, context.progress())
+          .thenApply(written -> reply(0, written));
+    }
+  }
+
+  @Command(name = "compare", description = "Find the statements whose speed differs between runs.")
+  static final class Compare extends ReadsRuns {
+    @Parameters(index = "0", paramLabel = "RUN_A", description = "The run to compare against.")
+    String runA;
+
+    @Parameters(index = "1", paramLabel = "RUN_B")
+    String runB;
+
+    @Option(
+        names = "--threshold",
+        paramLabel = "PERCENT",
+        description = "Exit with 1 if a statement is slower in B by more than this.")
+    @Nullable Double threshold;
+
+    @Option(
+        names = "--noise",
+        paramLabel = "PERCENT",
+        description =
+            "The largest change, shared by all statements, to put down to a busy machine."
+                + " Default: ${DEFAULT-VALUE}.")
+    double noise = 50;
+
+    @Override
+    CompletableFuture<Reply> run(Context context) {
+      if (!(noise >= 0) || (threshold != null && !(threshold >= 0))) {
+        throw Failure.badInput("--threshold and --noise take a percentage of 0 or more");
+      }
+      return reports(context)
+          .compare(runA, runB, noise, !noValues)
+          .thenApply(written -> reply(verdict(written.content()).exitCode, written));
+    }
+
+    private Verdict verdict(Comparison comparison) {
+      if (threshold == null) {
+        return Verdict.CONSISTENT;
+      }
+      if (comparison.compared() == 0) {
+        return Verdict.INCONCLUSIVE;
+      }
+      return comparison.slowerThan(threshold) ? Verdict.REGRESSIONS : Verdict.CONSISTENT;
+    }
+  }
 }

@@ -1,0 +1,68 @@
+package reprise.report;
+
+import java.util.List;
+import reprise.run.RunResult.Verdict;
+
+/**
+ * Run B's speed against run A's. A ratio above 1 means that B is slower.
+ *
+ * @param version of this format
+ * @param overallRatio that of the typical statement
+ * @param compared the statement shapes that ran often enough in both runs to be judged
+ * @param slower ranked by total time, as is {@code faster}
+ */
+public record Comparison(
+    int version,
+    Side a,
+    Side b,
+    double overallRatio,
+    int compared,
+    List<Change> slower,
+    List<Change> faster) {
+  static final int VERSION = 1;
+
+  /** One of the two runs. */
+  public record Side(
+      String run,
+      String capture,
+      String pace,
+      Verdict verdict,
+      long requests,
+      long mismatches,
+      double seconds,
+      Speed.Limit limit,
+      List<Speed.Point> timeline) {}
+
+  /**
+   * A statement whose latency changed by more than noise.
+   *
+   * @param ratio of its typical latency, with the part of the overall ratio that counts as noise
+   *     taken out
+   * @param lostMicros what that ratio adds to its total time in run A
+   */
+  public record Change(
+      String statement, double ratio, long lostMicros, Speed.Latency a, Speed.Latency b) {}
+
+  public String headline() {
+    if (compared == 0) {
+      return "no statement ran often enough in both to be judged.";
+    }
+    String shapes = Words.count(compared, "statement", "statements");
+    return slower.isEmpty() && faster.isEmpty()
+        ? "none of " + shapes + " changed by more than noise."
+        : "of " + shapes + ", " + slower.size() + " slower and " + faster.size() + " faster.";
+  }
+
+  public String overall() {
+    return "The typical statement's latency changed by "
+        + Words.change(overallRatio)
+        + "."
+        + (a.pace.equals(b.pace) ? "" : " The runs were paced differently, which changes latency.")
+        + (a.capture.equals(b.capture) ? "" : " The runs replayed different captures.");
+  }
+
+  /** Whether a statement is slower by more than this many percent. */
+  public boolean slowerThan(double percent) {
+    return slower.stream().anyMatch(change -> change.ratio > 1 + percent / 100);
+  }
+}

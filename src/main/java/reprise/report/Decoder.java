@@ -1,0 +1,102 @@
+package reprise.report;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import reprise.model.ByteReader;
+import reprise.model.Call;
+import reprise.model.Outcome;
+import reprise.model.Statement;
+import reprise.pgtypes.Display;
+import reprise.pgwire.Fields;
+import reprise.plan.Trace;
+import reprise.sqltext.Lexer;
+import reprise.sqltext.Template;
+import reprise.sqltext.Token;
+
+/**
+ * Turns what was captured into text. All of it passes through here on its way to a report.
+ *
+ * @param values false to leave out parameters, literals, comments, rows and error messages
+ */
+record Decoder(boolean values) {
+  Mismatch mismatch(Trace trace, @Nullable Outcome actual, @Nullable Long cause) {
+    Call call = trace.request().call();
+    Statement statement = call.statement();
+    String shape = sql(statement.text());
+    return new Mismatch(
+        trace.id(),
+        trace.request().session(),
+        values ? Template.splice(statement, call.arguments()) : shape,
+        shape,
+        values && !statement.inline()
+            ? texts(call.arguments(), statement.parameterFormats(), statement.parameterTypes())
+            : List.of(),
+        trace.request().check(),
+        result(statement, trace.request().outcome()),
+        actual == null ? null : result(statement, actual),
+        trace.path().stream().map(Trace.Hop::id).toList(),
+        trace.fromBase(),
+        cause,
+        trace.path().stream()
+            .map(hop -> new Trace.Hop(hop.id(), hop.session(), sql(hop.statement())))
+            .toList());
+  }
+
+  /** A shape, no longer than a report keeps it. */
+  String label(String text) {
+    return Words.cut(sql(text), Words.KEPT_LENGTH);
+  }
+
+  /** Even a shape can hold values: a prepared statement's constants, or a comment. */
+  private String sql(String text) {
+    if (values) {
+      return text;
+    }
+    var masked = new StringBuilder();
+    int end = 0;
+    for (Token token : Lexer.tokens(text)) {
+      masked.append(token.start() > end && end > 0 ? " " : "");
+      masked.append(
+          switch (token.kind()) {
+            case NUMBER, STRING, PREFIXED, UNTERMINATED -> "?";
+            case WORD, QUOTED_NAME, PARAMETER, SYMBOL -> token.text();
+          });
+      end = token.end();
+    }
+    return masked.toString();
+  }
+
+  private Result result(Statement statement, Outcome outcome) {
+    if (outcome.failed()) {
+      String message = values ? new String(outcome.sample(), UTF_8) : null;
+      return new Result(outcome.sqlState(), message, 0, List.of());
+    }
+    var rows = new ArrayList<List<@Nullable String>>();
+    for (var in = new ByteReader(outcome.sample()); values && in.hasMore(); ) {
+      rows.add(texts(Fields.values(in), statement.resultFormats(), statement.columnTypes()));
+    }
+    return new Result(null, null, outcome.rowCount(), rows);
+  }
+
+  private static List<@Nullable String> texts(
+      List<byte @Nullable []> values, List<Integer> formats, List<Integer> types) {
+    var texts = new ArrayList<@Nullable String>(values.size());
+    for (int i = 0; i < values.size(); i++) {
+      byte[] value = values.get(i);
+      // The test database may return more columns than production did.
+      boolean binary =
+          (formats.size() == 1 || i < formats.size()) && Statement.isBinary(formats, i);
+      if (value == null) {
+        texts.add(null);
+      } else if (binary) {
+        texts.add(Display.binary(i < types.size() ? types.get(i) : 0, value));
+      } else {
+        texts.add(new String(value, UTF_8));
+      }
+    }
+    return texts;
+  }
+}

@@ -1,0 +1,55 @@
+package reprise.report;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Request;
+import reprise.plan.Trace;
+
+/**
+ * A request with its results and its path: a line of {@code mismatches}, or what {@code explain}
+ * prints.
+ *
+ * @param statement the SQL as the client sent it
+ * @param shape the SQL with placeholders for its values
+ * @param parameters those that were sent apart from the SQL; null is SQL's NULL
+ * @param actual null if the run has no finding for the request
+ * @param cause the first cause that it follows from, which may be the request itself; null in
+ *     {@code explain}, which looks at no other request
+ */
+public record Mismatch(
+    long request,
+    long session,
+    String statement,
+    String shape,
+    List<@Nullable String> parameters,
+    Request.Check check,
+    Result expected,
+    @Nullable Result actual,
+    List<Long> path,
+    boolean fromBase,
+    @Nullable Long cause,
+    @JsonIgnore List<Trace.Hop> hops) {
+  private static final int EXAMPLE_ROWS = 10;
+  private static final int EXAMPLE_PARAMETERS = 50;
+
+  /** As a report keeps it: with long texts cut, and few rows. */
+  Mismatch asExample() {
+    return new Mismatch(
+        request,
+        session,
+        Words.cut(statement, Words.KEPT_LENGTH),
+        Words.cut(shape, Words.KEPT_LENGTH),
+        parameters.stream()
+            .limit(EXAMPLE_PARAMETERS)
+            .<@Nullable String>map(value -> value == null ? null : Words.cut(value, 200))
+            .toList(),
+        check,
+        expected.withFirstRows(EXAMPLE_ROWS),
+        actual == null ? null : actual.withFirstRows(EXAMPLE_ROWS),
+        path,
+        fromBase,
+        cause,
+        hops);
+  }
+}

@@ -1,0 +1,103 @@
+package reprise.report;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import reprise.capture.CaptureSource.Caveat;
+import reprise.run.RunResult.FinalState;
+import reprise.run.RunResult.Verdict;
+
+/**
+ * All that is reported of one run: the content of {@code report.json}, and what the other outputs
+ * are drawn from. {@code captured = requests + notReplayed}, and {@code requests = matched +
+ * mismatches + undecidable + interrupted}.
+ *
+ * @param version of this format
+ * @param reason why the run is inconclusive, or empty
+ * @param pace how the run was paced, in words
+ * @param fault what {@code --inject} planted, or empty
+ * @param values false if parameters, literals, rows and error messages are left out
+ */
+public record Report(
+    int version,
+    String run,
+    String capture,
+    Verdict verdict,
+    String reason,
+    Instant started,
+    String pace,
+    String fault,
+    boolean values,
+    long captured,
+    long notReplayed,
+    long requests,
+    long matched,
+    long mismatches,
+    long undecidable,
+    long interrupted,
+    long reads,
+    long readsCompared,
+    FinalState finalState,
+    List<String> differingTables,
+    double seconds,
+    long longestStallMs,
+    int takeovers,
+    int attempts,
+    List<Group> firstCauses,
+    List<Group> knockOns,
+    List<ErrorChange> errors,
+    List<Caveat> caveats,
+    Speed speed) {
+  static final int VERSION = 1;
+
+  /** The mismatches of one statement shape. */
+  public record Group(String statement, long count, long firstRequest, List<Mismatch> examples) {
+    public static long total(List<Group> groups) {
+      return groups.stream().mapToLong(Group::count).sum();
+    }
+  }
+
+  /** Requests of one shape whose SQLSTATE differs in the same way. Success is an empty one. */
+  public record ErrorChange(
+      Kind kind, String statement, String expected, String actual, long count, long firstRequest) {
+    /** Which side failed: the replay, production, or both in different ways. */
+    public enum Kind {
+      NEW,
+      VANISHED,
+      CHANGED
+    }
+  }
+
+  /** The verdict's grounds, in a sentence. */
+  public String headline() {
+    return switch (verdict) {
+      case CONSISTENT ->
+          undecidable == 0
+              ? "Every read returned what it did in production, and the final state is equal."
+              : "Every request that could be judged matched, and the final state is equal. "
+                  + Words.count(undecidable)
+                  + " could not be judged.";
+      case REGRESSIONS -> regressions();
+      case REFUSED, INCONCLUSIVE -> Words.visible(reason);
+    };
+  }
+
+  private String regressions() {
+    String requestsPart =
+        mismatches == 0
+            ? "Every compared request matched."
+            : Words.count(mismatches, "request", "requests")
+                + " did not return what production did, from "
+                + Words.count(Group.total(firstCauses), "first cause.", "first causes.");
+    return differingTables.isEmpty()
+        ? requestsPart
+        : requestsPart
+            + " The final state of "
+            + Words.count(differingTables.size(), "table", "tables")
+            + " differs.";
+  }
+
+  Stream<Mismatch> firstCauseExamples() {
+    return firstCauses.stream().flatMap(group -> group.examples().stream());
+  }
+}

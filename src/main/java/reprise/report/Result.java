@@ -1,0 +1,32 @@
+package reprise.report;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a request returned, as text.
+ *
+ * @param sqlState the error's code, or null on success
+ * @param message the error's message, or null on success and when values are left out
+ * @param rowCount rows returned, or affected by a statement that returns none
+ * @param rows the first rows, as far as they were kept; null is SQL's NULL
+ */
+public record Result(
+    @Nullable String sqlState,
+    @Nullable String message,
+    long rowCount,
+    List<List<@Nullable String>> rows) {
+
+  /** The row count or the error, in a few words. */
+  public String summary() {
+    if (sqlState == null) {
+      return Words.count(rowCount, "row", "rows");
+    }
+    return Words.visible("error " + sqlState + (message == null ? "" : ": " + message));
+  }
+
+  Result withFirstRows(int limit) {
+    return new Result(
+        sqlState, message, rowCount, List.copyOf(rows.subList(0, Math.min(limit, rows.size()))));
+  }
+}

@@ -1,0 +1,124 @@
+package reprise.report;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.HdrHistogram.Histogram;
+import reprise.run.Timings;
+
+/**
+ * A run's speed, in figures. Durations are in microseconds.
+ *
+ * @param statements ranked by the time gained or lost against production
+ * @param timeline at most {@link #MAX_POINTS} points, evenly spaced
+ * @param limit what kept the run from going faster
+ */
+public record Speed(
+    List<Shape> statements,
+    List<Point> timeline,
+    long databaseMicros,
+    long graphMicros,
+    long replayerMicros,
+    Latency readyToSent,
+    Latency behindSchedule,
+    Limit limit) {
+  static final int MAX_POINTS = 600;
+
+  /** A paced run kept its pace if 99% of its requests were less late than this. */
+  private static final long ON_TIME_MICROS = 100_000;
+
+  /** A distribution of durations, in brief. */
+  public record Latency(
+      long count,
+      long p50Micros,
+      long p99Micros,
+      long p999Micros,
+      long maxMicros,
+      long totalMicros) {
+    public static Latency of(Histogram micros) {
+      return new Latency(
+          micros.getTotalCount(),
+          micros.getValueAtPercentile(50),
+          micros.getValueAtPercentile(99),
+          micros.getValueAtPercentile(99.9),
+          micros.getMaxValue(),
+          Math.round(micros.getMean() * (double) micros.getTotalCount()));
+    }
+  }
+
+  /** One statement shape. {@code lostMicros} is negative where the run gained time. */
+  public record Shape(String statement, Latency production, Latency replay, long lostMicros) {}
+
+  /** A stretch of the run: its mean rate, the mean of its seconds' p50, and their worst p99. */
+  public record Point(long second, long requestsPerSecond, long p50Micros, long p99Micros) {}
+
+  /** What bounded a run's rate. */
+  public enum Limit {
+    PACE("The run kept the pace that it was given."),
+    DATABASE("The test database was the limit, with the order that the graph asks for."),
+    REPLAYER(
+        "The replayer was the limit: requests waited longer for it than for the test database. Do"
+            + " not judge the database's throughput by this run.");
+
+    public final String sentence;
+
+    Limit(String sentence) {
+      this.sentence = sentence;
+    }
+  }
+
+  static Speed of(Timings timings, UnaryOperator<String> shapeText) {
+    return new Speed(
+        timings.shapes().stream()
+            .map(shape -> shape(shapeText.apply(shape.statement()), shape))
+            .sorted(
+                Comparator.comparingLong((Shape shape) -> -Math.abs(shape.lostMicros))
+                    .thenComparing(Shape::statement))
+            .toList(),
+        thin(timings.timeline()),
+        timings.databaseMicros(),
+        timings.graphMicros(),
+        timings.replayerMicros(),
+        Latency.of(timings.readyToSent()),
+        Latency.of(timings.behindSchedule()),
+        limit(timings));
+  }
+
+  static Limit limit(Timings timings) {
+    Histogram behind = timings.behindSchedule();
+    if (behind.getTotalCount() > 0 && behind.getValueAtPercentile(99) < ON_TIME_MICROS) {
+      return Limit.PACE;
+    }
+    return timings.replayerMicros() > timings.databaseMicros() ? Limit.REPLAYER : Limit.DATABASE;
+  }
+
+  private static Shape shape(String statement, Timings.Shape shape) {
+    Latency production = Latency.of(shape.production());
+    Latency replay = Latency.of(shape.replay());
+    return new Shape(statement, production, replay, replay.totalMicros - production.totalMicros);
+  }
+
+  /** Seconds in which nothing finished count as zero, so that a stall shows. */
+  static List<Point> thin(List<Timings.Second> seconds) {
+    long end = seconds.stream().mapToLong(second -> second.second() + 1).max().orElse(0);
+    long width = Math.max(1, Math.ceilDiv(end, MAX_POINTS));
+    int points = (int) Math.ceilDiv(end, width);
+    long[] requests = new long[points];
+    long[] weightedP50 = new long[points];
+    long[] p99 = new long[points];
+    for (Timings.Second second : seconds) {
+      int at = (int) (second.second() / width);
+      requests[at] += second.requests();
+      weightedP50[at] += second.p50Micros() * second.requests();
+      p99[at] = Math.max(p99[at], second.p99Micros());
+    }
+    var timeline = new ArrayList<Point>();
+    for (int at = 0; at < points; at++) {
+      long rate = requests[at] / Math.min(width, end - at * width);
+      timeline.add(
+          new Point(at * width, rate, weightedP50[at] / Math.max(1, requests[at]), p99[at]));
+    }
+    return timeline;
+  }
+}

@@ -1,0 +1,176 @@
+package reprise.report;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import reprise.plan.Trace;
+
+/** Reports as plain lines. Captured text cannot move the cursor or start a line of its own. */
+public final class TerminalText {
+  private static final int SHOWN_MISMATCHES = 3;
+  private static final int SHOWN_ROWS = 3;
+  private static final int SHOWN_NAMES = 10;
+  private static final int WIDTH = 160;
+
+  private TerminalText() {}
+
+  static String of(Report report) {
+    var out = new StringBuilder();
+    line(out, "%s: %s", report.verdict(), report.headline());
+    line(
+        out,
+        "Run %s replayed %,d of %,d requests in %.1f s: %,d matched, %,d mismatched, %,d"
+            + " undecidable, %,d interrupted.",
+        report.run(),
+        report.requests(),
+        report.captured(),
+        report.seconds(),
+        report.matched(),
+        report.mismatches(),
+        report.undecidable(),
+        report.interrupted());
+    line(
+        out,
+        "Reads compared: %,d of %,d. Final state: %s%s.",
+        report.readsCompared(),
+        report.reads(),
+        Words.lower(report.finalState()),
+        report.differingTables().isEmpty() ? "" : " in " + names(report.differingTables()));
+    report.caveats().stream()
+        .limit(SHOWN_NAMES)
+        .forEach(
+            it -> line(out, "Undecidable (%,d): %s", it.requests(), Words.visible(it.reason())));
+    if (report.speed().limit() == Speed.Limit.REPLAYER) {
+      line(out, "%s", Speed.Limit.REPLAYER.sentence);
+    }
+    report
+        .firstCauseExamples()
+        .sorted(Comparator.comparingLong(Mismatch::request))
+        .limit(SHOWN_MISMATCHES)
+        .forEach(mismatch -> out.append('\n').append(brief(mismatch)));
+    if (report.mismatches() > 0) {
+      line(out, "%nEvery mismatch: reprise mismatches %s", report.run());
+      line(out, "One in full:    reprise explain %s REQUEST", report.run());
+    }
+    return out.toString();
+  }
+
+  /** A mismatch in a few lines. */
+  static String brief(Mismatch mismatch) {
+    StringBuilder out = describe(mismatch, SHOWN_ROWS, WIDTH);
+    String path =
+        PathDrawing.of(mismatch).stops().stream()
+            .map(stop -> stop.skipped() > 0 ? "…" : Long.toString(stop.id()))
+            .collect(joining(" -> "));
+    line(out, "  path:     %s%s", mismatch.fromBase() ? "base -> " : "", path);
+    return out.toString();
+  }
+
+  /** All that is known of a request. */
+  public static String of(Mismatch mismatch) {
+    StringBuilder out = describe(mismatch, Integer.MAX_VALUE, Integer.MAX_VALUE);
+    line(
+        out,
+        mismatch.fromBase()
+            ? "  path, from the base, since no captured commit changed what it read:"
+            : "  path, from the last commit on what it read:");
+    for (Trace.Hop hop : mismatch.hops()) {
+      line(out, "    %12d  %s", hop.id(), PathDrawing.caption(hop, WIDTH));
+    }
+    return out.toString();
+  }
+
+  public static String of(Comparison comparison) {
+    var out = new StringBuilder();
+    line(
+        out,
+        "Run %s against run %s: %s",
+        comparison.b().run(),
+        comparison.a().run(),
+        comparison.headline());
+    line(out, "%s", comparison.overall());
+    changes(out, "Slower", comparison.slower());
+    changes(out, "Faster", comparison.faster());
+    return out.toString();
+  }
+
+  private static void changes(StringBuilder out, String title, List<Comparison.Change> changes) {
+    if (!changes.isEmpty()) {
+      line(out, "%n%s, by total time:", title);
+    }
+    for (Comparison.Change change : changes.subList(0, Math.min(changes.size(), 2 * SHOWN_NAMES))) {
+      line(
+          out,
+          "  %6s %10s  %s",
+          Words.change(change.ratio()),
+          Words.signedDuration((double) change.lostMicros()),
+          Words.label(change.statement(), WIDTH));
+    }
+  }
+
+  private static StringBuilder describe(Mismatch mismatch, int rows, int width) {
+    var out = new StringBuilder();
+    line(
+        out,
+        "Request %d, session %d: %s",
+        mismatch.request(),
+        mismatch.session(),
+        judgement(mismatch));
+    line(out, "  %s", Words.visible(Words.cut(mismatch.statement(), width)));
+    if (!mismatch.parameters().isEmpty()) {
+      line(out, "  with:     %s", row(mismatch.parameters(), width));
+    }
+    result(out, "expected:", mismatch.expected(), rows, width);
+    if (mismatch.actual() != null) {
+      result(out, "actual:  ", mismatch.actual(), rows, width);
+    }
+    return out;
+  }
+
+  private static String judgement(Mismatch mismatch) {
+    Long cause = mismatch.cause();
+    if (cause != null) {
+      return cause == mismatch.request() ? "a first cause" : "a knock-on effect of " + cause;
+    }
+    return switch (mismatch.check()) {
+      case EXACT, ROW_COUNT -> mismatch.actual() == null ? "no mismatch was found" : "a mismatch";
+      case INTERRUPTED -> "interrupted in production, so not compared";
+      case UNDECIDABLE -> "undecidable";
+    };
+  }
+
+  private static void result(StringBuilder out, String name, Result result, int rows, int width) {
+    List<List<@Nullable String>> shown = result.withFirstRows(rows).rows();
+    line(
+        out,
+        "  %s %s%s",
+        name,
+        Words.cut(result.summary(), width),
+        shown.isEmpty() || shown.size() == result.rowCount() ? "" : ", starting with");
+    for (List<@Nullable String> row : shown) {
+      line(out, "            %s", row(row, width));
+    }
+  }
+
+  /** Values are quoted, so that NULL differs from {@code 'NULL'} and from an empty string. */
+  static String row(List<@Nullable String> values, int width) {
+    String row =
+        values.stream()
+            .map(value -> value == null ? "NULL" : "'" + value.replace("'", "''") + "'")
+            .collect(joining(", "));
+    return Words.visible(Words.cut(row, width));
+  }
+
+  static String names(List<String> tables) {
+    return tables.stream().limit(SHOWN_NAMES).map(Words::visible).collect(joining(", "))
+        + (tables.size() > SHOWN_NAMES ? " and " + (tables.size() - SHOWN_NAMES) + " more" : "");
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod")
+  private static void line(StringBuilder out, String format, Object... arguments) {
+    out.append(String.format(Locale.ROOT, format, arguments)).append('\n');
+  }
+}

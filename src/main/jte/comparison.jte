@@ -1,0 +1,29 @@
+@import java.util.List
+@import reprise.report.*
+@param Comparison comparison
+@template.page(title = "Reprise: " + comparison.b().run() + " against " + comparison.a().run(), body = @`
+<header class="${comparison.compared() == 0 ? "inconclusive" : comparison.slower().isEmpty() ? "consistent" : "regressions"}">
+  <h1>${comparison.compared() == 0 ? "inconclusive" : comparison.slower().isEmpty() ? "no slower" : "slower"}</h1>
+  <p>Run <b>${comparison.b().run()}</b> (B) against run <b>${comparison.a().run()}</b> (A): ${comparison.headline()}</p>
+  <p class="note">${comparison.overall()}</p>
+</header>
+<table class="figures">
+  <tr><th class="text">Run</th><th class="text">Capture</th><th class="text">Pace</th><th>Verdict</th><th>Requests</th><th>Mismatches</th><th>Took</th><th>Limit</th></tr>
+  @for(Comparison.Side side : List.of(comparison.a(), comparison.b()))
+    <tr>
+      <td class="text">${side.run()}</td>
+      <td class="text">${side.capture()}</td>
+      <td class="text">${side.pace()}</td>
+      <td>${Words.lower(side.verdict())}</td>
+      <td>${Words.count(side.requests())}</td>
+      <td>${Words.count(side.mismatches())}</td>
+      <td>${Words.duration(side.seconds() * 1e6)}</td>
+      <td>${Words.lower(side.limit())}</td>
+    </tr>
+  @endfor
+</table>
+@template.changes("Slower", comparison.slower())
+@template.changes("Faster", comparison.faster())
+<h2>Over time</h2>
+@template.charts(List.of(new HtmlPage.Series("A ", comparison.a().timeline()), new HtmlPage.Series("B ", comparison.b().timeline())))
+`)

@@ -1,0 +1,34 @@
+@import java.util.List
+@import reprise.report.*
+@param Speed speed
+!{long total = speed.databaseMicros() + speed.graphMicros() + speed.replayerMicros();}
+<h2>Speed</h2>
+<p class="${speed.limit() == Speed.Limit.REPLAYER ? "warning" : "plain"}">${speed.limit().sentence}</p>
+<div class="bar">
+  <div class="database" style="width: ${HtmlPage.percent(speed.databaseMicros(), total)}"></div>
+  <div class="graph" style="width: ${HtmlPage.percent(speed.graphMicros(), total)}"></div>
+  <div class="replayer" style="width: ${HtmlPage.percent(speed.replayerMicros(), total)}"></div>
+</div>
+<p class="note">
+  Summed over all requests:
+  <span class="key database"></span>in the database ${Words.duration(speed.databaseMicros())}
+  <span class="key graph"></span>waiting on the graph ${Words.duration(speed.graphMicros())}
+  <span class="key replayer"></span>in the replayer ${Words.duration(speed.replayerMicros())}
+  <br>From ready to sent: p99 ${Words.duration(speed.readyToSent().p99Micros())}, at most ${Words.duration(speed.readyToSent().maxMicros())}.
+  @if(speed.behindSchedule().count() > 0)
+    Behind schedule: p99 ${Words.duration(speed.behindSchedule().p99Micros())}, at most ${Words.duration(speed.behindSchedule().maxMicros())}.
+  @endif
+</p>
+@template.charts(List.of(new HtmlPage.Series("", speed.timeline())))
+<h2>Statements <span>by time lost or gained, production → replay</span></h2>
+<table class="figures">
+  <tr><th class="text">Statement</th><th>Count</th><th>p50</th><th>p99</th><th>Total</th><th>Change</th></tr>
+  @for(Speed.Shape shape : HtmlPage.first(speed.statements()))
+    <tr>
+      <td class="text"><code>${Words.label(shape.statement(), 200)}</code></td>
+      @template.latencies(shape.production(), shape.replay())
+      <td class="${shape.lostMicros() > 0 ? "bad" : "good"}">${Words.signedDuration(shape.lostMicros())}</td>
+    </tr>
+  @endfor
+</table>
+@template.more(speed.statements().size())
