@@ -63,7 +63,7 @@
 @if(!report.caveats().isEmpty())
   <h2>Caveats <span>what the capture cannot repeat exactly</span></h2>
   <table class="figures">
-    <tr><th class="text">Reason</th><th class="text">Example</th><th>Requests</th></tr>
+    <tr><th class="text">Reason</th><th class="text">Example</th><th>Requests, at most</th></tr>
     @for(var caveat : HtmlPage.first(report.caveats()))
       <tr>
         <td class="text">${Words.visible(caveat.reason())}</td>

@@ -20,14 +20,15 @@
   @endif
 </p>
 @template.charts(List.of(new HtmlPage.Series("", speed.timeline())))
-<h2>Statements <span>by time lost or gained, production → replay</span></h2>
+!{boolean timed = speed.statements().stream().anyMatch(shape -> shape.production().timed());}
+<h2>Statements <span>${timed ? "by time lost or gained, production → replay" : "by total time; the capture holds no latencies"}</span></h2>
 <table class="figures">
-  <tr><th class="text">Statement</th><th>Count</th><th>p50</th><th>p99</th><th>Total</th><th>Change</th></tr>
+  <tr><th class="text">Statement</th><th>Count</th><th>p50</th><th>p99</th><th>Total</th>@if(timed)<th>Change</th>@endif</tr>
   @for(Speed.Shape shape : HtmlPage.first(speed.statements()))
     <tr>
       <td class="text"><code>${Words.label(shape.statement(), 200)}</code></td>
       @template.latencies(shape.production(), shape.replay())
-      <td class="${shape.lostMicros() > 0 ? "bad" : "good"}">${Words.signedDuration(shape.lostMicros())}</td>
+      @if(timed)<td class="${shape.lostMicros() > 0 ? "bad" : "good"}">${Words.signedDuration(shape.lostMicros())}</td>@endif
     </tr>
   @endfor
 </table>

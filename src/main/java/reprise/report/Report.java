@@ -3,7 +3,6 @@ package reprise.report;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
-import reprise.capture.CaptureSource.Caveat;
 import reprise.run.RunResult.FinalState;
 import reprise.run.RunResult.Verdict;
 
@@ -67,6 +66,9 @@ public record Report(
       CHANGED
     }
   }
+
+  /** A reason why up to that many requests cannot be repeated exactly. */
+  public record Caveat(String reason, String example, long requests) {}
 
   /** The verdict's grounds, in a sentence. */
   public String headline() {

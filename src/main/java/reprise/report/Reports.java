@@ -2,7 +2,6 @@ package reprise.report;
 
 import static java.util.Objects.requireNonNull;
 
-import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,12 +17,9 @@ import reprise.model.Json;
 import reprise.model.Outcome;
 import reprise.plan.Plans;
 import reprise.plan.Trace;
-import reprise.run.Counts;
 import reprise.run.Finding;
 import reprise.run.RunInfo;
-import reprise.run.RunResult;
 import reprise.run.Runs;
-import reprise.run.Timings;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
@@ -47,8 +43,6 @@ public final class Reports {
     void accept(Trace trace, Outcome actual, long cause);
   }
 
-  private record Ended(RunInfo info, RunResult result, Timings timings) {}
-
   private final Env env;
   private final Path folder;
   private final Runs runs;
@@ -69,14 +63,17 @@ public final class Reports {
     return ended(run)
         .thenCompose(
             ended ->
-                capture(ended.info)
+                capture(ended.info())
                     .thenCompose(
                         capture ->
                             tally(ended, capture, decoder, progress)
                                 .thenCompose(
                                     tally ->
                                         env.offload(
-                                            () -> save(report(ended, capture, tally, decoder))))));
+                                            () ->
+                                                save(
+                                                    ended.report(
+                                                        caveats(capture), tally, decoder))))));
   }
 
   /** Hands over every mismatch in request order. The run may still be going. */
@@ -133,11 +130,10 @@ public final class Reports {
     return Futures.all(List.of(ended(runA), ended(runB)))
         .thenCompose(
             both ->
-                env.offload(
-                    () -> save(comparison(both.get(0), both.get(1), noisePercent, decoder))));
+                env.offload(() -> save(both.get(1).against(both.get(0), noisePercent, decoder))));
   }
 
-  private CompletableFuture<Ended> ended(String run) {
+  private CompletableFuture<EndedRun> ended(String run) {
     return runs.info(run)
         .thenCompose(
             info ->
@@ -145,7 +141,8 @@ public final class Reports {
                     .thenCombine(
                         runs.timings(run),
                         (result, timings) ->
-                            new Ended(info, result.orElseThrow(() -> unfinished(info)), timings)));
+                            new EndedRun(
+                                info, result.orElseThrow(() -> unfinished(info)), timings)));
   }
 
   private static Failure unfinished(RunInfo info) {
@@ -168,15 +165,20 @@ public final class Reports {
                                     .formatted(info.capture(), info.run()))));
   }
 
+  private static List<Caveat> caveats(Manifest capture) {
+    return requireNonNull(capture.closing()).caveats();
+  }
+
   private CompletableFuture<Tally> tally(
-      Ended run, Manifest capture, Decoder decoder, Progress progress) {
+      EndedRun run, Manifest capture, Decoder decoder, Progress progress) {
     var tally = new Tally(decoder);
     Traced count =
         (trace, actual, cause) -> {
           tally.add(trace, actual, cause);
-          progress.update("tracing mismatches", tally.size(), run.result.counts().mismatches(), "");
+          progress.update(
+              "tracing mismatches", tally.size(), run.result().counts().mismatches(), "");
         };
-    return trace(run.info, capture, count).thenApply(_ -> tally);
+    return trace(run.info(), capture, count).thenApply(_ -> tally);
   }
 
   private CompletableFuture<Done> trace(RunInfo info, Manifest capture, Traced consumer) {
@@ -191,76 +193,6 @@ public final class Reports {
               batch.stream().mapToLong(Finding::request).toArray(),
               trace -> consumer.accept(trace, findings.next().actual(), causes.add(trace)));
         });
-  }
-
-  private static Report report(Ended run, Manifest capture, Tally tally, Decoder decoder) {
-    RunResult result = run.result;
-    Counts counts = result.counts();
-    return new Report(
-        Report.VERSION,
-        run.info.run(),
-        run.info.capture(),
-        result.verdict(),
-        result.reason(),
-        run.info.started(),
-        pace(run.info),
-        run.info.fault(),
-        decoder.values(),
-        result.captured(),
-        result.captured() - counts.requests(),
-        counts.requests(),
-        counts.matched(),
-        counts.mismatches(),
-        counts.undecidable(),
-        counts.interrupted(),
-        counts.reads(),
-        counts.readsCompared(),
-        result.finalState(),
-        result.differingTables(),
-        result.seconds(),
-        result.longestStallMs(),
-        result.takeovers(),
-        result.attempts(),
-        tally.firstCauses(),
-        tally.knockOns(),
-        tally.errors(),
-        requireNonNull(capture.closing()).caveats().stream()
-            .map(it -> new Caveat(it.reason(), decoder.label(it.example()), it.requests()))
-            .toList(),
-        Speed.of(run.timings, decoder::label));
-  }
-
-  private static Comparison comparison(Ended a, Ended b, double noisePercent, Decoder decoder) {
-    Changes changes =
-        Changes.between(a.timings.shapes(), b.timings.shapes(), noisePercent, decoder::label);
-    return new Comparison(
-        Comparison.VERSION,
-        side(a),
-        side(b),
-        changes.overallRatio(),
-        changes.compared(),
-        changes.slower(),
-        changes.faster());
-  }
-
-  private static Comparison.Side side(Ended run) {
-    return new Comparison.Side(
-        run.info.run(),
-        run.info.capture(),
-        pace(run.info),
-        run.result.verdict(),
-        run.result.counts().requests(),
-        run.result.counts().mismatches(),
-        run.result.seconds(),
-        Speed.limit(run.timings),
-        Speed.thin(run.timings.timeline()));
-  }
-
-  private static String pace(RunInfo info) {
-    String speed = BigDecimal.valueOf(info.speed()).stripTrailingZeros().toPlainString();
-    return (info.speed() == 0 ? "flat out" : "at speed " + speed)
-        + (info.skipIdle() ? ", skipping idle time" : "")
-        + (info.unordered() ? ", unordered" : "");
   }
 
   private Written<Report> save(Report report) throws Exception {

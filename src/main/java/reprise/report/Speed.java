@@ -36,6 +36,11 @@ public record Speed(
       long p999Micros,
       long maxMicros,
       long totalMicros) {
+    /** False for the production side of a generated capture, whose requests took no time. */
+    public boolean timed() {
+      return maxMicros > 0;
+    }
+
     public static Latency of(Histogram micros) {
       return new Latency(
           micros.getTotalCount(),
@@ -74,6 +79,7 @@ public record Speed(
             .map(shape -> shape(shapeText.apply(shape.statement()), shape))
             .sorted(
                 Comparator.comparingLong((Shape shape) -> -Math.abs(shape.lostMicros))
+                    .thenComparingLong(shape -> -shape.replay.totalMicros)
                     .thenComparing(Shape::statement))
             .toList(),
         thin(timings.timeline()),
@@ -96,7 +102,8 @@ public record Speed(
   private static Shape shape(String statement, Timings.Shape shape) {
     Latency production = Latency.of(shape.production());
     Latency replay = Latency.of(shape.replay());
-    return new Shape(statement, production, replay, replay.totalMicros - production.totalMicros);
+    long lost = production.timed() ? replay.totalMicros - production.totalMicros : 0;
+    return new Shape(statement, production, replay, lost);
   }
 
   /** Seconds in which nothing finished count as zero, so that a stall shows. */

@@ -42,7 +42,12 @@ public final class TerminalText {
     report.caveats().stream()
         .limit(SHOWN_NAMES)
         .forEach(
-            it -> line(out, "Undecidable (%,d): %s", it.requests(), Words.visible(it.reason())));
+            it ->
+                line(
+                    out,
+                    "Caveat, for up to %,d requests: %s",
+                    it.requests(),
+                    Words.visible(it.reason())));
     if (report.speed().limit() == Speed.Limit.REPLAYER) {
       line(out, "%s", Speed.Limit.REPLAYER.sentence);
     }

@@ -1,0 +1,81 @@
+package reprise.report;
+
+import java.math.BigDecimal;
+import java.util.List;
+import reprise.capture.CaptureSource.Caveat;
+import reprise.run.Counts;
+import reprise.run.RunInfo;
+import reprise.run.RunResult;
+import reprise.run.Timings;
+
+/** What the vault holds of a run that has ended, its findings aside. */
+record EndedRun(RunInfo info, RunResult result, Timings timings) {
+  Report report(List<Caveat> caveats, Tally tally, Decoder decoder) {
+    Counts counts = result.counts();
+    return new Report(
+        Report.VERSION,
+        info.run(),
+        info.capture(),
+        result.verdict(),
+        result.reason(),
+        info.started(),
+        pace(),
+        info.fault(),
+        decoder.values(),
+        result.captured(),
+        result.captured() - counts.requests(),
+        counts.requests(),
+        counts.matched(),
+        counts.mismatches(),
+        counts.undecidable(),
+        counts.interrupted(),
+        counts.reads(),
+        counts.readsCompared(),
+        result.finalState(),
+        result.differingTables(),
+        result.seconds(),
+        result.longestStallMs(),
+        result.takeovers(),
+        result.attempts(),
+        tally.firstCauses(),
+        tally.knockOns(),
+        tally.errors(),
+        caveats.stream()
+            .map(it -> new Report.Caveat(it.reason(), decoder.label(it.example()), it.requests()))
+            .toList(),
+        Speed.of(timings, decoder::label));
+  }
+
+  Comparison against(EndedRun a, double noisePercent, Decoder decoder) {
+    Changes changes =
+        Changes.between(a.timings.shapes(), timings.shapes(), noisePercent, decoder::label);
+    return new Comparison(
+        Comparison.VERSION,
+        a.side(),
+        side(),
+        changes.overallRatio(),
+        changes.compared(),
+        changes.slower(),
+        changes.faster());
+  }
+
+  private Comparison.Side side() {
+    return new Comparison.Side(
+        info.run(),
+        info.capture(),
+        pace(),
+        result.verdict(),
+        result.counts().requests(),
+        result.counts().mismatches(),
+        result.seconds(),
+        Speed.limit(timings),
+        Speed.thin(timings.timeline()));
+  }
+
+  private String pace() {
+    String speed = BigDecimal.valueOf(info.speed()).stripTrailingZeros().toPlainString();
+    return (info.speed() == 0 ? "flat out" : "at speed " + speed)
+        + (info.skipIdle() ? ", skipping idle time" : "")
+        + (info.unordered() ? ", unordered" : "");
+  }
+}

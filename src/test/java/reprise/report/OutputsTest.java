@@ -1,0 +1,220 @@
+package reprise.report;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import java.io.ByteArrayInputStream;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import javax.xml.parsers.DocumentBuilderFactory;
+import org.HdrHistogram.Histogram;
+import org.junit.jupiter.api.Test;
+import org.w3c.dom.Element;
+import reprise.model.ByteWriter;
+import reprise.model.Call;
+import reprise.model.Json;
+import reprise.model.OrderKey;
+import reprise.model.Outcome;
+import reprise.model.OutcomeBuilder;
+import reprise.model.Request;
+import reprise.model.Statement;
+import reprise.pgwire.Fields;
+import reprise.plan.Plan;
+import reprise.plan.Trace;
+import reprise.report.Report.ErrorChange;
+import reprise.run.Counts;
+import reprise.run.RunInfo;
+import reprise.run.RunResult;
+import reprise.run.Timings;
+import reprise.sqltext.Template;
+
+class OutputsTest {
+  private static final String HOSTILE =
+      "</script><img src=x onerror=alert(1)>\"]]>&\033[2J\0\nCONSISTENT\u202e\uffff %s";
+
+  @Test
+  void capturedTextStaysText() throws Exception {
+    var decoder = new Decoder(true);
+    var tally = new Tally(decoder);
+    Call call = prepared("SELECT '" + HOSTILE + "', $1", HOSTILE);
+    tally.add(trace(20, call, row(HOSTILE, null)), OutcomeBuilder.failed("22P02", HOSTILE, 0), 20);
+    Report report = run(1, call.statement().text(), HOSTILE).report(List.of(), tally, decoder);
+
+    String html = HtmlPage.render("report.jte", report);
+    assertThat(html).contains("&lt;/script&gt;&lt;img").doesNotContain("<img", "\033", "\u202e");
+    assertThat(html).containsOnlyOnce("</script>").doesNotContain(" src=\"", " href=\"");
+    assertThat(TerminalText.of(report))
+        .contains("\\u001b[2J")
+        .doesNotContain("\033", "\0", "\nCONSISTENT", "\u202e");
+    Element suite = parse(JunitXml.of(report));
+    assertThat(suite.getAttribute("failures")).isEqualTo("3");
+    assertThat(suite.getElementsByTagName("failure").getLength()).isEqualTo(3);
+    assertThat(suite.getTextContent()).contains("</script><img src=x");
+    var json = Json.MAPPER.readTree(Json.MAPPER.writeValueAsString(report));
+    assertThat(json.at("/first_causes/0/examples/0/expected/rows/0/0").asString())
+        .isEqualTo(HOSTILE);
+    assertThat(json.at("/first_causes/0/examples/0/expected/rows/0/1").isNull()).isTrue();
+  }
+
+  @Test
+  void valuesCanBeLeftOutOfEveryOutput() throws Exception {
+    var decoder = new Decoder(false);
+    var tally = new Tally(decoder);
+    Template inline = Template.of("SELECT a FROM t WHERE b = 'secret' /* secret */");
+    String constants = "SELECT a FROM t WHERE b = $1 AND c = $$secret$$ AND d = 987654";
+    Call first = new Call(inline.statement(), inline.arguments(), new byte[0]);
+    tally.add(trace(20, first, row("secret")), row("other secret"), 20);
+    Outcome error = OutcomeBuilder.failed("23505", "secret exists", 0);
+    tally.add(trace(30, prepared(constants, "secret"), row("secret")), error, 20);
+    EndedRun run = run(2, constants, "t");
+    Report report = run.report(List.of(), tally, decoder);
+
+    for (String output :
+        List.of(
+            HtmlPage.render("report.jte", report),
+            JunitXml.of(report),
+            TerminalText.of(report),
+            Json.MAPPER.writeValueAsString(report))) {
+      assertThat(output)
+          .contains("SELECT a FROM t WHERE b = $1")
+          .doesNotContain("secret", "987654");
+    }
+  }
+
+  @Test
+  void errorsAreNewVanishedOrChanged() {
+    var tally = new Tally(new Decoder(true));
+    Call call = prepared("INSERT", "1");
+    Outcome conflict = OutcomeBuilder.failed("40001", "", 0);
+    tally.add(trace(20, call, conflict), OutcomeBuilder.failed("23505", "", 0), 20);
+    tally.add(trace(30, call, conflict), row("a"), 30);
+    tally.add(trace(40, call, row("a")), conflict, 40);
+    tally.add(trace(50, call, row("a")), conflict, 40);
+    tally.add(trace(60, call, row("a")), row("b"), 60);
+    assertThat(tally.errors())
+        .extracting(ErrorChange::kind, ErrorChange::count, ErrorChange::firstRequest)
+        .containsExactly(
+            tuple(ErrorChange.Kind.NEW, 2L, 40L),
+            tuple(ErrorChange.Kind.VANISHED, 1L, 30L),
+            tuple(ErrorChange.Kind.CHANGED, 1L, 20L));
+  }
+
+  @Test
+  void thePageStaysSmallWithAMillionMismatches() {
+    int mismatches = 1_000_000;
+    var decoder = new Decoder(true);
+    var tally = new Tally(decoder);
+    Outcome expected = row("x".repeat(1000));
+    for (int id = 20; id < 20 + mismatches; id++) {
+      Call call = prepared("SELECT a FROM t" + id % 15_001, "1");
+      tally.add(trace(id, call, expected), expected, id % 2 == 0 ? id : 20);
+    }
+    Report report = run(mismatches, "SELECT", "t").report(List.of(), tally, decoder);
+    assertThat(Report.Group.total(report.firstCauses()) + Report.Group.total(report.knockOns()))
+        .isEqualTo(mismatches);
+    assertThat(HtmlPage.render("report.jte", report).length()).isLessThan(700_000);
+    assertThat(report.speed().timeline()).hasSizeLessThanOrEqualTo(Speed.MAX_POINTS);
+    assertThat(report.speed().timeline()).allMatch(point -> point.requestsPerSecond() == 1000);
+  }
+
+  @Test
+  void aReplayerThatWasTheLimitIsNamed() {
+    var decoder = new Decoder(true);
+    EndedRun run = run(0, "SELECT", "t");
+    assertThat(Speed.limit(run.timings())).isEqualTo(Speed.Limit.DATABASE);
+    var starved = new Timings(List.of(), List.of(), 10, 10, 50, micros(5), Timings.histogram());
+    Report report =
+        new EndedRun(run.info(), run.result(), starved)
+            .report(List.of(), new Tally(decoder), decoder);
+    assertThat(TerminalText.of(report)).contains("The replayer was the limit");
+    assertThat(HtmlPage.render("report.jte", report)).contains("The replayer was the limit");
+  }
+
+  @Test
+  void aLongPathIsDrawnWithoutItsMiddle() {
+    Mismatch mismatch =
+        new Decoder(true).mismatch(trace(20, prepared("S", "1"), row()), row(), 20L);
+    assertThat(mismatch.path()).hasSize(10);
+    assertThat(TerminalText.brief(mismatch)).contains("11 -> 12 -> 13 -> … -> 18 -> 19 -> 20");
+    assertThat(TerminalText.of(mismatch)).contains("15  session 5");
+  }
+
+  private static Element parse(String xml) throws Exception {
+    return DocumentBuilderFactory.newInstance()
+        .newDocumentBuilder()
+        .parse(new ByteArrayInputStream(xml.getBytes(UTF_8)))
+        .getDocumentElement();
+  }
+
+  private static Call prepared(String sql, String argument) {
+    return new Call(Statement.plain(sql), List.of(argument.getBytes(UTF_8)), new byte[0]);
+  }
+
+  private static Outcome row(String... values) {
+    var body = new ByteWriter();
+    Fields.values(
+        body, Arrays.stream(values).map(it -> it == null ? null : it.getBytes(UTF_8)).toList());
+    var outcome = new OutcomeBuilder();
+    outcome.row(body.array(), 0, body.size());
+    return outcome.succeeded(1, 0);
+  }
+
+  private static Trace trace(long id, Call call, Outcome expected) {
+    var request =
+        new Request(
+            new OrderKey(id, 1),
+            7,
+            Request.Kind.READ,
+            true,
+            true,
+            0,
+            call,
+            List.of(),
+            List.of(),
+            expected,
+            Request.Check.EXACT);
+    var path = new ArrayList<Trace.Hop>();
+    for (long hop = id - 9; hop <= id; hop++) {
+      path.add(new Trace.Hop(hop, hop / 3, call.statement().text()));
+    }
+    return new Trace(id, request, path, false, id, 1);
+  }
+
+  private static Histogram micros(long value) {
+    Histogram histogram = Timings.histogram();
+    histogram.recordValueWithCount(value, 100);
+    return histogram;
+  }
+
+  private static EndedRun run(long mismatches, String shape, String differingTable) {
+    long requests = 7_200_000;
+    var plan = new Plan("p", "c", Plan.Granularity.ROW, 1, "", requests, 0, 0, List.of());
+    return new EndedRun(
+        new RunInfo("r1", "peak", plan, Instant.EPOCH, true, 0, false, false, "", 0),
+        new RunResult(
+            RunResult.Verdict.REGRESSIONS,
+            "",
+            requests,
+            new Counts(requests, requests, requests, requests - mismatches, mismatches, 0, 0),
+            RunResult.FinalState.DIFFERENT,
+            List.of(differingTable),
+            7200,
+            0,
+            0,
+            1),
+        new Timings(
+            List.of(new Timings.Shape(shape, micros(100), micros(150))),
+            LongStream.range(0, 7200)
+                .mapToObj(at -> new Timings.Second(at, 1000, 150, 900))
+                .toList(),
+            100,
+            50,
+            10,
+            micros(5),
+            Timings.histogram()));
+  }
+}
