@@ -1,13 +1,22 @@
 package reprise.store.backend;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.concurrent.CompletableFuture;
 import reprise.capture.CaptureSource;
+import reprise.capture.Captures;
+import reprise.capture.StreamWriter;
+import reprise.gateway.FrontDoor;
+import reprise.gateway.Incarnation;
 import reprise.replay.ReplayBackend;
 import reprise.replay.TestDatabase;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Node;
 import reprise.runtime.RpcServer;
+import reprise.store.cluster.StoreClient;
+import reprise.vault.Vault;
+import reprise.vault.Vaults;
 
 /** The parts that put Reprise in front of the store. */
 public final class StoreBackend {
@@ -16,14 +25,33 @@ public final class StoreBackend {
   /** Serves SQL clients on a gateway of either side, and returns what a test gateway replays on. */
   public static CompletableFuture<ReplayBackend> startGateway(
       Env env, Cluster cluster, Node node, RpcServer control) {
-    throw new UnsupportedOperationException("not built yet");
+    Incarnation incarnation = Incarnation.begin(env, cluster, node);
+    var store = new StoreClient(env, cluster, requireNonNull(node.side()), incarnation.name());
+    Vault vault = Vaults.connect(env, cluster);
+    return new StoreGateway(
+            env,
+            store,
+            incarnation,
+            cluster.password(),
+            folder -> Tape.of(new StreamWriter(env, vault, folder, incarnation.name())))
+        .open(node, control, FrontDoor.MAX_SESSIONS)
+        .thenApply(_ -> new StoreReplay(store, Clock.of(env)));
   }
 
   public static CaptureSource captureSource(Env env, Cluster cluster) {
-    throw new UnsupportedOperationException("not built yet");
+    Vault vault = Vaults.connect(env, cluster);
+    return new StoreSource(
+        env,
+        new StoreClient(env, cluster, Node.Side.PRODUCTION, ""),
+        vault,
+        Clock.of(env),
+        new RemoteGateways(env, cluster, vault));
   }
 
   public static TestDatabase testDatabase(Env env, Cluster cluster) {
-    throw new UnsupportedOperationException("not built yet");
+    return new TestStore(
+        env,
+        new StoreClient(env, cluster, Node.Side.TEST, ""),
+        new Captures(env, Vaults.connect(env, cluster)));
   }
 }

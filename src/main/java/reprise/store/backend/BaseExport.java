@@ -1,0 +1,118 @@
+package reprise.store.backend;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import reprise.capture.Captures;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.model.TableDigests;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+import reprise.store.kv.Row;
+import reprise.store.kv.Snapshot;
+import reprise.store.kv.Storage;
+import reprise.vault.Vault;
+
+/** Copies every row of a snapshot into a capture's folder, several tables at a time. */
+final class BaseExport {
+  private static final int TABLES_AT_ONCE = 8;
+  private static final int PARTS_AT_ONCE = 8;
+  private static final int PART_BYTES = 4 << 20;
+  private static final int PAGE_BYTES = 1 << 20;
+  private static final int FIRST_PAGE_ROWS = 32;
+
+  private final Env env;
+  private final Storage storage;
+  private final Snapshot base;
+  private final Vault vault;
+  private final String folder;
+  private final ArrayDeque<CompletableFuture<Done>> saving = new ArrayDeque<>();
+  private List<BasePart.Rows> pending = new ArrayList<>();
+  private long pendingBytes;
+  private int parts;
+
+  BaseExport(Env env, Storage storage, Snapshot base, Vault vault, String folder) {
+    this.env = env;
+    this.storage = storage;
+    this.base = base;
+    this.vault = vault;
+    this.folder = folder;
+  }
+
+  /** Returns the number of parts, once all are durable. */
+  CompletableFuture<Integer> run(TableDigests tables) {
+    return Futures.forEach(
+            tables.tables().entrySet(),
+            TABLES_AT_ONCE,
+            table -> new Scan(table.getKey()).run(table.getValue().rows()))
+        .thenCompose(_ -> savePart())
+        .thenCompose(_ -> Futures.all(List.copyOf(saving)))
+        .thenApply(_ -> parts);
+  }
+
+  /** Completes once there is room for more. */
+  private CompletableFuture<Done> savePart() {
+    if (pending.isEmpty()) {
+      return Futures.done();
+    }
+    var part = new BasePart(pending);
+    String key = Captures.baseKey(parts++);
+    pending = new ArrayList<>();
+    pendingBytes = 0;
+    saving.add(
+        env.offload(part::encode)
+            .thenCompose(
+                bytes ->
+                    Futures.retry(env, StoreSource.PATIENCE, () -> vault.put(folder, key, bytes))));
+    return saving.size() > PARTS_AT_ONCE ? saving.remove() : Futures.done();
+  }
+
+  private final class Scan {
+    private final String table;
+    private byte[] from = {};
+    private int limit = FIRST_PAGE_ROWS;
+    private long found;
+
+    Scan(String table) {
+      this.table = table;
+    }
+
+    CompletableFuture<?> run(long expected) {
+      return Futures.repeat(
+              () -> storage.scan(base, table, from, null, limit).thenCompose(this::take))
+          .thenRun(
+              () -> {
+                if (found != expected) {
+                  throw Failure.failed(
+                      "the store gave "
+                          + found
+                          + " rows of table "
+                          + table
+                          + ", which has "
+                          + expected);
+                }
+              });
+    }
+
+    private CompletableFuture<Boolean> take(List<Row> rows) {
+      if (rows.isEmpty()) {
+        return completedFuture(false);
+      }
+      boolean more = rows.size() == limit;
+      var run = new BasePart.Rows(table, rows);
+      long bytes = run.bytes();
+      byte[] last = rows.getLast().key();
+      from = Arrays.copyOf(last, last.length + 1);
+      limit = Math.clamp((long) PAGE_BYTES * rows.size() / bytes, 1, limit * 16);
+      found += rows.size();
+      pending.add(run);
+      pendingBytes += bytes;
+      return (pendingBytes < PART_BYTES ? Futures.done() : savePart()).thenApply(_ -> more);
+    }
+  }
+}

@@ -1,0 +1,208 @@
+package reprise.store.backend;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import reprise.model.ByteWriter;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.pgtypes.SqlError;
+import reprise.pgwire.Backend;
+import reprise.pgwire.Frame;
+import reprise.pgwire.Frontend;
+import reprise.pgwire.Wire;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+import reprise.store.sql.Result;
+import reprise.store.sql.Settings;
+
+/** A logged-in client: takes its messages one at a time, no faster than it reads the answers. */
+final class Connection implements Wire.Handler {
+  final Wire wire;
+  final Session session;
+
+  private final Env env;
+  private final Runnable ended;
+  private final Queries queries;
+  private @Nullable Settings reportedSettings;
+  private Map<String, String> reported = Map.of();
+  private CompletableFuture<Done> drained = Futures.done();
+  private @Nullable CopyReceiver copy;
+  private boolean answering;
+  private boolean copyBusy;
+  private boolean skippingToSync;
+  private boolean closed;
+
+  Connection(Env env, Wire wire, Session session, Runnable ended) {
+    this.env = env;
+    this.wire = wire;
+    this.session = session;
+    this.ended = ended;
+    queries = new Queries(this);
+  }
+
+  void start(Backend.KeyData key) {
+    wire.handTo(this);
+    wire.limit(Wire.MAX_MESSAGE_BYTES);
+    wire.send(key);
+    ready();
+  }
+
+  /** As in PostgreSQL, a cancel that finds the session idle does nothing. */
+  void cancel() {
+    if (copy != null) {
+      copy.abandon(Session.cancelled());
+    } else if (answering) {
+      session.cancel();
+    }
+  }
+
+  /** Completes once the client has caught up with what was sent. */
+  CompletableFuture<Done> writable() {
+    if (drained.isDone() && !wire.writable()) {
+      drained = new CompletableFuture<>();
+    }
+    return drained;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** Takes the client's data until its COPY ends. */
+  CompletableFuture<Result> receive(LiveTransaction.Copy begun) {
+    var receiver = new CopyReceiver(session, begun);
+    copy = receiver;
+    wire.send(new Backend.CopyStart(true, false, Collections.nCopies(begun.columnCount, 0)));
+    env.execute(this::flow);
+    return receiver.result.whenComplete((_, _) -> copy = null);
+  }
+
+  @Override
+  public void message(Frame frame) {
+    Frontend message = Frontend.parse(frame);
+    if (message == Frontend.Signal.TERMINATE) {
+      wire.close();
+    } else if (copy != null) {
+      copyBusy = true;
+      then(copy.take(message), _ -> copyBusy = false);
+    } else if (!skippingToSync || message == Frontend.Signal.SYNC) {
+      answering = true;
+      then(answer(message, frame), error -> answered(message, error));
+    }
+  }
+
+  @Override
+  public void violated(String why) {
+    wire.send(Backend.Report.fatal(SqlError.PROTOCOL_VIOLATION, why));
+  }
+
+  @Override
+  public void drained() {
+    drained.complete(Done.DONE);
+    flow();
+  }
+
+  @Override
+  public void closed() {
+    closed = true;
+    if (copy != null) {
+      copy.abandon(Session.clientLost());
+    }
+    session.close();
+    drained.complete(Done.DONE);
+    ended.run();
+  }
+
+  private CompletableFuture<?> answer(Frontend message, Frame frame) {
+    try {
+      checkEncoding(message, frame);
+      return queries.answer(message);
+    } catch (SqlError error) {
+      return failedFuture(error);
+    }
+  }
+
+  private void answered(Frontend message, @Nullable Throwable error) {
+    boolean last =
+        message instanceof Frontend.Query
+            || message instanceof Frontend.FunctionCall
+            || message == Frontend.Signal.SYNC;
+    if (error != null) {
+      if (!(Failure.unwrap(error) instanceof SqlError failure)) {
+        throw new IllegalStateException("a session failed", error);
+      }
+      session.fail(failure);
+      wire.send(Backend.Report.error(failure.sqlState, failure.message()));
+    }
+    skippingToSync = error != null && !last;
+    if (last) {
+      ready();
+    }
+    answering = false;
+  }
+
+  private void then(CompletableFuture<?> work, Consumer<@Nullable Throwable> next) {
+    if (work.state() == CompletableFuture.State.SUCCESS) {
+      next.accept(null);
+    } else {
+      Futures.detach(
+          env,
+          work.handle(
+              (_, error) -> {
+                next.accept(error);
+                flow();
+                return Done.DONE;
+              }));
+    }
+    flow();
+  }
+
+  private void flow() {
+    if (copyBusy || (answering && copy == null) || !wire.writable()) {
+      wire.pause();
+    } else {
+      wire.resume();
+    }
+  }
+
+  private void ready() {
+    Settings settings = session.settings();
+    if (settings != reportedSettings) {
+      Map<String, String> now = settings.reported();
+      now.forEach(
+          (name, value) -> {
+            if (!value.equals(reported.get(name))) {
+              wire.send(new Backend.ParameterStatus(name, value));
+            }
+          });
+      reportedSettings = settings;
+      reported = now;
+    }
+    if (session.status() == 'I') {
+      queries.dropPortals();
+    }
+    wire.send(new Backend.Ready(session.status()));
+  }
+
+  /** Decoding replaces invalid bytes in silence, and then the text encodes differently. */
+  private static void checkEncoding(Frontend message, Frame frame) {
+    String text =
+        message instanceof Frontend.Query query
+            ? query.text()
+            : message instanceof Frontend.Parse parse ? parse.text() : "";
+    if (text.indexOf('\uFFFD') >= 0) {
+      var again = new ByteWriter();
+      message.writeTo(again);
+      if (!Arrays.equals(again.toArray(), frame.copy().bytes())) {
+        throw new SqlError(
+            SqlError.INVALID_ENCODING, "invalid byte sequence for encoding \"UTF8\"");
+      }
+    }
+  }
+}

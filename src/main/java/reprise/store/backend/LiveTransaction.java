@@ -1,0 +1,336 @@
+package reprise.store.backend;
+
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Call;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.model.Outcome;
+import reprise.model.Request.Check;
+import reprise.model.Request.Kind;
+import reprise.model.Statement;
+import reprise.model.Touch;
+import reprise.pgtypes.SqlError;
+import reprise.runtime.Futures;
+import reprise.store.kv.CommitResult;
+import reprise.store.kv.Snapshot;
+import reprise.store.kv.WriteSet;
+import reprise.store.sql.CopyIn;
+import reprise.store.sql.Description;
+import reprise.store.sql.Result;
+import reprise.store.sql.ResultColumn;
+import reprise.store.sql.RowSink;
+
+/**
+ * A client's transaction: runs its requests one at a time, and records them if its snapshot falls
+ * in a capture. Its futures fail only with a {@link SqlError}, and it is aborted after that.
+ */
+final class LiveTransaction {
+  private final Sessions gateway;
+  private final long session;
+  private final OpenTransaction open;
+  private final long began;
+  private final long nowMicros;
+  private boolean placed;
+  private @Nullable Stamper stamper;
+  private @Nullable Running<?> running;
+
+  /** Time spent describing, which belongs to the next request: it includes taking the snapshot. */
+  private long preparedMicros;
+
+  LiveTransaction(Sessions gateway, long session) {
+    this.gateway = gateway;
+    this.session = session;
+    open = new OpenTransaction(gateway.storage, gateway.engine, null);
+    began = gateway.clock.micros();
+    nowMicros = gateway.clock.wallMicros();
+  }
+
+  boolean aborted() {
+    return open.aborted();
+  }
+
+  /** Only a failure is a request: it ends the transaction as a failed statement would. */
+  CompletableFuture<Description> describe(Kind kind, Statement statement) {
+    var request = new Running<Description>(kind, statement, List.of(), null, null);
+    return request.await(open.describe(statement, request.reads));
+  }
+
+  CompletableFuture<Result> execute(
+      Kind kind,
+      Statement statement,
+      List<byte @Nullable []> arguments,
+      ZoneId zone,
+      RowSink sink) {
+    NotedInputs inputs = inputs(zone);
+    var request = new Running<Result>(kind, statement, arguments, inputs, sink);
+    return request.await(open.execute(statement, arguments, inputs, request, request.reads));
+  }
+
+  CompletableFuture<Copy> copy(Statement statement, ZoneId zone) {
+    NotedInputs inputs = inputs(zone);
+    var request = new Running<CopyIn>(Kind.WRITE, statement, List.of(), inputs, null);
+    request.payload = Context.Payload.COPY;
+    return request
+        .await(open.copy(statement, inputs, request.reads))
+        .thenApply(target -> new Copy(statement, inputs, request.reads, target.columnCount()));
+  }
+
+  /** Fails the request under way for a reason outside the data. Returns false if there is none. */
+  boolean interrupt(SqlError why) {
+    if (running == null) {
+      return false;
+    }
+    running.fail(why, Check.INTERRUPTED);
+    return true;
+  }
+
+  /** Refuses a statement, or a message that is none, for a reason outside the data. */
+  void refuse(Kind kind, Statement statement, List<byte @Nullable []> arguments, SqlError why) {
+    if (!interrupt(why) && !open.aborted() && (kind != Kind.AUXILIARY || stamper != null)) {
+      new Running<Result>(kind, statement, arguments, null, null).fail(why, Check.INTERRUPTED);
+    } else if (!placed) {
+      // With no request to show why it is aborted, a replay would run its later statements.
+      placed = true;
+    }
+    open.abort();
+  }
+
+  void rollback(boolean afterImplicitFailure) {
+    open.end();
+    if (stamper != null && afterImplicitFailure) {
+      stamper.failedImplicitly();
+    } else if (stamper != null) {
+      stamper.rollback();
+    }
+  }
+
+  /** Ends the transaction, whatever the answer. Nothing can interrupt it. */
+  CompletableFuture<Done> commit(boolean implicit) {
+    if (!open.hasWrites()) {
+      open.end();
+      if (stamper != null) {
+        stamper.committedNothing(implicit);
+      }
+      return Futures.done();
+    }
+    long sent = gateway.clock.micros();
+    WriteSet writes = open.writeSet();
+    Recordings.Commits unsettled = gateway.recordings.commitSent();
+    return open.commit(writes, null)
+        .handle(
+            (result, error) -> {
+              SqlError failure =
+                  error == null ? answered(result, writes, sent) : unanswered(error, sent);
+              open.end();
+              unsettled.settle();
+              if (failure != null) {
+                throw failure;
+              }
+              return Done.DONE;
+            });
+  }
+
+  private @Nullable SqlError answered(CommitResult result, WriteSet writes, long sent) {
+    Outcome outcome = Outcomes.of(result, gateway.clock.micros() - sent);
+    Recording recording = gateway.recordings.of(result.window(), result.timestamp());
+    if (stamper != null && stamper.recording == recording) {
+      stamper.committed(result, open.writes(), sent, outcome);
+    } else {
+      if (stamper != null) {
+        stamper.rollback();
+      }
+      if (recording != null && result.committed()) {
+        recording.rowChanges(session, result.timestamp(), writes, open.writes(), sent, outcome);
+      }
+    }
+    return result.committed() ? null : Outcomes.lostConflict();
+  }
+
+  private SqlError unanswered(Throwable error, long sent) {
+    SqlError failure = storeFailure(error);
+    if (!Failure.is(Failure.Kind.BAD_INPUT, error)) {
+      gateway.recordings.commitUnknown(sent);
+      failure =
+          new SqlError(
+              "40003", "the commit may or may not have taken effect: " + Failure.describe(error));
+    }
+    if (stamper != null) {
+      stamper.commitInterrupted(sent, Outcomes.of(failure, gateway.clock.micros() - sent));
+    }
+    return failure;
+  }
+
+  private static SqlError storeFailure(Throwable error) {
+    return Failure.is(Failure.Kind.BAD_INPUT, error)
+        ? new SqlError(SqlError.LIMIT_EXCEEDED, Failure.describe(error))
+        : new SqlError("58000", "the store did not answer: " + Failure.describe(error));
+  }
+
+  private NotedInputs inputs(ZoneId zone) {
+    return new NotedInputs(gateway.storage, nowMicros, zone);
+  }
+
+  /** The first request to end decides which capture, if any, the transaction belongs to. */
+  private @Nullable Stamper stamper() {
+    if (!placed) {
+      placed = true;
+      Snapshot snapshot = open.snapshot();
+      Recording recording =
+          snapshot == null
+              ? gateway.recordings.current()
+              : gateway.recordings.ofSnapshot(snapshot.window(), snapshot.timestamp(), began);
+      if (recording != null) {
+        stamper =
+            recording.begin(session, snapshot == null ? recording.latest() : snapshot.timestamp());
+      }
+    }
+    return stamper;
+  }
+
+  /** A COPY FROM STDIN. Each piece of its data is a request, so that none has to be large. */
+  final class Copy {
+    final Statement statement;
+    final int columnCount;
+
+    private final NotedInputs inputs;
+    private final List<Touch> reads;
+
+    private Copy(Statement statement, NotedInputs inputs, List<Touch> reads, int columnCount) {
+      this.statement = statement;
+      this.inputs = inputs;
+      this.reads = reads;
+      this.columnCount = columnCount;
+    }
+
+    CompletableFuture<Result> piece(byte[] data, boolean last) {
+      var request =
+          new Running<Result>(
+              last ? Kind.WRITE : Kind.AUXILIARY, statement, List.of(), inputs, null);
+      request.payload = Context.Payload.COPY;
+      request.data = data;
+      return request.await(
+          open.copyPiece(statement, data, last, inputs, reads)
+              .whenComplete(
+                  (_, _) -> {
+                    request.reads.addAll(reads);
+                    reads.clear();
+                  }));
+    }
+  }
+
+  /** The request under way. Once it has ended, whatever the engine still does is ignored. */
+  private final class Running<T> extends Digest {
+    final List<Touch> reads = new ArrayList<>(2);
+    Context.Payload payload = Context.Payload.NONE;
+    byte[] data = Context.NO_BYTES;
+
+    private final CompletableFuture<T> answer = new CompletableFuture<>();
+    private final Kind kind;
+    private final Statement statement;
+    private final List<byte @Nullable []> arguments;
+    private final @Nullable NotedInputs inputs;
+    private final long arrived = gateway.clock.micros() - preparedMicros;
+    private @Nullable RowSink client;
+    private long clientMicros;
+
+    Running(
+        Kind kind,
+        Statement statement,
+        List<byte @Nullable []> arguments,
+        @Nullable NotedInputs inputs,
+        @Nullable RowSink client) {
+      this.kind = kind;
+      this.statement = statement;
+      this.arguments = arguments;
+      this.inputs = inputs;
+      this.client = client;
+      preparedMicros = 0;
+      running = this;
+    }
+
+    CompletableFuture<T> await(CompletableFuture<T> work) {
+      work.whenComplete(
+          (value, error) -> {
+            try {
+              ended(value, error);
+            } catch (RuntimeException bug) {
+              answer.completeExceptionally(bug);
+            }
+          });
+      return answer;
+    }
+
+    private void ended(T value, @Nullable Throwable error) {
+      if (running != this) {
+        return;
+      }
+      if (error != null) {
+        SqlError result = Outcomes.asResult(error);
+        fail(
+            result == null ? storeFailure(error) : result,
+            result == null ? Check.INTERRUPTED : Check.EXACT);
+        return;
+      }
+      running = null;
+      if (value instanceof Result result) {
+        record(kind, reads, outcome(result, micros()), Check.EXACT);
+      } else {
+        preparedMicros = micros();
+      }
+      answer.complete(value);
+    }
+
+    void fail(SqlError error, Check check) {
+      running = null;
+      client = null;
+      open.abort();
+      // The piece of a COPY that fails is the statement's last.
+      Kind failed = payload == Context.Payload.COPY ? Kind.WRITE : kind;
+      record(failed, check == Check.EXACT ? reads : List.of(), Outcomes.of(error, micros()), check);
+      answer.completeExceptionally(error);
+    }
+
+    private void record(Kind as, List<Touch> read, Outcome outcome, Check check) {
+      Stamper target = stamper();
+      if (target != null) {
+        byte[] context = inputs == null ? Context.NO_BYTES : inputs.takeContext(payload, data);
+        target.statement(
+            as, arrived, new Call(statement, arguments, context), read, outcome, check);
+      }
+    }
+
+    private long micros() {
+      return gateway.clock.micros() - arrived - clientMicros;
+    }
+
+    @Override
+    public void columns(List<ResultColumn> columns) {
+      if (client != null) {
+        client.columns(columns);
+      }
+    }
+
+    @Override
+    public void row(byte[] body, int offset, int length) {
+      super.row(body, offset, length);
+      if (client != null) {
+        client.row(body, offset, length);
+      }
+    }
+
+    @Override
+    public CompletableFuture<Done> ready() {
+      if (client == null) {
+        return CompletableFuture.failedFuture(Outcomes.aborted());
+      }
+      long waitingSince = gateway.clock.micros();
+      return client
+          .ready()
+          .whenComplete((_, _) -> clientMicros += gateway.clock.micros() - waitingSince);
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package reprise.store.backend;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.concurrent.CompletableFuture;
+import reprise.store.kv.Storage;
+import reprise.store.sql.Inputs;
+
+/**
+ * A live statement's inputs. It notes those that were asked for, so that only they are captured.
+ */
+final class NotedInputs implements Inputs {
+  private final Storage storage;
+  private final long nowMicros;
+  private final ZoneId zone;
+  private final LongArrayList values = new LongArrayList();
+  private boolean nowAsked;
+  private boolean zoneAsked;
+
+  NotedInputs(Storage storage, long nowMicros, ZoneId zone) {
+    this.storage = storage;
+    this.nowMicros = nowMicros;
+    this.zone = zone;
+  }
+
+  @Override
+  public long nowMicros() {
+    nowAsked = true;
+    return nowMicros;
+  }
+
+  @Override
+  public ZoneId zone() {
+    zoneAsked = true;
+    return zone;
+  }
+
+  @Override
+  public CompletableFuture<Long> nextValues(String sequence, int count) {
+    return storage
+        .nextValues(sequence, count)
+        .thenApply(
+            first -> {
+              values.add((long) first);
+              return first;
+            });
+  }
+
+  /** The context of the request that has just ended. A COPY has one for each piece. */
+  byte[] takeContext(Context.Payload payload, byte[] data) {
+    var context =
+        new Context(
+            nowAsked ? nowMicros : null,
+            zoneAsked && !zone.normalized().equals(ZoneOffset.UTC) ? zone : null,
+            values.isEmpty() ? Context.NO_VALUES : values.toLongArray(),
+            payload,
+            data);
+    values.clear();
+    return context.encode();
+  }
+}

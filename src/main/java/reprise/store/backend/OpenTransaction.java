@@ -1,0 +1,137 @@
+package reprise.store.backend;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Statement;
+import reprise.model.Touch;
+import reprise.store.kv.CommitResult;
+import reprise.store.kv.Snapshot;
+import reprise.store.kv.Storage;
+import reprise.store.kv.Ticket;
+import reprise.store.kv.WriteSet;
+import reprise.store.sql.CopyIn;
+import reprise.store.sql.Description;
+import reprise.store.sql.Inputs;
+import reprise.store.sql.Result;
+import reprise.store.sql.RowSink;
+import reprise.store.sql.SqlEngine;
+import reprise.store.sql.Transaction;
+
+/** Runs one transaction, live or replayed. Its first statement takes the snapshot. */
+final class OpenTransaction {
+  private static final Result PIECE_TAKEN = new Result("COPY", false, 0);
+
+  private final Storage storage;
+  private final SqlEngine engine;
+  private final @Nullable Ticket snapshotTicket;
+  private @Nullable Snapshot snapshot;
+  private @Nullable Transaction statements;
+  private @Nullable CopyIn copy;
+  private boolean aborted;
+  private boolean ended;
+
+  OpenTransaction(Storage storage, SqlEngine engine, @Nullable Ticket snapshotTicket) {
+    this.storage = storage;
+    this.engine = engine;
+    this.snapshotTicket = snapshotTicket;
+  }
+
+  @Nullable Snapshot snapshot() {
+    return snapshot;
+  }
+
+  CompletableFuture<Description> describe(Statement statement, List<Touch> reads) {
+    return statements().thenCompose(open -> open.describe(statement, reads));
+  }
+
+  CompletableFuture<Result> execute(
+      Statement statement,
+      List<byte @Nullable []> arguments,
+      Inputs inputs,
+      RowSink sink,
+      List<Touch> reads) {
+    return statements()
+        .thenCompose(open -> open.execute(statement, arguments, inputs, sink, reads));
+  }
+
+  /** The COPY FROM STDIN under way, which this begins if there is none. */
+  CompletableFuture<CopyIn> copy(Statement statement, Inputs inputs, List<Touch> reads) {
+    return copy != null && !aborted
+        ? completedFuture(copy)
+        : statements()
+            .thenCompose(open -> open.copyIn(statement, inputs, reads))
+            .thenApply(begun -> copy = begun);
+  }
+
+  CompletableFuture<Result> copyPiece(
+      Statement statement, byte[] data, boolean last, Inputs inputs, List<Touch> reads) {
+    return copy(statement, inputs, reads)
+        .thenCompose(
+            target -> {
+              if (last) {
+                copy = null;
+              }
+              return target
+                  .write(data, 0, data.length)
+                  .thenCompose(_ -> last ? target.finish() : completedFuture(PIECE_TAKEN));
+            });
+  }
+
+  /** Makes every later statement fail, as after any error. */
+  void abort() {
+    aborted = true;
+  }
+
+  boolean aborted() {
+    return aborted;
+  }
+
+  boolean hasWrites() {
+    return statements != null && statements.hasWrites();
+  }
+
+  WriteSet writeSet() {
+    return Objects.requireNonNull(statements).writeSet();
+  }
+
+  List<Touch> writes() {
+    return Footprint.bounded(Objects.requireNonNull(statements).writes());
+  }
+
+  CompletableFuture<CommitResult> commit(WriteSet writes, @Nullable Ticket ticket) {
+    return statements()
+        .thenCompose(_ -> storage.commit(Objects.requireNonNull(snapshot), writes, ticket));
+  }
+
+  /** Releases the snapshot, also one that has yet to arrive. */
+  void end() {
+    if (!ended && snapshot != null) {
+      storage.release(snapshot);
+    }
+    ended = true;
+  }
+
+  private CompletableFuture<Transaction> statements() {
+    if (aborted || ended) {
+      return failedFuture(Outcomes.aborted());
+    }
+    return statements != null
+        ? completedFuture(statements)
+        : storage.snapshot(snapshotTicket).thenApply(this::begin);
+  }
+
+  private Transaction begin(Snapshot taken) {
+    if (aborted || ended) {
+      storage.release(taken);
+      throw Outcomes.aborted();
+    }
+    snapshot = taken;
+    statements = engine.begin(taken);
+    return statements;
+  }
+}

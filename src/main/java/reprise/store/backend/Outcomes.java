@@ -1,0 +1,54 @@
+package reprise.store.backend;
+
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reprise.model.Failure;
+import reprise.model.Outcome;
+import reprise.model.OutcomeBuilder;
+import reprise.pgtypes.SqlError;
+import reprise.store.kv.CommitResult;
+
+/** How the ends of requests become outcomes, in production and in a replay alike. */
+final class Outcomes {
+  private static final Logger LOG = LoggerFactory.getLogger(Outcomes.class);
+
+  private Outcomes() {}
+
+  static SqlError aborted() {
+    return new SqlError(
+        "25P02", "current transaction is aborted, commands ignored until end of transaction block");
+  }
+
+  static SqlError lostConflict() {
+    return new SqlError(
+        SqlError.SERIALIZATION_FAILURE, "could not serialize access due to concurrent update");
+  }
+
+  /** A request that returns nothing. */
+  static Outcome done(long micros) {
+    return new Outcome("", 0, 0, Context.NO_BYTES, micros);
+  }
+
+  static Outcome of(CommitResult result, long micros) {
+    return result.committed() ? done(micros) : of(lostConflict(), micros);
+  }
+
+  static Outcome of(SqlError error, long micros) {
+    return OutcomeBuilder.failed(error.sqlState, error.message(), micros);
+  }
+
+  /** The error as a statement's result, or null if the store failed to give one. */
+  static @Nullable SqlError asResult(Throwable error) {
+    return switch (Failure.unwrap(error)) {
+      case SqlError result -> result;
+      case Failure _ -> null;
+      case Throwable bug -> {
+        // Its message may quote a value.
+        LOG.error(
+            "a statement failed with {} at {}", bug.getClass().getName(), bug.getStackTrace());
+        yield new SqlError("XX000", "internal error: " + bug);
+      }
+    };
+  }
+}

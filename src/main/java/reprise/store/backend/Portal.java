@@ -1,0 +1,199 @@
+package reprise.store.backend;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Done;
+import reprise.model.Statement;
+import reprise.pgtypes.SqlError;
+import reprise.pgwire.Backend;
+import reprise.pgwire.Wire;
+import reprise.runtime.Futures;
+import reprise.store.sql.Parsed;
+import reprise.store.sql.Result;
+import reprise.store.sql.ResultColumn;
+import reprise.store.sql.RowSink;
+
+/**
+ * A statement with its arguments, whose rows go to the client at the client's pace.
+ *
+ * <p>A statement always runs to its end before the session's next one starts, so that its outcome
+ * does not depend on how the client fetched. Rows that the client has yet to ask for are then held.
+ */
+final class Portal implements RowSink {
+  static final int MAX_HELD_BYTES = 64 << 20;
+
+  /** Where the line of a row of COPY TO starts, after the column count and the length. */
+  private static final int COPY_LINE = 6;
+
+  final Parsed parsed;
+  final Statement statement;
+
+  private final Connection connection;
+  private final Wire wire;
+  private final Session session;
+  private final List<byte @Nullable []> arguments;
+  private final @Nullable List<ResultColumn> described;
+  private final ArrayDeque<byte[]> held = new ArrayDeque<>(0);
+  private long heldBytes;
+  private long wanted;
+  private Rest rest = Rest.WAITS;
+  private @Nullable CompletableFuture<Result> running;
+  private CompletableFuture<Optional<Result>> fetched = completedFuture(Optional.empty());
+  private CompletableFuture<Done> resumed = Futures.done();
+
+  /** What happens to the rows past those that the client has asked for. */
+  private enum Rest {
+    WAITS,
+    IS_HELD,
+    IS_DROPPED
+  }
+
+  /** {@code described} is null in a simple query, which describes its rows as they come. */
+  Portal(
+      Connection connection,
+      Parsed parsed,
+      Statement statement,
+      List<byte @Nullable []> arguments,
+      @Nullable List<ResultColumn> described) {
+    this.connection = connection;
+    this.wire = connection.wire;
+    this.session = connection.session;
+    this.parsed = parsed;
+    this.statement = statement;
+    this.arguments = arguments;
+    this.described = described;
+  }
+
+  static Backend description(List<ResultColumn> columns, List<Integer> formats) {
+    var fields = new ArrayList<Backend.Column>(columns.size());
+    for (ResultColumn column : columns) {
+      int format = Statement.isBinary(formats, fields.size()) ? 1 : 0;
+      fields.add(
+          new Backend.Column(
+              column.name(),
+              0,
+              0,
+              column.typeOid(),
+              column.typeSize(),
+              column.typeModifier(),
+              format));
+    }
+    return fields.isEmpty() ? Backend.Signal.NO_DATA : new Backend.RowDescription(fields);
+  }
+
+  Backend description() {
+    return description(described == null ? List.of() : described, statement.resultFormats());
+  }
+
+  /** Sends up to {@code maxRows} rows, or all for 0. The result is empty if more are left. */
+  CompletableFuture<Optional<Result>> fetch(int maxRows) {
+    wanted = maxRows > 0 && parsed.kind() != Parsed.Kind.COPY_OUT ? maxRows : Long.MAX_VALUE;
+    while (wanted > 0 && !held.isEmpty()) {
+      byte[] row = held.remove();
+      heldBytes -= row.length;
+      row(row, 0, row.length);
+    }
+    if (!held.isEmpty()) {
+      return completedFuture(Optional.empty());
+    }
+    if (running != null && running.isDone()) {
+      return running.thenApply(Optional::of);
+    }
+    var answer = new CompletableFuture<Optional<Result>>();
+    fetched = answer;
+    if (running == null) {
+      running = session.execute(parsed, statement, arguments, this);
+      running.whenComplete(this::ended);
+    } else {
+      resumed.complete(Done.DONE);
+    }
+    return answer;
+  }
+
+  /** Runs a suspended statement to its end. Its other rows are kept only if they may be fetched. */
+  CompletableFuture<?> finish(boolean keepRows) {
+    if (running == null || running.isDone()) {
+      return Futures.done();
+    }
+    rest = keepRows ? Rest.IS_HELD : Rest.IS_DROPPED;
+    resumed.complete(Done.DONE);
+    return running;
+  }
+
+  private void ended(Result result, @Nullable Throwable error) {
+    if (error != null) {
+      fetched.completeExceptionally(error);
+      return;
+    }
+    if (parsed.kind() == Parsed.Kind.COPY_OUT) {
+      wire.send(Backend.Signal.COPY_DONE);
+    }
+    fetched.complete(held.isEmpty() ? Optional.of(result) : Optional.empty());
+  }
+
+  @Override
+  public void columns(List<ResultColumn> columns) {
+    if (parsed.kind() == Parsed.Kind.COPY_OUT) {
+      wire.send(new Backend.CopyStart(false, false, Collections.nCopies(columns.size(), 0)));
+    } else if (described == null) {
+      wire.send(description(columns, List.of()));
+    } else if (!described.equals(columns)) {
+      session.interrupt(
+          new SqlError(SqlError.NOT_SUPPORTED, "cached plan must not change result type"));
+    }
+  }
+
+  @Override
+  public void row(byte[] body, int offset, int length) {
+    if (wanted == 0) {
+      hold(body, offset, length);
+    } else if (parsed.kind() == Parsed.Kind.COPY_OUT) {
+      wire.send('d', body, offset + COPY_LINE, length - COPY_LINE);
+    } else {
+      wanted--;
+      wire.send('D', body, offset, length);
+    }
+  }
+
+  private void hold(byte[] body, int offset, int length) {
+    if (rest == Rest.IS_DROPPED) {
+      return;
+    }
+    held.add(Arrays.copyOfRange(body, offset, offset + length));
+    heldBytes += length;
+    if (heldBytes > MAX_HELD_BYTES) {
+      held.clear();
+      session.interrupt(
+          new SqlError(
+              SqlError.LIMIT_EXCEEDED,
+              "a suspended portal has over "
+                  + (MAX_HELD_BYTES >> 20)
+                  + " MiB of rows left: fetch them or close it before the next statement"));
+    }
+  }
+
+  @Override
+  public void sortKey(long hash) {}
+
+  @Override
+  public CompletableFuture<Done> ready() {
+    if (rest != Rest.WAITS) {
+      return Futures.done();
+    }
+    if (held.isEmpty()) {
+      return connection.writable();
+    }
+    var suspension = new CompletableFuture<Done>();
+    resumed = suspension;
+    fetched.complete(Optional.empty());
+    return suspension;
+  }
+}

@@ -1,0 +1,80 @@
+package reprise.store.backend;
+
+import java.util.List;
+import reprise.model.Statement;
+import reprise.pgtypes.SqlError;
+import reprise.pgwire.Frontend;
+import reprise.store.sql.Description;
+import reprise.store.sql.Parsed;
+import reprise.store.sql.ResultColumn;
+
+/** A statement that a client has parsed. */
+final class Prepared {
+  final Parsed parsed;
+  final Description description;
+
+  private Statement latest;
+
+  Prepared(Parsed parsed, String text, Description description) {
+    this.parsed = parsed;
+    this.description = description;
+    // Inferred types are pinned: the client encodes its arguments for them from now on.
+    latest =
+        new Statement(text, false, description.parameterTypes(), List.of(), List.of(), List.of());
+  }
+
+  /** The rows that it returns. Those of COPY TO are not described. */
+  List<ResultColumn> columns() {
+    return parsed.kind() == Parsed.Kind.COPY_OUT ? List.of() : description.columns();
+  }
+
+  int size() {
+    return latest.text().length();
+  }
+
+  /** The statement as a Bind message runs it. Equal formats give the same object again. */
+  Statement bind(Frontend.Bind bind) {
+    int parameters = description.parameterTypes().size();
+    if (bind.arguments().size() != parameters) {
+      throw new SqlError(
+          SqlError.PROTOCOL_VIOLATION,
+          "bind message supplies "
+              + bind.arguments().size()
+              + " parameters, but prepared statement \""
+              + bind.statement()
+              + "\" requires "
+              + parameters);
+    }
+    if (!bind.parameterFormats().equals(latest.parameterFormats())
+        || !bind.resultFormats().equals(latest.resultFormats())) {
+      check(bind.parameterFormats(), parameters, "parameter");
+      check(bind.resultFormats(), description.columns().size(), "result");
+      List<Integer> columnTypes =
+          bind.resultFormats().contains(1)
+              ? description.columns().stream().map(ResultColumn::typeOid).toList()
+              : List.of();
+      latest =
+          new Statement(
+              latest.text(),
+              false,
+              latest.parameterTypes(),
+              bind.parameterFormats(),
+              bind.resultFormats(),
+              columnTypes);
+    }
+    return latest;
+  }
+
+  private static void check(List<Integer> formats, int expected, String what) {
+    if (formats.size() > 1 && formats.size() != expected) {
+      throw new SqlError(
+          SqlError.PROTOCOL_VIOLATION,
+          "bind message has " + formats.size() + " " + what + " formats but needs " + expected);
+    }
+    for (int format : formats) {
+      if (format != 0 && format != 1) {
+        throw new SqlError(SqlError.INVALID_VALUE, "unsupported format code: " + format);
+      }
+    }
+  }
+}

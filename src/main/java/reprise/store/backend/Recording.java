@@ -1,0 +1,107 @@
+package reprise.store.backend;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import reprise.gateway.TieBreaks;
+import reprise.model.ByteWriter;
+import reprise.model.Call;
+import reprise.model.OrderKey;
+import reprise.model.Outcome;
+import reprise.model.Request;
+import reprise.model.Statement;
+import reprise.model.Touch;
+import reprise.store.kv.Codecs;
+import reprise.store.kv.Window;
+import reprise.store.kv.WriteSet;
+
+/** One gateway's part in one capture: its order keys, its clock and its open transactions. */
+final class Recording {
+  final Window window;
+  final Tape tape;
+
+  private final TieBreaks tieBreaks;
+  private final Clock clock;
+  private final long origin;
+  private final Set<Stamper> open = new LinkedHashSet<>();
+  private long latest;
+
+  /** {@code origin} is when the window opened, on the steady clock. */
+  Recording(Window window, Tape tape, TieBreaks tieBreaks, Clock clock, long origin) {
+    this.window = window;
+    this.tape = tape;
+    this.tieBreaks = tieBreaks;
+    this.clock = clock;
+    this.origin = origin;
+    latest = window.timestamp();
+  }
+
+  /** Notes a commit timestamp that the store has given in this window. */
+  void saw(long timestamp) {
+    latest = Math.max(latest, timestamp);
+  }
+
+  long latest() {
+    return latest;
+  }
+
+  /** The next key after the commit with this timestamp. */
+  OrderKey keyAfter(long timestamp) {
+    return new OrderKey(timestamp, tieBreaks.next(now()));
+  }
+
+  long now() {
+    return sinceStart(clock.micros());
+  }
+
+  long sinceStart(long steadyMicros) {
+    return Math.max(0, steadyMicros - origin);
+  }
+
+  Stamper begin(long session, long snapshotTimestamp) {
+    var stamper = new Stamper(this, session, snapshotTimestamp);
+    open.add(stamper);
+    return stamper;
+  }
+
+  void ended(Stamper stamper) {
+    open.remove(stamper);
+  }
+
+  /** Ends every open transaction in a rollback, as far as the capture can tell. */
+  void cutOff() {
+    new ArrayList<>(open).forEach(Stamper::rollback);
+  }
+
+  /** Records the commit of a transaction whose statements ran before the window. */
+  void rowChanges(
+      long session,
+      long timestamp,
+      WriteSet changes,
+      List<Touch> writes,
+      long arrived,
+      Outcome outcome) {
+    var encoded = new ByteWriter();
+    Codecs.writeWrites(changes, encoded);
+    for (int from = 0; from < encoded.size(); from += Context.PIECE_BYTES) {
+      int to = Math.min(encoded.size(), from + Context.PIECE_BYTES);
+      boolean last = to == encoded.size();
+      byte[] context = Context.rowChanges(Arrays.copyOfRange(encoded.array(), from, to)).encode();
+      tape.append(
+          new Request(
+              last ? new OrderKey(timestamp, 0) : keyAfter(timestamp - 1),
+              session,
+              last ? Request.Kind.COMMIT : Request.Kind.AUXILIARY,
+              from == 0,
+              last,
+              sinceStart(arrived),
+              new Call(Statement.COMMIT, List.of(), context),
+              last ? writes : List.of(),
+              List.of(),
+              last ? outcome : Outcomes.done(0),
+              Request.Check.EXACT));
+    }
+  }
+}

@@ -1,0 +1,209 @@
+package reprise.store.backend;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reprise.gateway.Incarnation;
+import reprise.gateway.TieBreaks;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.runtime.Futures;
+import reprise.store.kv.Window;
+
+/**
+ * The captures that one gateway incarnation takes part in. It learns of each from the store's
+ * answers, so nothing has to arm it.
+ */
+public final class Recordings {
+  private static final Logger LOG = LoggerFactory.getLogger(Recordings.class);
+  private static final int SEALS_KEPT = 256;
+  private static final String UNKNOWN_COMMIT = "the store did not say whether a commit took effect";
+
+  /** How long after it was given up a commit is feared to still reach the store. */
+  private static final long DOUBT_MICROS = Duration.ofSeconds(60).toNanos() / 1000;
+
+  private final Incarnation incarnation;
+  private final Clock clock;
+  private final Function<String, Tape> tapes;
+  private final List<Recording> active = new ArrayList<>();
+  private final SequencedMap<String, CompletableFuture<Done>> seals = new LinkedHashMap<>();
+  private Commits commits = new Commits(Futures.done());
+  private @Nullable Long lastSeenOutside;
+  private @Nullable Instant doubtSince;
+  private long doubtUntil;
+
+  /** The commits that were sent between two seals. */
+  static final class Commits {
+    private final CompletableFuture<Done> earlier;
+    private final CompletableFuture<Done> settled = new CompletableFuture<>();
+    private int unsettled = 1;
+
+    private Commits(CompletableFuture<Done> earlier) {
+      this.earlier = earlier;
+    }
+
+    /** Called once a commit's outcome has been recorded. */
+    void settle() {
+      if (--unsettled == 0) {
+        settled.complete(Done.DONE);
+      }
+    }
+  }
+
+  /** {@code tapes} opens this incarnation's stream in a capture's folder. */
+  public Recordings(Incarnation incarnation, Clock clock, Function<String, Tape> tapes) {
+    this.incarnation = incarnation;
+    this.clock = clock;
+    this.tapes = tapes;
+  }
+
+  /**
+   * Seals the stream of a window that the store has closed. Commits under way may still fall in the
+   * window, so it waits for them. It may be repeated.
+   */
+  public CompletableFuture<Done> seal(String folder) {
+    CompletableFuture<Done> sealed = seals.get(folder);
+    if (sealed == null) {
+      sealed = commitsSoFar().thenCompose(_ -> finish(folder));
+      seals.put(folder, sealed);
+      if (seals.size() > SEALS_KEPT) {
+        seals.pollFirstEntry();
+      }
+    }
+    return sealed;
+  }
+
+  /** Seals every stream of a gateway that has no sessions left and admits no more. */
+  CompletableFuture<Done> retire() {
+    return commitsSoFar()
+        .thenCompose(
+            _ -> {
+              List.copyOf(active).forEach(recording -> seal(recording.window.folder()));
+              return Futures.all(
+                  seals.values().stream().map(seal -> seal.exceptionally(_ -> Done.DONE)).toList());
+            })
+        .thenApply(_ -> Done.DONE);
+  }
+
+  /** The recording that a snapshot asked for at {@code asked} belongs to, if any. */
+  @Nullable Recording ofSnapshot(@Nullable Window window, long timestamp, long asked) {
+    Recording recording =
+        window != null && seals.containsKey(window.folder()) ? null : of(window, timestamp);
+    if (window == null) {
+      lastSeenOutside = asked;
+    }
+    if (doubtSince != null && asked - doubtUntil > 0) {
+      doubtSince = null;
+    }
+    return recording;
+  }
+
+  /**
+   * The recording that an answer of the store belongs to. A later one shows a window has closed.
+   */
+  @Nullable Recording of(@Nullable Window window, long timestamp) {
+    Recording found = window == null ? null : find(window.folder());
+    if (found == null && window != null) {
+      found = begin(window);
+    }
+    if (found != null) {
+      found.saw(timestamp);
+    }
+    if (active.size() > (found == null ? 0 : 1)) {
+      for (Recording other : List.copyOf(active)) {
+        if (other != found && timestamp > other.latest()) {
+          seal(other.window.folder());
+        }
+      }
+    }
+    return found;
+  }
+
+  /** The newest window that is not known to have closed. */
+  @Nullable Recording current() {
+    return active.isEmpty() || seals.containsKey(active.getLast().window.folder())
+        ? null
+        : active.getLast();
+  }
+
+  /** Holds back every later seal until the commit has {@linkplain Commits#settle settled}. */
+  Commits commitSent() {
+    commits.unsettled++;
+    return commits;
+  }
+
+  /** A commit sent at {@code sent} may or may not take effect, in this window or in the next. */
+  void commitUnknown(long sent) {
+    long now = clock.micros();
+    Instant since = Instant.EPOCH.plus(clock.wallMicros() - (now - sent), ChronoUnit.MICROS);
+    active.forEach(recording -> recording.tape.markGap(since, UNKNOWN_COMMIT));
+    if (doubtSince == null) {
+      doubtSince = since;
+    }
+    doubtUntil = now + DOUBT_MICROS;
+  }
+
+  private CompletableFuture<Done> commitsSoFar() {
+    Commits sent = commits;
+    CompletableFuture<Done> settled = sent.earlier.thenCompose(_ -> sent.settled);
+    commits = new Commits(settled);
+    sent.settle();
+    return settled;
+  }
+
+  private @Nullable Recording find(String folder) {
+    for (Recording recording : active) {
+      if (recording.window.folder().equals(folder)) {
+        return recording;
+      }
+    }
+    return null;
+  }
+
+  private Recording begin(Window window) {
+    LOG.info("recording into {}", window.folder());
+    long now = clock.micros();
+    // Wall clocks may disagree, but the window cannot be older than the last snapshot outside it.
+    long oldest = lastSeenOutside == null ? Long.MAX_VALUE : now - lastSeenOutside;
+    long age = Math.clamp(clock.wallMicros() - window.wallMicros(), 0, oldest);
+    var recording =
+        new Recording(
+            window, openTape(window.folder()), new TieBreaks(incarnation), clock, now - age);
+    active.add(recording);
+    return recording;
+  }
+
+  private Tape openTape(String folder) {
+    Tape tape = tapes.apply(folder);
+    if (doubtSince != null) {
+      tape.markGap(doubtSince, UNKNOWN_COMMIT);
+    }
+    return tape;
+  }
+
+  private CompletableFuture<Done> finish(String folder) {
+    LOG.info("sealing the stream in {}", folder);
+    Recording recording = find(folder);
+    if (recording != null) {
+      recording.cutOff();
+      active.remove(recording);
+    }
+    return (recording == null ? openTape(folder) : recording.tape)
+        .seal()
+        .whenComplete(
+            (_, error) -> {
+              if (error != null) {
+                LOG.warn("the stream in {} was not sealed: {}", folder, Failure.describe(error));
+              }
+            });
+  }
+}

@@ -1,0 +1,73 @@
+package reprise.store.backend;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reprise.gateway.Incarnation;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.runtime.Cluster;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+import reprise.runtime.Node;
+import reprise.runtime.RpcClient;
+import reprise.vault.Vault;
+
+/** Asks a cluster's gateways to seal. A stream that stays unsealed becomes a gap of the capture. */
+final class RemoteGateways implements StoreSource.Gateways {
+  private static final Logger LOG = LoggerFactory.getLogger(RemoteGateways.class);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+
+  private final Env env;
+  private final Cluster cluster;
+  private final Vault vault;
+
+  RemoteGateways(Env env, Cluster cluster, Vault vault) {
+    this.env = env;
+    this.cluster = cluster;
+    this.vault = vault;
+  }
+
+  @Override
+  public CompletableFuture<List<String>> seal(String folder, List<String> roster) {
+    return Futures.all(roster.stream().map(incarnation -> seal(folder, incarnation)).toList());
+  }
+
+  private CompletableFuture<String> seal(String folder, String incarnation) {
+    Optional<RpcClient> gateway =
+        cluster.nodes(Node.Role.GATEWAY).stream()
+            .filter(node -> node.name().equals(Incarnation.gatewayOf(incarnation)))
+            .findAny()
+            .map(node -> new RpcClient(env, node.control()));
+    if (gateway.isEmpty()) {
+      return completedFuture(incarnation);
+    }
+    return Futures.retry(env, StoreSource.PATIENCE, () -> ask(gateway.get(), folder, incarnation))
+        .handle(
+            (_, error) -> {
+              gateway.get().close();
+              if (error != null) {
+                LOG.info("{} did not confirm its seal: {}", incarnation, Failure.describe(error));
+              }
+              return incarnation;
+            });
+  }
+
+  /** A gateway that was drained has sealed its stream and gone. */
+  private CompletableFuture<Done> ask(RpcClient gateway, String folder, String incarnation) {
+    return gateway
+        .call(StoreGateway.SEAL, new StoreGateway.Seal(folder, incarnation), CALL_TIMEOUT)
+        .exceptionallyCompose(
+            error ->
+                vault
+                    .keys(folder, incarnation)
+                    .thenApply(_ -> false)
+                    .thenCompose(seal -> seal ? Futures.done() : failedFuture(error)));
+  }
+}

@@ -1,0 +1,152 @@
+package reprise.store.backend;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Call;
+import reprise.model.OrderKey;
+import reprise.model.Outcome;
+import reprise.model.Request;
+import reprise.model.Request.Check;
+import reprise.model.Request.Kind;
+import reprise.model.Statement;
+import reprise.model.Touch;
+import reprise.store.kv.CommitResult;
+
+/**
+ * Records one transaction by the footprint rule. Its first request is held back until the end, when
+ * it is known what was read and written under the snapshot. Once ended, it ignores every call.
+ */
+final class Stamper {
+  private static final Call COMMIT = new Call(Statement.COMMIT, List.of(), Context.NO_BYTES);
+  private static final Call ROLLBACK = new Call(Statement.ROLLBACK, List.of(), Context.NO_BYTES);
+
+  final Recording recording;
+
+  private final long session;
+  private final long snapshotTimestamp;
+  private final Footprint footprint = new Footprint();
+  private @Nullable Request opener;
+  private boolean several;
+  private boolean ended;
+
+  Stamper(Recording recording, long session, long snapshotTimestamp) {
+    this.recording = recording;
+    this.session = session;
+    this.snapshotTimestamp = snapshotTimestamp;
+  }
+
+  void statement(
+      Kind kind, long arrived, Call call, List<Touch> reads, Outcome outcome, Check check) {
+    if (ended) {
+      return;
+    }
+    footprint.read(reads);
+    boolean opens = opener == null;
+    OrderKey key = recording.keyAfter(opens ? snapshotTimestamp : recording.latest());
+    var request =
+        new Request(
+            key,
+            session,
+            kind,
+            opens,
+            false,
+            recording.sinceStart(arrived),
+            call,
+            List.of(),
+            Footprint.bounded(reads),
+            outcome,
+            check);
+    if (opens) {
+      opener = request;
+    } else {
+      several = true;
+      recording.tape.append(request);
+    }
+  }
+
+  /**
+   * The store's answer to a commit, in this window. One that lost reads what it would have written.
+   */
+  void committed(CommitResult result, List<Touch> writes, long arrived, Outcome outcome) {
+    footprint.read(writes);
+    if (releaseOpener(false)) {
+      OrderKey key =
+          result.committed()
+              ? new OrderKey(result.timestamp(), 0)
+              : recording.keyAfter(result.timestamp());
+      List<Touch> stamp = result.committed() ? writes : Footprint.asReads(writes);
+      appendEnd(key, Kind.COMMIT, recording.sinceStart(arrived), stamp, outcome, Check.EXACT);
+    }
+  }
+
+  /** A commit with nothing to write. An autocommit read is a whole transaction by itself. */
+  void committedNothing(boolean implicit) {
+    end(Kind.COMMIT, implicit && !several && opener != null && opener.kind() == Kind.READ);
+  }
+
+  /** A commit that had no effect, for a reason outside the data. */
+  void commitInterrupted(long arrived, Outcome outcome) {
+    if (releaseOpener(false)) {
+      appendEnd(
+          recording.keyAfter(recording.latest()),
+          Kind.COMMIT,
+          recording.sinceStart(arrived),
+          List.of(),
+          outcome,
+          Check.INTERRUPTED);
+    }
+  }
+
+  /** An error ended an implicit transaction. A failed autocommit statement needs no rollback. */
+  void failedImplicitly() {
+    end(Kind.ROLLBACK, !several);
+  }
+
+  void rollback() {
+    end(Kind.ROLLBACK, false);
+  }
+
+  private void end(Kind kind, boolean openerCloses) {
+    if (releaseOpener(openerCloses) && !openerCloses) {
+      appendEnd(
+          recording.keyAfter(recording.latest()),
+          kind,
+          recording.now(),
+          List.of(),
+          Outcomes.done(0),
+          Check.EXACT);
+    }
+  }
+
+  /** Returns false if the transaction has ended before, or has no request. */
+  private boolean releaseOpener(boolean closes) {
+    Request held = opener;
+    opener = null;
+    ended = true;
+    recording.ended(this);
+    if (held != null) {
+      recording.tape.append(
+          new Request(
+              held.key(),
+              session,
+              held.kind(),
+              true,
+              closes,
+              held.startMicros(),
+              held.call(),
+              footprint.toList(),
+              held.reads(),
+              held.outcome(),
+              held.check()));
+    }
+    return held != null;
+  }
+
+  private void appendEnd(
+      OrderKey key, Kind kind, long startMicros, List<Touch> stamp, Outcome outcome, Check check) {
+    Call call = kind == Kind.COMMIT ? COMMIT : ROLLBACK;
+    recording.tape.append(
+        new Request(
+            key, session, kind, false, true, startMicros, call, stamp, List.of(), outcome, check));
+  }
+}

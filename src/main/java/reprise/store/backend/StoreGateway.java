@@ -1,0 +1,108 @@
+package reprise.store.backend;
+
+import java.security.MessageDigest;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import reprise.gateway.FrontDoor;
+import reprise.gateway.Incarnation;
+import reprise.model.Codec;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.pgwire.Backend;
+import reprise.pgwire.Startup;
+import reprise.runtime.Env;
+import reprise.runtime.Method;
+import reprise.runtime.Node;
+import reprise.runtime.RpcServer;
+import reprise.store.kv.Storage;
+import reprise.store.sql.Settings;
+
+/** A gateway in front of a store: logs clients in, passes cancels on and seals its streams. */
+final class StoreGateway implements FrontDoor.Service {
+  /** Answers once the stream is sealed. Refused by any other incarnation. */
+  static final Method<Seal, Done> SEAL = Method.of("store.gateway.seal", Codec.json(Seal.class));
+
+  private static final int SECRET_BYTES = 4;
+
+  private final Env env;
+  private final Incarnation incarnation;
+  private final Recordings recordings;
+  private final Sessions sessions;
+  private final Scram scram;
+  private final Map<Integer, Cancellable> cancellable = new HashMap<>();
+
+  record Seal(String folder, String incarnation) {}
+
+  private record Cancellable(byte[] secret, Connection connection) {}
+
+  StoreGateway(
+      Env env,
+      Storage storage,
+      Incarnation incarnation,
+      String password,
+      Function<String, Tape> tapes) {
+    this.env = env;
+    this.incarnation = incarnation;
+    Clock clock = Clock.of(env);
+    recordings = new Recordings(incarnation, clock, tapes);
+    sessions = new Sessions(storage, clock, recordings);
+    scram = new Scram(password, env.random());
+  }
+
+  CompletableFuture<Done> open(Node node, RpcServer control, int maxSessions) {
+    control.on(SEAL, this::seal);
+    return new FrontDoor(env, incarnation, this, maxSessions).open(node, control);
+  }
+
+  @Override
+  public void admit(FrontDoor.Client client) {
+    new Login(env, client, scram, settings -> serve(client, settings)).start();
+  }
+
+  @Override
+  public void cancel(Startup.Cancel request) {
+    Cancellable target = cancellable.get(request.process());
+    if (target != null && MessageDigest.isEqual(target.secret, request.secret())) {
+      target.connection.cancel();
+    }
+  }
+
+  @Override
+  public CompletableFuture<Done> retire() {
+    return recordings.retire();
+  }
+
+  private void serve(FrontDoor.Client client, Settings settings) {
+    int process = unusedProcess();
+    var secret = new byte[SECRET_BYTES];
+    env.random().nextBytes(secret);
+    var connection =
+        new Connection(
+            env,
+            client.wire(),
+            sessions.open(client.session(), settings),
+            () -> {
+              cancellable.remove(process);
+              client.ended().run();
+            });
+    cancellable.put(process, new Cancellable(secret, connection));
+    connection.start(new Backend.KeyData(process, secret));
+  }
+
+  private int unusedProcess() {
+    int process;
+    do {
+      process = env.random().nextInt(1, Integer.MAX_VALUE);
+    } while (cancellable.containsKey(process));
+    return process;
+  }
+
+  private CompletableFuture<Done> seal(Seal request) {
+    if (!request.incarnation.equals(incarnation.name())) {
+      throw Failure.refused("the gateway has restarted");
+    }
+    return recordings.seal(request.folder);
+  }
+}

@@ -1,0 +1,197 @@
+package reprise.store.backend;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import reprise.model.ByteReader;
+import reprise.model.ByteWriter;
+import reprise.model.Call;
+import reprise.model.Failure;
+import reprise.model.Outcome;
+import reprise.model.Request;
+import reprise.model.Touch;
+import reprise.pgtypes.SqlError;
+import reprise.plan.Step;
+import reprise.replay.ReplayBackend;
+import reprise.store.kv.Codecs;
+import reprise.store.kv.Storage;
+import reprise.store.kv.Ticket;
+import reprise.store.kv.WriteSet;
+import reprise.store.sql.Result;
+import reprise.store.sql.SqlEngine;
+
+/**
+ * Replays captured requests on a store. Transactions end as they did in production: only a captured
+ * commit commits, whatever the statements before it returned this time.
+ */
+public final class StoreReplay implements ReplayBackend {
+  private final Storage storage;
+  private final SqlEngine engine;
+  private final Clock clock;
+
+  public StoreReplay(Storage storage, Clock clock) {
+    this.storage = storage;
+    this.engine = new SqlEngine(storage);
+    this.clock = clock;
+  }
+
+  @Override
+  public ReplayBackend.Sessions join(String attempt) {
+    return new Attempt(Long.parseLong(attempt));
+  }
+
+  private final class Attempt implements ReplayBackend.Sessions {
+    private final long number;
+    private final Set<Replayed> sessions = new LinkedHashSet<>();
+
+    Attempt(long number) {
+      this.number = number;
+    }
+
+    @Override
+    public ReplayBackend.Session open(long session) {
+      var opened = new Replayed(this);
+      sessions.add(opened);
+      return opened;
+    }
+
+    @Override
+    public void close() {
+      List.copyOf(sessions).forEach(Replayed::close);
+    }
+  }
+
+  private final class Replayed implements ReplayBackend.Session {
+    private final Attempt attempt;
+    private final CapturedInputs inputs = new CapturedInputs();
+    private final List<Touch> reads = new ArrayList<>();
+    private @Nullable OpenTransaction transaction;
+    private @Nullable ByteWriter rowChanges;
+
+    Replayed(Attempt attempt) {
+      this.attempt = attempt;
+    }
+
+    @Override
+    public CompletableFuture<Outcome> execute(long position, Step.Work work) {
+      Context context;
+      try {
+        context = Context.decode(work.call().context());
+      } catch (Failure unreadable) {
+        return failedFuture(unreadable);
+      }
+      if (context.payload() == Context.Payload.ROW_CHANGES) {
+        return applyRowChanges(position, work, context.data());
+      }
+      OpenTransaction open =
+          work.opens() ? begin(new Ticket(attempt.number, position)) : transaction;
+      if (open == null) {
+        return failedFuture(
+            Failure.failed("request " + position + " came without the start of its transaction"));
+      }
+      if (work.check() == Request.Check.INTERRUPTED) {
+        open.abort();
+        return completedFuture(ended(work, work.expected()));
+      }
+      return switch (work.kind()) {
+        case READ, WRITE, AUXILIARY -> statement(open, work, context);
+        case ROLLBACK -> completedFuture(ended(work, Outcomes.done(0)));
+        case COMMIT -> {
+          if (open.aborted()) {
+            yield completedFuture(ended(work, Outcomes.of(Outcomes.aborted(), 0)));
+          }
+          yield open.hasWrites()
+              ? commit(open, open.writeSet(), position, work)
+              : completedFuture(ended(work, Outcomes.done(0)));
+        }
+      };
+    }
+
+    @Override
+    public void close() {
+      endTransaction();
+      attempt.sessions.remove(this);
+    }
+
+    private CompletableFuture<Outcome> statement(
+        OpenTransaction open, Step.Work work, Context context) {
+      long began = clock.micros();
+      Call call = work.call();
+      var digest = new Digest();
+      inputs.use(context);
+      reads.clear();
+      CompletableFuture<Result> running =
+          context.payload() == Context.Payload.COPY
+              ? open.copyPiece(
+                  call.statement(),
+                  context.data(),
+                  work.kind() != Request.Kind.AUXILIARY,
+                  inputs,
+                  reads)
+              : open.execute(call.statement(), call.arguments(), inputs, digest, reads);
+      return running.handle(
+          (result, error) -> {
+            long micros = clock.micros() - began;
+            if (error == null) {
+              return ended(work, digest.outcome(result, micros));
+            }
+            SqlError failure = Outcomes.asResult(error);
+            if (failure == null) {
+              throw new CompletionException(Failure.unwrap(error));
+            }
+            open.abort();
+            return ended(work, Outcomes.of(failure, micros));
+          });
+    }
+
+    /**
+     * The snapshot is taken with the last piece, which alone is ordered against other commits.
+     * Nothing is read under it, so only the commit needs a ticket.
+     */
+    private CompletableFuture<Outcome> applyRowChanges(
+        long position, Step.Work work, byte[] piece) {
+      ByteWriter pieces = work.opens() || rowChanges == null ? new ByteWriter(0) : rowChanges;
+      pieces.raw(piece);
+      rowChanges = work.closes() ? null : pieces;
+      if (!work.closes()) {
+        return completedFuture(Outcomes.done(0));
+      }
+      WriteSet changes = Codecs.readWrites(new ByteReader(pieces.array(), 0, pieces.size()));
+      return commit(begin(null), changes, position, work);
+    }
+
+    private CompletableFuture<Outcome> commit(
+        OpenTransaction open, WriteSet writes, long position, Step.Work work) {
+      long began = clock.micros();
+      return open.commit(writes, new Ticket(attempt.number, position))
+          .thenApply(result -> ended(work, Outcomes.of(result, clock.micros() - began)));
+    }
+
+    private OpenTransaction begin(@Nullable Ticket snapshotTicket) {
+      endTransaction();
+      transaction = new OpenTransaction(storage, engine, snapshotTicket);
+      return transaction;
+    }
+
+    private Outcome ended(Step.Work work, Outcome outcome) {
+      if (work.closes()) {
+        endTransaction();
+      }
+      return outcome;
+    }
+
+    private void endTransaction() {
+      if (transaction != null) {
+        transaction.end();
+        transaction = null;
+      }
+    }
+  }
+}

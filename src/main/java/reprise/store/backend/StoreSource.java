@@ -1,0 +1,129 @@
+package reprise.store.backend;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import reprise.capture.CaptureSource;
+import reprise.model.Codec;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.model.TableDigests;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+import reprise.store.kv.Snapshot;
+import reprise.store.kv.Storage;
+import reprise.store.kv.StoreAdmin;
+import reprise.vault.Vault;
+
+/** Starts and stops captures of a store. Both ends are snapshots, so production never waits. */
+public final class StoreSource implements CaptureSource {
+  static final String BACKEND = "store";
+
+  /** How long a recorder or a gateway may stay away before it is given up. */
+  static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  /** Saved before the store forgets the window's end, so that a stop can be repeated. */
+  private static final String CLOSING_KEY = "source/closing";
+
+  private static final Codec<Closing> CLOSING = Codec.json(Closing.class);
+
+  /** The gateways in front of the store. */
+  public interface Gateways {
+    /**
+     * Gives each incarnation on the roster its chance to seal, and returns their streams' names.
+     */
+    CompletableFuture<List<String>> seal(String folder, List<String> roster);
+  }
+
+  private final Env env;
+  private final Storage storage;
+  private final StoreAdmin admin;
+  private final Vault vault;
+  private final Clock clock;
+  private final Gateways gateways;
+
+  public <S extends Storage & StoreAdmin> StoreSource(
+      Env env, S store, Vault vault, Clock clock, Gateways gateways) {
+    this.env = env;
+    this.storage = store;
+    this.admin = store;
+    this.vault = vault;
+    this.clock = clock;
+    this.gateways = gateways;
+  }
+
+  /** The digests of row data alone: a test database's schema may differ on purpose. */
+  static TableDigests rowData(TableDigests all) {
+    var tables = new TreeMap<>(all.tables());
+    tables.remove(Storage.CATALOG);
+    return new TableDigests(tables);
+  }
+
+  @Override
+  public CompletableFuture<Opening> start(String folder) {
+    return admin
+        .identity()
+        .thenCompose(
+            identity ->
+                admin.openWindow(folder).thenCompose(base -> saveBase(folder, identity, base)))
+        .exceptionallyCompose(
+            error ->
+                abandon(folder)
+                    .handle((_, _) -> error)
+                    .thenCompose(CompletableFuture::failedFuture));
+  }
+
+  @Override
+  public CompletableFuture<Closing> stop(String folder, Opening opening) {
+    // Recording stops first, even if the recorders are away.
+    CompletableFuture<StoreAdmin.ClosedWindow> closed = admin.closeWindow(folder);
+    return vault
+        .get(folder, CLOSING_KEY)
+        .thenCompose(
+            saved ->
+                saved.isPresent()
+                    ? completedFuture(CLOSING.decode(saved.get()))
+                    : closed.thenCompose(window -> close(folder, window)))
+        .thenCompose(closing -> admin.unpin(folder).thenApply(_ -> closing));
+  }
+
+  @Override
+  public CompletableFuture<Done> abandon(String folder) {
+    return admin
+        .closeWindow(folder)
+        .thenCompose(_ -> admin.unpin(folder))
+        .exceptionallyCompose(
+            error ->
+                Failure.is(Failure.Kind.REFUSED, error) ? Futures.done() : failedFuture(error));
+  }
+
+  private CompletableFuture<Opening> saveBase(String folder, String identity, Snapshot base) {
+    long opened = clock.wallMicros();
+    return admin
+        .digests(base)
+        .thenCompose(
+            tables ->
+                new BaseExport(env, storage, base, vault, folder)
+                    .run(tables)
+                    .thenApply(
+                        parts -> new Opening(BACKEND, identity, opened, parts, rowData(tables))))
+        .thenCompose(opening -> admin.unpin(folder).thenApply(_ -> opening));
+  }
+
+  private CompletableFuture<Closing> close(String folder, StoreAdmin.ClosedWindow window) {
+    long closed = clock.wallMicros();
+    return gateways
+        .seal(folder, window.roster())
+        .thenCombine(
+            admin.digests(window.end()),
+            (streams, tables) ->
+                new Closing(streams, closed, rowData(tables), List.of(), List.of()))
+        .thenCompose(
+            closing ->
+                vault.put(folder, CLOSING_KEY, CLOSING.encode(closing)).thenApply(_ -> closing));
+  }
+}

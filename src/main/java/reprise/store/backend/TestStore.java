@@ -1,0 +1,141 @@
+package reprise.store.backend;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import reprise.capture.CaptureSource;
+import reprise.capture.Captures;
+import reprise.capture.Manifest;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.model.TableDigests;
+import reprise.replay.TestDatabase;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+import reprise.runtime.Progress;
+import reprise.store.kv.Storage;
+import reprise.store.kv.StoreAdmin;
+
+/** A store as the test database. */
+public final class TestStore implements TestDatabase {
+  private static final int PARTS_AT_ONCE = 8;
+
+  private final Env env;
+  private final Storage storage;
+  private final StoreAdmin admin;
+  private final Captures captures;
+
+  public <S extends Storage & StoreAdmin> TestStore(Env env, S store, Captures captures) {
+    this.env = env;
+    this.storage = store;
+    this.admin = store;
+    this.captures = captures;
+  }
+
+  @Override
+  public CompletableFuture<Done> restore(Manifest capture, Progress progress) {
+    int parts = capture.opening().baseParts();
+    var loaded = new int[1];
+    return checkSuits(capture)
+        .thenCompose(_ -> admin.reset())
+        .thenCompose(
+            _ ->
+                Futures.forEach(
+                    IntStream.range(0, parts).boxed().toList(),
+                    PARTS_AT_ONCE,
+                    part ->
+                        load(capture, part)
+                            .thenRun(() -> progress.update("restore", ++loaded[0], parts, ""))));
+  }
+
+  @Override
+  public CompletableFuture<Done> checkReady(Manifest capture) {
+    return checkSuits(capture)
+        .thenCompose(_ -> digests())
+        .thenApply(
+            found -> {
+              List<String> different = capture.opening().digests().differences(found);
+              if (different.isEmpty()) {
+                return Done.DONE;
+              }
+              throw Failure.refused(
+                  "the test database does not hold the base of capture "
+                      + capture.name()
+                      + ": the rows of "
+                      + some(different)
+                      + " differ. Run: reprise restore "
+                      + capture.name());
+            });
+  }
+
+  @Override
+  public CompletableFuture<String> beginAttempt(
+      Manifest capture, String run, boolean first, String fault) {
+    return admin.beginAttempt(run, first, fault).thenApply(String::valueOf);
+  }
+
+  @Override
+  public boolean canRepeat() {
+    return true;
+  }
+
+  @Override
+  public CompletableFuture<Done> forgetBelow(String attempt, long position) {
+    return admin.forgetBelow(Long.parseLong(attempt), position);
+  }
+
+  /** Foreign writes are counted last, so that any that the digests include is counted. */
+  @Override
+  public CompletableFuture<FinalState> finish(Manifest capture, String run, String attempt) {
+    return digests()
+        .thenCompose(
+            found -> admin.endRun(run).thenApply(foreign -> new FinalState(found, foreign)));
+  }
+
+  private CompletableFuture<Done> checkSuits(Manifest capture) {
+    CaptureSource.Opening opening = capture.opening();
+    if (!opening.backend().equals(StoreSource.BACKEND)) {
+      return failedFuture(
+          Failure.refused(
+              "capture "
+                  + capture.name()
+                  + " is from "
+                  + opening.backend()
+                  + ", and cannot be replayed on the store"));
+    }
+    return admin
+        .identity()
+        .thenApply(
+            identity -> {
+              if (identity.equals(opening.database())) {
+                throw Failure.refused(
+                    "the test database is the production database of capture " + capture.name());
+              }
+              return Done.DONE;
+            });
+  }
+
+  private CompletableFuture<Done> load(Manifest capture, int part) {
+    return captures
+        .readBase(capture, part)
+        .thenCompose(bytes -> env.offload(() -> BasePart.decode(bytes)))
+        .thenCompose(
+            decoded ->
+                Futures.forEach(decoded.runs(), 4, run -> admin.load(run.table(), run.rows())));
+  }
+
+  private CompletableFuture<TableDigests> digests() {
+    return storage
+        .snapshot(null)
+        .thenCompose(now -> admin.digests(now).whenComplete((_, _) -> storage.release(now)))
+        .thenApply(StoreSource::rowData);
+  }
+
+  private static String some(List<String> tables) {
+    int shown = Math.min(tables.size(), 5);
+    return String.join(", ", tables.subList(0, shown))
+        + (tables.size() > shown ? " and " + (tables.size() - shown) + " more tables" : "");
+  }
+}
