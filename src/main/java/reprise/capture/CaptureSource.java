@@ -42,6 +42,15 @@ public interface CaptureSource {
       List<Gap> gaps,
       List<Caveat> caveats) {}
 
-  /** Requests that are undecidable for one reason. */
-  record Caveat(String reason, String example, long requests) {}
+  /**
+   * Requests that may turn out undecidable for one reason.
+   *
+   * @param tables those whose rows they may leave unlike production's, or {@code *} for all. A
+   *     final state that differs only there is no regression.
+   */
+  record Caveat(String reason, String example, long requests, List<String> tables) {
+    public Caveat(String reason, String example, long requests) {
+      this(reason, example, requests, List.of());
+    }
+  }
 }

@@ -45,7 +45,10 @@ public record Request(
     ROW_COUNT,
     /** It failed from outside the data, as by a cancel. Replay repeats the effect only. */
     INTERRUPTED,
-    /** It cannot be repeated exactly, so it is never a match and never a regression. */
+    /**
+     * It may not be repeatable. It matches if it returns what it did in production. Any other
+     * result is undecidable, and never a regression.
+     */
     UNDECIDABLE
   }
 
