@@ -40,7 +40,11 @@ public interface CaptureSource {
       long wallMicros,
       TableDigests digests,
       List<Gap> gaps,
-      List<Caveat> caveats) {}
+      List<Caveat> caveats) {
+    Closing withStreams(List<String> all) {
+      return new Closing(all, wallMicros, digests, gaps, caveats);
+    }
+  }
 
   /**
    * Requests that may turn out undecidable for one reason.

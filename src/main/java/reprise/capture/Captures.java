@@ -1,26 +1,59 @@
 package reprise.capture;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reprise.capture.CaptureFolder.Start;
+import reprise.capture.CaptureSource.Closing;
+import reprise.capture.CaptureSource.Opening;
+import reprise.capture.Catalog.Opened;
 import reprise.model.Done;
+import reprise.model.Failure;
 import reprise.model.Request;
 import reprise.runtime.Env;
+import reprise.runtime.Futures;
 import reprise.runtime.Progress;
 import reprise.vault.Vault;
 
 /** The captures in a vault, by name. */
 public final class Captures {
+  private static final Logger LOG = LoggerFactory.getLogger(Captures.class);
+
   /** Both ends of a capture that was written in one go. */
-  public record Written(CaptureSource.Opening opening, CaptureSource.Closing closing) {}
+  public record Written(Opening opening, Closing closing) {}
 
   /** Takes requests in key order. The next batch comes once the future completes. */
   public interface Reader {
     CompletableFuture<?> accept(long firstId, List<Request> batch);
   }
 
-  public Captures(Env env, Vault vault) {}
+  /** What {@link #verify} found of each part that the capture needs. */
+  public record Verified(Manifest capture, List<Vault.Copies> parts) {}
+
+  private final Env env;
+  private final Vault vault;
+  private final Catalog catalog;
+
+  public Captures(Env env, Vault vault) {
+    this.env = env;
+    this.vault = vault;
+    catalog = new Catalog(env, vault);
+  }
 
   /** The key of a part of the base, in the capture's folder. */
   public static String baseKey(int part) {
@@ -29,12 +62,35 @@ public final class Captures {
 
   /** Completes once the source is recording. */
   public CompletableFuture<Manifest> start(String name, CaptureSource source) {
-    throw new UnsupportedOperationException("not built yet");
+    return catalog.claim(
+        name,
+        source,
+        folder ->
+            discardIfFails(folder, source, () -> source.start(folder.path))
+                .thenCompose(opening -> open(folder, source, opening))
+                .thenCompose(opening -> proof(folder, opening).soFar()));
   }
 
   /** Completes with the capture's one verdict: complete, or a gap. It may be repeated. */
   public CompletableFuture<Manifest> stop(String name, CaptureSource source, Progress progress) {
-    throw new UnsupportedOperationException("not built yet");
+    return catalog
+        .named(name)
+        .thenCompose(
+            folders ->
+                catalog
+                    .clearUnfinished(folders, source)
+                    .thenCompose(
+                        opened -> {
+                          if (opened.isEmpty()) {
+                            throw folders.isEmpty()
+                                ? noSuchCapture(name)
+                                : Failure.badInput(
+                                    "the start of capture "
+                                        + name
+                                        + " never finished. Its remains are now deleted.");
+                          }
+                          return stop(opened.getFirst(), source, progress);
+                        }));
   }
 
   /**
@@ -43,50 +99,275 @@ public final class Captures {
    */
   public CompletableFuture<Manifest> create(
       String name, Function<String, CompletableFuture<Written>> producer, Progress progress) {
-    throw new UnsupportedOperationException("not built yet");
+    return catalog.claim(
+        name,
+        null,
+        folder ->
+            discardIfFails(
+                    folder,
+                    null,
+                    () ->
+                        producer
+                            .apply(folder.path)
+                            .thenCompose(written -> close(folder, written, progress)))
+                .thenCompose(
+                    manifest ->
+                        open(folder, null, manifest.opening())
+                            .thenCompose(_ -> folder.decide(manifest))));
   }
 
   public CompletableFuture<Optional<Manifest>> find(String name) {
-    throw new UnsupportedOperationException("not built yet");
+    return catalog
+        .named(name)
+        .thenCompose(this::describe)
+        .thenApply(all -> all.stream().findFirst());
   }
 
   /** Fails as bad input if there is no such capture. */
   public CompletableFuture<Manifest> get(String name) {
-    throw new UnsupportedOperationException("not built yet");
+    return find(name).thenApply(found -> found.orElseThrow(() -> noSuchCapture(name)));
   }
 
   /** Refused, naming each gap, unless the capture is complete. */
   public CompletableFuture<Manifest> requireComplete(String name) {
-    throw new UnsupportedOperationException("not built yet");
+    return get(name).thenApply(Captures::requireComplete);
   }
 
   /** Sorted by name. */
   public CompletableFuture<List<Manifest>> list() {
-    throw new UnsupportedOperationException("not built yet");
+    return catalog
+        .all()
+        .thenCompose(this::describe)
+        .thenApply(all -> all.stream().sorted(Comparator.comparing(Manifest::name)).toList());
   }
 
-  /** Deletes a capture that has stopped, and its plans. */
-  public CompletableFuture<Done> delete(String name) {
-    throw new UnsupportedOperationException("not built yet");
+  /** The names whose start, import or generation is under way or was killed. */
+  public CompletableFuture<List<String>> unfinished() {
+    return catalog
+        .all()
+        .thenCompose(
+            folders ->
+                Catalog.opened(folders)
+                    .thenApply(
+                        opened -> {
+                          var names =
+                              new TreeSet<>(folders.stream().map(CaptureFolder::name).toList());
+                          opened.forEach(capture -> names.remove(capture.folder().name()));
+                          return List.copyOf(names);
+                        }));
+  }
+
+  /**
+   * Deletes a capture that has stopped, and its plans, or the remains of a start that was killed.
+   * The source is used only for those.
+   */
+  public CompletableFuture<Done> delete(String name, CaptureSource source) {
+    return catalog
+        .named(name)
+        .thenCompose(
+            folders ->
+                folders.isEmpty()
+                    ? failedFuture(noSuchCapture(name))
+                    : Futures.forEach(folders, 1, folder -> delete(folder, source)));
+  }
+
+  /** Has every copy of a stopped capture read and checked, and repairs those that are damaged. */
+  public CompletableFuture<Verified> verify(String name, Progress progress) {
+    return get(name)
+        .thenCompose(
+            capture ->
+                seals(
+                        capture.state() == Manifest.State.RECORDING
+                            ? requireComplete(capture)
+                            : capture)
+                    .thenCompose(
+                        seals -> {
+                          var keys =
+                              new ArrayList<>(
+                                  List.of(Layout.OPENING, Layout.CLOSING, Layout.MANIFEST));
+                          keys.addAll(Proof.parts(capture.opening(), seals));
+                          return Proof.verify(vault, capture.folder(), keys, progress);
+                        })
+                    .thenApply(parts -> new Verified(capture, parts)));
   }
 
   /** A complete capture's blocks, sorted by their lowest keys. */
   public CompletableFuture<List<BlockInfo>> blocks(Manifest capture) {
-    throw new UnsupportedOperationException("not built yet");
+    return Futures.done()
+        .thenCompose(_ -> seals(requireComplete(capture)))
+        .thenApply(
+            seals ->
+                seals.values().stream()
+                    .flatMap(seal -> seal.blocks().stream())
+                    .sorted(Comparator.comparing(BlockInfo::lowest).thenComparing(BlockInfo::key))
+                    .toList());
   }
 
   /** Refused, naming the place, if no good copy is left. */
   public CompletableFuture<byte[]> readBlock(String folder, String key) {
-    throw new UnsupportedOperationException("not built yet");
+    return vault
+        .get(folder, key)
+        .thenApply(
+            found ->
+                found.orElseThrow(
+                    () -> Failure.refused("no good copy is left of " + key + " in " + folder)));
   }
 
   /** Refused, naming the place, if no good copy is left. */
   public CompletableFuture<byte[]> readBase(Manifest capture, int part) {
-    throw new UnsupportedOperationException("not built yet");
+    return readBlock(capture.folder(), baseKey(part));
   }
 
   /** Reads a complete capture in key order, in bounded memory. IDs count up from 1. */
   public CompletableFuture<Done> read(Manifest capture, Reader reader) {
-    throw new UnsupportedOperationException("not built yet");
+    return blocks(capture)
+        .thenCompose(
+            blocks -> BlockMerge.run(env, blocks, key -> readBlock(capture.folder(), key), reader));
+  }
+
+  private CompletableFuture<Opening> open(
+      CaptureFolder folder, @Nullable CaptureSource source, Opening opening) {
+    return folder
+        .decide(new Start(opening))
+        .exceptionallyCompose(
+            error ->
+                Failure.is(Failure.Kind.REFUSED, error)
+                    ? completedFuture(new Start(null))
+                    : failedFuture(error))
+        .thenCompose(
+            start ->
+                start.opening() != null
+                    ? completedFuture(opening)
+                    : discardIfFails(
+                        folder,
+                        source,
+                        () ->
+                            failedFuture(
+                                Failure.failed(
+                                    "another command gave up on this one, and deleted capture "
+                                        + folder.name()))));
+  }
+
+  /** The closing comes before the opening here, so that no stop ever asks production for it. */
+  private CompletableFuture<Manifest> close(
+      CaptureFolder folder, Written written, Progress progress) {
+    return folder
+        .decide(written.closing)
+        .thenCompose(closing -> proof(folder, written.opening).verdict(closing, progress));
+  }
+
+  private CompletableFuture<Manifest> stop(
+      Opened capture, CaptureSource source, Progress progress) {
+    CaptureFolder folder = capture.folder();
+    return folder
+        .manifest()
+        .thenCompose(
+            decided ->
+                decided.isPresent()
+                    ? completedFuture(decided.get())
+                    : closing(capture, source, progress)
+                        .thenCompose(
+                            closing -> proof(folder, capture.opening()).verdict(closing, progress)))
+        .thenCompose(folder::decide);
+  }
+
+  private static CompletableFuture<Closing> closing(
+      Opened capture, CaptureSource source, Progress progress) {
+    CaptureFolder folder = capture.folder();
+    progress.update("stopping the gateways' recording", 0, 0, "");
+    return folder
+        .closing()
+        .thenCompose(
+            decided ->
+                decided.isPresent()
+                    ? completedFuture(decided.get())
+                    : source.stop(folder.path, capture.opening()))
+        .thenCompose(folder::decide);
+  }
+
+  /** Reads no record of a capture that has stopped, so that a damaged one can be deleted. */
+  private CompletableFuture<Done> delete(CaptureFolder folder, CaptureSource source) {
+    return catalog.requireNotRecording(folder, source).thenCompose(_ -> folder.delete());
+  }
+
+  private <T> CompletableFuture<T> discardIfFails(
+      CaptureFolder folder, @Nullable CaptureSource source, Supplier<CompletableFuture<T>> work) {
+    return Futures.done()
+        .thenCompose(_ -> work.get())
+        .exceptionallyCompose(
+            error ->
+                Catalog.discard(folder, source)
+                    .exceptionally(
+                        also -> {
+                          LOG.warn(
+                              "the remains of {} stay for now: {}",
+                              folder.name(),
+                              Failure.describe(also));
+                          return Done.DONE;
+                        })
+                    .thenCompose(_ -> failedFuture(error)));
+  }
+
+  private CompletableFuture<List<Manifest>> describe(List<CaptureFolder> folders) {
+    return Catalog.opened(folders)
+        .thenCompose(opened -> Futures.all(opened.stream().map(this::describe).toList()));
+  }
+
+  private CompletableFuture<Manifest> describe(Opened capture) {
+    return capture
+        .folder()
+        .manifest()
+        .thenCompose(
+            decided ->
+                decided.isPresent()
+                    ? completedFuture(decided.get())
+                    : proof(capture.folder(), capture.opening()).soFar());
+  }
+
+  /** Every stream's seal, or with a gap those that there are. */
+  private CompletableFuture<SortedMap<String, Seal>> seals(Manifest capture) {
+    var seals = new TreeMap<String, Seal>();
+    return Futures.forEach(
+            requireNonNull(capture.closing()).streams(),
+            4,
+            stream ->
+                readBlock(capture.folder(), Layout.SEALS + stream)
+                    .thenCompose(bytes -> env.offload(() -> Seal.CODEC.decode(bytes)))
+                    .thenAccept(seal -> seals.put(stream, seal))
+                    .exceptionallyCompose(
+                        error ->
+                            capture.state() == Manifest.State.GAP
+                                    && Failure.is(Failure.Kind.REFUSED, error)
+                                ? CompletableFuture.allOf()
+                                : failedFuture(error)))
+        .thenApply(_ -> seals);
+  }
+
+  private Proof proof(CaptureFolder folder, Opening opening) {
+    return new Proof(env, vault, folder.path, opening);
+  }
+
+  private static Manifest requireComplete(Manifest capture) {
+    String name = capture.name();
+    return switch (capture.state()) {
+      case COMPLETE -> capture;
+      case RECORDING ->
+          throw Failure.refused(
+              "capture "
+                  + name
+                  + " is still recording: run 'reprise capture stop "
+                  + name
+                  + "' first");
+      case GAP ->
+          throw Failure.refused(
+              "capture "
+                  + name
+                  + " has a gap, so a replay of it could not be trusted:"
+                  + capture.gaps().stream().map(gap -> "\n  " + gap).collect(Collectors.joining()));
+    };
+  }
+
+  private static Failure noSuchCapture(String name) {
+    return Failure.badInput("there is no capture named " + name + ": see 'reprise capture list'");
   }
 }

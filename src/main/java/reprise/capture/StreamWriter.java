@@ -1,21 +1,71 @@
 package reprise.capture;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
+import reprise.model.OrderKey;
 import reprise.model.Request;
 import reprise.runtime.Env;
 import reprise.vault.Vault;
 
-/** One gateway incarnation's stream of numbered, immutable blocks. Use it on one loop only. */
+/**
+ * One gateway incarnation's stream of numbered, immutable blocks. Use it on one loop only.
+ *
+ * <p>A request whose key is more than a block behind goes into a block of late requests, so that
+ * the key ranges of ordinary blocks stay narrow.
+ */
 public final class StreamWriter {
-  /** {@code name} is unique in the capture, and starts with the gateway's name. */
-  public StreamWriter(Env env, Vault vault, String folder, String name) {}
+  private static final long BUFFER_BYTES = 64 << 20;
+  private static final Duration CUT_AFTER = Duration.ofSeconds(1);
+  private static final OrderKey BEFORE_ALL = new OrderKey(Long.MIN_VALUE, Long.MIN_VALUE);
+  private static final String OVERFLOW =
+      "requests were dropped because two recorders did not confirm them before the buffer filled";
 
-  /** Never waits. If the buffer is full, the request is dropped and the stream has a gap. */
+  private final Env env;
+  private final long bufferBytes;
+  private final StreamUpload upload;
+  private final SessionOrder order = new SessionOrder();
+  private final Cutter ordinary = new Cutter(this::ordinaryCut);
+  private final Cutter late = new Cutter(() -> {});
+  private OrderKey highest = BEFORE_ALL;
+  private OrderKey highestAtLastCut = BEFORE_ALL;
+  private OrderKey lateBelow = BEFORE_ALL;
+  private @Nullable CompletableFuture<Done> sealed;
+
+  /** {@code name} is unique in the capture, and starts with the gateway's name. */
+  public StreamWriter(Env env, Vault vault, String folder, String name) {
+    this(env, vault, folder, name, BUFFER_BYTES);
+  }
+
+  /** {@code bufferBytes} bounds the memory of requests that are not confirmed yet. */
+  public StreamWriter(Env env, Vault vault, String folder, String name, long bufferBytes) {
+    this.env = env;
+    this.bufferBytes = bufferBytes;
+    upload = new StreamUpload(env, vault, folder, name);
+  }
+
+  public static CompletableFuture<Boolean> isSealed(Vault vault, String folder, String name) {
+    return vault.get(folder, Layout.SEALS + name).thenApply(Optional::isPresent);
+  }
+
+  /**
+   * Never waits. If the buffer is full, the request is dropped and the stream has a gap. The
+   * request must not change afterwards.
+   */
   public void append(Request request) {
-    throw new UnsupportedOperationException("not built yet");
+    requireOpen();
+    if (!order.grows(request)) {
+      markGap("a session's requests were stamped out of order");
+    }
+    if (upload.heldBytes() + ordinary.bytes() + late.bytes() >= bufferBytes) {
+      markGap(OVERFLOW);
+    } else {
+      add(request);
+    }
   }
 
   /**
@@ -23,17 +73,20 @@ public final class StreamWriter {
    * batch. The requests must not change afterwards.
    */
   public CompletableFuture<Done> appendAll(List<Request> requests) {
-    throw new UnsupportedOperationException("not built yet");
+    requireOpen();
+    requests.forEach(this::add);
+    return upload.holdsAtMost(bufferBytes);
   }
 
   /** Says that something was served unrecorded just now. */
   public void markGap(String cause) {
-    throw new UnsupportedOperationException("not built yet");
+    markGap(now(), cause);
   }
 
   /** Says that something may have been served unrecorded between then and now. */
   public void markGap(Instant since, String cause) {
-    throw new UnsupportedOperationException("not built yet");
+    requireOpen();
+    upload.markGap(since, cause);
   }
 
   /**
@@ -41,6 +94,67 @@ public final class StreamWriter {
    * only if the capture was deleted. It may be repeated, and nothing may be appended after it.
    */
   public CompletableFuture<Done> seal() {
-    throw new UnsupportedOperationException("not built yet");
+    if (sealed == null) {
+      late.cut();
+      ordinary.cut();
+      sealed = upload.seal();
+    }
+    return sealed;
+  }
+
+  private void add(Request request) {
+    OrderKey key = request.key();
+    highest = key.compareTo(highest) > 0 ? key : highest;
+    (key.compareTo(lateBelow) < 0 ? late : ordinary).add(request);
+  }
+
+  private void ordinaryCut() {
+    lateBelow = highestAtLastCut;
+    highestAtLastCut = highest;
+  }
+
+  private Instant now() {
+    return Layout.instant(env.wallMicros());
+  }
+
+  private void requireOpen() {
+    if (sealed != null) {
+      throw new IllegalStateException("the stream is sealed");
+    }
+  }
+
+  /** Gathers requests, and cuts a block when it is full or old. */
+  private final class Cutter {
+    private final Runnable afterCut;
+    private @Nullable Batch batch;
+    private Env.Timer timer = () -> {};
+
+    Cutter(Runnable afterCut) {
+      this.afterCut = afterCut;
+    }
+
+    void add(Request request) {
+      if (batch == null) {
+        batch = upload.begin();
+        timer = env.schedule(CUT_AFTER, this::cut);
+      }
+      batch.add(request);
+      if (batch.isFull()) {
+        cut();
+      }
+    }
+
+    void cut() {
+      if (batch != null) {
+        timer.cancel();
+        upload.send(batch);
+        batch = null;
+        afterCut.run();
+      }
+    }
+
+    long bytes() {
+      return batch == null ? 0 : batch.bytes();
+    }
   }
 }

@@ -17,6 +17,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,10 +50,8 @@ final class BlobStore {
 
   private final Env env;
   private final NavigableMap<String, Folder> folders = new TreeMap<>();
-
-  /** Each deleted folder, and whether the disk says so yet. */
-  private final NavigableMap<String, Boolean> deleted = new TreeMap<>();
-
+  private final Set<String> deleted = new TreeSet<>();
+  private final Set<String> unsavedDeletions = new TreeSet<>();
   private final NavigableMap<Long, Change> changes = new TreeMap<>();
   private final Map<Name, Writing> writing = new HashMap<>();
   private final Set<Name> wanted = new LinkedHashSet<>();
@@ -75,7 +74,7 @@ final class BlobStore {
   CompletableFuture<Done> load() {
     for (String file : env.disk().list(DELETED)) {
       String name = URLDecoder.decode(file, UTF_8);
-      deleted.put(name, true);
+      deleted.add(name);
       changes.put(++lastChange, new Change(name, null));
     }
     return Futures.forEach(env.disk().list(BLOBS), 8, this::loadFolder);
@@ -83,7 +82,7 @@ final class BlobStore {
 
   private CompletableFuture<?> loadFolder(String file) {
     String name = URLDecoder.decode(file, UTF_8);
-    if (deleted.containsKey(name)) {
+    if (deleted.contains(name)) {
       env.disk().delete(BLOBS + "/" + file);
       return Futures.done();
     }
@@ -107,7 +106,7 @@ final class BlobStore {
 
   /** Fails as unreachable if the disk is full, broken or too far behind. */
   CompletableFuture<Done> put(Name name, byte[] bytes, boolean durable) {
-    if (deleted.containsKey(name.folder())) {
+    if (deleted.contains(name.folder())) {
       return failedFuture(Protocol.deleted(name.folder()));
     }
     long hash = Hashes.of(bytes);
@@ -146,7 +145,7 @@ final class BlobStore {
             (place, error) -> {
               writing.remove(name);
               writingBytes -= length;
-              if (deleted.containsKey(name.folder())) {
+              if (deleted.contains(name.folder())) {
                 done.completeExceptionally(Protocol.deleted(name.folder()));
               } else if (error != null) {
                 done.completeExceptionally(diskFailed(error));
@@ -176,7 +175,7 @@ final class BlobStore {
     Folder.Entry entry = entry(name);
     Place place = entry == null ? null : entry.place;
     if (place == null) {
-      Holding none = deleted.containsKey(name.folder()) ? Holding.DELETED : Holding.ABSENT;
+      Holding none = deleted.contains(name.folder()) ? Holding.DELETED : Holding.ABSENT;
       return completedFuture(new Read(entry != null ? Holding.DAMAGED : none, NOTHING));
     }
     return place
@@ -208,9 +207,7 @@ final class BlobStore {
   /** True if there is nothing to copy: the blob is durable here, or its folder is deleted. */
   boolean isSettled(Name name) {
     Folder.Entry entry = entry(name);
-    return entry == null
-        ? deleted.containsKey(name.folder())
-        : entry.durable && entry.place != null;
+    return entry == null ? deleted.contains(name.folder()) : entry.durable && entry.place != null;
   }
 
   /** Notes that a durable blob exists, so that this recorder never calls it absent. */
@@ -234,11 +231,12 @@ final class BlobStore {
     return diskError == null;
   }
 
-  /** Frees the space first, so that it works on a full disk. */
-  void delete(String name) {
+  /** Frees the space first, so that it works on a full disk. False if it is not durable yet. */
+  boolean delete(String name) {
     String file = fileName(name);
     Folder folder = folders.remove(name);
-    if (deleted.putIfAbsent(name, false) == null) {
+    if (deleted.add(name)) {
+      unsavedDeletions.add(name);
       changes.values().removeIf(change -> change.folder().equals(name));
       changes.put(++lastChange, new Change(name, null));
       wanted.removeIf(blob -> blob.folder().equals(name));
@@ -247,17 +245,23 @@ final class BlobStore {
       if (folder != null) {
         folder.delete();
       }
-      if (!deleted.getOrDefault(name, false)) {
+      if (unsavedDeletions.contains(name)) {
         env.disk().open(DELETED + "/" + file).close();
-        deleted.put(name, true);
+        unsavedDeletions.remove(name);
       }
+      return true;
     } catch (UncheckedIOException error) {
-      throw diskFailed(error);
+      LOG.debug("cannot save a deletion yet: {}", error.getMessage());
+      return false;
     }
   }
 
+  void retryDeletions() {
+    List.copyOf(unsavedDeletions).forEach(this::delete);
+  }
+
   boolean isDeleted(String folder) {
-    return deleted.containsKey(folder);
+    return deleted.contains(folder);
   }
 
   List<String> keys(String folder, String prefix) {
@@ -274,7 +278,7 @@ final class BlobStore {
   }
 
   List<String> deletedFolders(String prefix) {
-    return deleted.keySet().stream().filter(name -> name.startsWith(prefix)).toList();
+    return deleted.stream().filter(name -> name.startsWith(prefix)).toList();
   }
 
   /** How many durable keys each folder has on the disk. */

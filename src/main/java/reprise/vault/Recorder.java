@@ -79,7 +79,9 @@ public final class Recorder {
   }
 
   private Status delete(String folder) {
-    store.delete(folder);
+    if (!store.delete(folder)) {
+      throw Failure.unreachable("cannot write to its disk");
+    }
     return standing.status();
   }
 

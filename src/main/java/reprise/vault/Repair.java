@@ -49,6 +49,7 @@ final class Repair {
   }
 
   void start() {
+    Futures.every(env, RETRY_WANTED, store::retryDeletions);
     followers.forEach(
         follower -> {
           follower.lastHeard = env.nanoTime();

@@ -1,0 +1,210 @@
+package reprise.capture;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import reprise.capture.block.Block;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+import reprise.vault.Vault;
+
+/** Gets a stream's blocks, its notes and at last its seal into the vault. */
+final class StreamUpload {
+  private static final int BLOCKS_UNDER_WAY = 8;
+  private static final Duration NOTE_PAUSE = Duration.ofMillis(500);
+  private static final Duration FOREVER = Duration.ofDays(3650);
+
+  private record Waiting(long number, Batch.Encoded encoded) {}
+
+  private record Room(long bytes, CompletableFuture<Done> made) {}
+
+  private final Env env;
+  private final Vault vault;
+  private final String folder;
+  private final String name;
+  private final GapLog gaps;
+
+  /** When each block that is not confirmed yet was begun. */
+  private final NavigableMap<Long, Instant> unconfirmed = new TreeMap<>();
+
+  private final Deque<Waiting> waiting = new ArrayDeque<>();
+  private final List<Room> rooms = new ArrayList<>();
+  private final List<BlockInfo> blocks = new ArrayList<>();
+  private final LongSet sessions = new LongOpenHashSet();
+  private long lastBlock;
+  private long lastNote;
+  private long heldBytes;
+  private int underWay;
+  private long requests;
+  private long bytes;
+  private long rowBytes;
+  private boolean noting;
+  private boolean news;
+  private boolean sealing;
+  private @Nullable Throwable deleted;
+
+  StreamUpload(Env env, Vault vault, String folder, String name) {
+    this.env = env;
+    this.vault = vault;
+    this.folder = folder;
+    this.name = name;
+    gaps = new GapLog(name);
+  }
+
+  /** The batch for the next block, which must be sent before the seal. */
+  Batch begin() {
+    unconfirmed.put(++lastBlock, now());
+    return new Batch(lastBlock);
+  }
+
+  void send(Batch batch) {
+    long number = batch.number;
+    long rawBytes = batch.bytes();
+    heldBytes += rawBytes;
+    Futures.detach(
+        env,
+        env.offload(batch::encode)
+            .thenAccept(
+                encoded -> {
+                  heldBytes += encoded.block().bytes().length - rawBytes;
+                  waiting.add(new Waiting(number, encoded));
+                  advance();
+                }));
+  }
+
+  /** The memory of the batches that were sent and are not confirmed. */
+  long heldBytes() {
+    return heldBytes;
+  }
+
+  /** Fails if the capture was deleted. */
+  CompletableFuture<Done> holdsAtMost(long limit) {
+    var room = new Room(limit, new CompletableFuture<>());
+    rooms.add(room);
+    advance();
+    return room.made;
+  }
+
+  void markGap(Instant since, String cause) {
+    gaps.add(since, now(), cause);
+    note();
+  }
+
+  CompletableFuture<Done> seal() {
+    sealing = true;
+    return holdsAtMost(0)
+        .thenCompose(
+            _ -> {
+              Note totals = totals();
+              return env.offload(
+                  () ->
+                      Seal.CODEC.encode(
+                          new Seal(totals, blocks, sessions.longStream().sorted().toArray())));
+            })
+        .thenCompose(seal -> put(Layout.SEALS + name, seal));
+  }
+
+  private void advance() {
+    while (underWay < BLOCKS_UNDER_WAY && !waiting.isEmpty()) {
+      underWay++;
+      upload(waiting.remove());
+    }
+    for (Room room : List.copyOf(rooms)) {
+      if (deleted != null && rooms.remove(room)) {
+        room.made.completeExceptionally(deleted);
+      } else if (heldBytes <= room.bytes && rooms.remove(room)) {
+        room.made.complete(Done.DONE);
+      }
+    }
+  }
+
+  private void upload(Waiting next) {
+    String key = Layout.numbered(Layout.BLOCKS + name, next.number);
+    Block block = next.encoded.block();
+    Futures.detach(
+        env,
+        put(key, block.bytes())
+            .handleAsync(
+                (_, error) -> {
+                  Instant begun = requireNonNull(unconfirmed.remove(next.number));
+                  if (error == null) {
+                    confirmed(key, next.encoded);
+                  } else if (deleted == null) {
+                    markGap(begun, "a block could not be stored: " + Failure.describe(error));
+                  }
+                  underWay--;
+                  heldBytes -= block.bytes().length;
+                  advance();
+                  return Done.DONE;
+                },
+                env));
+  }
+
+  private void confirmed(String key, Batch.Encoded encoded) {
+    Block block = encoded.block();
+    blocks.add(
+        new BlockInfo(key, block.lowest(), block.highest(), block.count(), block.bytes().length));
+    requests += encoded.requests();
+    sessions.addAll(encoded.sessions());
+    bytes += block.bytes().length;
+    rowBytes += block.sampleBytes();
+    note();
+  }
+
+  /** Notes are for people, and for dating a gap if the gateway is lost. The proof needs none. */
+  private void note() {
+    news = true;
+    if (noting || sealing) {
+      return;
+    }
+    noting = true;
+    news = false;
+    put(Layout.numbered(Layout.NOTES + name, ++lastNote), Note.CODEC.encode(totals()))
+        .whenComplete(
+            (_, _) ->
+                env.schedule(
+                    NOTE_PAUSE,
+                    () -> {
+                      noting = false;
+                      if (news) {
+                        note();
+                      }
+                    }));
+  }
+
+  private Note totals() {
+    Instant until = unconfirmed.isEmpty() ? now() : unconfirmed.firstEntry().getValue();
+    return new Note(requests, sessions.size(), bytes, rowBytes, until, gaps.gaps());
+  }
+
+  private CompletableFuture<Done> put(String key, byte[] blob) {
+    if (deleted != null) {
+      return failedFuture(deleted);
+    }
+    return Futures.retry(env, FOREVER, () -> vault.put(folder, key, blob))
+        .whenComplete(
+            (_, error) -> {
+              if (error != null && Failure.is(Failure.Kind.REFUSED, error)) {
+                deleted = error;
+              }
+            });
+  }
+
+  private Instant now() {
+    return Layout.instant(env.wallMicros());
+  }
+}
