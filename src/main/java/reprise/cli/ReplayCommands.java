@@ -1,10 +1,181 @@
 package reprise.cli;
 
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+import reprise.capture.Captures;
+import reprise.model.Failure;
+import reprise.node.Roles;
+import reprise.replay.coordinator.Replays;
+import reprise.replay.coordinator.TestGateways;
+import reprise.replay.protocol.GateControl.Wish;
+import reprise.run.RunInfo;
+import reprise.run.RunResult;
+import reprise.run.Runs;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+import reprise.vault.Vault;
+import reprise.vault.Vaults;
 
-/** The top-level commands of one area. */
+/** The commands that prepare, steer and list replays. */
 final class ReplayCommands {
-  static final List<Class<?>> ALL = List.of();
+  static final List<Class<?>> ALL =
+      List.of(
+          Restore.class,
+          ReplayCommand.class,
+          Pause.class,
+          Unpause.class,
+          Cancel.class,
+          ListRuns.class);
 
   private ReplayCommands() {}
+
+  static Replays replays(ClusterCommand.Context context, Runs runs) {
+    return new Replays(
+        context.env(),
+        context.cluster(),
+        runs,
+        Roles.testDatabase(context.env(), context.cluster()),
+        context.progress());
+  }
+
+  private static Runs runs(ClusterCommand.Context context) {
+    return new Runs(context.env(), Vaults.connect(context.env(), context.cluster()));
+  }
+
+  @Command(name = "restore", description = "Put a capture's base into the test database.")
+  static final class Restore extends ClusterCommand {
+    @Parameters(paramLabel = "NAME")
+    String name;
+
+    record Restored(String capture, double seconds) {}
+
+    @Override
+    CompletableFuture<Reply> run(Context context) {
+      Env env = context.env();
+      Vault vault = Vaults.connect(env, context.cluster());
+      long start = env.nanoTime();
+      return new Captures(env, vault)
+          .requireComplete(name)
+          .thenCompose(replays(context, new Runs(env, vault))::restore)
+          .thenApply(
+              _ -> {
+                double seconds = Duration.ofNanos(env.nanoTime() - start).toMillis() / 1000.0;
+                return new Reply(
+                    0,
+                    new Restored(name, seconds),
+                    "Restored the base of " + name + " in " + seconds + " s.");
+              });
+    }
+  }
+
+  abstract static class Wishes extends ClusterCommand {
+    private final Wish wish;
+    private final String verb;
+
+    Wishes(Wish wish, String verb) {
+      this.wish = wish;
+      this.verb = verb;
+    }
+
+    @Override
+    CompletableFuture<Reply> run(Context context) {
+      return new TestGateways(context.env(), context.cluster())
+          .wish(wish)
+          .thenApply(
+              status ->
+                  new Reply(0, Map.of("run", status.run()), verb + " run " + status.run() + "."));
+    }
+  }
+
+  @Command(name = "pause", description = "Hold the running replay's requests.")
+  static final class Pause extends Wishes {
+    Pause() {
+      super(Wish.PAUSE, "Paused");
+    }
+  }
+
+  @Command(name = "resume", description = "Let a paused replay go on.")
+  static final class Unpause extends Wishes {
+    Unpause() {
+      super(Wish.RESUME, "Resumed");
+    }
+  }
+
+  @Command(name = "cancel", description = "End the running replay, and close its sessions.")
+  static final class Cancel extends Wishes {
+    Cancel() {
+      super(Wish.CANCEL, "Cancelled");
+    }
+  }
+
+  @Command(name = "runs", description = "List the replays.", subcommands = DeleteRun.class)
+  static final class ListRuns extends ClusterCommand {
+    record Row(String run, String capture, Instant started, String verdict, long mismatches) {
+      static Row of(RunInfo info, Optional<RunResult> result) {
+        return new Row(
+            info.run(),
+            info.capture(),
+            info.started(),
+            result
+                .map(ended -> ended.verdict().name().toLowerCase(Locale.ROOT))
+                .orElse("unfinished"),
+            result.map(ended -> ended.counts().mismatches()).orElse(0L));
+      }
+
+      String line() {
+        return String.format(
+            Locale.ROOT, "%s  %-12s  %,10d mismatches  %s", run, verdict, mismatches, capture);
+      }
+    }
+
+    @Override
+    CompletableFuture<Reply> run(Context context) {
+      Runs runs = runs(context);
+      return runs.list()
+          .thenCompose(
+              all ->
+                  Futures.all(
+                      all.stream()
+                          .map(
+                              info ->
+                                  runs.result(info.run()).thenApply(result -> Row.of(info, result)))
+                          .toList()))
+          .thenApply(
+              rows ->
+                  new Reply(
+                      0,
+                      rows,
+                      rows.isEmpty()
+                          ? "No runs."
+                          : rows.stream().map(Row::line).collect(Collectors.joining("\n"))));
+    }
+  }
+
+  @Command(name = "delete", description = "Delete a run from the recorders. Report files stay.")
+  static final class DeleteRun extends ClusterCommand {
+    @Parameters(paramLabel = "RUN")
+    String run;
+
+    @Override
+    CompletableFuture<Reply> run(Context context) {
+      return new TestGateways(context.env(), context.cluster())
+          .running()
+          .thenCompose(
+              running -> {
+                if (running.isPresent() && running.get().run().equals(run)) {
+                  throw Failure.refused("run " + run + " is running; `reprise cancel` it first");
+                }
+                return runs(context).delete(run);
+              })
+          .thenApply(_ -> new Reply(0, Map.of("run", run), "Deleted run " + run + "."));
+    }
+  }
 }

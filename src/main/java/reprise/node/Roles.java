@@ -5,9 +5,9 @@ import reprise.capture.CaptureSource;
 import reprise.model.Done;
 import reprise.plan.Planner;
 import reprise.postgres.PostgresBackend;
-import reprise.replay.Agent;
-import reprise.replay.Gate;
 import reprise.replay.TestDatabase;
+import reprise.replay.agent.Agent;
+import reprise.replay.gate.Gate;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Node;
@@ -29,7 +29,7 @@ public final class Roles {
           case STORE -> StoreNode.start(env, cluster, node, control);
           case RECORDER -> Recorder.start(env, cluster, node, control);
           case PLANNER -> Planner.start(env, cluster, node, control);
-          case AGENT -> Agent.start(env, cluster, node, control);
+          case AGENT -> Agent.start(env, cluster, control);
         };
     return started.thenCompose(_ -> control.listen(node.control()));
   }
@@ -54,7 +54,7 @@ public final class Roles {
         .thenAccept(
             backend -> {
               if (node.side() == Node.Side.TEST) {
-                Gate.start(env, cluster, node, control, backend);
+                Gate.start(env, cluster, control, backend);
               }
             });
   }

@@ -36,7 +36,7 @@ public record Checkpoint(Standing standing, List<Mark> marks, List<Finding> find
 
   /** Every request up to this position has been judged, in every lane. */
   public long compared() {
-    return marks.stream().mapToLong(Mark::compared).min().orElseThrow();
+    return Mark.leastCompared(marks);
   }
 
   /** No request up to this position is ever repeated, in any lane. */

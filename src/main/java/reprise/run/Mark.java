@@ -1,5 +1,6 @@
 package reprise.run;
 
+import java.util.List;
 import reprise.model.Codec;
 
 /**
@@ -17,4 +18,8 @@ public record Mark(long page, long settled, long compared) {
       new Codec<>(
           (mark, out) -> out.varint(mark.page).varint(mark.settled).varint(mark.compared),
           in -> new Mark(in.varint(), in.varint(), in.varint()));
+
+  public static long leastCompared(List<Mark> marks) {
+    return marks.stream().mapToLong(Mark::compared).min().orElseThrow();
+  }
 }

@@ -1,0 +1,275 @@
+package reprise.cli;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import reprise.capture.CaptureSource;
+import reprise.capture.Captures;
+import reprise.capture.Manifest;
+import reprise.model.Failure;
+import reprise.plan.Plan;
+import reprise.plan.Planning;
+import reprise.plan.Plans;
+import reprise.replay.coordinator.Replays;
+import reprise.report.Reports;
+import reprise.run.Counts;
+import reprise.run.RunInfo;
+import reprise.run.RunResult;
+import reprise.run.RunResult.Verdict;
+import reprise.run.Runs;
+import reprise.runtime.Cluster;
+import reprise.runtime.Env;
+import reprise.store.kv.PlantedFault;
+import reprise.vault.Vault;
+import reprise.vault.Vaults;
+
+@Command(name = "replay", description = "Plan if needed, restore, replay and report.")
+final class ReplayCommand extends ClusterCommand {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplayCommand.class);
+
+  @Parameters(paramLabel = "NAME")
+  String name;
+
+  @Option(
+      names = "--speed",
+      paramLabel = "X|max",
+      description = "Times production's pace, or flat out. The default is 1.")
+  @Nullable String speed;
+
+  @Option(names = "--skip-idle", description = "Cut short the pauses in which no request ran.")
+  boolean skipIdle;
+
+  @Option(
+      names = "--no-restore",
+      description = "Use the test database as it is. Its rows must be the capture's base.")
+  boolean noRestore;
+
+  @Option(
+      names = "--unordered",
+      description = "Ignore the graph, as a speed baseline. The verdict is inconclusive.")
+  boolean unordered;
+
+  @Option(
+      names = "--inject",
+      paramLabel = "BUG",
+      description =
+          "Plant a fault in the test store: stale-read, lost-write, phantom or slow:TABLE:PERCENT.")
+  String fault = "";
+
+  @Option(
+      names = "--allow-undecidable",
+      paramLabel = "PERCENT",
+      description = "The share of requests that may be undecidable in a consistent run.")
+  double allowUndecidable;
+
+  @Option(
+      names = "--until",
+      paramLabel = "REQUEST",
+      description = "Stop after this request. The run can be resumed.")
+  long until = Long.MAX_VALUE;
+
+  @Option(
+      names = "--resume",
+      description = "Finish the capture's last run, with the options that it began with.")
+  boolean resume;
+
+  /** What {@code --json} prints. */
+  record Summary(
+      @Nullable String run,
+      Verdict verdict,
+      String reason,
+      long requests,
+      long reads,
+      long readsCompared,
+      long mismatches,
+      long undecidable,
+      long interrupted,
+      RunResult.FinalState finalState,
+      double seconds,
+      long longestStallMs,
+      int takeovers,
+      int attempts,
+      @Nullable String report) {
+
+    static Summary of(String run, RunResult result, Path report) {
+      Counts counts = result.counts();
+      return new Summary(
+          run,
+          result.verdict(),
+          result.reason(),
+          counts.requests(),
+          counts.reads(),
+          counts.readsCompared(),
+          counts.mismatches(),
+          counts.undecidable(),
+          counts.interrupted(),
+          result.finalState(),
+          result.seconds(),
+          result.longestStallMs(),
+          result.takeovers(),
+          result.attempts(),
+          report.toString());
+    }
+
+    static Summary refused(String reason) {
+      return new Summary(
+          null,
+          Verdict.REFUSED,
+          reason,
+          0,
+          0,
+          0,
+          0,
+          0,
+          0,
+          RunResult.FinalState.UNKNOWN,
+          0,
+          0,
+          0,
+          0,
+          null);
+    }
+  }
+
+  @Override
+  CompletableFuture<Reply> run(Context context) {
+    checkOptions(context.cluster());
+    Env env = context.env();
+    Vault vault = Vaults.connect(env, context.cluster());
+    var runs = new Runs(env, vault);
+    Replays replays = ReplayCommands.replays(context, runs);
+    var reports = new Reports(env, context.cluster(), vault);
+    return new Captures(env, vault)
+        .requireComplete(name)
+        .thenCompose(
+            capture -> {
+              Replays.checkReplayable(capture, context.cluster());
+              nameCaveats(capture);
+              CompletableFuture<RunInfo> chosen =
+                  resume
+                      ? replays.resumable(capture).thenApply(this::checkSameOptions)
+                      : plan(context, vault, capture).thenApply(plan -> newRun(env, runs, plan));
+              return chosen.thenCompose(
+                  info ->
+                      (resume
+                              ? replays.resume(capture, info, until)
+                              : replays.start(capture, info, until))
+                          .thenCompose(
+                              result ->
+                                  reports
+                                      .write(info.run(), true, context.progress())
+                                      .thenApply(written -> reply(info, result, written))));
+            })
+        .exceptionallyCompose(
+            error ->
+                Failure.is(Failure.Kind.REFUSED, error)
+                    ? completedFuture(
+                        new Reply(
+                            Verdict.REFUSED.exitCode,
+                            Summary.refused(Failure.describe(error)),
+                            "Refused: " + Failure.describe(error)))
+                    : failedFuture(error));
+  }
+
+  private void checkOptions(Cluster cluster) {
+    speedFactor();
+    if (!(allowUndecidable >= 0 && allowUndecidable <= 100)) {
+      throw Failure.badInput("--allow-undecidable takes a percentage from 0 to 100");
+    }
+    if (until < 1) {
+      throw Failure.badInput("--until takes a request ID, from 1");
+    }
+    if (!fault.isEmpty()) {
+      if (cluster.usesPostgres()) {
+        throw Failure.badInput(
+            "--inject plants a fault in the test store, and this cluster tests PostgreSQL");
+      }
+      PlantedFault.parse(fault, 0);
+    }
+  }
+
+  /** 0 for flat out. */
+  private double speedFactor() {
+    if (speed == null) {
+      return 1;
+    }
+    if (speed.equals("max")) {
+      return 0;
+    }
+    if (!speed.matches("\\d*\\.?\\d+") || Double.parseDouble(speed) < 0.001) {
+      throw Failure.badInput("--speed takes max, or a number from 0.001 up, not '" + speed + "'");
+    }
+    return Double.parseDouble(speed);
+  }
+
+  private RunInfo checkSameOptions(RunInfo info) {
+    boolean differs =
+        (speed != null && speedFactor() != info.speed())
+            || (!fault.isEmpty() && !fault.equals(info.fault()))
+            || (allowUndecidable != 0 && allowUndecidable != info.allowUndecidable())
+            || (unordered && !info.unordered())
+            || (skipIdle && !info.skipIdle())
+            || (noRestore && info.restore());
+    if (differs) {
+      throw Failure.badInput(
+          "run " + info.run() + " began with other options; give --resume alone to keep them");
+    }
+    return info;
+  }
+
+  private static void nameCaveats(Manifest capture) {
+    for (CaptureSource.Caveat caveat : requireNonNull(capture.closing()).caveats()) {
+      LOG.warn("up to {} requests may be undecidable: {}", caveat.requests(), caveat.reason());
+    }
+  }
+
+  private static CompletableFuture<Plan> plan(Context context, Vault vault, Manifest capture) {
+    return new Plans(context.env(), vault)
+        .find(capture)
+        .thenCompose(
+            found ->
+                found
+                    .map(CompletableFuture::completedFuture)
+                    .orElseGet(
+                        () ->
+                            Planning.build(
+                                context.env(),
+                                context.cluster(),
+                                vault,
+                                capture,
+                                Planning.Options.DEFAULT,
+                                context.progress())));
+  }
+
+  private RunInfo newRun(Env env, Runs runs, Plan plan) {
+    Instant now = Instant.ofEpochMilli(env.wallMicros() / 1000);
+    return new RunInfo(
+        runs.newName(now),
+        name,
+        plan,
+        now,
+        !noRestore,
+        speedFactor(),
+        skipIdle,
+        unordered,
+        fault,
+        allowUndecidable);
+  }
+
+  private static Reply reply(RunInfo info, RunResult result, Reports.Written<?> written) {
+    return new Reply(
+        result.verdict().exitCode,
+        Summary.of(info.run(), result, written.html()),
+        written.text() + "\nReport: " + written.html());
+  }
+}

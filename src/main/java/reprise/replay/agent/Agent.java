@@ -1,0 +1,130 @@
+package reprise.replay.agent;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.plan.Plans;
+import reprise.plan.StatementCache;
+import reprise.replay.protocol.PageQueue;
+import reprise.replay.protocol.Poll;
+import reprise.runtime.Cluster;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+import reprise.runtime.Node;
+import reprise.runtime.RpcServer;
+import reprise.vault.Vaults;
+
+/** A node that feeds its lanes to the test gateways and judges their results. */
+public final class Agent {
+  private static final Logger LOG = LoggerFactory.getLogger(Agent.class);
+
+  /**
+   * Lanes are let go when their coordinator is silent for this long. It can hand them out again.
+   */
+  private static final Duration ABANDONED = Duration.ofSeconds(10);
+
+  private final Env env;
+  private final Plans plans;
+  private final Map<String, GatewayFeeder> gateways = new TreeMap<>();
+  private final StatementCache statements = new StatementCache();
+  private final ShapeNames shapes = new ShapeNames();
+  private Map<Integer, LaneFeed> lanes = new TreeMap<>();
+  private String run = "";
+  private long epoch;
+  private long lastPoll;
+  private long judged;
+
+  private Agent(Env env, Cluster cluster) {
+    this.env = env;
+    plans = new Plans(env, Vaults.connect(env, cluster));
+    for (Node gateway : cluster.nodes(Node.Role.GATEWAY, Node.Side.TEST)) {
+      gateways.put(gateway.name(), new GatewayFeeder(env, gateway));
+    }
+  }
+
+  /** Adds its handler to {@code control}. */
+  public static CompletableFuture<Done> start(Env env, Cluster cluster, RpcServer control) {
+    var agent = new Agent(env, cluster);
+    control.answer(Poll.METHOD, agent::poll);
+    env.metrics()
+        .counter(
+            "judged_requests", "Replayed requests that this agent compared.", () -> agent.judged);
+    env.metrics().gauge("lanes", "Lanes that this agent holds.", () -> agent.lanes.size());
+    Futures.every(env, ABANDONED, agent::dropIfAbandoned);
+    return Futures.done();
+  }
+
+  private Poll.Answer poll(Poll poll) {
+    if (!poll.run().equals(run)) {
+      hold(new TreeMap<>());
+      run = poll.run();
+    } else if (poll.epoch() <= epoch) {
+      throw Failure.refused("a later poll has overtaken this one");
+    }
+    epoch = poll.epoch();
+    lastPoll = env.nanoTime();
+    var leased = new TreeMap<Integer, LaneFeed>();
+    for (Poll.Lease lease : poll.lanes()) {
+      LaneFeed feed = lanes.get(lease.lane());
+      leased.put(
+          lease.lane(), feed != null && feed.epoch() == lease.epoch() ? feed : take(poll, lease));
+    }
+    hold(leased);
+    List<Poll.LaneNews> news =
+        poll.lanes().stream()
+            .map(lease -> requireNonNull(leased.get(lease.lane())).takeNews())
+            .toList();
+    judged += news.stream().mapToLong(lane -> lane.counts().requests()).sum();
+    boolean cutOff = leased.values().stream().anyMatch(LaneFeed::isCutOff);
+    return new Poll.Answer(news, shapes.takeUnsent(), cutOff);
+  }
+
+  private LaneFeed take(Poll poll, Poll.Lease lease) {
+    GatewayFeeder gateway = gateways.get(lease.gateway());
+    if (gateway == null) {
+      throw Failure.failed(
+          "an agent's cluster.toml lacks " + lease.gateway() + ": restart the agents");
+    }
+    // New leases may follow an answer that was lost, and the names in it.
+    shapes.forgetSent();
+    var judge = new LaneJudge(lease.mark(), shapes, poll.keepFindings());
+    var feed =
+        new LaneFeed(
+            env,
+            poll.attempt(),
+            lease,
+            number -> plans.page(poll.plan(), lease.lane(), number),
+            new PageQueue(statements),
+            judge,
+            gateway::hurry);
+    gateway.add(feed);
+    return feed;
+  }
+
+  private void hold(Map<Integer, LaneFeed> leased) {
+    if (leased.size() != lanes.size()) {
+      LOG.info("holding {} lanes of run {}", leased.size(), run);
+    }
+    lanes.forEach(
+        (lane, feed) -> {
+          if (!feed.equals(leased.get(lane))) {
+            feed.close();
+          }
+        });
+    lanes = leased;
+  }
+
+  private void dropIfAbandoned() {
+    if (env.nanoTime() - lastPoll > ABANDONED.toNanos()) {
+      hold(new TreeMap<>());
+    }
+  }
+}

@@ -1,0 +1,188 @@
+package reprise.replay.agent;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+import reprise.model.ByteReader;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.plan.Page;
+import reprise.plan.Step;
+import reprise.replay.protocol.Exchange;
+import reprise.replay.protocol.PageQueue;
+import reprise.replay.protocol.Poll;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+
+/** One lane in an agent: fetches its pages ahead, and lines the gateway's results up with them. */
+final class LaneFeed {
+  private static final int MIN_PAGES_AHEAD = 3;
+  private static final int MAX_PAGES_AHEAD = 64;
+  private static final int MIN_BYTES_AHEAD = 32 << 10;
+  private static final Duration FETCH_PAUSE = Duration.ofMillis(100);
+
+  final String attempt;
+
+  private final Env env;
+  private final Poll.Lease lease;
+  private final LongFunction<CompletableFuture<Page>> source;
+  private final PageQueue pages;
+  private final LaneJudge judge;
+  private final Runnable onPage;
+
+  /** The gateway's last page. None is offered before the gateway has told it. */
+  private long gatewayHas = Long.MAX_VALUE;
+
+  private long resultPage;
+  private int resultByte;
+  private @Nullable Failure failure;
+  private boolean fetching;
+  private boolean vaultAway;
+  private boolean gatewayAway;
+  private boolean closed;
+
+  LaneFeed(
+      Env env,
+      String attempt,
+      Poll.Lease lease,
+      LongFunction<CompletableFuture<Page>> source,
+      PageQueue pages,
+      LaneJudge judge,
+      Runnable onPage) {
+    this.env = env;
+    this.attempt = attempt;
+    this.lease = lease;
+    this.source = source;
+    this.pages = pages;
+    this.judge = judge;
+    this.onPage = onPage;
+    resultPage = lease.mark().page();
+    fetch();
+  }
+
+  long epoch() {
+    return lease.epoch();
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** False until it has a page to line results up with, and while its news wait for a poll. */
+  boolean wantsExchange() {
+    return pages.peek() != null && !judge.isBackedUp();
+  }
+
+  boolean hasUnsentPages() {
+    return gatewayHas == Long.MAX_VALUE || pages.lastNumber() > gatewayHas;
+  }
+
+  boolean isCutOff() {
+    return vaultAway || gatewayAway || closed;
+  }
+
+  void missedGateway() {
+    gatewayAway = true;
+  }
+
+  /** Offers the pages that the gateway lacks, until they pass {@code room} bytes. */
+  Exchange.Offer offer(int room) {
+    var unsent = new ArrayList<Page>();
+    for (Page page : pages.pages()) {
+      if (room > 0 && page.number() > gatewayHas) {
+        unsent.add(page);
+        room -= page.bytes().length;
+      }
+    }
+    return new Exchange.Offer(lease.lane(), lease.epoch(), resultPage, resultByte, unsent);
+  }
+
+  /** Returns the number of results taken. */
+  int accept(Exchange.Answer answer) {
+    closed |= answer.fenced();
+    if (closed) {
+      return 0;
+    }
+    gatewayAway = false;
+    gatewayHas = answer.lastPage();
+    int taken = 0;
+    for (Exchange.Results results : answer.results()) {
+      // After a takeover the gateway can be ahead of the pages fetched so far.
+      if (pages.peek() == null) {
+        break;
+      }
+      if (pages.headNumber() != results.page()) {
+        // The gateway has dropped results that a later holder of the lane has reported.
+        closed = true;
+        break;
+      }
+      resultByte = (results.page() == resultPage ? resultByte : 0) + results.bytes().length;
+      resultPage = results.page();
+      for (var in = new ByteReader(results.bytes()); in.hasMore(); taken++) {
+        judge.judge(requireNonNull(pages.peek()), Exchange.readResult(in));
+        pages.advance();
+        moveOn();
+      }
+    }
+    fetch();
+    return taken;
+  }
+
+  /** Throws if the lane cannot go on under any agent. */
+  Poll.LaneNews takeNews() {
+    if (failure != null) {
+      throw failure;
+    }
+    return judge.takeNews();
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  private void moveOn() {
+    Step next = pages.peek();
+    if (next != null) {
+      judge.arriveAt(next, pages.headNumber());
+    } else if (pages.isComplete()) {
+      judge.arriveAtEnd();
+    }
+  }
+
+  private void fetch() {
+    if (fetching || closed || pages.isComplete() || isFarEnoughAhead()) {
+      return;
+    }
+    fetching = true;
+    long number = Math.max(lease.mark().page(), pages.lastNumber() + 1);
+    Futures.detach(env, source.apply(number).handleAsync(this::fetched, env));
+  }
+
+  private Done fetched(Page page, @Nullable Throwable error) {
+    fetching = false;
+    vaultAway = error != null;
+    if (error == null) {
+      pages.add(page);
+      moveOn();
+      onPage.run();
+      fetch();
+    } else if (Failure.is(Failure.Kind.UNREACHABLE, error)) {
+      env.schedule(FETCH_PAUSE, this::fetch);
+    } else {
+      failure = Failure.failed(Failure.describe(error));
+    }
+    return Done.DONE;
+  }
+
+  private boolean isFarEnoughAhead() {
+    Collection<Page> ahead = pages.pages();
+    return ahead.size() >= MAX_PAGES_AHEAD
+        || (ahead.size() >= MIN_PAGES_AHEAD
+            && ahead.stream().mapToLong(page -> page.bytes().length).sum() >= MIN_BYTES_AHEAD);
+  }
+}

@@ -1,0 +1,208 @@
+package reprise.replay.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.replay.protocol.Poll;
+import reprise.run.RunInfo;
+import reprise.runtime.Cluster;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+import reprise.runtime.Node;
+import reprise.runtime.RpcClient;
+
+/** Spreads an attempt's lanes over the agents that answer, and collects what they find. */
+final class AgentPool {
+  private static final Logger LOG = LoggerFactory.getLogger(AgentPool.class);
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration INTERVAL = Duration.ofMillis(100);
+  private static final int LONGEST_REST_SECONDS = 32;
+
+  /** Completes with what ends the run, if an agent meets such a thing. */
+  final CompletableFuture<String> failed = new CompletableFuture<>();
+
+  private final Env env;
+  private final RunInfo info;
+  private final Ledger ledger;
+  private final Map<Integer, String> gatewayOfLane;
+  private final String attempt;
+  private final List<Member> members;
+  private final ArrayDeque<Integer> unheld = new ArrayDeque<>();
+  private int yetToAnswer;
+  private boolean closed;
+
+  private final class Member {
+    final String name;
+    final RpcClient client;
+
+    /** The epoch of each lane that it holds. */
+    final TreeMap<Integer, Long> epochs = new TreeMap<>();
+
+    boolean tried;
+    boolean answering;
+
+    /** One that is cut off but answers would take lanes and stall them, so it rests ever longer. */
+    int restSeconds;
+
+    long restsUntil = env.nanoTime();
+
+    Member(Node node) {
+      name = node.name();
+      client = new RpcClient(env, node.control());
+    }
+
+    boolean isResting() {
+      return restsUntil - env.nanoTime() > 0;
+    }
+  }
+
+  AgentPool(
+      Env env, Cluster cluster, RunInfo info, Ledger ledger, Map<Integer, String> gatewayOfLane) {
+    this.env = env;
+    this.info = info;
+    this.ledger = ledger;
+    this.gatewayOfLane = gatewayOfLane;
+    attempt = ledger.standing().attempt();
+    members = cluster.nodes(Node.Role.AGENT).stream().map(Member::new).toList();
+    yetToAnswer = members.size();
+    unheld.addAll(gatewayOfLane.keySet());
+    members.forEach(this::poll);
+  }
+
+  /** True if there are lanes, and no agent to hold them. */
+  boolean isDeserted() {
+    return yetToAnswer == 0 && !unheld.isEmpty();
+  }
+
+  /** Takes the lanes back. Nothing reaches the ledger after this. */
+  void close() {
+    closed = true;
+    for (Member member : members) {
+      member.epochs.clear();
+      member
+          .client
+          .call(Poll.METHOD, nextPoll(member), TIMEOUT)
+          .whenComplete((_, _) -> member.client.close());
+    }
+  }
+
+  private Poll nextPoll(Member member) {
+    var leases = new ArrayList<Poll.Lease>();
+    member.epochs.forEach(
+        (lane, epoch) ->
+            leases.add(
+                new Poll.Lease(
+                    lane, epoch, requireNonNull(gatewayOfLane.get(lane)), ledger.mark(lane))));
+    return new Poll(
+        info.run(), ledger.nextEpoch(), attempt, info.plan(), !info.unordered(), leases);
+  }
+
+  private void poll(Member member) {
+    if (closed) {
+      return;
+    }
+    if (ledger.isBackedUp()) {
+      env.schedule(INTERVAL, () -> poll(member));
+      return;
+    }
+    Poll poll = nextPoll(member);
+    Futures.detach(
+        env,
+        member
+            .client
+            .call(Poll.METHOD, poll, TIMEOUT)
+            .handle((answer, error) -> answered(member, poll, answer, error)));
+  }
+
+  private Done answered(Member member, Poll poll, Poll.Answer answer, @Nullable Throwable error) {
+    if (closed) {
+      return Done.DONE;
+    }
+    member.answering = error == null;
+    if (!member.tried) {
+      member.tried = true;
+      yetToAnswer--;
+    }
+    if (error == null) {
+      record(member, poll, answer);
+    } else if (Failure.is(Failure.Kind.FAILED, error)) {
+      failed.complete(Failure.describe(error));
+    } else {
+      takeLanes(member, Failure.describe(error));
+    }
+    if (yetToAnswer == 0) {
+      balance(member);
+    }
+    env.schedule(INTERVAL, () -> poll(member));
+    return Done.DONE;
+  }
+
+  private void record(Member member, Poll poll, Poll.Answer answer) {
+    answer.shapes().forEach(ledger.tally::addShape);
+    for (int i = 0; i < poll.lanes().size(); i++) {
+      int lane = poll.lanes().get(i).lane();
+      ledger.add(lane, answer.lanes().get(i));
+      if (ledger.isFinished(lane)) {
+        member.epochs.remove(lane);
+      }
+    }
+    if (answer.cutOff()) {
+      member.restSeconds = Math.clamp(member.restSeconds * 2L, 1, LONGEST_REST_SECONDS);
+      member.restsUntil = env.nanoTime() + Duration.ofSeconds(member.restSeconds).toNanos();
+      takeLanes(member, "it cannot reach a gateway or the recorders");
+    }
+  }
+
+  private void takeLanes(Member member, String why) {
+    if (!member.epochs.isEmpty()) {
+      LOG.info("moving {} lanes from {}: {}", member.epochs.size(), member.name, why);
+      ledger.countTakeover();
+      unheld.addAll(member.epochs.keySet());
+      member.epochs.clear();
+    }
+  }
+
+  /**
+   * Lanes leave an agent only between its polls, so that every answer follows on from the marks.
+   */
+  private void balance(Member betweenPolls) {
+    while (!unheld.isEmpty()) {
+      Member taker = leastBusy();
+      if (taker == null) {
+        return;
+      }
+      taker.epochs.put(unheld.remove(), ledger.nextEpoch());
+    }
+    while (betweenPolls.epochs.size() > 1) {
+      Member taker = leastBusy();
+      if (taker == null
+          || taker.isResting()
+          || betweenPolls.epochs.size() <= taker.epochs.size() * 3 / 2 + 2) {
+        return;
+      }
+      taker.epochs.put(betweenPolls.epochs.pollLastEntry().getKey(), ledger.nextEpoch());
+    }
+  }
+
+  private @Nullable Member leastBusy() {
+    long now = env.nanoTime();
+    return members.stream()
+        .filter(member -> member.answering)
+        .min(
+            Comparator.<Member>comparingLong(member -> Math.max(0, member.restsUntil - now))
+                .thenComparingInt(member -> member.epochs.size()))
+        .orElse(null);
+  }
+}

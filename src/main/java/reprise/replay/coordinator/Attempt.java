@@ -1,0 +1,227 @@
+package reprise.replay.coordinator;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.replay.protocol.GateControl;
+import reprise.replay.protocol.GateControl.Beat;
+import reprise.replay.protocol.GateControl.Broken;
+import reprise.replay.protocol.GateControl.Oldest;
+import reprise.replay.protocol.GateControl.Report;
+import reprise.replay.protocol.GateControl.Wish;
+import reprise.replay.protocol.GateTimes;
+import reprise.run.Checkpoint;
+import reprise.run.Mark;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+
+/** Drives an attempt that its gateways have joined, until it is complete, lost or stopped. */
+final class Attempt {
+  private static final Duration BEAT_INTERVAL = Duration.ofMillis(50);
+  private static final Duration CHECKPOINT_INTERVAL = Duration.ofMillis(500);
+
+  /** How far past the last checkpoint requests may run. It bounds what gateways and store keep. */
+  private static final long RUN_AHEAD = 4_000_000;
+
+  /** Where a new attempt is cheap, a gateway is given up after this long and two missed beats. */
+  private static final Duration BRIEF_PATIENCE = Duration.ofMillis(1500);
+
+  private final Job job;
+  private final Env env;
+  private final Ledger ledger;
+  private final Pacer pacer;
+  private final Watch watch;
+  private final String name;
+  private final List<Heartbeat> links;
+  private final AgentPool agents;
+  private final CompletableFuture<Ending> ended = new CompletableFuture<>();
+  private long agentsSeenNanos;
+
+  /** The heartbeat with one gateway. */
+  private static final class Heartbeat {
+    final String gateway;
+    @Nullable Report report;
+    @Nullable Checkpoint told;
+    long healthyNanos;
+    int misses;
+
+    Heartbeat(String gateway, long now) {
+      this.gateway = gateway;
+      healthyNanos = now;
+    }
+  }
+
+  Attempt(Job job, Ledger ledger, Pacer pacer, Watch watch) {
+    this.job = job;
+    this.ledger = ledger;
+    this.pacer = pacer;
+    this.watch = watch;
+    env = job.env();
+    name = ledger.standing().attempt();
+    agentsSeenNanos = env.nanoTime();
+    links =
+        ledger.standing().gateways().stream()
+            .map(gateway -> new Heartbeat(gateway, env.nanoTime()))
+            .toList();
+    agents = new AgentPool(env, job.cluster(), job.info(), ledger, job.gatewayOfLane(ledger));
+  }
+
+  CompletableFuture<Ending> run() {
+    agents.failed.thenAccept(why -> ended.complete(new Ending.Stopped(why, true)));
+    job.interrupted().thenRun(() -> ended.complete(new Ending.Stopped("it was interrupted", true)));
+    links.forEach(link -> keepUp(BEAT_INTERVAL, () -> beat(link)));
+    keepUp(BEAT_INTERVAL, this::supervise);
+    keepUp(CHECKPOINT_INTERVAL, ledger::save);
+    keepUp(CHECKPOINT_INTERVAL, this::forgetSettled);
+    return ended.whenComplete((_, _) -> agents.close()).thenCompose(this::holdIfStopped);
+  }
+
+  /** Repeats a chore until the attempt ends. Its failure ends the attempt. */
+  private void keepUp(Duration interval, Supplier<CompletableFuture<Done>> chore) {
+    Futures.repeat(
+            () ->
+                chore
+                    .get()
+                    .thenCompose(_ -> Futures.sleep(env, interval))
+                    .thenApply(_ -> !ended.isDone()))
+        .whenComplete(
+            (_, error) -> {
+              if (error != null) {
+                ended.completeExceptionally(error);
+              }
+            });
+  }
+
+  private CompletableFuture<Done> beat(Heartbeat link) {
+    Checkpoint saved = ledger.saved();
+    long horizon =
+        Math.min(job.until(), Math.min(saved.compared(), Long.MAX_VALUE - RUN_AHEAD) + RUN_AHEAD);
+    var beat =
+        new Beat(
+            job.claim(),
+            name,
+            pacer.pace(),
+            horizon,
+            saved.equals(link.told) ? List.of() : saved.marks(),
+            watch.status());
+    return job.gateways()
+        .call(link.gateway, GateControl.BEAT, beat)
+        .handle(
+            (report, error) -> {
+              if (error == null) {
+                link.told = saved;
+                heard(link, report);
+              } else {
+                missed(link, error);
+              }
+              return Done.DONE;
+            });
+  }
+
+  private void heard(Heartbeat link, Report report) {
+    link.report = report;
+    link.misses = 0;
+    ledger.tally.add(GateTimes.CODEC.decode(report.times()), ledger.elapsedMillis());
+    Broken broken = report.broken();
+    if (broken != null) {
+      ended.complete(
+          new Ending.Lost(
+              link.gateway + ": " + broken.why(),
+              broken.cutOff() ? List.of(link.gateway) : List.of()));
+    } else if (report.silentPeers().isEmpty()) {
+      link.healthyNanos = env.nanoTime();
+    } else if (isOutOfPatience(link)) {
+      ended.complete(
+          new Ending.Lost(
+              link.gateway + " cannot reach " + String.join(", ", report.silentPeers()),
+              report.silentPeers()));
+    }
+    Wish wish = report.wish();
+    if (wish == Wish.CANCEL) {
+      ended.complete(new Ending.Stopped("it was cancelled", false));
+    } else if (wish != null) {
+      pacer.pause(wish == Wish.PAUSE);
+    }
+  }
+
+  private void missed(Heartbeat link, Throwable error) {
+    if (Failure.is(Failure.Kind.REFUSED, error)) {
+      ended.complete(
+          new Ending.Lost(link.gateway + " no longer holds the run's sessions", List.of()));
+    } else if (!Failure.is(Failure.Kind.UNREACHABLE, error)) {
+      ended.completeExceptionally(error);
+    } else if (++link.misses > 1 && isOutOfPatience(link)) {
+      ended.complete(new Ending.Lost(link.gateway + " does not answer", List.of(link.gateway)));
+    }
+  }
+
+  private boolean isOutOfPatience(Heartbeat link) {
+    return env.nanoTime() - link.healthyNanos
+        > (job.database().canRepeat() ? BRIEF_PATIENCE : Job.PATIENCE).toNanos();
+  }
+
+  private CompletableFuture<Done> supervise() {
+    List<Report> reports = links.stream().flatMap(link -> Stream.ofNullable(link.report)).toList();
+    if (reports.size() == links.size()) {
+      pacer.observe(
+          reports.stream().mapToLong(Report::nextDueMicros).min().orElseThrow(),
+          reports.stream().anyMatch(Report::starved),
+          reports.stream().anyMatch(report -> report.running() > 0));
+      watch.observe(
+          reports.stream()
+              .map(Report::oldest)
+              .min(Comparator.comparingLong(Oldest::position))
+              .orElseThrow());
+    }
+    if (!agents.isDeserted()) {
+      agentsSeenNanos = env.nanoTime();
+    }
+    long compared = ledger.compared();
+    if (compared == Mark.END.compared()) {
+      ended.complete(new Ending.Complete());
+    } else if (compared >= job.until() && job.until() < job.info().plan().requests()) {
+      ended.complete(new Ending.Stopped("it reached request " + job.until(), true));
+    } else if (env.nanoTime() - agentsSeenNanos > Job.PATIENCE.toNanos()) {
+      ended.complete(new Ending.Stopped("no agent answers", true));
+    }
+    return Futures.done();
+  }
+
+  /**
+   * Only a checkpoint that every gateway took from this coordinator counts: a successor fences the
+   * gateways before it reads the checkpoints, so it has seen that one.
+   */
+  private CompletableFuture<Done> forgetSettled() {
+    long settled =
+        links.stream()
+            .mapToLong(link -> link.told == null ? 0 : link.told.settled())
+            .min()
+            .orElseThrow();
+    return settled == 0 || settled == Mark.END.settled()
+        ? Futures.done()
+        // A failure that matters also breaks the gateways' sessions, and they report it.
+        : job.database().forgetBelow(name, settled + 1).exceptionally(_ -> Done.DONE);
+  }
+
+  /** Tells the gateways to start nothing more, and that nobody drives the run. */
+  private CompletableFuture<Ending> holdIfStopped(Ending ending) {
+    if (!(ending instanceof Ending.Stopped)) {
+      return completedFuture(ending);
+    }
+    pacer.pause(true);
+    var last = new Beat(job.claim(), name, pacer.pace(), 0, List.of(), null);
+    return Futures.all(
+            links.stream()
+                .map(link -> job.gateways().call(link.gateway, GateControl.BEAT, last))
+                .toList())
+        .handle((_, _) -> ending);
+  }
+}

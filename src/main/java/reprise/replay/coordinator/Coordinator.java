@@ -1,0 +1,229 @@
+package reprise.replay.coordinator;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.replay.protocol.GateControl;
+import reprise.replay.protocol.GateControl.Holding;
+import reprise.replay.protocol.GateControl.Join;
+import reprise.run.Checkpoint;
+import reprise.run.RunResult;
+import reprise.run.Timings;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+
+/** Takes a run through as many attempts as it needs, and saves its result. */
+final class Coordinator {
+  private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+  private static final Duration PAUSE = Duration.ofMillis(200);
+
+  private final Job job;
+  private final Env env;
+  private final Ledger ledger;
+  private final Pacer pacer;
+  private final Watch watch;
+  private long comparedAtLoss = -1;
+  private long advancedNanos;
+
+  Coordinator(Job job, Checkpoint from, Timings timings) {
+    this.job = job;
+    env = job.env();
+    ledger = new Ledger(env, job.log(), from, timings);
+    pacer = new Pacer(env, job.info(), ledger::nextEpoch);
+    watch = new Watch(job.info(), job.capture().requests(), ledger, pacer, job.progress());
+  }
+
+  /** Fences the test database's earlier attempt, and names the next. */
+  static CompletableFuture<String> beginAttempt(Job job, boolean first) {
+    return job.log()
+        .checkCurrent()
+        .thenCompose(
+            _ ->
+                Futures.retry(
+                    job.env(),
+                    Job.PATIENCE,
+                    () ->
+                        job.database()
+                            .beginAttempt(
+                                job.capture(), job.info().run(), first, job.info().fault())));
+  }
+
+  /** Goes on with the attempt that the gateways still hold. */
+  CompletableFuture<RunResult> carryOn() {
+    return conclude(drive());
+  }
+
+  /** Goes on in an attempt that has begun, and that no gateway has joined. */
+  CompletableFuture<RunResult> startIn(String attempt) {
+    return conclude(join(attempt, List.of()));
+  }
+
+  /** Ends the run with no further attempt. */
+  CompletableFuture<RunResult> endWith(Ending ending) {
+    return conclude(completedFuture(ending));
+  }
+
+  private CompletableFuture<Ending> drive() {
+    return new Attempt(job, ledger, pacer, watch).run();
+  }
+
+  private CompletableFuture<Ending> join(String attempt, List<String> suspects) {
+    return Futures.retry(
+            env,
+            Job.PATIENCE,
+            () ->
+                job.gateways()
+                    .askAll(GateControl.FENCE, job.claim())
+                    .thenApply(found -> choose(found, suspects)))
+        .thenCompose(
+            gateways -> {
+              ledger.beginAttempt(attempt, gateways);
+              // Saved first, so that a successor never needs results from before the attempt.
+              return ledger.save().thenCompose(_ -> joinAll());
+            });
+  }
+
+  private static List<String> choose(SortedMap<String, Holding> answering, List<String> suspects) {
+    if (answering.isEmpty()) {
+      throw Failure.unreachable("no test gateway answers");
+    }
+    List<String> trusted =
+        answering.keySet().stream().filter(gateway -> !suspects.contains(gateway)).toList();
+    return trusted.isEmpty() ? List.copyOf(answering.keySet()) : trusted;
+  }
+
+  private CompletableFuture<Ending> joinAll() {
+    Duration patience = job.database().canRepeat() ? Duration.ofSeconds(2) : Job.PATIENCE;
+    return Futures.all(
+            ledger.standing().gateways().stream()
+                .map(
+                    gateway ->
+                        Futures.retry(
+                            env,
+                            patience,
+                            () ->
+                                job.gateways()
+                                    .call(gateway, GateControl.JOIN, invitation(gateway))))
+                .toList())
+        .handle(
+            (_, error) ->
+                error == null
+                    ? drive()
+                    : completedFuture((Ending) new Ending.Lost(Failure.describe(error), List.of())))
+        .thenCompose(Function.identity());
+  }
+
+  private Join invitation(String gateway) {
+    Checkpoint.Standing standing = ledger.standing();
+    List<Integer> lanes =
+        job.gatewayOfLane(ledger).entrySet().stream()
+            .filter(lane -> lane.getValue().equals(gateway))
+            .map(Map.Entry::getKey)
+            .toList();
+    List<String> peers =
+        standing.gateways().stream().filter(peer -> !peer.equals(gateway)).toList();
+    return new Join(
+        job.claim(),
+        standing.attempt(),
+        standing.attempts(),
+        peers,
+        lanes,
+        ledger.saved().marks(),
+        job.info().unordered());
+  }
+
+  private CompletableFuture<RunResult> conclude(CompletableFuture<Ending> attempt) {
+    return attempt
+        .exceptionally(Coordinator::stoppedBy)
+        .thenCompose(
+            ending ->
+                switch (ending) {
+                  case Ending.Complete _ -> finish();
+                  case Ending.Lost lost -> conclude(recover(lost));
+                  case Ending.Stopped stopped -> stop(stopped);
+                });
+  }
+
+  static Ending stoppedBy(Throwable error) {
+    if (Failure.unwrap(error) instanceof Failure) {
+      return new Ending.Stopped(Failure.describe(error), true);
+    }
+    throw new IllegalStateException(Failure.unwrap(error));
+  }
+
+  private CompletableFuture<Ending> recover(Ending.Lost lost) {
+    LOG.warn("attempt {} was lost: {}", ledger.standing().attempts(), lost.why());
+    boolean advanced = ledger.compared() > comparedAtLoss;
+    if (advanced) {
+      comparedAtLoss = ledger.compared();
+      advancedNanos = env.nanoTime();
+    }
+    if (!job.database().canRepeat()) {
+      return completedFuture(
+          new Ending.Stopped(
+              lost.why() + ", and this database cannot take up its open transactions again",
+              false));
+    }
+    if (env.nanoTime() - advancedNanos > Job.PATIENCE.toNanos()) {
+      return completedFuture(new Ending.Stopped(lost.why(), true));
+    }
+    return Futures.sleep(env, advanced ? Duration.ZERO : PAUSE)
+        .thenCompose(_ -> beginAttempt(job, false))
+        .thenCompose(attempt -> join(attempt, lost.suspects()));
+  }
+
+  private CompletableFuture<RunResult> finish() {
+    Checkpoint.Standing standing = ledger.standing();
+    job.progress().update("compare final state", 0, 0, "");
+    return ledger
+        .save()
+        .thenCompose(_ -> job.gateways().askAll(GateControl.LEAVE, job.claim()))
+        .thenCompose(
+            _ ->
+                Futures.retry(
+                    env,
+                    Job.PATIENCE,
+                    () ->
+                        job.database().finish(job.capture(), job.info().run(), standing.attempt())))
+        .thenApply(state -> Verdicts.ofFinished(job.capture(), job.info(), standing, state))
+        .exceptionally(
+            error ->
+                Verdicts.ofStopped(
+                    job.capture(),
+                    standing,
+                    "its final state could not be read: " + Failure.describe(error)))
+        .thenCompose(this::save);
+  }
+
+  private CompletableFuture<RunResult> stop(Ending.Stopped stopped) {
+    return job.log()
+        .checkCurrent()
+        .thenCompose(_ -> ledger.save())
+        .thenCompose(
+            _ ->
+                stopped.keepSessions()
+                    ? Futures.done()
+                    : job.gateways()
+                        .askAll(GateControl.LEAVE, job.claim())
+                        .thenApply(_ -> Done.DONE))
+        .thenCompose(
+            _ -> save(Verdicts.ofStopped(job.capture(), ledger.standing(), stopped.why())));
+  }
+
+  private CompletableFuture<RunResult> save(RunResult result) {
+    return job.log()
+        .checkCurrent()
+        .thenCompose(_ -> ledger.saveTimings())
+        .thenCompose(_ -> job.log().save(result))
+        .thenApply(_ -> result);
+  }
+}

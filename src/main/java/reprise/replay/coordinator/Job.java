@@ -1,0 +1,55 @@
+package reprise.replay.coordinator;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import reprise.capture.Manifest;
+import reprise.model.Done;
+import reprise.replay.TestDatabase;
+import reprise.replay.protocol.GateControl;
+import reprise.run.RunInfo;
+import reprise.run.RunLog;
+import reprise.runtime.Cluster;
+import reprise.runtime.Env;
+import reprise.runtime.Progress;
+
+/**
+ * What one command works with while it drives a run.
+ *
+ * @param until the last request to replay
+ * @param interrupted completes when the user asks the command to stop
+ */
+record Job(
+    Env env,
+    Cluster cluster,
+    TestDatabase database,
+    TestGateways gateways,
+    Manifest capture,
+    RunInfo info,
+    RunLog log,
+    long until,
+    CompletableFuture<Done> interrupted,
+    Progress progress) {
+
+  /** How long a run waits for a test database, a gateway or an agent before it stops. */
+  static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  GateControl.Claim claim() {
+    return new GateControl.Claim(info.run(), log.term());
+  }
+
+  /** Deals the plan's lanes out in turn. Every coordinator of an attempt deals alike. */
+  SortedMap<Integer, String> gatewayOfLane(Ledger ledger) {
+    List<String> names = ledger.standing().gateways();
+    List<Integer> lanes = info.plan().lanes();
+    var dealt = new TreeMap<Integer, String>();
+    for (int i = 0; i < lanes.size(); i++) {
+      if (!ledger.isFinished(lanes.get(i))) {
+        dealt.put(lanes.get(i), names.get(i % names.size()));
+      }
+    }
+    return dealt;
+  }
+}

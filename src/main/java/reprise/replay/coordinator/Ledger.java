@@ -1,0 +1,155 @@
+package reprise.replay.coordinator;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import reprise.model.Done;
+import reprise.plan.Plan;
+import reprise.plan.Step;
+import reprise.replay.protocol.Poll;
+import reprise.run.Checkpoint;
+import reprise.run.Counts;
+import reprise.run.Finding;
+import reprise.run.Mark;
+import reprise.run.RunLog;
+import reprise.run.Timings;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+
+/**
+ * What the coordinator knows of its run. Marks, counts and findings change and are saved as one.
+ */
+final class Ledger {
+  private static final int UNSAVED_BYTES = 32 << 20;
+  private static final long TIMINGS_INTERVAL_MILLIS = 30_000;
+
+  final Tally tally;
+
+  private final Env env;
+  private final RunLog log;
+  private final List<Mark> marks;
+  private final long originNanos;
+  private List<Finding> findings = new ArrayList<>();
+  private long findingBytes;
+  private Counts counts;
+  private String attempt;
+  private List<String> gateways;
+  private long longestStallMs;
+  private int takeovers;
+  private int attempts;
+  private long epochs;
+  private long timingsSavedMillis;
+  private Checkpoint saved;
+  private CompletableFuture<Done> saving = Futures.done();
+
+  Ledger(Env env, RunLog log, Checkpoint from, Timings timings) {
+    this.env = env;
+    this.log = log;
+    saved = from;
+    marks = new ArrayList<>(from.marks());
+    tally = new Tally(timings);
+    Checkpoint.Standing standing = from.standing();
+    counts = standing.counts();
+    attempt = standing.attempt();
+    gateways = standing.gateways();
+    longestStallMs = standing.longestStallMs();
+    takeovers = standing.takeovers();
+    attempts = standing.attempts();
+    timingsSavedMillis = standing.elapsedMillis();
+    originNanos = env.nanoTime() - standing.elapsedMillis() * 1_000_000;
+  }
+
+  /** Where a run stands before its first attempt. */
+  static Checkpoint origin(Plan plan) {
+    var marks = new ArrayList<>(Collections.nCopies(Step.LANES, Mark.END));
+    plan.lanes().forEach(lane -> marks.set(lane, Mark.START));
+    return new Checkpoint(
+        new Checkpoint.Standing("", List.of(), Counts.ZERO, 0, 0, 0, 0), marks, List.of());
+  }
+
+  /** Above every epoch that this coordinator, or an earlier one, has used. */
+  long nextEpoch() {
+    return log.term() << 32 | ++epochs;
+  }
+
+  void beginAttempt(String name, List<String> itsGateways) {
+    attempt = name;
+    gateways = itsGateways;
+    attempts++;
+  }
+
+  void add(int lane, Poll.LaneNews news) {
+    marks.set(lane, news.mark());
+    counts = counts.plus(news.counts());
+    findings.addAll(news.findings());
+    findingBytes +=
+        news.findings().stream().mapToLong(finding -> finding.actual().sample().length + 32).sum();
+    tally.addLatencies(news.latencies());
+  }
+
+  void countTakeover() {
+    takeovers++;
+  }
+
+  void noteStall(long millis) {
+    longestStallMs = Math.max(longestStallMs, millis);
+  }
+
+  Mark mark(int lane) {
+    return marks.get(lane);
+  }
+
+  boolean isFinished(int lane) {
+    return marks.get(lane).equals(Mark.END);
+  }
+
+  /** Every request up to this position has been judged. */
+  long compared() {
+    return Mark.leastCompared(marks);
+  }
+
+  /** True while so many findings are unsaved that no more should be collected. */
+  boolean isBackedUp() {
+    return findingBytes > UNSAVED_BYTES;
+  }
+
+  long elapsedMillis() {
+    return (env.nanoTime() - originNanos) / 1_000_000;
+  }
+
+  Checkpoint.Standing standing() {
+    return new Checkpoint.Standing(
+        attempt, gateways, counts, elapsedMillis(), longestStallMs, takeovers, attempts);
+  }
+
+  /** The last checkpoint that the vault has confirmed. */
+  Checkpoint saved() {
+    return saved;
+  }
+
+  /** Completes once all that is known now has been saved. After one failure, every call fails. */
+  CompletableFuture<Done> save() {
+    saving = saving.thenCompose(_ -> saveNow());
+    return saving;
+  }
+
+  CompletableFuture<Done> saveTimings() {
+    timingsSavedMillis = elapsedMillis();
+    return log.save(tally.timings());
+  }
+
+  private CompletableFuture<Done> saveNow() {
+    var checkpoint = new Checkpoint(standing(), List.copyOf(marks), findings);
+    findings = new ArrayList<>();
+    findingBytes = 0;
+    return log.save(checkpoint)
+        .thenCompose(
+            _ -> {
+              saved = checkpoint;
+              return elapsedMillis() - timingsSavedMillis > TIMINGS_INTERVAL_MILLIS
+                  ? saveTimings()
+                  : Futures.done();
+            });
+  }
+}

@@ -1,0 +1,219 @@
+package reprise.replay.coordinator;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import reprise.capture.Manifest;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.replay.TestDatabase;
+import reprise.replay.protocol.GateControl;
+import reprise.replay.protocol.GateControl.Holding;
+import reprise.run.Checkpoint;
+import reprise.run.Mark;
+import reprise.run.RunInfo;
+import reprise.run.RunResult;
+import reprise.run.Runs;
+import reprise.run.Timings;
+import reprise.runtime.Cluster;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+import reprise.runtime.Progress;
+
+/** Starts and resumes replays. The command that calls it is the run's coordinator. */
+public final class Replays {
+  private final Env env;
+  private final Cluster cluster;
+  private final Runs runs;
+  private final TestDatabase database;
+  private final TestGateways gateways;
+  private final Progress progress;
+  private final CompletableFuture<Done> interrupted = new CompletableFuture<>();
+
+  public Replays(Env env, Cluster cluster, Runs runs, TestDatabase database, Progress progress) {
+    this.env = env;
+    this.cluster = cluster;
+    this.runs = runs;
+    this.database = database;
+    this.progress = progress;
+    gateways = new TestGateways(env, cluster);
+  }
+
+  /** Stops the run soon, and leaves it resumable. */
+  public void interrupt() {
+    interrupted.complete(Done.DONE);
+  }
+
+  /** Puts the capture's base into the test database. Refused while a replay is running. */
+  public CompletableFuture<Done> restore(Manifest capture) {
+    return clearTestSide(capture).thenCompose(_ -> database.restore(capture, progress));
+  }
+
+  /** Runs a new replay, up to request {@code until}. One that is refused leaves no run behind. */
+  public CompletableFuture<RunResult> start(Manifest capture, RunInfo info, long until) {
+    return clearTestSide(capture)
+        .thenCompose(_ -> runs.create(info))
+        .thenCompose(_ -> claim(capture, info, until))
+        .thenCompose(this::begin);
+  }
+
+  /** The capture's latest run. Bad input unless it is unfinished. */
+  public CompletableFuture<RunInfo> resumable(Manifest capture) {
+    return runs.list()
+        .thenApply(
+            all ->
+                all.reversed().stream()
+                    .filter(info -> info.plan().capture().equals(capture.folder()))
+                    .findFirst()
+                    .orElseThrow(
+                        () ->
+                            Failure.badInput(
+                                "no replay of "
+                                    + capture.name()
+                                    + " has begun; start one without --resume")))
+        .thenCompose(
+            info ->
+                runs.result(info.run())
+                    .thenApply(
+                        result -> {
+                          if (result.isPresent()
+                              && result.get().finalState() != RunResult.FinalState.UNKNOWN) {
+                            throw Failure.badInput(
+                                "the last run of "
+                                    + capture.name()
+                                    + " has finished; see `reprise report "
+                                    + info.run()
+                                    + "`");
+                          }
+                          return info;
+                        }));
+  }
+
+  /** Takes a run over from its last checkpoint, whether its coordinator is dead or not. */
+  public CompletableFuture<RunResult> resume(Manifest capture, RunInfo info, long until) {
+    return refuseIfRunning(info.run())
+        .thenCompose(_ -> claim(capture, info, until))
+        .thenCompose(
+            job ->
+                gateways
+                    .askAll(GateControl.FENCE, job.claim())
+                    .thenCompose(
+                        holdings ->
+                            job.log()
+                                .recover()
+                                .thenCompose(
+                                    last ->
+                                        last.isEmpty()
+                                            ? gateways.clear().thenCompose(_ -> begin(job))
+                                            : takeUp(job, last.get(), holdings))));
+  }
+
+  /** Refused unless the capture holds requests that can be run. */
+  public static void checkReplayable(Manifest capture, Cluster cluster) {
+    String backend = capture.opening().backend();
+    if (!backend.equals(cluster.usesPostgres() ? "postgres" : "store")) {
+      throw Failure.refused(
+          backend.equals("import")
+              ? capture.name() + " was imported as stamps alone: it can be planned, not replayed"
+              : capture.name()
+                  + " was captured from the "
+                  + backend
+                  + " back end, which this cluster does not have");
+    }
+  }
+
+  private CompletableFuture<Job> claim(Manifest capture, RunInfo info, long until) {
+    return runs.claim(info.run())
+        .thenApply(
+            log ->
+                new Job(
+                    env,
+                    cluster,
+                    database,
+                    gateways,
+                    capture,
+                    info,
+                    log,
+                    until,
+                    interrupted,
+                    progress));
+  }
+
+  private CompletableFuture<RunResult> begin(Job job) {
+    Manifest capture = job.capture();
+    return Futures.retry(
+            env,
+            Job.PATIENCE,
+            () ->
+                (job.info().restore() ? database.restore(capture, progress) : Futures.done())
+                    .thenCompose(_ -> database.checkReady(capture)))
+        .thenCompose(_ -> Coordinator.beginAttempt(job, true))
+        .exceptionallyCompose(
+            error ->
+                Failure.is(Failure.Kind.REFUSED, error) || Failure.is(Failure.Kind.BAD_INPUT, error)
+                    ? runs.delete(job.info().run()).thenCompose(_ -> failedFuture(error))
+                    : failedFuture(error))
+        .thenCompose(
+            attempt ->
+                new Coordinator(job, Ledger.origin(job.info().plan()), Timings.none())
+                    .startIn(attempt));
+  }
+
+  private CompletableFuture<RunResult> takeUp(
+      Job job, Checkpoint last, Map<String, Holding> holdings) {
+    Checkpoint.Standing standing = last.standing();
+    if (last.compared() == Mark.END.compared()) {
+      return coordinator(job, last)
+          .thenCompose(coordinator -> coordinator.endWith(new Ending.Complete()));
+    }
+    // A gateway that is only silent may still have sessions that cannot be made again.
+    Predicate<String> holds =
+        gateway ->
+            holdings.containsKey(gateway)
+                ? requireNonNull(holdings.get(gateway)).attempt().equals(standing.attempt())
+                : !database.canRepeat();
+    if (standing.gateways().stream().allMatch(holds)) {
+      return coordinator(job, last).thenCompose(Coordinator::carryOn);
+    }
+    return Coordinator.beginAttempt(job, false)
+        .handle(
+            (attempt, error) ->
+                error != null
+                    ? coordinator(job, last)
+                        .thenCompose(
+                            coordinator -> coordinator.endWith(Coordinator.stoppedBy(error)))
+                    // The old coordinator is fenced only now, and may have saved more.
+                    : job.log()
+                        .recover()
+                        .thenCompose(latest -> coordinator(job, latest.orElseThrow()))
+                        .thenCompose(coordinator -> coordinator.startIn(attempt)))
+        .thenCompose(Function.identity());
+  }
+
+  private CompletableFuture<Coordinator> coordinator(Job job, Checkpoint from) {
+    return runs.timings(job.info().run()).thenApply(timings -> new Coordinator(job, from, timings));
+  }
+
+  private CompletableFuture<?> clearTestSide(Manifest capture) {
+    checkReplayable(capture, cluster);
+    return refuseIfRunning("").thenCompose(_ -> gateways.clear());
+  }
+
+  private CompletableFuture<?> refuseIfRunning(String exceptRun) {
+    return gateways
+        .running()
+        .thenAccept(
+            running -> {
+              if (running.isPresent() && !running.get().run().equals(exceptRun)) {
+                throw Failure.refused(
+                    "run "
+                        + running.get().run()
+                        + " is using the test database; wait for it, or `reprise cancel` it");
+              }
+            });
+  }
+}

@@ -1,0 +1,100 @@
+package reprise.replay.coordinator;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.replay.protocol.GateControl;
+import reprise.replay.protocol.GateControl.Holding;
+import reprise.replay.protocol.GateControl.Wish;
+import reprise.replay.protocol.RunStatus;
+import reprise.runtime.Cluster;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+import reprise.runtime.Method;
+import reprise.runtime.Node;
+import reprise.runtime.RpcClient;
+
+/** The test gateways, as a command calls them. They also know which replay is running. */
+public final class TestGateways {
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+  private final SortedMap<String, RpcClient> clients = new TreeMap<>();
+
+  public TestGateways(Env env, Cluster cluster) {
+    for (Node node : cluster.nodes(Node.Role.GATEWAY, Node.Side.TEST)) {
+      clients.put(node.name(), new RpcClient(env, node.control()));
+    }
+  }
+
+  /** The replay that a coordinator is driving now. */
+  public CompletableFuture<Optional<RunStatus>> running() {
+    return askAll(GateControl.INQUIRE, Done.DONE)
+        .thenApply(
+            holdings ->
+                holdings.values().stream()
+                    .flatMap(holding -> Stream.ofNullable(holding.status()))
+                    .findFirst());
+  }
+
+  /** Passes a user's wish to the running replay. Bad input if there is none. */
+  public CompletableFuture<RunStatus> wish(Wish wish) {
+    return running()
+        .thenApply(
+            status ->
+                status.orElseThrow(
+                    () ->
+                        Failure.badInput(
+                            "no replay is running; `reprise replay NAME --resume` takes up one that"
+                                + " has stopped")))
+        .thenCompose(status -> askAll(GateControl.WISH, wish).thenApply(_ -> status));
+  }
+
+  /** Drops whatever an abandoned run left in the gateways. */
+  CompletableFuture<?> clear() {
+    return askAll(GateControl.INQUIRE, Done.DONE)
+        .thenCompose(
+            holdings ->
+                Futures.all(
+                    holdings.values().stream()
+                        .map(Holding::claim)
+                        .distinct()
+                        .map(claim -> askAll(GateControl.LEAVE, claim))
+                        .toList()));
+  }
+
+  <Q, R> CompletableFuture<R> call(String gateway, Method<Q, R> method, Q request) {
+    RpcClient client = clients.get(gateway);
+    return client == null
+        ? failedFuture(Failure.refused(gateway + " is no longer in the cluster"))
+        : client.call(method, request, TIMEOUT);
+  }
+
+  /** The answers of those that can be reached, by name. */
+  <Q, R> CompletableFuture<SortedMap<String, R>> askAll(Method<Q, R> method, Q request) {
+    var answers = new TreeMap<String, R>();
+    return Futures.all(
+            clients.keySet().stream()
+                .map(
+                    gateway ->
+                        call(gateway, method, request)
+                            .thenApply(
+                                answer -> {
+                                  answers.put(gateway, answer);
+                                  return Done.DONE;
+                                })
+                            .exceptionallyCompose(
+                                error ->
+                                    Failure.is(Failure.Kind.UNREACHABLE, error)
+                                        ? Futures.done()
+                                        : failedFuture(error)))
+                .toList())
+        .thenApply(_ -> answers);
+  }
+}

@@ -1,0 +1,109 @@
+package reprise.replay.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.Locale;
+import reprise.capture.CaptureSource;
+import reprise.capture.Manifest;
+import reprise.model.Touch;
+import reprise.replay.TestDatabase;
+import reprise.run.Checkpoint;
+import reprise.run.Counts;
+import reprise.run.RunInfo;
+import reprise.run.RunResult;
+import reprise.run.RunResult.FinalState;
+import reprise.run.RunResult.Verdict;
+
+/** Decides what a run shows. */
+final class Verdicts {
+  private Verdicts() {}
+
+  static RunResult ofStopped(Manifest capture, Checkpoint.Standing standing, String why) {
+    return result(
+        Verdict.INCONCLUSIVE,
+        "the run did not finish: " + why,
+        capture,
+        standing,
+        FinalState.UNKNOWN,
+        List.of());
+  }
+
+  static RunResult ofFinished(
+      Manifest capture, RunInfo info, Checkpoint.Standing standing, TestDatabase.FinalState state) {
+    CaptureSource.Closing closing = requireNonNull(capture.closing());
+    List<String> differing = closing.digests().differences(state.digests());
+    FinalState finalState = differing.isEmpty() ? FinalState.EQUAL : FinalState.DIFFERENT;
+    Counts counts = standing.counts();
+    String spoiled = spoiled(capture, info, counts, state);
+    if (!spoiled.isEmpty()) {
+      return result(Verdict.INCONCLUSIVE, spoiled, capture, standing, finalState, differing);
+    }
+    List<String> doubtful =
+        closing.caveats().stream().flatMap(caveat -> caveat.tables().stream()).toList();
+    if (counts.mismatches() > 0
+        || !(doubtful.contains(Touch.EVERY_TABLE) || doubtful.containsAll(differing))) {
+      return result(Verdict.REGRESSIONS, "", capture, standing, finalState, differing);
+    }
+    String unsure = unsure(info, counts, differing);
+    return result(
+        unsure.isEmpty() ? Verdict.CONSISTENT : Verdict.INCONCLUSIVE,
+        unsure,
+        capture,
+        standing,
+        finalState,
+        differing);
+  }
+
+  /** Why not even a mismatch of this run means anything, or empty. */
+  private static String spoiled(
+      Manifest capture, RunInfo info, Counts counts, TestDatabase.FinalState state) {
+    if (info.unordered()) {
+      return "an unordered replay ignores the graph, so its mismatches are counted and not kept";
+    }
+    if (state.foreignWrites() > 0) {
+      return "someone else wrote to the test database during the replay ("
+          + state.foreignWrites()
+          + " commits)";
+    }
+    return counts.requests() == capture.requests()
+        ? ""
+        : "it judged " + counts.requests() + " of " + capture.requests() + " requests";
+  }
+
+  /** Why a run with no regression is still not consistent, or empty. */
+  private static String unsure(RunInfo info, Counts counts, List<String> differing) {
+    if (!differing.isEmpty()) {
+      return "writes that cannot be repeated exactly may be why these tables differ: "
+          + String.join(", ", differing);
+    }
+    double percent = 100.0 * counts.undecidable() / Math.max(1, counts.requests());
+    return percent <= info.allowUndecidable()
+        ? ""
+        : String.format(
+            Locale.ROOT,
+            "%d requests (%.3g%%) are undecidable; --allow-undecidable accepts a share",
+            counts.undecidable(),
+            percent);
+  }
+
+  private static RunResult result(
+      Verdict verdict,
+      String reason,
+      Manifest capture,
+      Checkpoint.Standing standing,
+      FinalState finalState,
+      List<String> differing) {
+    return new RunResult(
+        verdict,
+        reason,
+        capture.requests(),
+        standing.counts(),
+        finalState,
+        differing,
+        standing.elapsedMillis() / 1000.0,
+        standing.longestStallMs(),
+        standing.takeovers(),
+        standing.attempts());
+  }
+}

@@ -1,0 +1,84 @@
+package reprise.replay.coordinator;
+
+import java.util.ArrayDeque;
+import reprise.replay.protocol.GateControl.Oldest;
+import reprise.replay.protocol.RunStatus;
+import reprise.run.Counts;
+import reprise.run.RunInfo;
+import reprise.runtime.Progress;
+
+/**
+ * Follows the oldest unfinished request: times its stalls, and tells the user how far the run is.
+ */
+final class Watch {
+  private static final long RATE_WINDOW_MILLIS = 5000;
+
+  private final RunInfo info;
+  private final long requests;
+  private final Ledger ledger;
+  private final Pacer pacer;
+  private final Progress progress;
+  private final ArrayDeque<Sample> recent = new ArrayDeque<>();
+  private Oldest oldest = new Oldest(0, 0, "the agents to start");
+  private long movedMillis;
+
+  private record Sample(long millis, long requests) {}
+
+  Watch(RunInfo info, long requests, Ledger ledger, Pacer pacer, Progress progress) {
+    this.info = info;
+    this.requests = requests;
+    this.ledger = ledger;
+    this.pacer = pacer;
+    this.progress = progress;
+    movedMillis = ledger.elapsedMillis();
+  }
+
+  /** A new attempt goes back, and the stall lasts until it has passed the old front. */
+  void observe(Oldest latest) {
+    long now = ledger.elapsedMillis();
+    boolean due = pacer.isDue(oldest.startMicros());
+    if (due) {
+      ledger.noteStall(now - movedMillis);
+    }
+    if (!due || latest.position() > oldest.position()) {
+      movedMillis = now;
+    }
+    if (latest.position() >= oldest.position()) {
+      oldest = latest;
+    }
+    recent.add(new Sample(now, ledger.standing().counts().requests()));
+    while (now - recent.element().millis > RATE_WINDOW_MILLIS) {
+      recent.remove();
+    }
+    RunStatus status = status();
+    boolean waiting = status.paused() || now - movedMillis > 1000;
+    progress.update(
+        "replay",
+        status.replayed(),
+        requests,
+        status.mismatches() + " mismatches" + (waiting ? "; " + status.waitingFor() : ""));
+  }
+
+  RunStatus status() {
+    Counts counts = ledger.standing().counts();
+    long millis = recent.isEmpty() ? 0 : recent.getLast().millis - recent.element().millis;
+    long rate =
+        millis == 0 ? 0 : (recent.getLast().requests - recent.element().requests) * 1000 / millis;
+    String waitingFor =
+        pacer.isPaused()
+            ? "paused"
+            : oldest.position() == Long.MAX_VALUE
+                ? "finishing"
+                : "request " + Math.max(1, oldest.position()) + " waits for " + oldest.waitsFor();
+    return new RunStatus(
+        info.run(),
+        info.capture(),
+        pacer.isPaused(),
+        counts.requests(),
+        requests,
+        counts.mismatches(),
+        rate,
+        rate == 0 ? -1 : (requests - counts.requests()) / rate,
+        waitingFor);
+  }
+}

@@ -1,0 +1,122 @@
+package reprise.replay.gate;
+
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Outcome;
+import reprise.plan.StatementCache;
+import reprise.plan.Step;
+import reprise.replay.protocol.Exchange;
+import reprise.replay.protocol.GateControl.Oldest;
+import reprise.replay.protocol.PageQueue;
+import reprise.run.Mark;
+import reprise.runtime.Env;
+
+/**
+ * One lane in a gateway: takes pages in, lets their steps into the scheduler, and keeps results.
+ */
+final class HeldLane {
+  /** The most unfinished steps. The oldest is always among them, so the bound cannot deadlock. */
+  private static final int WINDOW = 64;
+
+  private final Scheduler scheduler;
+  private final LaneResults results;
+  private final Mark start;
+  private final PageQueue pages;
+  private final ArrayDeque<HeldStep> unreported = new ArrayDeque<>();
+  private int unfinished;
+  private long epoch;
+  private long horizon;
+  private long admittedThrough;
+  private long idleSince;
+
+  HeldLane(
+      Env env, Scheduler scheduler, StatementCache statements, LaneResults results, Mark start) {
+    this.scheduler = scheduler;
+    this.results = results;
+    this.start = start;
+    pages = new PageQueue(statements);
+    admittedThrough = start.settled();
+    idleSince = env.nanoTime();
+  }
+
+  Exchange.Answer exchange(Exchange.Offer offer, int room) {
+    if (offer.epoch() < epoch) {
+      return Exchange.Answer.FENCED;
+    }
+    epoch = offer.epoch();
+    if (isStarved() && !offer.pages().isEmpty()) {
+      scheduler.countStarvation(idleSince);
+    }
+    offer.pages().stream().filter(page -> page.number() > pages.lastNumber()).forEach(pages::add);
+    admit();
+    return new Exchange.Answer(
+        false, pages.lastNumber(), results.from(offer.fromPage(), offer.fromByte(), room));
+  }
+
+  void extendHorizon(long position) {
+    if (position > horizon) {
+      horizon = position;
+      admit();
+    }
+  }
+
+  void release(Mark saved) {
+    results.dropBefore(saved.page());
+  }
+
+  void finished(HeldStep held, @Nullable Outcome outcome, long now) {
+    held.finished = true;
+    held.outcome = outcome;
+    unfinished--;
+    idleSince = now;
+    admit();
+  }
+
+  /** True if it has run every step that it has, and its agent owes it more. */
+  boolean isStarved() {
+    return unfinished == 0 && pages.peek() == null && !pages.isComplete();
+  }
+
+  /** The position of its first unfinished step, or the least that this can be. */
+  long oldestPosition() {
+    Step step = oldestStep();
+    return step != null
+        ? step.position()
+        : pages.isComplete() ? Long.MAX_VALUE : admittedThrough + 1;
+  }
+
+  Oldest oldest() {
+    Step step = oldestStep();
+    if (step == null) {
+      return new Oldest(oldestPosition(), 0, "its agent");
+    }
+    long startMicros = step.work() == null ? 0 : step.work().startMicros();
+    return new Oldest(
+        step.position(),
+        startMicros,
+        unreported.isEmpty() ? "the next checkpoint" : scheduler.describeWait(step.session()));
+  }
+
+  private @Nullable Step oldestStep() {
+    return unreported.isEmpty() ? pages.peek() : unreported.element().step;
+  }
+
+  private void admit() {
+    for (Step step;
+        unfinished < WINDOW && (step = pages.peek()) != null && step.position() <= horizon; ) {
+      var held = new HeldStep(step, this, pages.headNumber(), step.position() <= start.compared());
+      pages.advance();
+      unreported.add(held);
+      if (step.position() <= start.settled()) {
+        held.finished = true;
+      } else {
+        admittedThrough = step.position();
+        unfinished++;
+        scheduler.admit(held);
+      }
+    }
+    while (!unreported.isEmpty() && unreported.element().finished) {
+      results.add(unreported.remove());
+    }
+  }
+}

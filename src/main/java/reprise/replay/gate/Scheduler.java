@@ -1,0 +1,257 @@
+package reprise.replay.gate;
+
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.model.Outcome;
+import reprise.plan.Step;
+import reprise.replay.ReplayBackend;
+import reprise.replay.protocol.GateControl.Broken;
+import reprise.replay.protocol.GateControl.Pace;
+import reprise.replay.protocol.GateTimes;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+
+/**
+ * Runs each step once its session's previous step and its predecessors have finished, and it is
+ * due. This is the only place that starts a replayed request.
+ */
+final class Scheduler {
+  private final Env env;
+  private final ReplayBackend.Sessions database;
+  private final SessionProgress progress;
+  private final Peers peers;
+  private final boolean unordered;
+  private final Runnable onReplayed;
+  private final Timetable<HeldSession> timetable;
+  private final Long2ObjectOpenHashMap<HeldSession> sessions = new Long2ObjectOpenHashMap<>();
+  private final ArrayDeque<HeldSession> runnable = new ArrayDeque<>();
+  private GateTimes times = new GateTimes();
+  private @Nullable Broken broken;
+  private int running;
+  private boolean draining;
+  private boolean closed;
+
+  /** A session and its admitted steps. Only the first of them is ever under way. */
+  private final class HeldSession implements SessionProgress.Waiter {
+    final long id;
+    final ArrayDeque<HeldStep> steps = new ArrayDeque<>(4);
+    ReplayBackend.@Nullable Session connection;
+
+    /** The index of the first pair of predecessors that is not known to be met. */
+    int unmet;
+
+    long turnNanos;
+    long readyNanos;
+    boolean sent;
+
+    HeldSession(long id) {
+      this.id = id;
+    }
+
+    long[] predecessors() {
+      return steps.element().step.predecessors();
+    }
+
+    @Override
+    public long awaitedPosition() {
+      return predecessors()[unmet + 1];
+    }
+
+    @Override
+    public void wake(long lagNanos) {
+      readyNanos = later(readyNanos, env.nanoTime() - lagNanos);
+      enqueue(this);
+    }
+  }
+
+  Scheduler(
+      Env env,
+      ReplayBackend.Sessions database,
+      SessionProgress progress,
+      Peers peers,
+      boolean unordered,
+      Runnable onReplayed) {
+    this.env = env;
+    this.database = database;
+    this.progress = progress;
+    this.peers = peers;
+    this.unordered = unordered;
+    this.onReplayed = onReplayed;
+    timetable = new Timetable<>(env, this::enqueue);
+  }
+
+  void admit(HeldStep held) {
+    HeldSession session = sessions.get(held.step.session());
+    if (session == null) {
+      session = new HeldSession(held.step.session());
+      sessions.put(session.id, session);
+    }
+    session.steps.add(held);
+    if (session.steps.size() == 1) {
+      beginTurn(session, env.nanoTime());
+    }
+  }
+
+  void follow(Pace pace) {
+    timetable.follow(pace);
+  }
+
+  /** Counts the time for which a lane had nothing to run. At a pace, lateness says it better. */
+  void countStarvation(long sinceNanos) {
+    if (!timetable.isHeld() && !timetable.isPaced()) {
+      times.replayerMicros += micros(env.nanoTime() - later(sinceNanos, timetable.sinceNanos()));
+    }
+  }
+
+  long nextDueMicros() {
+    return timetable.nextDueMicros();
+  }
+
+  int running() {
+    return running;
+  }
+
+  @Nullable Broken broken() {
+    return broken;
+  }
+
+  byte[] takeTimes() {
+    GateTimes taken = times;
+    times = new GateTimes();
+    return GateTimes.CODEC.encode(taken);
+  }
+
+  String describeWait(long id) {
+    HeldSession session = sessions.get(id);
+    if (session.sent) {
+      return "the test database";
+    }
+    return !unordered && session.unmet < session.predecessors().length
+        ? "request " + session.awaitedPosition()
+        : "its time";
+  }
+
+  void close() {
+    closed = true;
+    timetable.clear();
+    database.close();
+  }
+
+  private void beginTurn(HeldSession session, long now) {
+    session.unmet = 0;
+    session.sent = false;
+    session.turnNanos = now;
+    session.readyNanos = now;
+    enqueue(session);
+  }
+
+  private void enqueue(HeldSession session) {
+    runnable.add(session);
+    if (!draining) {
+      draining = true;
+      env.execute(this::drain);
+    }
+  }
+
+  private void drain() {
+    while (!runnable.isEmpty() && !closed && broken == null) {
+      advance(runnable.remove());
+    }
+    draining = false;
+  }
+
+  private void advance(HeldSession session) {
+    HeldStep held = session.steps.element();
+    Step.Work work = held.step.work();
+    if (work != null && held.judged && session.connection == null && !work.opens()) {
+      // The tail of a transaction that an earlier attempt settled.
+      finish(session, null);
+      return;
+    }
+    long[] predecessors = held.step.predecessors();
+    for (; !unordered && session.unmet < predecessors.length; session.unmet += 2) {
+      if (progress.of(predecessors[session.unmet]) < predecessors[session.unmet + 1]) {
+        progress.await(predecessors[session.unmet], session);
+        return;
+      }
+    }
+    long now = env.nanoTime();
+    if (work == null) {
+      finish(session, null);
+    } else if (timetable.isDue(work.startMicros(), now)) {
+      countWaits(session, timetable.dueNanos(work.startMicros()), now);
+      send(session, held.step.position(), work);
+    } else {
+      timetable.hold(work.startMicros(), session);
+    }
+  }
+
+  private void countWaits(HeldSession session, long dueNanos, long now) {
+    long ready = later(session.readyNanos, dueNanos);
+    times.graphMicros += micros(ready - later(session.turnNanos, dueNanos));
+    times.replayerMicros += micros(now - ready);
+    times.readyToSent.recordValue(micros(now - ready));
+    if (timetable.isPaced()) {
+      times.behindSchedule.recordValue(micros(now - dueNanos));
+    }
+  }
+
+  private void send(HeldSession session, long position, Step.Work work) {
+    if (session.connection == null) {
+      session.connection = database.open(session.id);
+    }
+    session.sent = true;
+    running++;
+    Futures.detach(
+        env,
+        session
+            .connection
+            .execute(position, work)
+            .handle((outcome, error) -> returned(session, outcome, error)));
+  }
+
+  private Done returned(HeldSession session, Outcome outcome, @Nullable Throwable error) {
+    running--;
+    if (closed || broken != null) {
+      return Done.DONE;
+    }
+    if (error != null) {
+      broken = new Broken(Failure.describe(error), Failure.is(Failure.Kind.UNREACHABLE, error));
+    } else {
+      times.latency.recordValue(outcome.micros());
+      times.databaseMicros += outcome.micros();
+      onReplayed.run();
+      finish(session, outcome);
+    }
+    return Done.DONE;
+  }
+
+  private void finish(HeldSession session, @Nullable Outcome outcome) {
+    HeldStep held = session.steps.remove();
+    Step.Work work = held.step.work();
+    long now = env.nanoTime();
+    progress.advance(session.id, held.step.position(), 0);
+    if (!session.steps.isEmpty()) {
+      beginTurn(session, now);
+    } else if (work == null || work.lastOfSession()) {
+      sessions.remove(session.id);
+      if (session.connection != null) {
+        session.connection.close();
+      }
+    }
+    held.lane.finished(held, outcome, now);
+    peers.announce(session.id, held.step.position());
+  }
+
+  private static long later(long nanos, long otherNanos) {
+    return nanos - otherNanos > 0 ? nanos : otherNanos;
+  }
+
+  private static long micros(long nanos) {
+    return Math.max(0, nanos / 1000);
+  }
+}

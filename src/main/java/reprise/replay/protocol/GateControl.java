@@ -1,0 +1,120 @@
+package reprise.replay.protocol;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Codec;
+import reprise.model.Done;
+import reprise.run.Mark;
+import reprise.runtime.Method;
+
+/** What a coordinator, or a user's command, says to a test gateway. */
+public final class GateControl {
+  /** Shuts out earlier coordinators of the run. */
+  public static final Method<Claim, Holding> FENCE =
+      Method.of("gate.fence", Codec.json(Claim.class), Codec.json(Holding.class));
+
+  public static final Method<Join, Done> JOIN = Method.of("gate.join", Codec.json(Join.class));
+
+  /** Refused if the gateway does not hold the attempt. */
+  public static final Method<Beat, Report> BEAT =
+      Method.of("gate.beat", Codec.json(Beat.class), Codec.json(Report.class));
+
+  /** Drops the sessions of the run, if the gateway has any. */
+  public static final Method<Claim, Done> LEAVE = Method.of("gate.leave", Codec.json(Claim.class));
+
+  public static final Method<Done, Holding> INQUIRE =
+      Method.of("gate.inquire", Codec.DONE, Codec.json(Holding.class));
+
+  /** Leaves word for the coordinator. */
+  public static final Method<Wish, Done> WISH = Method.of("gate.wish", Codec.json(Wish.class));
+
+  private GateControl() {}
+
+  /** A coordinator's right to a run. A higher term wins. */
+  public record Claim(String run, long term) {}
+
+  /**
+   * What a gateway holds.
+   *
+   * @param attempt empty if none, or if it has failed
+   * @param status null unless a coordinator is driving the run now
+   */
+  public record Holding(Claim claim, String attempt, @Nullable RunStatus status) {}
+
+  /**
+   * Starts an attempt.
+   *
+   * @param number counts the run's attempts, so that a late message cannot bring one back
+   * @param lanes those that this gateway runs
+   * @param marks where each of the plan's lanes starts
+   */
+  public record Join(
+      Claim claim,
+      String attempt,
+      int number,
+      List<String> peers,
+      List<Integer> lanes,
+      List<Mark> marks,
+      boolean unordered) {}
+
+  /**
+   * The coordinator's heartbeat.
+   *
+   * @param horizon no step above this position may start
+   * @param savedMarks those of a checkpoint that the gateway has not heard of, or none
+   * @param status null in the last beat of a coordinator that is stopping
+   */
+  public record Beat(
+      Claim claim,
+      String attempt,
+      Pace pace,
+      long horizon,
+      List<Mark> savedMarks,
+      @Nullable RunStatus status) {}
+
+  /**
+   * When requests are due.
+   *
+   * @param version changes whenever the schedule jumps
+   * @param held true while no request may start
+   * @param speed times production's pace, or 0 for flat out
+   * @param captureMicros the moment of the capture that is due now
+   */
+  public record Pace(long version, boolean held, double speed, long captureMicros) {
+    public static final Pace HELD = new Pace(0, true, 0, 0);
+  }
+
+  /**
+   * The answer to a beat.
+   *
+   * @param oldest this gateway's unfinished step with the lowest position
+   * @param nextDueMicros the earliest capture time among steps that wait for nothing else
+   * @param starved true if a lane is waiting for its agent
+   * @param silentPeers gateways that have not answered this one for some time
+   * @param times a {@link GateTimes} of the requests since the last beat
+   */
+  public record Report(
+      Oldest oldest,
+      long nextDueMicros,
+      int running,
+      boolean starved,
+      List<String> silentPeers,
+      @Nullable Broken broken,
+      @Nullable Wish wish,
+      byte[] times) {}
+
+  /** {@code waitsFor} is in words for the user. */
+  public record Oldest(long position, long startMicros, String waitsFor) {
+    public static final Oldest NONE = new Oldest(Long.MAX_VALUE, 0, "nothing");
+  }
+
+  /** Why the attempt cannot go on. {@code cutOff} if this gateway could not reach the database. */
+  public record Broken(String why, boolean cutOff) {}
+
+  /** What a user wants of a running replay. */
+  public enum Wish {
+    PAUSE,
+    RESUME,
+    CANCEL
+  }
+}

@@ -1,0 +1,105 @@
+package reprise.replay.protocol;
+
+import java.util.List;
+import reprise.model.Codec;
+import reprise.plan.Plan;
+import reprise.run.Counts;
+import reprise.run.Finding;
+import reprise.run.Mark;
+import reprise.runtime.Method;
+
+/**
+ * The coordinator's call on an agent: which lanes it holds now, and what it has found since the
+ * last poll. When an answer is lost, the lanes start again from their marks under new epochs, so
+ * that nothing is counted twice or never.
+ *
+ * @param epoch grows with each poll of a run
+ */
+public record Poll(
+    String run, long epoch, String attempt, Plan plan, boolean keepFindings, List<Lease> lanes) {
+  private static final Codec<Plan> PLAN = Codec.json(Plan.class);
+
+  private static final Codec<Lease> LEASE =
+      new Codec<>(
+          (lease, out) ->
+              out.varint(lease.lane)
+                  .varint(lease.epoch)
+                  .string(lease.gateway)
+                  .value(lease.mark, Mark.CODEC),
+          in -> new Lease(in.smallVarint(), in.varint(), in.string(), in.value(Mark.CODEC)));
+
+  private static final Codec<Counts> COUNTS =
+      new Codec<>(
+          (counts, out) ->
+              out.varint(counts.requests())
+                  .varint(counts.reads())
+                  .varint(counts.readsCompared())
+                  .varint(counts.matched())
+                  .varint(counts.mismatches())
+                  .varint(counts.undecidable())
+                  .varint(counts.interrupted()),
+          in ->
+              new Counts(
+                  in.varint(),
+                  in.varint(),
+                  in.varint(),
+                  in.varint(),
+                  in.varint(),
+                  in.varint(),
+                  in.varint()));
+
+  private static final Codec<LaneNews> NEWS =
+      new Codec<>(
+          (news, out) ->
+              out.value(news.mark, Mark.CODEC)
+                  .value(news.counts, COUNTS)
+                  .list(news.findings, Finding.CODEC)
+                  .bytes(news.latencies),
+          in ->
+              new LaneNews(
+                  in.value(Mark.CODEC), in.value(COUNTS), in.list(Finding.CODEC), in.bytes()));
+
+  /** Refused if the agent has seen a later poll. Any other failure ends the run. */
+  public static final Method<Poll, Answer> METHOD =
+      Method.of(
+          "agent.poll",
+          new Codec<>(
+              (poll, out) ->
+                  out.string(poll.run)
+                      .varint(poll.epoch)
+                      .string(poll.attempt)
+                      .value(poll.plan, PLAN)
+                      .bool(poll.keepFindings)
+                      .list(poll.lanes, LEASE),
+              in ->
+                  new Poll(
+                      in.string(),
+                      in.varint(),
+                      in.string(),
+                      in.value(PLAN),
+                      in.bool(),
+                      in.list(LEASE))),
+          new Codec<>(
+              (answer, out) ->
+                  out.list(answer.lanes, NEWS)
+                      .list(answer.shapes, Codec.STRING)
+                      .bool(answer.cutOff),
+              in -> new Answer(in.list(NEWS), in.list(Codec.STRING), in.bool())));
+
+  /** One lane, and where the coordinator knows it to be. */
+  public record Lease(int lane, long epoch, String gateway, Mark mark) {}
+
+  /**
+   * @param lanes one for each lease, in order
+   * @param shapes statement texts that the latencies mention for the first time
+   * @param cutOff true if the agent cannot reach a gateway or the recorders
+   */
+  public record Answer(List<LaneNews> lanes, List<String> shapes, boolean cutOff) {}
+
+  /**
+   * A lane's new mark, and all that was judged between the old one and it.
+   *
+   * @param latencies for each request, its text's hash and its microseconds in production and here
+   */
+  public record LaneNews(Mark mark, Counts counts, List<Finding> findings, byte[] latencies) {}
+}

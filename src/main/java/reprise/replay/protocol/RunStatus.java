@@ -1,0 +1,18 @@
+package reprise.replay.protocol;
+
+/**
+ * A running replay, as {@code status} shows it.
+ *
+ * @param secondsLeft at the recent rate, or -1 if there is none
+ * @param waitingFor the oldest unfinished request, and what holds it up
+ */
+public record RunStatus(
+    String run,
+    String capture,
+    boolean paused,
+    long replayed,
+    long requests,
+    long mismatches,
+    long requestsPerSecond,
+    long secondsLeft,
+    String waitingFor) {}
