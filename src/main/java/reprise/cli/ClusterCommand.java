@@ -1,29 +1,44 @@
 package reprise.cli;
 
-import java.util.concurrent.Callable;
+import java.io.PrintWriter;
 import java.util.concurrent.CompletableFuture;
+import reprise.host.deploy.Deployment;
+import reprise.host.deploy.NodeProcesses;
+import reprise.model.Failure;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Progress;
 
 /** A command that works on a running cluster, from an event loop of its own. */
-abstract class ClusterCommand implements Callable<Integer> {
-  /**
-   * What a command prints when it ends.
-   *
-   * @param json printed under {@code --json}
-   * @param text printed otherwise
-   */
-  record Reply(int exitCode, Object json, String text) {}
-
-  /** {@code out} is standard output, for commands that stream lines. */
-  record Context(Env env, Cluster cluster, Progress progress, java.io.PrintWriter out) {}
+abstract class ClusterCommand extends BaseCommand {
+  /** {@code out} is standard output, for commands that end with {@link Reply#STREAMED}. */
+  record Context(Env env, Cluster cluster, Progress progress, PrintWriter out) {
+    /**
+     * After Ctrl-C or SIGTERM, runs the task on the loop and gives the command 30 s to reply.
+     * Without this call the process just ends.
+     */
+    void onInterrupt(Runnable windDown) {
+      Interrupts.onInterrupt(() -> env.execute(windDown));
+    }
+  }
 
   /** Runs on the loop. A {@link reprise.model.Failure} becomes its message and exit code. */
   abstract CompletableFuture<Reply> run(Context context);
 
   @Override
-  public final Integer call() {
-    throw new UnsupportedOperationException("not built yet");
+  final Reply reply() {
+    Deployment deployment = clusterFolder().load();
+    requireRunning(deployment);
+    return CommandLoop.run(deployment, this::run);
+  }
+
+  /** Spares the user the timeouts, when it is plain that no node will answer. */
+  private static void requireRunning(Deployment deployment) {
+    var processes = new NodeProcesses(deployment.folder(), deployment.settings());
+    if (deployment.settings().nodes().stream()
+        .allMatch(node -> node.control().isLoopback() && processes.pid(node).isEmpty())) {
+      throw Failure.unreachable(
+          "the cluster in " + deployment.folder().path() + " is not running: run `reprise up`");
+    }
   }
 }

@@ -2,6 +2,7 @@ package reprise.host;
 
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.random.RandomGenerator;
 
 /** Unguessable values. */
 public final class Secrets {
@@ -12,6 +13,11 @@ public final class Secrets {
   /** 128 random bits, as text that needs no quoting anywhere. */
   public static String token() {
     return HexFormat.of().formatHex(bytes(16));
+  }
+
+  /** Node logic draws SCRAM nonces and cancel keys from its loop's generator. */
+  static RandomGenerator generator() {
+    return RANDOM;
   }
 
   static byte[] bytes(int count) {

@@ -2,6 +2,8 @@ package reprise.runtime;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLEngine;
+import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
 
 /** TCP. Between nodes, use {@link RpcServer} and {@link RpcClient} on top of it. */
@@ -19,4 +21,7 @@ public interface Network {
 
   /** Fails as unreachable within a few seconds. */
   CompletableFuture<Link> connect(Address address, Trust trust);
+
+  /** A new server-side engine for a SQL client, or null if the node has no certificate. */
+  @Nullable SSLEngine serverTls();
 }

@@ -1,5 +1,6 @@
 package reprise.runtime;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One process of the cluster. It uses {@link #PORTS} ports from {@code port} on. */
@@ -29,6 +30,10 @@ public record Node(String name, Role role, @Nullable Side side, String host, int
   /** A gateway's SQL port, or a store node's shard port. */
   public Address data() {
     return new Address(host, port + 1);
+  }
+
+  public List<Address> addresses() {
+    return List.of(control(), data(), http());
   }
 
   /** Metrics and health, over HTTP. */

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import javax.net.ssl.SSLEngine;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.runtime.Address;
@@ -158,6 +159,11 @@ final class SimProcess implements Env, Network, Metrics {
   @Override
   public CompletableFuture<Link> connect(Address address, Trust trust) {
     return sim.network().connect(this, address);
+  }
+
+  @Override
+  public SSLEngine serverTls() {
+    return null;
   }
 
   @Override

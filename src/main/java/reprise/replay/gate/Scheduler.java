@@ -1,6 +1,5 @@
 package reprise.replay.gate;
 
-
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;

@@ -1,0 +1,61 @@
+package reprise.cli;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import picocli.CommandLine.Command;
+import reprise.host.deploy.ClusterFolder;
+import reprise.host.deploy.NodeProcesses;
+import reprise.model.Done;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+import reprise.runtime.Node;
+import reprise.runtime.NodeStatus;
+import reprise.runtime.RpcClient;
+
+@Command(name = "down", description = "Stop every node, and keep its data.")
+final class DownCommand extends BaseCommand {
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+  /**
+   * @param silent nodes of other machines that did not answer, and so may or may not be running
+   */
+  record Stopped(List<String> stopped, List<String> silent) {}
+
+  @Override
+  Reply reply() {
+    ClusterFolder folder = clusterFolder();
+    Stopped result = stop(folder, folder.settings().nodes());
+    int count = result.stopped.size();
+    String text = "Stopped " + count + (count == 1 ? " node." : " nodes.");
+    return new Reply(
+        0,
+        result,
+        result.silent.isEmpty()
+            ? text
+            : text + " No answer from " + String.join(", ", result.silent) + ".");
+  }
+
+  /** Signals the nodes that run here, and asks the others. */
+  static Stopped stop(ClusterFolder folder, List<Node> nodes) {
+    List<Node> here = new NodeProcesses(folder, folder.settings()).stop(nodes);
+    var result = new Stopped(new ArrayList<>(), new ArrayList<>());
+    here.forEach(node -> result.stopped.add(node.name()));
+    List<Node> elsewhere =
+        nodes.stream().filter(node -> !here.contains(node) && !NodeProcesses.isHere(node)).toList();
+    if (!elsewhere.isEmpty()) {
+      CommandLoop.run(
+          folder.load(),
+          context ->
+              Futures.all(elsewhere.stream().map(n -> ask(context.env(), n, result)).toList()));
+    }
+    return result;
+  }
+
+  private static CompletableFuture<Boolean> ask(Env env, Node node, Stopped result) {
+    return new RpcClient(env, node.control())
+        .call(NodeStatus.STOP, Done.DONE, PATIENCE)
+        .handle((_, error) -> (error == null ? result.stopped : result.silent).add(node.name()));
+  }
+}

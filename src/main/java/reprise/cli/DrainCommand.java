@@ -1,0 +1,53 @@
+package reprise.cli;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+import reprise.cli.ClusterCommand.Context;
+import reprise.gateway.Drain;
+import reprise.host.deploy.Deployment;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.runtime.Futures;
+import reprise.runtime.Node;
+import reprise.runtime.RpcClient;
+
+@Command(name = "drain", description = "Retire a gateway as its sessions end, without a gap.")
+final class DrainCommand extends BaseCommand {
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final Duration INTERVAL = Duration.ofMillis(200);
+
+  record Drained(String drained) {}
+
+  @Parameters(paramLabel = "NAME", description = "The gateway's name, as `status` shows it.")
+  private String name;
+
+  @Override
+  Reply reply() {
+    Deployment deployment = clusterFolder().load();
+    Node gateway = deployment.settings().entry(name).node();
+    if (gateway.role() != Node.Role.GATEWAY) {
+      throw Failure.badInput(name + " is not a gateway");
+    }
+    CommandLoop.run(deployment, context -> drain(context, gateway));
+    DownCommand.stop(deployment.folder(), List.of(gateway));
+    return new Reply(0, new Drained(name), name + " is drained and stopped.");
+  }
+
+  private CompletableFuture<Done> drain(Context context, Node gateway) {
+    var client = new RpcClient(context.env(), gateway.control());
+    return Futures.repeat(
+        () ->
+            client
+                .call(Drain.METHOD, Done.DONE, PATIENCE)
+                .thenCompose(
+                    drain -> {
+                      context.progress().update("sessions left", drain.sessions(), 0, "");
+                      return drain.finished()
+                          ? CompletableFuture.completedFuture(false)
+                          : Futures.sleep(context.env(), INTERVAL).thenApply(_ -> true);
+                    }));
+  }
+}

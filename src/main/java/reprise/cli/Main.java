@@ -1,0 +1,101 @@
+package reprise.cli;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+import reprise.model.Failure;
+
+/** The {@code reprise} command: the options that all its subcommands share, and its errors. */
+@Command(
+    name = "reprise",
+    description = "Records a production database's requests, and replays them on a test database.",
+    synopsisSubcommandLabel = "COMMAND",
+    footer = {
+      "",
+      "Exit codes: 0 success or consistent, 1 regressions, 2 bad usage or input,",
+      "3 refused, 4 inconclusive or failed."
+    })
+public final class Main {
+  @Option(
+      names = "--cluster",
+      paramLabel = "DIR",
+      scope = ScopeType.INHERIT,
+      description = "The folder of cluster.toml. Default: REPRISE_CLUSTER, or else .reprise.")
+  Path cluster = Path.of(environment("REPRISE_CLUSTER", ".reprise"));
+
+  @Option(names = "--json", scope = ScopeType.INHERIT, description = "Print one JSON value.")
+  boolean json;
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean help;
+
+  @Option(
+      names = {"-V", "--version"},
+      versionHelp = true,
+      description = "Show the version.")
+  boolean version;
+
+  public static void main(String[] arguments) {
+    Logging.setUp("warn");
+    CommandLine commands = commands();
+    commands.setParameterExceptionHandler(Main::misused);
+    commands.setExecutionExceptionHandler(
+        (error, _, _) -> Output.print(Output.replyTo(error), commands.<Main>getCommand().json));
+    int exitCode = commands.execute(arguments);
+    Interrupts.exit(exitCode);
+  }
+
+  static CommandLine commands() {
+    var commands = new CommandLine(new Main());
+    Stream.<List<Class<?>>>of(
+            List.of(UpCommand.class, StatusCommand.class, DownCommand.class),
+            CaptureCommands.ALL,
+            WorkloadCommands.ALL,
+            PlanCommands.ALL,
+            ReplayCommands.ALL,
+            ReportCommands.ALL,
+            List.of(
+                NodeCommand.class, DrainCommand.class, CertsCommand.class, CompletionCommand.class))
+        .flatMap(List::stream)
+        .forEach(commands::addSubcommand);
+    String version = Main.class.getPackage().getImplementationVersion();
+    commands
+        .getCommandSpec()
+        .version("reprise " + Objects.requireNonNullElse(version, "unpackaged"));
+    return commands.setCaseInsensitiveEnumValuesAllowed(true).setExpandAtFiles(false);
+  }
+
+  static String environment(String name, String ifUnset) {
+    String value = System.getenv(name);
+    return value == null || value.isEmpty() ? ifUnset : value;
+  }
+
+  private static int misused(ParameterException error, String[] arguments) {
+    String message = withoutPasswords(String.valueOf(error.getMessage()));
+    var failure = Failure.badInput(message.replaceFirst("^Error: ", ""));
+    int exitCode = Output.print(Output.replyTo(failure), List.of(arguments).contains("--json"));
+    CommandLine command = error.getCommandLine();
+    if (!command.getSubcommands().isEmpty() && !(error instanceof UnmatchedArgumentException)) {
+      command.usage(System.err);
+    } else if (!UnmatchedArgumentException.printSuggestions(error, System.err)) {
+      System.err.println("See `" + command.getCommandSpec().qualifiedName() + " --help`.");
+    }
+    return exitCode;
+  }
+
+  /** A complaint may quote a URL that was put in the wrong place. */
+  private static String withoutPasswords(String message) {
+    return message.replaceAll("(://[^:/@\\s]*):\\S*@", "$1@").replaceAll("password=[^&'\\s]*", "");
+  }
+}

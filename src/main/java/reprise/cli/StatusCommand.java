@@ -1,0 +1,183 @@
+package reprise.cli;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import reprise.cli.ClusterCommand.Context;
+import reprise.host.deploy.Deployment;
+import reprise.host.deploy.NodeProcesses;
+import reprise.host.deploy.NodeSettings;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+import reprise.runtime.Node;
+import reprise.runtime.NodeStatus;
+import reprise.runtime.RpcClient;
+
+@Command(name = "status", description = "Show the nodes, and the URLs for clients.")
+final class StatusCommand extends BaseCommand {
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+  /** What else is shown, by its JSON field. One that fails or is slow is left out. */
+  private static final Map<String, Function<Context, CompletableFuture<Reply>>> SECTIONS = Map.of();
+
+  enum State {
+    RUNNING,
+    /** It has a process here, or is on another machine, and does not answer. */
+    UNRESPONSIVE,
+    STOPPED
+  }
+
+  record Line(
+      String name,
+      Node.Role role,
+      Node.@Nullable Side side,
+      @Nullable Long pid,
+      String dir,
+      State state,
+      String host,
+      int port,
+      @Nullable String url,
+      String metrics,
+      String detail) {}
+
+  @Override
+  Reply reply() {
+    Deployment deployment = clusterFolder().load();
+    return CommandLoop.run(
+        deployment,
+        context ->
+            survey(context.env(), deployment)
+                .thenCompose(lines -> withSections(context, deployment, lines)));
+  }
+
+  static CompletableFuture<List<Line>> survey(Env env, Deployment deployment) {
+    return Futures.all(
+        deployment.settings().entries().stream().map(e -> survey(env, deployment, e)).toList());
+  }
+
+  private static CompletableFuture<Line> survey(
+      Env env, Deployment deployment, NodeSettings entry) {
+    Node node = entry.node();
+    Long pid = new NodeProcesses(deployment.folder(), deployment.settings()).pid(node).orElse(null);
+    String dir = deployment.folder().nodeFolder(entry).toString();
+    if (pid == null && node.control().isLoopback()) {
+      return completedFuture(line(deployment, node, State.STOPPED, null, dir, ""));
+    }
+    var client = new RpcClient(env, node.control());
+    return client
+        .call(NodeStatus.METHOD, Done.DONE, PATIENCE)
+        .thenCombine(
+            client.call(NodeStatus.DETAIL, Done.DONE, PATIENCE).exceptionally(_ -> ""),
+            (status, detail) ->
+                line(deployment, node, State.RUNNING, status.pid(), status.dir(), detail))
+        .exceptionally(
+            error -> {
+              String why = Failure.describe(error);
+              State state =
+                  pid == null && why.contains("refused") ? State.STOPPED : State.UNRESPONSIVE;
+              return line(deployment, node, state, pid, dir, why);
+            });
+  }
+
+  private static Line line(
+      Deployment deployment,
+      Node node,
+      State state,
+      @Nullable Long pid,
+      String dir,
+      String detail) {
+    String url = node.role() == Node.Role.GATEWAY ? deployment.url(node).toString() : null;
+    String metrics = "http://" + node.http() + "/metrics";
+    return new Line(
+        node.name(),
+        node.role(),
+        node.side(),
+        pid,
+        dir,
+        state,
+        node.host(),
+        node.port(),
+        url,
+        metrics,
+        detail);
+  }
+
+  private static CompletableFuture<Reply> withSections(
+      Context context, Deployment deployment, List<Line> lines) {
+    Map<String, Object> json = json(deployment, lines);
+    var text = new StringBuilder(table(lines)).append("\n").append(connecting(deployment, lines));
+    boolean anyRuns = lines.stream().anyMatch(line -> line.state == State.RUNNING);
+    return Futures.forEach(
+            anyRuns ? SECTIONS.entrySet() : List.of(),
+            1,
+            section ->
+                section
+                    .getValue()
+                    .apply(context)
+                    .thenAccept(
+                        reply -> {
+                          json.put(section.getKey(), reply.json());
+                          text.append(reply.text().isEmpty() ? "" : "\n" + reply.text());
+                        })
+                    .exceptionally(_ -> null)
+                    .acceptEither(
+                        Futures.sleep(context.env(), PATIENCE).thenRun(() -> {}), _ -> {}))
+        .thenApply(_ -> new Reply(0, new LinkedHashMap<>(json), text.toString()));
+  }
+
+  static Map<String, Object> json(Deployment deployment, List<Line> lines) {
+    var json = new LinkedHashMap<String, Object>();
+    json.put("production", url(lines, Node.Side.PRODUCTION));
+    json.put("test", url(lines, Node.Side.TEST));
+    json.put("pgpass", deployment.folder().passwordFile().toString());
+    json.put("nodes", lines);
+    return json;
+  }
+
+  static String connecting(Deployment deployment, List<Line> lines) {
+    return "production  %s\ntest        %s\npassword    PGPASSFILE=%s\n"
+        .formatted(
+            url(lines, Node.Side.PRODUCTION),
+            url(lines, Node.Side.TEST),
+            deployment.folder().passwordFile());
+  }
+
+  /** That of the side's first gateway that runs. */
+  private static String url(List<Line> lines, Node.Side side) {
+    return lines.stream()
+        .filter(line -> line.role == Node.Role.GATEWAY && line.side == side)
+        .min(Comparator.comparing(Line::state))
+        .map(Line::url)
+        .orElseThrow();
+  }
+
+  private static String table(List<Line> lines) {
+    int nameWidth = lines.stream().mapToInt(line -> line.name.length()).max().orElseThrow();
+    int hostWidth = lines.stream().mapToInt(line -> line.host.length()).max().orElseThrow();
+    String layout = "%-" + (nameWidth + 4) + "s%-14s%-9s%-" + (hostWidth + 8) + "s%s";
+    var rows = new ArrayList<>(List.of(layout.formatted("NODE", "STATE", "PID", "ADDRESS", "")));
+    for (Line line : lines) {
+      rows.add(
+          layout.formatted(
+              line.name,
+              line.state.name().toLowerCase(Locale.ROOT),
+              Objects.toString(line.pid, "-"),
+              line.host + ":" + line.port,
+              line.detail));
+    }
+    return String.join("\n", rows.stream().map(String::stripTrailing).toList()) + "\n";
+  }
+}

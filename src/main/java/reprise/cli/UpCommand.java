@@ -1,0 +1,111 @@
+package reprise.cli;
+
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import reprise.host.PidLock;
+import reprise.host.deploy.ClusterFolder;
+import reprise.host.deploy.Deployment;
+import reprise.host.deploy.Layout;
+import reprise.host.deploy.PostgresUrl;
+import reprise.model.Failure;
+import reprise.runtime.Node;
+
+@Command(
+    name = "up",
+    sortOptions = false,
+    description = {
+      "Start the nodes that are not running.",
+      "Writes cluster.toml if there is none."
+    })
+final class UpCommand extends BaseCommand {
+  private static final Duration LOCK_PATIENCE = Duration.ofMinutes(10);
+
+  @Option(names = "--agents", paramLabel = "N", description = "Default: 2. Can be raised later.")
+  private @Nullable Integer agents;
+
+  @Option(names = "--planners", paramLabel = "N", description = "Default: 2. Can be raised later.")
+  private @Nullable Integer planners;
+
+  @Option(names = "--gateways", paramLabel = "N", description = "On each side. Default: 2.")
+  private @Nullable Integer gateways;
+
+  @Option(
+      names = "--shards",
+      paramLabel = "N",
+      description = "Store nodes on each side. Default: 3.")
+  private @Nullable Integer shards;
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "P",
+      description =
+          "The first port; each node takes three. Default: the first free range from 7400.")
+  private @Nullable Integer basePort;
+
+  @Option(
+      names = "--production",
+      paramLabel = "URL",
+      description =
+          "A PostgreSQL server in place of the production store. Its password may be in"
+              + " REPRISE_PRODUCTION_PASSWORD, which keeps it out of process lists.")
+  private @Nullable String production;
+
+  @Option(
+      names = "--test",
+      paramLabel = "URL",
+      description = "The same for the test store, with REPRISE_TEST_PASSWORD.")
+  private @Nullable String test;
+
+  @Override
+  Reply reply() {
+    var layout = new Layout(gateways, shards, planners, agents, basePort, servers());
+    ClusterFolder folder = clusterFolder();
+    try (var _ =
+        PidLock.acquire(folder.changeLock(), LOCK_PATIENCE, "another `reprise up` is under way")) {
+      layout.applyTo(folder);
+      Deployment deployment = folder.load();
+      deployment.writePasswordFile();
+      var startup = new Startup(deployment);
+      return CommandLoop.run(
+          deployment,
+          context ->
+              startup
+                  .run(context)
+                  .thenCompose(_ -> StatusCommand.survey(context.env(), deployment))
+                  .thenApply(lines -> summary(deployment, lines)));
+    }
+  }
+
+  private static Reply summary(Deployment deployment, List<StatusCommand.Line> lines) {
+    long running = lines.stream().filter(l -> l.state() == StatusCommand.State.RUNNING).count();
+    return new Reply(
+        0,
+        StatusCommand.json(deployment, lines),
+        "%d of %d nodes are running.\n%s"
+            .formatted(running, lines.size(), StatusCommand.connecting(deployment, lines)));
+  }
+
+  private Map<Node.Side, PostgresUrl> servers() {
+    var servers = new EnumMap<Node.Side, PostgresUrl>(Node.Side.class);
+    if (production != null && test != null) {
+      servers.put(Node.Side.PRODUCTION, server(Node.Side.PRODUCTION, production));
+      servers.put(Node.Side.TEST, server(Node.Side.TEST, test));
+    } else if (production != null || test != null) {
+      throw Failure.badInput("give both --production and --test, or neither");
+    }
+    return servers;
+  }
+
+  private static PostgresUrl server(Node.Side side, String text) {
+    PostgresUrl url = PostgresUrl.parse(text, "--" + side.name().toLowerCase(Locale.ROOT));
+    return url.password().isEmpty()
+        ? url.withPassword(Main.environment("REPRISE_" + side + "_PASSWORD", ""))
+        : url;
+  }
+}

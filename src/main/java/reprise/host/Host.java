@@ -1,0 +1,87 @@
+package reprise.host;
+
+import io.netty.util.ResourceLeakDetector;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ForkJoinPool;
+import reprise.model.Done;
+import reprise.runtime.Env;
+
+/** What the event loops of one process share: threads, credentials, the data folder and metrics. */
+public final class Host implements AutoCloseable {
+  private static final int DISK_THREADS = 16;
+
+  /** Offloaded work may block, so even a small machine gets this many threads for it. */
+  private static final int LEAST_WORKERS = 8;
+
+  static {
+    ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+  }
+
+  final Path dataFolder;
+  final Credentials credentials;
+  final Duration polling;
+  final Figures figures = new Figures();
+  final ForkJoinPool workers =
+      pool("worker", Math.max(LEAST_WORKERS, Runtime.getRuntime().availableProcessors()));
+  final ForkJoinPool diskReaders = pool("disk-read", DISK_THREADS);
+  final ForkJoinPool diskWriters = pool("disk-write", DISK_THREADS);
+  private final List<Loop> loops = new CopyOnWriteArrayList<>();
+  private final CompletableFuture<Throwable> crashed = new CompletableFuture<>();
+
+  /**
+   * @param polling how long a busy loop polls for more input before it sleeps
+   */
+  public Host(Path dataFolder, Credentials credentials, Duration polling) {
+    this.dataFolder = dataFolder;
+    this.credentials = credentials;
+    this.polling = polling;
+  }
+
+  /** Starts a loop on a thread of its own. Other threads may only {@link Env#execute} on it. */
+  public Env startLoop(String name) {
+    var loop = new Loop(this, name);
+    loops.add(loop);
+    loop.start();
+    return loop;
+  }
+
+  /** Completes with the first exception that escapes a task. From then on no loop runs logic. */
+  public CompletableFuture<Throwable> crashed() {
+    return crashed;
+  }
+
+  /** Stops the loops and closes their sockets. */
+  @Override
+  public void close() {
+    loops.forEach(Loop::stop);
+    loops.forEach(Loop::awaitStopped);
+    List.of(workers, diskReaders, diskWriters).forEach(ForkJoinPool::shutdown);
+  }
+
+  /** Completes once every loop has taken a turn. */
+  CompletableFuture<?> probeLoops() {
+    return CompletableFuture.allOf(
+        loops.stream()
+            .map(loop -> CompletableFuture.supplyAsync(() -> Done.DONE, loop))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /**
+   * Threads start on demand, and the one that went idle last, whose caches are warm, goes first.
+   */
+  private ForkJoinPool pool(String name, int threads) {
+    return new ForkJoinPool(
+        threads,
+        pool -> {
+          var thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
+          thread.setName(name);
+          return thread;
+        },
+        (_, error) -> crashed.complete(error),
+        true);
+  }
+}

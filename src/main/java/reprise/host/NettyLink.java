@@ -1,0 +1,183 @@
+package reprise.host;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslHandler;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.concurrent.Future;
+import javax.net.ssl.SSLEngine;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reprise.runtime.Link;
+
+/** A socket. What one turn of the loop sends on it goes out in one system call. */
+final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
+  private static final Logger LOG = LoggerFactory.getLogger(NettyLink.class);
+  private static final int BATCH_BYTES = 128 << 10;
+
+  /** How long a closed link keeps trying to send the rest to a peer that does not read. */
+  private static final int LINGER_SECONDS = 60;
+
+  private final Loop loop;
+  private final Channel channel;
+  private final ArrayDeque<ByteBuf> undelivered = new ArrayDeque<>(1);
+  private @Nullable Receiver receiver;
+  private @Nullable ByteBuf batch;
+  private boolean reading = true;
+  private boolean flushDue;
+  private boolean closed;
+  private boolean closeTold;
+
+  NettyLink(Loop loop, Channel channel) {
+    this.loop = loop;
+    this.channel = channel;
+    channel.config().setAutoRead(false);
+    channel.pipeline().addLast(this);
+  }
+
+  @Override
+  public void receive(Receiver next) {
+    receiver = next;
+    channel.config().setAutoRead(reading);
+    if (closed || !undelivered.isEmpty()) {
+      loop.execute(this::catchUp);
+    }
+  }
+
+  @Override
+  public void send(byte[] bytes, int offset, int length) {
+    if (closed) {
+      return;
+    }
+    for (int sent = 0; sent < length; ) {
+      if (batch == null) {
+        batch = channel.alloc().ioBuffer(Math.clamp(length - sent, 512, BATCH_BYTES));
+      }
+      int part = Math.min(length - sent, BATCH_BYTES - batch.writerIndex());
+      batch.writeBytes(bytes, offset + sent, part);
+      sent += part;
+      if (batch.writerIndex() == BATCH_BYTES) {
+        handOverBatch();
+      }
+    }
+    if (!flushDue) {
+      flushDue = true;
+      loop.flushAfterTurn(this);
+    }
+  }
+
+  void flush() {
+    flushDue = false;
+    handOverBatch();
+    channel.flush();
+  }
+
+  private void handOverBatch() {
+    ByteBuf full = batch;
+    batch = null;
+    if (full != null) {
+      channel.write(full, channel.voidPromise());
+    }
+  }
+
+  @Override
+  public boolean writable() {
+    return closed || channel.isWritable();
+  }
+
+  @Override
+  public void reading(boolean on) {
+    reading = on;
+    channel.config().setAutoRead(on && receiver != null);
+  }
+
+  @Override
+  public void startTls(SSLEngine engine) {
+    flush();
+    channel.pipeline().addFirst(new SslHandler(engine));
+  }
+
+  @Override
+  public boolean isLoopback() {
+    return channel.remoteAddress() instanceof InetSocketAddress peer
+        && peer.getAddress().isLoopbackAddress();
+  }
+
+  @Override
+  public void close() {
+    while (!undelivered.isEmpty()) {
+      undelivered.remove().release();
+    }
+    if (!closed) {
+      closed = true;
+      handOverBatch();
+      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+      Future<?> linger = loop.netty().schedule(() -> channel.close(), LINGER_SECONDS, SECONDS);
+      channel.closeFuture().addListener(_ -> linger.cancel(false));
+      loop.execute(this::catchUp);
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    var bytes = (ByteBuf) message;
+    if (closed) {
+      bytes.release();
+    } else {
+      undelivered.add(bytes);
+      loop.guard(this::deliver);
+    }
+  }
+
+  private void deliver() {
+    while (receiver != null && !undelivered.isEmpty()) {
+      ByteBuf bytes = undelivered.element();
+      int length = Math.min(bytes.readableBytes(), loop.input.length);
+      bytes.readBytes(loop.input, 0, length);
+      if (!bytes.isReadable()) {
+        undelivered.remove().release();
+      }
+      receiver.received(loop.input, 0, length);
+    }
+  }
+
+  private void catchUp() {
+    deliver();
+    if (closed && receiver != null && !closeTold) {
+      closeTold = true;
+      receiver.closed();
+    }
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (channel.isWritable()) {
+      loop.execute(
+          () -> {
+            if (receiver != null && !closed && channel.isWritable()) {
+              receiver.drained();
+            }
+          });
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    closed = true;
+    loop.execute(this::catchUp);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+    LOG.debug("closing the link to {}: {}", channel.remoteAddress(), error.toString());
+    channel.close();
+  }
+}

@@ -1,0 +1,199 @@
+package reprise.host;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.NetUtil;
+import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLEngine;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.runtime.Address;
+import reprise.runtime.Link;
+import reprise.runtime.Network;
+
+/** One loop's TCP, on epoll where there is that and on NIO elsewhere. */
+final class NettyNetwork implements Network {
+  static final int CONNECT_SECONDS = 5;
+
+  private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
+  private static final boolean EPOLL = Epoll.isAvailable();
+  private static final WriteBufferWaterMark SEND_LIMIT =
+      new WriteBufferWaterMark(512 << 10, 1 << 20);
+
+  /** With the probes below, a peer that vanished is noticed within about a minute. */
+  private static final int KEEPALIVE_IDLE_SECONDS = 30;
+
+  private final Loop loop;
+  private final Credentials credentials;
+
+  NettyNetwork(Loop loop, Credentials credentials) {
+    this.loop = loop;
+    this.credentials = credentials;
+  }
+
+  static IoHandlerFactory ioHandler() {
+    return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+  }
+
+  @Override
+  public CompletableFuture<Done> listen(Address address, Trust trust, Consumer<Link> accepted) {
+    var bootstrap =
+        new ServerBootstrap()
+            .group(loop.netty())
+            .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(initializer(channel -> accept(channel, address, trust, accepted)));
+    return resolve(address)
+        .thenCompose(resolved -> outcome(bootstrap.bind(resolved)))
+        .handle(
+            (_, error) -> {
+              if (error != null) {
+                throw Failure.badInput("cannot listen on " + address + ": " + reason(error));
+              }
+              return Done.DONE;
+            });
+  }
+
+  private void accept(Channel channel, Address address, Trust trust, Consumer<Link> accepted) {
+    if (trust == Trust.FOREIGN) {
+      var link = new NettyLink(loop, channel);
+      loop.execute(() -> accepted.accept(link));
+      return;
+    }
+    var authenticated = new CompletableFuture<Link>();
+    authenticate(channel, address, credentials::clusterServerTls, true, authenticated);
+    authenticated.whenComplete(
+        (link, error) -> {
+          if (error == null) {
+            loop.execute(() -> accepted.accept(link));
+          } else {
+            LOG.info("turned {} away: {}", channel.remoteAddress(), reason(error));
+          }
+        });
+  }
+
+  @Override
+  public CompletableFuture<Link> connect(Address address, Trust trust) {
+    var authenticated = new CompletableFuture<Link>();
+    var bootstrap =
+        new Bootstrap()
+            .group(loop.netty())
+            .channel(EPOLL ? EpollSocketChannel.class : NioSocketChannel.class)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_SECONDS * 1000)
+            .option(ChannelOption.AUTO_READ, trust == Trust.CLUSTER)
+            .handler(
+                initializer(
+                    channel -> {
+                      if (trust == Trust.CLUSTER) {
+                        Supplier<SSLEngine> tls = () -> credentials.clusterClientTls(address);
+                        authenticate(channel, address, tls, false, authenticated);
+                      } else {
+                        authenticated.complete(new NettyLink(loop, channel));
+                      }
+                    }));
+    return resolve(address)
+        .thenCompose(resolved -> outcome(bootstrap.connect(resolved)))
+        .thenCompose(_ -> authenticated)
+        .handle(
+            (link, error) -> {
+              if (error != null) {
+                throw Failure.unreachable("cannot connect to " + address + ": " + reason(error));
+              }
+              return link;
+            });
+  }
+
+  @Override
+  public @Nullable SSLEngine serverTls() {
+    return credentials.sqlTls();
+  }
+
+  private void authenticate(
+      Channel channel,
+      Address address,
+      Supplier<SSLEngine> tls,
+      boolean server,
+      CompletableFuture<Link> result) {
+    if (!address.isLoopback()) {
+      channel.pipeline().addLast(new SslHandler(tls.get()));
+    }
+    channel.pipeline().addLast(new Handshake(loop, credentials, server, address.port(), result));
+  }
+
+  private CompletableFuture<InetSocketAddress> resolve(Address address) {
+    return NetUtil.isValidIpV4Address(address.host())
+        ? completedFuture(new InetSocketAddress(address.host(), address.port()))
+        : loop.offload(
+            () -> {
+              var resolved = new InetSocketAddress(address.host(), address.port());
+              if (resolved.isUnresolved()) {
+                throw Failure.badInput("unknown host");
+              }
+              return resolved;
+            });
+  }
+
+  private CompletableFuture<Done> outcome(ChannelFuture attempt) {
+    var result = new CompletableFuture<Done>();
+    attempt.addListener(
+        _ ->
+            loop.execute(
+                () -> {
+                  if (attempt.isSuccess()) {
+                    result.complete(Done.DONE);
+                  } else {
+                    result.completeExceptionally(attempt.cause());
+                  }
+                }));
+    return result;
+  }
+
+  /** The system's own words, without the call and the address that Netty puts around them. */
+  private static String reason(Throwable error) {
+    return String.valueOf(Failure.unwrap(error).getMessage())
+        .replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", "")
+        .replaceFirst(": \\S*/\\S+$", "");
+  }
+
+  private ChannelInitializer<Channel> initializer(Consumer<Channel> setUp) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        var config = channel.config();
+        config.setOption(ChannelOption.TCP_NODELAY, true);
+        config.setOption(ChannelOption.SO_KEEPALIVE, true);
+        config.setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
+        config.setOption(EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_IDLE_SECONDS / 3);
+        config.setOption(EpollChannelOption.TCP_KEEPCNT, 4);
+        config.setWriteBufferWaterMark(SEND_LIMIT);
+        config.setRecvByteBufAllocator(
+            new AdaptiveRecvByteBufAllocator(1024, 2048, loop.input.length).maxMessagesPerRead(4));
+        setUp.accept(channel);
+      }
+    };
+  }
+}

@@ -1,0 +1,155 @@
+package reprise.host.deploy;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import reprise.host.FreePorts;
+import reprise.model.Failure;
+import reprise.runtime.Node;
+import reprise.runtime.Shape;
+
+/** What the flags of {@code reprise up} ask of cluster.toml. Null leaves a thing as it is. */
+public record Layout(
+    @Nullable Integer gateways,
+    @Nullable Integer shards,
+    @Nullable Integer planners,
+    @Nullable Integer agents,
+    @Nullable Integer basePort,
+    Map<Node.Side, PostgresUrl> servers) {
+  private static final String LOOPBACK = "127.0.0.1";
+  private static final int DEFAULT_BASE_PORT = 7400;
+
+  public Layout {
+    requireWithin("--gateways", gateways, 64);
+    requireWithin("--shards", shards, 64);
+    requireWithin("--planners", planners, 256);
+    requireWithin("--agents", agents, 1024);
+    requireWithin("--base-port", basePort, NodeSettings.LAST_PORT);
+    if (shards != null && !servers.isEmpty()) {
+      throw Failure.badInput("--shards counts store nodes, and PostgreSQL takes their place");
+    }
+  }
+
+  /** Writes a new cluster's settings, or adds planners and agents to an existing one's. */
+  public void applyTo(ClusterFolder folder) {
+    if (folder.hasSettings()) {
+      Settings settings = folder.settings();
+      requireUnchanged(folder, settings);
+      List<Node> added = additions(settings);
+      if (!added.isEmpty()) {
+        folder.add(added);
+      }
+      // A fresh secret would cut this machine off from the others of its cluster.
+      if (settings.nodes().stream().anyMatch(node -> !node.control().isLoopback())) {
+        folder.load();
+      }
+      folder.keepSecrets(servers);
+    } else {
+      List<NodeSettings> entries = newNodes().stream().map(NodeSettings::new).toList();
+      folder.keepSecrets(servers);
+      folder.create(new Settings(entries, servers));
+    }
+  }
+
+  private List<Node> newNodes() {
+    var shape =
+        new Shape(
+            requireNonNullElse(gateways, Shape.DEFAULT.gateways()),
+            servers.isEmpty() ? requireNonNullElse(shards, Shape.DEFAULT.shards()) : 0,
+            requireNonNullElse(planners, Shape.DEFAULT.planners()),
+            requireNonNullElse(agents, Shape.DEFAULT.agents()));
+    int ports = shape.nodes(_ -> LOOPBACK, 0).size() * Node.PORTS;
+    int first = basePort == null ? freeRange(DEFAULT_BASE_PORT, ports) : basePort;
+    Optional<Integer> taken = firstTaken(first, ports);
+    if (taken.isPresent()) {
+      throw Failure.badInput(
+          "port %d is in use, and the cluster needs %d to %d: choose another --base-port"
+              .formatted(taken.get(), first, first + ports - 1));
+    }
+    return shape.nodes(_ -> LOOPBACK, first);
+  }
+
+  private List<Node> additions(Settings settings) {
+    var nodes = new ArrayList<>(settings.nodes());
+    grow(nodes, Node.Role.PLANNER, planners);
+    grow(nodes, Node.Role.AGENT, agents);
+    return nodes.subList(settings.nodes().size(), nodes.size());
+  }
+
+  private static void grow(List<Node> nodes, Node.Role role, @Nullable Integer wanted) {
+    String name = TomlTable.spelling(role);
+    long present = nodes.stream().filter(node -> node.role() == role).count();
+    if (wanted == null || wanted == present) {
+      return;
+    }
+    if (wanted < present || !nodes.getFirst().control().isLoopback()) {
+      throw Failure.badInput(
+          "the cluster has %d %ss: to have %d, run `reprise down` and edit cluster.toml"
+              .formatted(present, name, wanted));
+    }
+    int port = nodes.stream().mapToInt(Node::port).max().orElseThrow();
+    for (int number = 1; present < wanted; number++) {
+      String numbered = name + "-" + number;
+      if (nodes.stream().noneMatch(node -> node.name().equals(numbered))) {
+        port = freeRange(port + Node.PORTS, Node.PORTS);
+        nodes.add(new Node(numbered, role, null, nodes.getFirst().host(), port));
+        present++;
+      }
+    }
+  }
+
+  private void requireUnchanged(ClusterFolder folder, Settings settings) {
+    for (Node.Side side : Node.Side.values()) {
+      requireSame(folder, "--gateways", gateways, settings.count(Node.Role.GATEWAY, side));
+      requireSame(folder, "--shards", shards, settings.count(Node.Role.STORE, side));
+      PostgresUrl present = settings.servers().get(side);
+      requireSame(
+          folder,
+          "--" + TomlTable.spelling(side),
+          servers.get(side),
+          present == null ? "a store" : present);
+    }
+    requireSame(folder, "--base-port", basePort, settings.nodes().getFirst().port());
+  }
+
+  private static void requireSame(
+      ClusterFolder folder, String flag, @Nullable Object asked, Object present) {
+    if (asked != null && !asked.toString().equals(present.toString())) {
+      throw Failure.badInput(
+          "%s is %s, but %s has %s: leave the flag out, or use another --cluster"
+              .formatted(flag, asked, folder.settingsFile(), present));
+    }
+  }
+
+  private static int freeRange(int from, int count) {
+    Optional<Integer> taken = firstTaken(from, count);
+    while (taken.isPresent()) {
+      from = taken.get() + 1;
+      taken = firstTaken(from, count);
+    }
+    return from;
+  }
+
+  private static Optional<Integer> firstTaken(int first, int count) {
+    if (first + count - 1 > NodeSettings.LAST_PORT) {
+      throw Failure.badInput(
+          "%d ports from %d go past %d: choose a lower --base-port"
+              .formatted(count, first, NodeSettings.LAST_PORT));
+    }
+    return IntStream.range(first, first + count)
+        .boxed()
+        .filter(p -> !FreePorts.isFree(p))
+        .findFirst();
+  }
+
+  private static void requireWithin(String flag, @Nullable Integer value, int most) {
+    if (value != null && (value < 1 || value > most)) {
+      throw Failure.badInput(flag + " must be from 1 to " + most + ", not " + value);
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package reprise.host.deploy;
+
+import java.util.Optional;
+import reprise.runtime.Node;
+
+/** One {@code [[node]]} table of cluster.toml. What it leaves out follows from the machine. */
+public record NodeSettings(
+    Node node, Optional<String> dir, Optional<Integer> heapMib, Optional<Integer> pollMicros) {
+  public static final int LAST_PORT = 65_535;
+
+  public NodeSettings(Node node) {
+    this(node, Optional.empty(), Optional.empty(), Optional.empty());
+  }
+
+  static NodeSettings read(TomlTable table) {
+    table.allowOnly("name", "role", "side", "host", "port", "dir", "heap_mib", "poll_micros");
+    String name = table.text("name").orElseThrow(() -> table.missing("name"));
+    if (!name.matches("[A-Za-z0-9][\\w.-]{0,63}")) {
+      throw table.problem("\"name\" must be up to 64 letters, digits, dots, dashes or underscores");
+    }
+    String host = table.text("host").orElseThrow(() -> table.missing("host"));
+    if (!host.matches("[\\w-][\\w.-]*|\\p{XDigit}*(:[\\p{XDigit}.]*){2,}")) {
+      throw table.problem("\"host\" must be a host name or an IP address, without a port");
+    }
+    var role = table.choice("role", Node.Role.values()).orElseThrow(() -> table.missing("role"));
+    Optional<Node.Side> side = table.choice("side", Node.Side.values());
+    if (side.isPresent() != (role == Node.Role.GATEWAY || role == Node.Role.STORE)) {
+      throw side.isEmpty()
+          ? table.missing("side")
+          : table.problem("only gateways and store nodes have a \"side\"");
+    }
+    int port =
+        table
+            .number("port", 1, LAST_PORT + 1 - Node.PORTS)
+            .orElseThrow(() -> table.missing("port"));
+    return new NodeSettings(
+        new Node(name, role, side.orElse(null), host, port),
+        table.text("dir"),
+        table.number("heap_mib", 32, 16 << 20),
+        table.number("poll_micros", 0, 1_000_000));
+  }
+
+  static String toToml(Node node) {
+    Node.Side side = node.side();
+    return "\n[[node]]\n"
+        + TomlTable.line("name", node.name())
+        + TomlTable.line("role", TomlTable.spelling(node.role()))
+        + (side == null ? "" : TomlTable.line("side", TomlTable.spelling(side)))
+        + TomlTable.line("host", node.host())
+        + ("port = " + node.port() + "\n");
+  }
+}

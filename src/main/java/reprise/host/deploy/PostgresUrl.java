@@ -1,0 +1,90 @@
+package reprise.host.deploy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.util.ArrayList;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import reprise.model.Failure;
+import reprise.runtime.Address;
+
+/**
+ * A server's URL, taken apart so that its password can be kept elsewhere. The parts are decoded,
+ * except for {@code server} (host and port) and {@code query}. An absent part is empty.
+ */
+public record PostgresUrl(
+    String user, String password, String server, String database, String query) {
+  private static final Pattern FORM =
+      Pattern.compile(
+          "postgres(?:ql)?://(?:(?<user>[^:/@]*)(?::(?<password>[^/]*))?@)?"
+              + "(?<server>(?:[\\w.-]+|\\[[\\p{XDigit}:.]+])(?::\\d{1,5})?)"
+              + "(?:/(?<database>[^?]*))?(?:\\?(?<query>.*))?");
+  private static final String PASSWORD_PARAMETER = "password=";
+
+  /** {@code what} names the URL in a complaint, which never repeats it: it may hold a password. */
+  public static PostgresUrl parse(String url, String what) {
+    Matcher parts = FORM.matcher(url);
+    if (!parts.matches()) {
+      throw Failure.badInput(what + " must look like postgresql://USER@HOST:PORT/DATABASE");
+    }
+    try {
+      String password = part(parts, "password");
+      var parameters = new ArrayList<String>();
+      for (String parameter : part(parts, "query").split("&", -1)) {
+        if (parameter.startsWith(PASSWORD_PARAMETER)) {
+          password = parameter.substring(PASSWORD_PARAMETER.length());
+        } else {
+          parameters.add(parameter);
+        }
+      }
+      return new PostgresUrl(
+          decode(part(parts, "user")),
+          decode(password),
+          part(parts, "server"),
+          decode(part(parts, "database")),
+          String.join("&", parameters));
+    } catch (IllegalArgumentException _) {
+      throw Failure.badInput(what + " has a % that is not followed by two hex digits");
+    }
+  }
+
+  public PostgresUrl withPassword(String other) {
+    return new PostgresUrl(user, other, server, database, query);
+  }
+
+  /** The same user and database, reached through a gateway. */
+  public PostgresUrl through(Address gateway) {
+    String host = gateway.host().contains(":") ? "[" + gateway.host() + "]" : gateway.host();
+    return new PostgresUrl(user, password, host + ":" + gateway.port(), database, "");
+  }
+
+  /** The whole URL, password included. */
+  public String reveal() {
+    String login = encode(user) + (password.isEmpty() ? "" : ":" + encode(password));
+    return "postgresql://"
+        + (login.isEmpty() ? "" : login + "@")
+        + server
+        + (database.isEmpty() ? "" : "/" + encode(database))
+        + (query.isEmpty() ? "" : "?" + query);
+  }
+
+  /** The URL without its password. */
+  @Override
+  public String toString() {
+    return withPassword("").reveal();
+  }
+
+  private static String part(Matcher parts, String name) {
+    return parts.group(name) == null ? "" : parts.group(name);
+  }
+
+  private static String decode(String text) {
+    return URLDecoder.decode(text.replace("+", "%2B"), UTF_8);
+  }
+
+  private static String encode(String text) {
+    return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+  }
+}

@@ -1,0 +1,119 @@
+package reprise.host.deploy;
+
+import static java.util.stream.Collectors.joining;
+
+import java.nio.file.Path;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Failure;
+import reprise.runtime.Address;
+import reprise.runtime.Node;
+import reprise.runtime.Shape;
+
+/**
+ * What cluster.toml says. It holds no secret.
+ *
+ * @param servers each side's PostgreSQL server; empty with stores
+ */
+public record Settings(List<NodeSettings> entries, Map<Node.Side, PostgresUrl> servers) {
+  private static final int FORMAT = 1;
+
+  static Settings read(Path file) {
+    TomlTable table = TomlTable.read(file).allowOnly("format", "production", "test", "node");
+    if (table.number("format", 1, Integer.MAX_VALUE).orElse(FORMAT) != FORMAT) {
+      throw table.problem("its format is newer than this version of Reprise");
+    }
+    var servers = new EnumMap<Node.Side, PostgresUrl>(Node.Side.class);
+    for (Node.Side side : Node.Side.values()) {
+      String key = TomlTable.spelling(side);
+      table
+          .text(key)
+          .ifPresent(url -> servers.put(side, PostgresUrl.parse(url, file + ": \"" + key + "\"")));
+    }
+    var settings =
+        new Settings(table.tables("node").stream().map(NodeSettings::read).toList(), servers);
+    settings.checkServers(table);
+    settings.checkClashes(table);
+    settings.checkCounts(table);
+    return settings;
+  }
+
+  public List<Node> nodes() {
+    return entries.stream().map(NodeSettings::node).toList();
+  }
+
+  public NodeSettings entry(String name) {
+    return entries.stream()
+        .filter(entry -> entry.node().name().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () -> Failure.badInput("no node is named " + name + ": `reprise status` lists them"));
+  }
+
+  public int count(Node.Role role, Node.@Nullable Side side) {
+    return (int) nodes().stream().filter(n -> n.role() == role && n.side() == side).count();
+  }
+
+  String toToml() {
+    var text =
+        new StringBuilder("# Each node uses three ports from its own: control, data, HTTP.\n");
+    text.append("format = " + FORMAT + "\n");
+    servers.forEach((side, url) -> text.append(TomlTable.line(TomlTable.spelling(side), "" + url)));
+    return text + nodes().stream().map(NodeSettings::toToml).collect(joining());
+  }
+
+  private void checkServers(TomlTable table) {
+    if (servers.size() == 1) {
+      throw table.problem("give both \"production\" and \"test\", or neither");
+    }
+    if (servers.values().stream().anyMatch(url -> !url.password().isEmpty())) {
+      throw table.problem(
+          "a URL holds a password: move it to production_password or test_password in"
+              + " secrets.toml");
+    }
+  }
+
+  private void checkClashes(TomlTable table) {
+    var names = new HashSet<String>();
+    var users = new HashMap<Address, String>();
+    for (Node node : nodes()) {
+      if (!names.add(node.name())) {
+        throw table.problem("two nodes are named " + node.name());
+      }
+      for (Address address : node.addresses()) {
+        String other = users.put(address, node.name());
+        if (other != null) {
+          throw table.problem(
+              "%s and %s both use %s; each node takes %d ports"
+                  .formatted(other, node.name(), address, Node.PORTS));
+        }
+      }
+    }
+    if (nodes().stream().map(node -> node.control().isLoopback()).distinct().count() > 1) {
+      throw table.problem(
+          "some nodes are on loopback, where those on other hosts cannot reach them");
+    }
+  }
+
+  private void checkCounts(TomlTable table) {
+    if (count(Node.Role.RECORDER, null) != Shape.RECORDERS) {
+      throw table.problem("there must be exactly " + Shape.RECORDERS + " recorders");
+    }
+    if (count(Node.Role.PLANNER, null) == 0 || count(Node.Role.AGENT, null) == 0) {
+      throw table.problem("there must be at least one planner and one agent");
+    }
+    for (Node.Side side : Node.Side.values()) {
+      String name = TomlTable.spelling(side);
+      if (count(Node.Role.GATEWAY, side) == 0) {
+        throw table.problem("the " + name + " side has no gateway");
+      }
+      if (servers.isEmpty() == (count(Node.Role.STORE, side) == 0)) {
+        throw table.problem("the " + name + " side needs either store nodes or a PostgreSQL URL");
+      }
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package reprise.host.deploy;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import reprise.runtime.Node;
+
+/**
+ * Shares one machine among the nodes on it.
+ *
+ * @param neighbours every node on the machine
+ */
+public record Sizing(List<Node> neighbours, int cores, long memoryMib) {
+  /** Heaps may take this share of the machine. The rest is for the JVMs and the page cache. */
+  private static final double HEAP_SHARE = 0.75;
+
+  /** From this many on, agents save memory at some cost in speed. */
+  private static final int MANY_AGENTS = 32;
+
+  private static final int POLL_MICROS = 200;
+
+  /**
+   * A role's heap, in MiB.
+   *
+   * @param each what one node gets on a large machine
+   * @param together what all on one machine get at most
+   * @param least what one gets however small the machine, since roles seldom peak at once
+   */
+  private record Heap(int each, int together, int least) {
+    static Heap of(Node.Role role) {
+      return switch (role) {
+        case GATEWAY -> new Heap(4096, 32_768, 512);
+        case STORE -> new Heap(8192, 65_536, 1024);
+        case RECORDER -> new Heap(2048, 6144, 512);
+        case PLANNER -> new Heap(14_336, 14_336, 384);
+        case AGENT -> new Heap(2048, 24_576, 128);
+      };
+    }
+  }
+
+  public static Sizing ofThisMachine(Settings settings, Node node) {
+    var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    return new Sizing(
+        settings.nodes().stream().filter(other -> other.host().equals(node.host())).toList(),
+        Runtime.getRuntime().availableProcessors(),
+        system.getTotalMemorySize() >> 20);
+  }
+
+  public List<String> jvmFlags(NodeSettings entry) {
+    Node.Role role = entry.node().role();
+    var flags = new ArrayList<String>();
+    flags.add("-Xmx" + entry.heapMib().orElse(heapMib(role)) + "m");
+    flags.add("-Xms32m");
+    flags.addAll(
+        switch (role) {
+          case GATEWAY, STORE -> hasSpareCores() ? lowPause() : throughput(role);
+          case RECORDER, PLANNER -> throughput(role);
+          case AGENT -> count(role) < MANY_AGENTS ? throughput(role) : frugal();
+        });
+    return flags;
+  }
+
+  /** Polling pays only on a replay's critical path, and only with cores to spare. */
+  public int pollMicros(NodeSettings entry) {
+    Node.Role role = entry.node().role();
+    boolean pays = (role == Node.Role.GATEWAY || role == Node.Role.STORE) && hasSpareCores();
+    return entry.pollMicros().orElse(pays ? POLL_MICROS : 0);
+  }
+
+  int heapMib(Node.Role role) {
+    long wanted = neighbours.stream().mapToLong(node -> wantedMib(node.role())).sum();
+    double scale = Math.min(1, memoryMib * HEAP_SHARE / wanted);
+    double shared = wantedMib(role) * scale;
+    // Planning has the machine to itself for a while, so planners keep a third of it.
+    double kept = role == Node.Role.PLANNER ? memoryMib / 3.0 / count(role) : 0;
+    return (int) Math.max(Heap.of(role).least, Math.min(wantedMib(role), Math.max(shared, kept)));
+  }
+
+  private int wantedMib(Node.Role role) {
+    Heap heap = Heap.of(role);
+    return Math.min(heap.each, heap.together / count(role));
+  }
+
+  private boolean hasSpareCores() {
+    return cores >= 2 * (count(Node.Role.GATEWAY) + count(Node.Role.STORE));
+  }
+
+  private int count(Node.Role role) {
+    return (int) neighbours.stream().filter(node -> node.role() == role).count();
+  }
+
+  private static List<String> lowPause() {
+    return List.of("-XX:+UseZGC", "-XX:ZUncommitDelay=60");
+  }
+
+  private List<String> throughput(Node.Role role) {
+    int threads = Math.clamp(cores / count(role), 1, role == Node.Role.PLANNER ? 16 : 4);
+    return List.of("-XX:+UseG1GC", "-XX:ParallelGCThreads=" + threads);
+  }
+
+  private static List<String> frugal() {
+    return List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=1");
+  }
+}

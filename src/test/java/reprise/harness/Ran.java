@@ -1,0 +1,24 @@
+package reprise.harness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import reprise.model.Json;
+import tools.jackson.databind.JsonNode;
+
+/** A program that has ended. */
+public record Ran(List<String> command, int exitCode, String out, String err) {
+  /** Fails the test, with all the output, unless the program ended with this code. */
+  public Ran expect(int code) {
+    assertThat(exitCode).as("the exit code of %s%n%s%s", command, out, err).isEqualTo(code);
+    return this;
+  }
+
+  public JsonNode json() {
+    return Json.MAPPER.readTree(out);
+  }
+
+  public List<JsonNode> jsonLines() {
+    return out.lines().map(Json.MAPPER::readTree).toList();
+  }
+}

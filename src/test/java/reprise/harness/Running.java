@@ -1,0 +1,107 @@
+package reprise.harness;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MINUTES;
+
+import java.io.ByteArrayOutputStream;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import reprise.cli.Main;
+
+/** A program that a test has started. */
+public final class Running implements AutoCloseable {
+  private static final int LIMIT_MINUTES = 10;
+
+  private final List<String> command;
+  private final Process process;
+  private final ByteArrayOutputStream out = new ByteArrayOutputStream();
+  private final ByteArrayOutputStream err = new ByteArrayOutputStream();
+  private final CompletableFuture<?> ended;
+
+  public Running(List<String> command, Path folder, Map<String, String> environment) {
+    this.command = command;
+    var builder =
+        new ProcessBuilder(command).directory(folder.toFile()).redirectInput(new File("/dev/null"));
+    builder.environment().remove("REPRISE_CLUSTER");
+    builder.environment().putAll(environment);
+    try {
+      process = builder.start();
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+    ended =
+        CompletableFuture.allOf(
+            copy(process.getInputStream(), out),
+            copy(process.getErrorStream(), err),
+            process.onExit());
+  }
+
+  /** The command line that runs the classes under test as {@code reprise}. */
+  public static List<String> reprise(String... arguments) {
+    var command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:+UseSerialGC",
+                "--enable-native-access=ALL-UNNAMED",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName()));
+    command.addAll(List.of(arguments));
+    return command;
+  }
+
+  /** Sends a signal, such as STOP, CONT, INT or KILL. */
+  public static void signal(long pid, String signal) {
+    new Running(List.of("sh", "-c", "kill -s " + signal + " " + pid), Path.of("."), Map.of())
+        .await()
+        .expect(0);
+  }
+
+  public long pid() {
+    return process.pid();
+  }
+
+  public boolean isAlive() {
+    return process.isAlive();
+  }
+
+  public String errSoFar() {
+    return err.toString(UTF_8);
+  }
+
+  public Ran await() {
+    ended.completeOnTimeout(null, LIMIT_MINUTES, MINUTES).join();
+    if (process.isAlive()) {
+      close();
+      throw new AssertionError(command + " did not end:\n" + errSoFar());
+    }
+    return new Ran(command, process.exitValue(), out.toString(UTF_8), errSoFar());
+  }
+
+  /** Like kill -9, if it still runs. */
+  @Override
+  public void close() {
+    process.toHandle().destroyForcibly();
+    process.onExit().join();
+  }
+
+  private static CompletableFuture<?> copy(InputStream from, ByteArrayOutputStream to) {
+    return CompletableFuture.runAsync(
+        () -> {
+          try {
+            from.transferTo(to);
+          } catch (IOException error) {
+            throw new UncheckedIOException(error);
+          }
+        },
+        task -> Thread.ofPlatform().daemon().start(task));
+  }
+}
