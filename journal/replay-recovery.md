@@ -1,0 +1,41 @@
+# Recovering a replay
+
+## Problem
+
+An agent, a gateway, the sequencer or the coordinator can die or sleep while transactions are open and later commits have
+been released. The successor must use the same snapshot, apply no write twice, and report each mismatch once.
+
+## Options
+
+1. **Move single sessions.** Log each session's state in the store and let any gateway adopt any session. Every kind of
+   loss then has its own hand-over, and a sequencer that forgets an unsynced snapshot still forces all progress to be rebuilt.
+2. **Rewind the store** to a checkpoint. Simple, but writes then take effect twice, and PostgreSQL cannot do it.
+3. **Repeat from marks.** Under snapshot isolation with buffered writes, a transaction is a function of its snapshot. If the
+   store remembers each request's snapshot and commit outcome, anything can be run again with the same result and no second effect.
+
+Only the third was built. It covers the loss of a gateway, of the sequencer and of the whole cluster with one
+mechanism, a new *attempt*, and costs repeating about a second of work.
+
+## What follows from it
+
+- **Snapshots need no sync.** A snapshot's record is ahead of every commit that it released in the log. If a crash loses
+  the snapshot, it loses those commits too, and the attempt ends with the sequencer's term, so no old notice is believed.
+- **A mark has two positions.** *Compared* says what has been counted. *Settled* lies before the lane's oldest open
+  transaction, and is where a repeat starts. Run-ahead is bounded from *compared*: bounding it from *settled* would deadlock on
+  a transaction longer than the bound.
+- **An agent's loss needs no new attempt,** which matters for PostgreSQL, where none is possible. The gateway keeps results until
+  the mark past them is saved.
+- **The coordinator is the only writer of findings.** The first sketch had each agent save its own marks. With 500 agents
+  that is 500 synced writes a second, and a woken agent can write behind its successor. Now an agent's answer to a poll carries
+  new marks with their counts and findings, an answer that is late is dropped whole, and the lanes start again from the old marks.
+- **Two coordinators.** The vault has no compare-and-set, so each coordinator writes under its own term, and checkpoints name their
+  parent. A successor fences the gateways first and reads the checkpoints second. The old one lets the store forget only what every
+  gateway accepted from it, so the successor has always seen that checkpoint.
+- **Timings are not exact across a coordinator's death.** Thousands of histograms are too large to save twice a second, so they
+  are saved every 30 s. Counts and findings are exact.
+
+## A wrong first idea
+
+Marks were first a page and an offset. A join node shares its position with the request that it holds back, so a mark could fall
+between two steps of one position, and a dependency on the first would never be met after a restart. Marks now fall only where the
+position rises.

@@ -1,0 +1,33 @@
+# Where a request waits for its predecessors
+
+## Problem
+
+The critical path of the reference workloads is 1.5 to 5.6 million steps, and each step is serial. Ten minutes for
+hot-row leaves 400 µs a step, and three hours for hot-write on machines 1 ms apart leaves 1.9 ms. A store needs one round
+trip for a snapshot, one for a read, and one plus a replicated sync for a commit, so the replayer's own hops decide whether
+the targets can be met. The second problem is the paused agent: if it holds a predecessor, thousands of sessions wait for it.
+
+## Options
+
+| Where it waits | Replayer hops after a predecessor finishes | A paused agent |
+|---|---|---|
+| In its agent; agents tell each other | gateway → agent → agent → gateway: 3. Inside one session: 2. Up to 500 × 499 links. | stalls its dependants at once |
+| In its agent; gateways tell the agents | gateway → agent → gateway: 2, inside one session too | stalls its dependants at once |
+| In its gateway; gateways tell each other | 1, or 0 on the same gateway or inside one session | stalls nothing until its pages run out |
+| In the store's sequencer | 0 for commits | the same |
+
+The sequencer was ruled out on paper. PostgreSQL has none, so the scheduler would exist twice, and the sequencer sees a
+snapshot being taken, not the read being completed.
+
+## Choice
+
+The gateway. Agents pass pages of the plan on as they are, at least three pages ahead in each lane, and
+fetch results in batches. Nothing that an agent does is urgent, so it needs only request and reply with idempotent
+messages, and agents never talk to each other. The same gate serves both back ends.
+
+A notice is "session S has finished its step at position P". It only grows, so a repeat is harmless. Notices go to every
+other gateway once a loop turn with no acknowledgement. Five times a second each gateway asks the others about the sessions
+that it is waiting for, which repairs any loss with no sequence numbers.
+
+Dependencies name a request's ID and not its number in the session. IDs grow within a session too, and they let one
+number per lane, the saved mark, stand for every session in it. So ended sessions can be forgotten.
