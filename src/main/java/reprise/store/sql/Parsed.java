@@ -49,7 +49,7 @@ public record Parsed(Kind kind, String tag, String name, List<Assignment> assign
    */
   public record Assignment(String name, @Nullable String value, boolean local) {}
 
-  static Parsed of(Kind kind, String tag) {
+  public static Parsed of(Kind kind, String tag) {
     return new Parsed(kind, tag, "", List.of());
   }
 }

@@ -1,11 +1,18 @@
 package reprise.store.sql;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Statement;
 import reprise.model.Touch;
+import reprise.pgtypes.PgType;
+import reprise.store.kv.Snapshot;
 import reprise.store.kv.WriteSet;
+import reprise.store.sql.Shape.Compiled;
+import reprise.store.sql.table.Catalog;
+import reprise.store.sql.table.Relation;
+import reprise.store.sql.table.Workspace;
 
 /**
  * Statements on one snapshot. Calls never throw: their futures fail, with a {@link
@@ -13,13 +20,46 @@ import reprise.store.kv.WriteSet;
  * of the storage, the inputs or the sink. After a failure the transaction can only be dropped.
  *
  * <p>Statements run one at a time, except that others may run while a SELECT waits for its sink.
- * Each adds what it depended on to {@code reads}, also when it fails.
+ * Each adds what it depended on to {@code reads}, also when it fails. That list is the statement's
+ * own until it ends.
  */
 public final class Transaction {
-  Transaction() {}
+  private static final RowSink NO_ROWS =
+      new RowSink() {
+        @Override
+        public void row(byte[] body, int offset, int length) {}
 
+        @Override
+        public void sortKey(long hash) {}
+      };
+
+  final Workspace workspace;
+  private final SqlEngine engine;
+  private final Snapshot snapshot;
+
+  /** With the transaction's own changes. The first statement loads it. */
+  private @Nullable Catalog catalog;
+
+  Transaction(SqlEngine engine, Snapshot snapshot, Workspace workspace) {
+    this.engine = engine;
+    this.snapshot = snapshot;
+    this.workspace = workspace;
+  }
+
+  /** For a statement that needs a snapshot, as the client sent it: not an inline template. */
   public CompletableFuture<Description> describe(Statement statement, List<Touch> reads) {
-    throw new UnsupportedOperationException("not built yet");
+    return loadCatalog()
+        .thenApply(
+            loaded -> {
+              Shape shape = engine.shape(statement.text());
+              Compiled compiled =
+                  shape.compile(adopt(loaded), false, Arguments.declaredTypes(statement), reads);
+              return new Description(
+                  compiled.parameterTypes().stream().map(type -> type.oid).toList(),
+                  shape.parsed.kind() == Parsed.Kind.COPY_OUT
+                      ? List.of()
+                      : compiled.plan().columns());
+            });
   }
 
   /** Runs a READ, a WRITE or a COPY_OUT. */
@@ -29,23 +69,83 @@ public final class Transaction {
       Inputs inputs,
       RowSink sink,
       List<Touch> reads) {
-    throw new UnsupportedOperationException("not built yet");
+    return loadCatalog()
+        .thenCompose(
+            loaded -> {
+              @Nullable Object[] values = new Object[arguments.size()];
+              boolean inline = statement.inline();
+              List<PgType> given =
+                  inline
+                      ? Arguments.readLiterals(arguments, values)
+                      : Arguments.declaredTypes(statement);
+              Compiled compiled =
+                  engine.shape(statement.text()).compile(adopt(loaded), inline, given, reads);
+              if (!inline) {
+                Arguments.readBound(
+                    statement, arguments, compiled.parameterTypes(), inputs, values);
+              }
+              var execution =
+                  new Execution(
+                      this,
+                      compiled.program().start(inputs, values),
+                      sink,
+                      statement.resultFormats(),
+                      reads);
+              List<ResultColumn> columns = compiled.plan().columns();
+              if (!columns.isEmpty()) {
+                Arguments.checkFormats(statement.resultFormats(), columns.size());
+                sink.columns(columns);
+              }
+              return compiled.plan().run(execution);
+            });
   }
 
+  /** Starts a COPY_IN. */
   public CompletableFuture<CopyIn> copyIn(Statement statement, Inputs inputs, List<Touch> reads) {
-    throw new UnsupportedOperationException("not built yet");
+    return loadCatalog()
+        .thenApply(
+            loaded -> {
+              Compiled compiled =
+                  engine.shape(statement.text()).compile(adopt(loaded), false, List.of(), reads);
+              var execution =
+                  new Execution(
+                      this,
+                      compiled.program().start(inputs, new Object[0]),
+                      NO_ROWS,
+                      List.of(),
+                      reads);
+              return ((CopyFromPlan) compiled.plan()).start(execution);
+            });
   }
 
   public boolean hasWrites() {
-    throw new UnsupportedOperationException("not built yet");
+    return workspace.hasWrites();
   }
 
   public WriteSet writeSet() {
-    throw new UnsupportedOperationException("not built yet");
+    return workspace.writeSet();
   }
 
   /** The stamp of a commit of {@link #writeSet}. */
   public List<Touch> writes() {
-    throw new UnsupportedOperationException("not built yet");
+    return catalog == null ? List.of() : workspace.writes(catalog);
+  }
+
+  Catalog catalog() {
+    return Objects.requireNonNull(catalog);
+  }
+
+  /** Creates or replaces a relation, or drops it if null. It is left with no rows. */
+  void define(String name, @Nullable Relation relation) {
+    catalog = workspace.define(catalog(), name, relation);
+  }
+
+  private CompletableFuture<Catalog> loadCatalog() {
+    return catalog == null ? engine.catalog(snapshot) : CompletableFuture.completedFuture(catalog);
+  }
+
+  private Catalog adopt(Catalog loaded) {
+    catalog = loaded;
+    return loaded;
   }
 }

@@ -1,0 +1,40 @@
+package reprise.store.sql;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import reprise.runtime.Futures;
+import reprise.store.sql.expr.Binder;
+import reprise.store.sql.expr.Scope;
+import reprise.store.sql.syntax.Command;
+import reprise.store.sql.table.Table;
+
+/** DELETE. */
+final class DeletePlan implements Plan {
+  private final Access access;
+  private final Projection returning;
+
+  DeletePlan(Binder binder, Command.Delete delete) {
+    Table table = binder.relation(delete.from().table(), Table.class);
+    String alias = delete.from().alias();
+    access = new Access(table, Access.where(binder, delete.where(), table, alias));
+    returning =
+        Projection.returning(binder, delete.returning(), Scope.of("RETURNING", table, alias));
+  }
+
+  @Override
+  public List<ResultColumn> columns() {
+    return returning.columns();
+  }
+
+  @Override
+  public CompletableFuture<Result> run(Execution execution) {
+    var writer = new RowWriter(access.table, returning, execution);
+    return new Scan(access, execution, Long.MAX_VALUE)
+        .forEach(
+            page -> {
+              page.forEach(writer::delete);
+              return Futures.done();
+            })
+        .thenApply(_ -> execution.result("DELETE"));
+  }
+}

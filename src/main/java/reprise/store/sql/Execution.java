@@ -1,0 +1,85 @@
+package reprise.store.sql;
+
+import java.util.List;
+import reprise.model.ByteWriter;
+import reprise.model.Touch;
+import reprise.store.sql.expr.Frame;
+import reprise.store.sql.table.Keys;
+import reprise.store.sql.table.Table;
+import reprise.store.sql.table.TableView;
+import reprise.store.sql.table.Workspace;
+
+/** One run of a plan: its values, where its rows go, and what it has read. */
+final class Execution {
+  final Transaction transaction;
+  final Frame frame;
+  final RowSink sink;
+  final List<Integer> resultFormats;
+  final ByteWriter buffer = new ByteWriter();
+  long rowCount;
+
+  private final List<Touch> reads;
+
+  /** Where the reads of the statement's table begin. At first, its definition is there. */
+  private final int firstRead;
+
+  private int rowReads;
+
+  Execution(
+      Transaction transaction,
+      Frame frame,
+      RowSink sink,
+      List<Integer> resultFormats,
+      List<Touch> reads) {
+    this.transaction = transaction;
+    this.frame = frame;
+    this.sink = sink;
+    this.resultFormats = resultFormats;
+    this.reads = reads;
+    this.firstRead = reads.size() - 1;
+  }
+
+  TableView view(Table table) {
+    return transaction.workspace.view(table.name());
+  }
+
+  void readRow(Table table, byte[] key) {
+    if (rowReads <= Workspace.MAX_ROW_TOUCHES) {
+      readRows(Touch.row(Touch.Mode.READ, table.name(), Keys.position(table, key)));
+    }
+  }
+
+  /** A read of the statement's table. It implies one of the definition, which it replaces. */
+  void readRows(Touch touch) {
+    if (rowReads == 0) {
+      reads.set(firstRead, touch);
+    } else if (rowReads < Workspace.MAX_ROW_TOUCHES) {
+      reads.add(touch);
+    } else if (rowReads == Workspace.MAX_ROW_TOUCHES) {
+      reads.subList(firstRead, reads.size()).clear();
+      reads.add(Touch.wholeTable(Touch.Mode.READ, touch.table()));
+    }
+    rowReads++;
+  }
+
+  /** Replaces the latest {@link #readRows}, when a scan stops short of its range's end. */
+  void narrowLastRead(Touch touch) {
+    if (rowReads <= Workspace.MAX_ROW_TOUCHES) {
+      reads.set(firstRead + rowReads - 1, touch);
+    }
+  }
+
+  /** A read for a statement that has no one table of its own. */
+  void read(Touch touch) {
+    reads.add(touch);
+  }
+
+  /** An execution whose own table is the one of the latest {@link #read}. */
+  Execution forLastRead() {
+    return new Execution(transaction, frame, sink, resultFormats, reads);
+  }
+
+  Result result(String command) {
+    return new Result(command, true, rowCount);
+  }
+}

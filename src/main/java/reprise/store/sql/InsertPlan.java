@@ -1,0 +1,180 @@
+package reprise.store.sql;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Done;
+import reprise.pgtypes.PgType;
+import reprise.pgtypes.SqlError;
+import reprise.runtime.Futures;
+import reprise.store.sql.expr.Binder;
+import reprise.store.sql.expr.Draws;
+import reprise.store.sql.expr.Expr;
+import reprise.store.sql.expr.Frame;
+import reprise.store.sql.expr.Scope;
+import reprise.store.sql.syntax.Command;
+import reprise.store.sql.syntax.Node;
+import reprise.store.sql.table.Table;
+
+/** INSERT, with ON CONFLICT. */
+final class InsertPlan implements Plan {
+  private final Table table;
+  private final Draws draws = new Draws();
+
+  /** For each row, an expression for every column of the table. */
+  private final List<List<Expr>> rows = new ArrayList<>();
+
+  private final boolean toleratesConflicts;
+  private final @Nullable Assignments update;
+  private final @Nullable Expr updateIf;
+  private final Projection returning;
+  private final boolean targetIsKey;
+
+  InsertPlan(Binder binder, Command.Insert insert) {
+    table = binder.relation(insert.into().table(), Table.class);
+    String alias = insert.into().alias();
+    List<Integer> targets = targets(table, insert.columns());
+    int width = insert.rows().getFirst().size();
+    for (List<Node> row : insert.rows()) {
+      if (row.size() != width) {
+        throw new SqlError(SqlError.SYNTAX, "VALUES lists must all be the same length");
+      }
+      if (width > targets.size() || width < insert.columns().size()) {
+        throw new SqlError(
+            SqlError.SYNTAX, "INSERT must have as many expressions as target columns");
+      }
+      rows.add(bindRow(binder, targets, row));
+    }
+    Command.OnConflict conflict = insert.onConflict();
+    toleratesConflicts = conflict != null;
+    List<String> target = conflict == null ? List.of() : conflict.target();
+    targetIsKey =
+        target.isEmpty()
+            || Set.copyOf(target.stream().map(table::require).toList())
+                .equals(Set.copyOf(table.key()));
+    Scope scope = Scope.of("ON CONFLICT", table, alias).withExcluded();
+    if (conflict == null || conflict.set().isEmpty()) {
+      update = null;
+      updateIf = null;
+    } else if (target.isEmpty()) {
+      throw new SqlError(SqlError.SYNTAX, "ON CONFLICT DO UPDATE requires inference specification");
+    } else {
+      update = new Assignments(binder, table, conflict.set(), scope);
+      updateIf = conflict.where() == null ? null : binder.as(PgType.BOOL, conflict.where(), scope);
+    }
+    returning =
+        Projection.returning(binder, insert.returning(), Scope.of("RETURNING", table, alias));
+  }
+
+  /** The columns that a list names, or all of them if it is empty. */
+  static List<Integer> targets(Table table, List<String> names) {
+    return names.isEmpty()
+        ? IntStream.range(0, table.columns().size()).boxed().toList()
+        : table.requireDistinct(names);
+  }
+
+  static @Nullable Object[] evaluate(List<Expr> row, Frame frame) {
+    @Nullable Object[] values = new Object[row.size()];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = row.get(i).value(frame);
+    }
+    return values;
+  }
+
+  @Override
+  public List<ResultColumn> columns() {
+    return returning.columns();
+  }
+
+  @Override
+  public CompletableFuture<Result> run(Execution execution) {
+    if (!targetIsKey) {
+      throw new SqlError(
+          SqlError.INVALID_COLUMN_REFERENCE,
+          "there is no unique or exclusion constraint matching the ON CONFLICT specification");
+    }
+    return draws
+        .reserve(execution.frame, 1)
+        .thenCompose(_ -> insert(execution))
+        .thenApply(_ -> execution.result("INSERT 0"));
+  }
+
+  private List<Expr> bindRow(Binder binder, List<Integer> targets, List<Node> given) {
+    Scope scope = Scope.of("VALUES", null, "").with(draws);
+    var row =
+        new ArrayList<>(Collections.<Node>nCopies(table.columns().size(), new Node.Default()));
+    for (int i = 0; i < given.size(); i++) {
+      row.set(targets.get(i), given.get(i));
+    }
+    var bound = new ArrayList<Expr>(row.size());
+    for (int i = 0; i < row.size(); i++) {
+      bound.add(binder.stored(row.get(i), table.columns().get(i), scope));
+    }
+    return bound;
+  }
+
+  private CompletableFuture<Done> insert(Execution execution) {
+    List<@Nullable Object[]> proposed = new ArrayList<>(rows.size());
+    for (List<Expr> row : rows) {
+      proposed.add(evaluate(row, execution.frame));
+    }
+    var writer = new RowWriter(table, returning, execution);
+    if (update != null) {
+      return new Upsert(update, writer, execution.frame).all(proposed);
+    }
+    return toleratesConflicts ? writer.insert(proposed, (_, _, _) -> {}) : writer.insert(proposed);
+  }
+
+  /** ON CONFLICT DO UPDATE. */
+  private final class Upsert {
+    private final Assignments assignments;
+    private final RowWriter writer;
+    private final Frame frame;
+    private final Set<byte[]> written = new TreeSet<>(Arrays::compareUnsigned);
+    private CompletableFuture<Done> move = Futures.done();
+
+    Upsert(Assignments assignments, RowWriter writer, Frame frame) {
+      this.assignments = assignments;
+      this.writer = writer;
+      this.frame = frame;
+      writer.reportKeysTo(written::add);
+    }
+
+    /** An update that can change a key must look the new key up before the next row is tried. */
+    CompletableFuture<Done> all(List<@Nullable Object[]> proposed) {
+      return assignments.changeKey
+          ? Futures.forEach(
+              proposed,
+              1,
+              row ->
+                  writer
+                      .insert(Collections.singletonList(row), this::resolve)
+                      .thenCompose(_ -> move))
+          : writer.insert(proposed, this::resolve);
+    }
+
+    private void resolve(byte[] key, byte[] existing, @Nullable Object[] proposed) {
+      if (written.contains(key)) {
+        throw new SqlError(
+            "21000", "ON CONFLICT DO UPDATE command cannot affect row a second time");
+      }
+      frame.excluded = proposed;
+      frame.row = table.decode(existing);
+      if (updateIf != null && !updateIf.isTrue(frame)) {
+        return;
+      }
+      @Nullable Object[] row = assignments.apply(frame.row, frame);
+      if (assignments.changeKey) {
+        move = writer.move(List.of(key), Collections.singletonList(row));
+      } else {
+        writer.write(key, row);
+      }
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package reprise.store.sql;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import reprise.model.ByteWriter;
+import reprise.model.Hashes;
+import reprise.pgtypes.PgType;
+import reprise.pgtypes.SqlError;
+import reprise.store.sql.expr.Binder;
+import reprise.store.sql.expr.Expr;
+import reprise.store.sql.expr.Frame;
+import reprise.store.sql.expr.Scope;
+import reprise.store.sql.expr.Values;
+import reprise.store.sql.syntax.Command;
+import reprise.store.sql.syntax.Literal;
+import reprise.store.sql.syntax.Node;
+import reprise.store.sql.table.Keys;
+
+/** An ORDER BY clause. Rows that tie stay in key order. */
+final class Ordering {
+  private static final long MAX_SORT_BYTES = 512L << 20;
+
+  private final List<Expr> keys = new ArrayList<>();
+  private final List<Comparator<@Nullable Object>> orders = new ArrayList<>();
+
+  /** The column of each item, or -1 if it is descending or no plain column. */
+  final List<Integer> ascendingColumns = new ArrayList<>();
+
+  Ordering(Binder binder, List<Command.Ordering> items, Projection outputs, Scope scope) {
+    for (Command.Ordering item : items) {
+      Expr key = binder.typed(resolve(item.value(), outputs), scope);
+      Comparator<Object> ascending = Values.order(key.type());
+      Comparator<Object> order = item.descending() ? ascending.reversed() : ascending;
+      keys.add(key);
+      orders.add(item.nullsFirst() ? Comparator.nullsFirst(order) : Comparator.nullsLast(order));
+      ascendingColumns.add(item.descending() ? -1 : key.column());
+    }
+  }
+
+  /** Tells the sink the values that the frame's row is ordered by. */
+  void emit(Execution execution) {
+    if (keys.isEmpty()) {
+      return;
+    }
+    ByteWriter out = execution.buffer;
+    out.truncate(0);
+    for (Expr key : keys) {
+      Object value = key.value(execution.frame);
+      out.bool(value != null);
+      if (value != null) {
+        Keys.append(key.type(), value, out);
+      }
+    }
+    execution.sink.sortKey(Hashes.of(out.array(), 0, out.size()));
+  }
+
+  /** A position or a name refers to the select list first. */
+  private static Node resolve(Node item, Projection outputs) {
+    if (item instanceof Node.Constant(Literal(PgType type, Object value))) {
+      if (type != PgType.INT4 || !(value instanceof Long position)) {
+        throw new SqlError(SqlError.SYNTAX, "non-integer constant in ORDER BY");
+      }
+      if (position < 1 || position > outputs.nodes.size()) {
+        throw new SqlError(
+            SqlError.INVALID_COLUMN_REFERENCE,
+            "ORDER BY position " + position + " is not in select list");
+      }
+      return outputs.nodes.get(position.intValue() - 1);
+    }
+    if (!(item instanceof Node.ColumnName(String table, String name)) || table != null) {
+      return item;
+    }
+    int first = outputs.names.indexOf(name);
+    for (int i = first + 1; first >= 0 && i < outputs.names.size(); i++) {
+      int column = outputs.values.get(i).column();
+      if (outputs.names.get(i).equals(name)
+          && !outputs.nodes.get(i).equals(outputs.nodes.get(first))
+          && (column < 0 || column != outputs.values.get(first).column())) {
+        throw new SqlError(SqlError.AMBIGUOUS_COLUMN, "ORDER BY \"" + name + "\" is ambiguous");
+      }
+    }
+    return first < 0 ? item : outputs.nodes.get(first);
+  }
+
+  /** Sorts in memory, and keeps little more than the first {@code wanted} rows. */
+  final class Sorter {
+    private record Entry(Scan.Match match, @Nullable Object[] keys, long bytes) {}
+
+    private final List<Entry> entries = new ArrayList<>();
+    private final long wanted;
+    private long bytes;
+
+    Sorter(long wanted) {
+      this.wanted = wanted;
+    }
+
+    void add(Scan.Match match, Frame frame) {
+      frame.row = match.values();
+      @Nullable Object[] values = new Object[keys.size()];
+      for (int i = 0; i < values.length; i++) {
+        values[i] = keys.get(i).value(frame);
+      }
+      entries.add(new Entry(match, values, 64 + weight(values) + weight(match.values())));
+      bytes += entries.getLast().bytes;
+      if (entries.size() / 2 > wanted) {
+        sortAndTrim();
+      }
+      if (bytes > MAX_SORT_BYTES) {
+        throw new SqlError(SqlError.LIMIT_EXCEEDED, "ORDER BY can sort at most 512 MiB of rows");
+      }
+    }
+
+    List<Scan.Match> sorted() {
+      sortAndTrim();
+      return entries.stream().map(Entry::match).toList();
+    }
+
+    private void sortAndTrim() {
+      entries.sort(this::compare);
+      while (entries.size() > wanted) {
+        bytes -= entries.removeLast().bytes;
+      }
+    }
+
+    private int compare(Entry a, Entry b) {
+      int order = 0;
+      for (int i = 0; order == 0 && i < a.keys.length; i++) {
+        order = orders.get(i).compare(a.keys[i], b.keys[i]);
+      }
+      return order;
+    }
+
+    private static long weight(@Nullable Object[] values) {
+      long weight = 24L * values.length;
+      for (Object value : values) {
+        weight += value instanceof byte[] string ? string.length : 0;
+      }
+      return weight;
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package reprise.store.sql;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Done;
+import reprise.runtime.Futures;
+import reprise.store.kv.Row;
+import reprise.store.sql.expr.Expr;
+import reprise.store.sql.table.TableView;
+
+/** Finds the rows that an {@link Access} matches, in key order and a page at a time. */
+final class Scan {
+  private static final int FIRST_PAGE_ROWS = 64;
+  private static final int MAX_PAGE_ROWS = 1024;
+  private static final int PAGE_BYTES = 1 << 20;
+
+  /** A row that passed the filter. */
+  record Match(byte[] key, @Nullable Object[] values) {}
+
+  private final Access access;
+  private final Execution execution;
+  private final List<byte[]> prefixes;
+  private TableView view;
+  private boolean frozen;
+  private long wanted;
+  private int pageRows;
+  private int nextPrefix;
+  private Access.@Nullable Range range;
+  private byte @Nullable [] resumeAt;
+
+  /** It stops once it has found {@code wanted} rows. */
+  Scan(Access access, Execution execution, long wanted) {
+    this.access = access;
+    this.execution = execution;
+    this.prefixes = access.prefixes(execution.frame);
+    this.view = execution.view(access.table);
+    this.wanted = wanted;
+    this.pageRows = (int) Math.min(FIRST_PAGE_ROWS, wanted);
+  }
+
+  /** Hands over each page, which may be empty, and waits for it to be dealt with. */
+  CompletableFuture<Done> forEach(Function<List<Match>, CompletableFuture<Done>> action) {
+    CompletableFuture<Done> first = next().thenCompose(action);
+    return first.thenCompose(
+        _ ->
+            hasMore()
+                ? Futures.repeat(() -> next().thenCompose(action).thenApply(_ -> hasMore()))
+                : first);
+  }
+
+  boolean hasMore() {
+    return wanted > 0 && (resumeAt != null || nextPrefix < prefixes.size());
+  }
+
+  /** From here on it does not see what other statements of the transaction change. */
+  void freeze() {
+    if (!frozen) {
+      view = view.frozen();
+      frozen = true;
+    }
+  }
+
+  private CompletableFuture<List<Match>> next() {
+    if (!hasMore()) {
+      return completedFuture(List.of());
+    }
+    return access.isByKey() ? nextKeys() : nextInRange();
+  }
+
+  private CompletableFuture<List<Match>> nextKeys() {
+    int end = Math.min(prefixes.size(), nextPrefix + MAX_PAGE_ROWS);
+    List<byte[]> keys = prefixes.subList(nextPrefix, end);
+    nextPrefix = end;
+    for (byte[] key : keys) {
+      execution.readRow(access.table, key);
+    }
+    return view.get(keys)
+        .thenApply(
+            values -> {
+              var matches = new ArrayList<Match>(keys.size());
+              for (int i = 0; i < keys.size() && wanted > 0; i++) {
+                byte[] value = values.get(i);
+                if (value != null) {
+                  test(keys.get(i), value, matches);
+                }
+              }
+              return matches;
+            });
+  }
+
+  private CompletableFuture<List<Match>> nextInRange() {
+    if (resumeAt == null) {
+      range = access.range(prefixes.get(nextPrefix++), execution.frame);
+      if (range != null) {
+        execution.readRows(access.touch(range));
+      }
+    }
+    Access.Range current = range;
+    if (current == null) {
+      return completedFuture(List.of());
+    }
+    return view.page(resumeAt != null ? resumeAt : current.from(), current.to(), pageRows)
+        .thenApply(
+            page -> {
+              resumeAt = page.next();
+              var matches = new ArrayList<Match>(page.rows().size());
+              int largest = 1;
+              for (Row row : page.rows()) {
+                largest = Math.max(largest, row.value().length);
+                test(row.key(), row.value(), matches);
+                if (wanted == 0) {
+                  execution.narrowLastRead(access.touchUpTo(current, row.key()));
+                  break;
+                }
+              }
+              pageRows = Math.clamp(Math.min(pageRows * 8, PAGE_BYTES / largest), 1, MAX_PAGE_ROWS);
+              return matches;
+            });
+  }
+
+  private void test(byte[] key, byte[] stored, List<Match> matches) {
+    @Nullable Object[] row = access.table.decode(stored);
+    execution.frame.row = row;
+    Expr filter = access.filter;
+    if (filter == null || filter.isTrue(execution.frame)) {
+      matches.add(new Match(key, row));
+      wanted--;
+    }
+  }
+}

@@ -1,0 +1,190 @@
+package reprise.store.sql;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Done;
+import reprise.pgtypes.PgType;
+import reprise.pgtypes.SqlError;
+import reprise.runtime.Futures;
+import reprise.store.sql.Scan.Match;
+import reprise.store.sql.expr.Aggregates;
+import reprise.store.sql.expr.Binder;
+import reprise.store.sql.expr.Draws;
+import reprise.store.sql.expr.Expr;
+import reprise.store.sql.expr.Frame;
+import reprise.store.sql.expr.Scope;
+import reprise.store.sql.syntax.Command;
+import reprise.store.sql.syntax.Node;
+import reprise.store.sql.table.Table;
+
+/** SELECT, and COPY TO. Rows stream through unless they must be sorted or aggregated. */
+final class SelectPlan implements Plan {
+  private static final int PAGE_ROWS = 1024;
+  private static final List<Match> ONE_EMPTY_ROW = List.of(new Match(new byte[0], new Object[0]));
+
+  private final Aggregates aggregates = new Aggregates();
+  private final Draws draws = new Draws();
+  private final Projection outputs;
+  private final @Nullable Expr filter;
+  private final @Nullable Access access;
+  private final Ordering ordering;
+  private final @Nullable Expr offset;
+  private final @Nullable Expr limit;
+  private final boolean aggregated;
+  private final boolean needsSort;
+  private final Command.@Nullable CopyFormat copy;
+
+  SelectPlan(Binder binder, Command.Select select, Command.@Nullable CopyFormat copy) {
+    this.copy = copy;
+    Command.Source from = select.from();
+    Table table = from == null ? null : binder.relation(from.table(), Table.class);
+    String alias = from == null ? "" : from.alias();
+    outputs =
+        new Projection(
+            binder,
+            select.outputs(),
+            Scope.of("SELECT", table, alias).with(aggregates).with(draws));
+    filter = Access.where(binder, select.where(), table, alias);
+    access = table == null ? null : new Access(table, filter);
+    ordering =
+        new Ordering(
+            binder, select.orderBy(), outputs, Scope.of("ORDER BY", table, alias).with(aggregates));
+    offset = count(binder, select.offset(), Scope.of("OFFSET", table, alias));
+    limit = count(binder, select.limit(), Scope.of("LIMIT", table, alias));
+    outputs.settle(binder);
+    aggregated = aggregates.arePresent();
+    needsSort = access != null && !access.isOrderedBy(ordering.ascendingColumns);
+  }
+
+  @Override
+  public List<ResultColumn> columns() {
+    return outputs.columns();
+  }
+
+  @Override
+  public CompletableFuture<Result> run(Execution execution) {
+    return new Run(execution)
+        .all()
+        .thenApply(_ -> execution.result(copy == null ? "SELECT" : "COPY"));
+  }
+
+  private static @Nullable Expr count(Binder binder, @Nullable Node node, Scope scope) {
+    Expr count = node == null ? null : binder.as(PgType.INT8, node, scope);
+    if (count != null && !count.constant()) {
+      throw new SqlError(
+          SqlError.INVALID_COLUMN_REFERENCE,
+          "argument of " + scope.clause() + " must not contain variables");
+    }
+    return count;
+  }
+
+  private static long count(@Nullable Expr count, Frame frame, long otherwise, String sqlState) {
+    long value = count != null && count.value(frame) instanceof Long given ? given : otherwise;
+    if (value < 0) {
+      throw new SqlError(sqlState, "LIMIT and OFFSET must not be negative");
+    }
+    return value;
+  }
+
+  private final class Run {
+    private final Execution execution;
+    private final Frame frame;
+
+    /** The rows to find, those to skip included. */
+    private final long wanted;
+
+    private long skip;
+
+    Run(Execution execution) {
+      this.execution = execution;
+      frame = execution.frame;
+      skip = count(offset, frame, 0, "2201X");
+      long rows = count(limit, frame, Long.MAX_VALUE, "2201W");
+      wanted = rows == 0 ? 0 : rows + Math.min(skip, Long.MAX_VALUE - rows);
+    }
+
+    CompletableFuture<Done> all() {
+      if (copy != null && copy.header()) {
+        CopyLines.emitHeader(copy, outputs.names, execution);
+      }
+      if (wanted == 0) {
+        return Futures.done();
+      }
+      if (access == null) {
+        List<Match> rows = filter == null || filter.isTrue(frame) ? ONE_EMPTY_ROW : List.of();
+        return aggregated ? accumulate(rows).thenCompose(_ -> send(ONE_EMPTY_ROW)) : send(rows);
+      }
+      if (aggregated) {
+        return new Scan(access, execution, Long.MAX_VALUE)
+            .forEach(this::accumulate)
+            .thenCompose(_ -> send(ONE_EMPTY_ROW));
+      }
+      return needsSort
+          ? sort(new Scan(access, execution, Long.MAX_VALUE))
+          : stream(new Scan(access, execution, wanted));
+    }
+
+    private CompletableFuture<Done> stream(Scan scan) {
+      return scan.forEach(
+          page -> {
+            if (!scan.hasMore()) {
+              return send(page);
+            }
+            // The sink can let other statements run as soon as it has a row.
+            scan.freeze();
+            return send(page).thenCompose(_ -> execution.sink.ready());
+          });
+    }
+
+    private CompletableFuture<Done> sort(Scan scan) {
+      Ordering.Sorter sorter = ordering.new Sorter(wanted);
+      return scan.forEach(
+              page -> {
+                page.forEach(match -> sorter.add(match, frame));
+                return Futures.done();
+              })
+          .thenCompose(_ -> sendPaged(sorter.sorted()));
+    }
+
+    private CompletableFuture<Done> sendPaged(List<Match> rows) {
+      var sent = new int[1];
+      return Futures.repeat(
+          () -> {
+            int from = sent[0];
+            sent[0] = Math.min(rows.size(), from + PAGE_ROWS);
+            CompletableFuture<Done> page = send(rows.subList(from, sent[0]));
+            return sent[0] == rows.size()
+                ? page.thenApply(_ -> false)
+                : page.thenCompose(_ -> execution.sink.ready()).thenApply(_ -> true);
+          });
+    }
+
+    private CompletableFuture<Done> accumulate(List<Match> page) {
+      for (Match match : page) {
+        frame.row = match.values();
+        aggregates.accumulate(frame);
+      }
+      return Futures.done();
+    }
+
+    private CompletableFuture<Done> send(List<Match> page) {
+      int skipped = (int) Math.min(skip, page.size());
+      skip -= skipped;
+      return draws
+          .reserve(frame, page.size() - skipped)
+          .thenApply(
+              done -> {
+                for (int i = skipped; i < page.size(); i++) {
+                  if (copy == null) {
+                    outputs.emit(execution, page.get(i).values());
+                  } else {
+                    CopyLines.emit(copy, outputs.values, page.get(i).values(), execution);
+                  }
+                  ordering.emit(execution);
+                }
+                return done;
+              });
+    }
+  }
+}

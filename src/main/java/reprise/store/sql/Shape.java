@@ -1,0 +1,101 @@
+package reprise.store.sql;
+
+import java.util.ArrayList;
+import java.util.List;
+import reprise.model.Touch;
+import reprise.pgtypes.PgType;
+import reprise.store.sql.Parsed.Kind;
+import reprise.store.sql.expr.Binder;
+import reprise.store.sql.expr.Program;
+import reprise.store.sql.syntax.Command;
+import reprise.store.sql.syntax.Parser;
+import reprise.store.sql.table.Catalog;
+
+/** A statement's text, parsed, with its plans for the latest catalogs and parameter types. */
+final class Shape {
+  private static final int MAX_PLANS = 8;
+
+  /**
+   * A plan and what it was made for.
+   *
+   * @param given the parameters' declared types, or the literals' own
+   * @param definitions a read of each relation that it uses, with its own table last
+   */
+  record Compiled(
+      Object catalogVersion,
+      boolean inline,
+      List<PgType> given,
+      Plan plan,
+      Program program,
+      List<PgType> parameterTypes,
+      List<Touch> definitions) {}
+
+  final Parsed parsed;
+  private final Command command;
+  private final List<Compiled> plans = new ArrayList<>(1);
+
+  Shape(String sql) {
+    command = Parser.statement(sql);
+    parsed =
+        switch (command) {
+          case Command.Session(Parsed session) -> session;
+          case Command.Select _, Command.RelationKind _ -> Parsed.of(Kind.READ, "SELECT");
+          case Command.Insert _ -> Parsed.of(Kind.WRITE, "INSERT");
+          case Command.Update _ -> Parsed.of(Kind.WRITE, "UPDATE");
+          case Command.Delete _ -> Parsed.of(Kind.WRITE, "DELETE");
+          case Command.CopyFrom _ -> Parsed.of(Kind.COPY_IN, "COPY");
+          case Command.CopyTo _ -> Parsed.of(Kind.COPY_OUT, "COPY");
+          case Command.Ddl ddl -> Parsed.of(Kind.WRITE, SchemaChange.tag(ddl));
+        };
+  }
+
+  /** Adds the definitions that it depends on to {@code reads}, also if it fails. */
+  Compiled compile(Catalog catalog, boolean inline, List<PgType> given, List<Touch> reads) {
+    for (Compiled known : plans) {
+      if (known.catalogVersion == catalog.version
+          && known.inline == inline
+          && known.given.equals(given)) {
+        for (Touch definition : known.definitions) {
+          reads.add(definition);
+        }
+        return known;
+      }
+    }
+    var binder = new Binder(catalog, given, inline);
+    var definitions = new ArrayList<Touch>();
+    Plan plan;
+    try {
+      plan = plan(binder);
+    } finally {
+      binder.namesUsed().reversed().forEach(name -> definitions.add(Catalog.definition(name)));
+      reads.addAll(definitions);
+    }
+    plans.addFirst(
+        new Compiled(
+            catalog.version,
+            inline,
+            given,
+            plan,
+            binder.program,
+            binder.parameterTypes(),
+            definitions));
+    if (plans.size() > MAX_PLANS) {
+      plans.removeLast();
+    }
+    return plans.getFirst();
+  }
+
+  private Plan plan(Binder binder) {
+    return switch (command) {
+      case Command.Select select -> new SelectPlan(binder, select, null);
+      case Command.Insert insert -> new InsertPlan(binder, insert);
+      case Command.Update update -> new UpdatePlan(binder, update);
+      case Command.Delete delete -> new DeletePlan(binder, delete);
+      case Command.CopyFrom copy -> new CopyFromPlan(binder, copy);
+      case Command.CopyTo copy -> new SelectPlan(binder, copy.query(), copy.format());
+      case Command.RelationKind _ -> new RelationKindPlan(binder);
+      case Command.Ddl ddl -> SchemaChange.plan(ddl);
+      case Command.Session _ -> throw new IllegalArgumentException(parsed.tag() + " needs no plan");
+    };
+  }
+}

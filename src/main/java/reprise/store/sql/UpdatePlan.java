@@ -1,0 +1,70 @@
+package reprise.store.sql;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Done;
+import reprise.runtime.Futures;
+import reprise.store.sql.Scan.Match;
+import reprise.store.sql.expr.Binder;
+import reprise.store.sql.expr.Draws;
+import reprise.store.sql.expr.Frame;
+import reprise.store.sql.expr.Scope;
+import reprise.store.sql.syntax.Command;
+import reprise.store.sql.table.Table;
+
+/** UPDATE. Rows change in key order. */
+final class UpdatePlan implements Plan {
+  private final Draws draws = new Draws();
+  private final Access access;
+  private final Projection returning;
+  private final Assignments assignments;
+
+  UpdatePlan(Binder binder, Command.Update update) {
+    Table table = binder.relation(update.table().table(), Table.class);
+    String alias = update.table().alias();
+    access = new Access(table, Access.where(binder, update.where(), table, alias));
+    returning =
+        Projection.returning(binder, update.returning(), Scope.of("RETURNING", table, alias));
+    assignments =
+        new Assignments(binder, table, update.set(), Scope.of("UPDATE", table, alias).with(draws));
+  }
+
+  @Override
+  public List<ResultColumn> columns() {
+    return returning.columns();
+  }
+
+  @Override
+  public CompletableFuture<Result> run(Execution execution) {
+    Frame frame = execution.frame;
+    var writer = new RowWriter(access.table, returning, execution);
+    var scan = new Scan(access, execution, Long.MAX_VALUE);
+    return scan.forEach(
+            page -> {
+              if (assignments.changeKey && scan.hasMore()) {
+                // A row that moves ahead of the scan must not be found again.
+                scan.freeze();
+              }
+              return draws
+                  .reserve(frame, page.size())
+                  .thenCompose(_ -> update(page, writer, frame));
+            })
+        .thenApply(_ -> execution.result("UPDATE"));
+  }
+
+  private CompletableFuture<Done> update(List<Match> page, RowWriter writer, Frame frame) {
+    if (!assignments.changeKey) {
+      for (Match match : page) {
+        writer.write(match.key(), assignments.apply(match.values(), frame));
+      }
+      return Futures.done();
+    }
+    List<@Nullable Object[]> rows = new ArrayList<>(page.size());
+    for (Match match : page) {
+      rows.add(assignments.apply(match.values(), frame));
+    }
+    return writer.move(page.stream().map(Match::key).toList(), rows);
+  }
+}

@@ -1,0 +1,302 @@
+package reprise.store.sql.expr;
+
+import static java.util.stream.Collectors.joining;
+
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import reprise.pgtypes.PgType;
+import reprise.pgtypes.SqlError;
+import reprise.pgtypes.Timestamps;
+import reprise.store.sql.syntax.Literal;
+import reprise.store.sql.syntax.Node;
+import reprise.store.sql.syntax.Parser;
+import reprise.store.sql.syntax.TypeName;
+import reprise.store.sql.table.Catalog;
+import reprise.store.sql.table.Column;
+import reprise.store.sql.table.Relation;
+import reprise.store.sql.table.Sequence;
+import reprise.store.sql.table.Table;
+
+/** Resolves the names and types of one statement's expressions. */
+public final class Binder {
+  /** BETWEEN repeats its operand, so a short text could otherwise take very long. */
+  private static final int MAX_NODES = 2_000_000;
+
+  public final Program program = new Program();
+  private final Casts casts = new Casts(program);
+  private final Operators operators = new Operators(program, casts);
+  private final Logic logic = new Logic(program, casts, operators);
+  private final List<String> namesUsed = new ArrayList<>();
+  private final Catalog catalog;
+  private final List<PgType> declared;
+  private final Parameters parameters;
+  private final boolean inline;
+  private int nodes;
+
+  /** If {@code inline}, the parameters stand for literals, of the types given. */
+  public Binder(Catalog catalog, List<PgType> declared, boolean inline) {
+    this.catalog = catalog;
+    this.declared = declared;
+    this.parameters = new Parameters(declared);
+    this.inline = inline;
+  }
+
+  public <T extends Relation> T relation(String name, Class<T> kind) {
+    if (!namesUsed.contains(name)) {
+      namesUsed.add(name);
+    }
+    return catalog.require(name, kind);
+  }
+
+  /** Every name that was looked up, found or not. */
+  public List<String> namesUsed() {
+    return namesUsed;
+  }
+
+  /** Call it once all expressions are bound. */
+  public List<PgType> parameterTypes() {
+    return inline ? declared : parameters.resolved();
+  }
+
+  /** An expression whose type is its own, or else text. */
+  public Expr typed(Node node, Scope scope) {
+    return settle(bind(node, scope));
+  }
+
+  public Expr settle(Expr value) {
+    return value.type() == PgType.UNKNOWN ? casts.convert(value, PgType.TEXT) : value;
+  }
+
+  /** An expression for a clause that needs a certain type. */
+  public Expr as(PgType type, Node node, Scope scope) {
+    return casts.assign(bind(node, scope), TypeName.of(type), "argument of " + scope.clause());
+  }
+
+  /** The value to store in a column. It may be DEFAULT. */
+  public Expr stored(Node node, Column column, Scope scope) {
+    if (node instanceof Node.Default) {
+      String sql = column.defaultSql();
+      node = sql == null ? new Node.Constant(Literal.NULL) : Parser.expression(sql);
+      scope = new Scope("DEFAULT", null, "", false, null, scope.draws());
+    }
+    return store(bind(node, scope), column);
+  }
+
+  /** The value to store in a column, from the text in the same place of the frame's row. */
+  public Expr storedFromText(int index, Column column) {
+    Expr text = Expr.variable(TypeName.of(PgType.UNKNOWN), -1, frame -> frame.row[index]);
+    return store(parsed(text, column.declared().type()), column);
+  }
+
+  public Expr bind(Node node, Scope scope) {
+    if (++nodes > MAX_NODES) {
+      throw new SqlError(SqlError.TOO_COMPLEX, "the statement has too many expressions");
+    }
+    return switch (node) {
+      case Node.Constant(Literal literal) -> constant(literal);
+      case Node.Parameter(int number) -> parameter(number);
+      case Node.ColumnName column -> column(column, scope);
+      case Node.Star _ -> throw SqlError.unsupported("a whole row as a value");
+      case Node.Default _ -> throw new SqlError(SqlError.SYNTAX, "DEFAULT is not allowed here");
+      case Node.Call call -> call(call.name(), call.arguments(), scope);
+      case Node.Sign(boolean negative, Node operand) ->
+          operators.sign(negative, bind(operand, scope));
+      case Node.Binary(String operator, Node left, Node right) ->
+          operators.binary(operator, bind(left, scope), bind(right, scope));
+      case Node.Junction(boolean all, List<Node> operands) -> {
+        var conditions = new ArrayList<Expr>();
+        for (Node operand : operands) {
+          conditions.add(condition(bind(operand, scope)));
+        }
+        yield logic.junction(all, conditions);
+      }
+      case Node.Not(Node operand) ->
+          program.map(
+              condition(bind(operand, scope)), Logic.BOOLEAN, (truth, _) -> !(Boolean) truth);
+      case Node.IsNull(Node operand) -> {
+        Expr value = bind(operand, scope);
+        yield program.computed(
+            Logic.BOOLEAN, value.constant(), frame -> value.value(frame) == null);
+      }
+      case Node.In(Node operand, List<Node> items) ->
+          logic.in(bind(operand, scope), bindAll(items, scope));
+      case Node.Cast(Node operand, TypeName type) -> casts.explicit(bind(operand, scope), type);
+    };
+  }
+
+  /** The table that a qualifier, if there is one, refers to. */
+  public static Table qualified(@Nullable String qualifier, Scope scope) {
+    Table table = scope.table();
+    if (table == null || (qualifier != null && !qualifier.equals(scope.alias()))) {
+      throw qualifier == null
+          ? new SqlError(SqlError.SYNTAX, "SELECT * with no tables specified is not valid")
+          : new SqlError(
+              SqlError.UNDEFINED_TABLE,
+              "missing FROM-clause entry for table \"" + qualifier + "\"");
+    }
+    return table;
+  }
+
+  static SqlError noFunction(String name, List<Expr> arguments) {
+    String types =
+        arguments.stream().map(argument -> argument.type().sqlName).collect(joining(", "));
+    String function = "function " + name + "(" + types + ")";
+    return name.equals("sum") && types.equals(PgType.UNKNOWN.sqlName)
+        ? new SqlError(SqlError.AMBIGUOUS_FUNCTION, function + " is not unique")
+        : new SqlError(SqlError.UNDEFINED_FUNCTION, function + " does not exist");
+  }
+
+  private List<Expr> bindAll(List<Node> items, Scope scope) {
+    var bound = new ArrayList<Expr>(items.size());
+    for (Node item : items) {
+      bound.add(bind(item, scope));
+    }
+    return bound;
+  }
+
+  private Expr store(Expr value, Column column) {
+    return casts.assign(value, column.declared(), "column \"" + column.name() + "\"");
+  }
+
+  private Expr condition(Expr value) {
+    return casts.assign(value, Logic.BOOLEAN, "argument of AND, OR or NOT");
+  }
+
+  private Expr constant(Literal literal) {
+    Object value = literal.value();
+    Expr known = Expr.constant(literal.type(), _ -> value);
+    if (literal.type() != PgType.UNKNOWN) {
+      return known;
+    }
+    return Expr.unknown(
+        known.code(),
+        type -> {
+          if (value == null) {
+            return Expr.constant(type, known.code());
+          }
+          Object inUtc = type.fromText((byte[]) value, () -> ZoneOffset.UTC);
+          return type == PgType.TIMESTAMPTZ ? parsed(known, type) : Expr.constant(type, _ -> inUtc);
+        });
+  }
+
+  private Expr parameter(int number) {
+    if (inline
+        && number >= 1
+        && number <= declared.size()
+        && declared.get(number - 1) == PgType.UNKNOWN) {
+      Expr text = Expr.constant(PgType.UNKNOWN, frame -> frame.parameters[number - 1]);
+      return Expr.unknown(text.code(), type -> parsed(text, type));
+    }
+    return parameters.reference(number);
+  }
+
+  private Expr parsed(Expr text, PgType type) {
+    return program.map(
+        text, TypeName.of(type), (value, frame) -> type.fromText((byte[]) value, frame.zone));
+  }
+
+  private static Expr column(Node.ColumnName name, Scope scope) {
+    if (scope.clause().equals("DEFAULT")) {
+      throw SqlError.unsupported("a column in a DEFAULT expression");
+    }
+    boolean excluded = scope.excluded() && "excluded".equals(name.table());
+    Table table = excluded || name.table() == null ? scope.table() : qualified(name.table(), scope);
+    int index = table == null ? -1 : table.indexOf(name.name());
+    if (table == null || index < 0) {
+      throw table != null && name.table() == null && name.name().equals(scope.alias())
+          ? SqlError.unsupported("a whole row as a value")
+          : new SqlError(
+              SqlError.UNDEFINED_COLUMN, "column \"" + name.name() + "\" does not exist");
+    }
+    if (scope.excluded() && name.table() == null) {
+      throw new SqlError(
+          SqlError.AMBIGUOUS_COLUMN, "column reference \"" + name.name() + "\" is ambiguous");
+    }
+    Aggregates aggregates = scope.aggregates();
+    if (aggregates != null) {
+      aggregates.bareColumn = name.name();
+    }
+    TypeName type = table.columns().get(index).declared();
+    return excluded
+        ? Expr.variable(type, -1, frame -> frame.excluded[index])
+        : Expr.variable(type, index, frame -> frame.row[index]);
+  }
+
+  private Expr call(String name, List<Node> arguments, Scope scope) {
+    return switch (name) {
+      case "count", "sum", "min", "max" -> aggregate(name, arguments, scope);
+      case "nextval" -> nextval(arguments, scope);
+      case "coalesce" -> coalesce(bindAll(arguments, scope));
+      default -> {
+        if (!arguments.isEmpty()) {
+          throw noFunction(name, bindAll(arguments, scope));
+        }
+        yield program.computed(
+            TypeName.of(PgType.TIMESTAMPTZ),
+            true,
+            frame -> Timestamps.fromUnixMicros(frame.inputs.nowMicros()));
+      }
+    };
+  }
+
+  private Expr aggregate(String name, List<Node> arguments, Scope scope) {
+    var inner =
+        new Scope("an aggregate", scope.table(), scope.alias(), scope.excluded(), null, null);
+    List<Expr> bound =
+        arguments.equals(List.of(new Node.Star(null)))
+            ? name.equals("count") ? List.of(Expr.constant(PgType.BOOL, _ -> true)) : List.of()
+            : bindAll(arguments, inner);
+    if (bound.size() != 1) {
+      throw noFunction(name, bound);
+    }
+    Aggregates aggregates = scope.aggregates();
+    Expr result =
+        (aggregates == null ? new Aggregates() : aggregates)
+            .add(name, bound.getFirst(), program, casts);
+    if (aggregates == null) {
+      throw new SqlError(
+          SqlError.GROUPING, "aggregate functions are not allowed in " + scope.clause());
+    }
+    return result;
+  }
+
+  private Expr nextval(List<Node> arguments, Scope scope) {
+    if (arguments.size() != 1
+        || !(arguments.getFirst() instanceof Node.Constant(Literal(_, byte[] name)))) {
+      throw SqlError.unsupported("nextval of anything but a string literal");
+    }
+    Sequence sequence = relation(Parser.relation(name), Sequence.class);
+    Draws draws = scope.draws();
+    if (draws == null) {
+      throw SqlError.unsupported("nextval in " + scope.clause());
+    }
+    return draws.add(sequence, program);
+  }
+
+  private Expr coalesce(List<Expr> arguments) {
+    PgType type = Casts.commonType(arguments);
+    if (type == null || arguments.isEmpty()) {
+      throw new SqlError(
+          type == null ? SqlError.TYPE_MISMATCH : SqlError.SYNTAX,
+          "COALESCE needs arguments of matching types");
+    }
+    List<Expr> values = arguments.stream().map(value -> casts.convert(value, type)).toList();
+    TypeName first = values.getFirst().declared();
+    return program.computed(
+        values.stream().allMatch(value -> value.declared().equals(first))
+            ? first
+            : TypeName.of(type),
+        values.stream().allMatch(Expr::constant),
+        frame -> {
+          for (Expr candidate : values) {
+            Object value = candidate.value(frame);
+            if (value != null) {
+              return value;
+            }
+          }
+          return null;
+        });
+  }
+}

@@ -1,0 +1,6 @@
+package reprise.store.sql.table;
+
+/** What a name in the catalog stands for. */
+public sealed interface Relation permits Table, Sequence {
+  String name();
+}

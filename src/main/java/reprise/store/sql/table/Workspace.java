@@ -1,0 +1,86 @@
+package reprise.store.sql.table;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Touch;
+import reprise.pgtypes.SqlError;
+import reprise.store.kv.Snapshot;
+import reprise.store.kv.Storage;
+import reprise.store.kv.WriteSet;
+
+/** The database as one transaction sees it: a snapshot, and the changes that it has buffered. */
+public final class Workspace {
+  /** Beyond this many rows of one table, a stamp names the whole table. */
+  public static final int MAX_ROW_TOUCHES = 4096;
+
+  private static final long MAX_BUFFERED_BYTES = 2L << 30;
+
+  final Storage storage;
+  final Snapshot snapshot;
+  private final Map<String, TableView> views = new TreeMap<>();
+  private long bufferedBytes;
+
+  public Workspace(Storage storage, Snapshot snapshot) {
+    this.storage = storage;
+    this.snapshot = snapshot;
+  }
+
+  public TableView view(String table) {
+    return views.computeIfAbsent(table, _ -> new TableView(this, table));
+  }
+
+  /** Creates, replaces or drops a relation. It is left with no rows. */
+  public Catalog define(Catalog catalog, String name, @Nullable Relation relation) {
+    view(name).clear();
+    return catalog.change(view(Storage.CATALOG), name, relation);
+  }
+
+  public boolean hasWrites() {
+    for (TableView view : views.values()) {
+      if (view.isChanged()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public WriteSet writeSet() {
+    var tables = new ArrayList<WriteSet.TableWrites>(views.size());
+    for (TableView view : views.values()) {
+      if (view.isChanged()) {
+        tables.add(view.writes());
+      }
+    }
+    return new WriteSet(tables);
+  }
+
+  /** A change to the catalog needs no touch of its own, since it clears the relation. */
+  public List<Touch> writes(Catalog catalog) {
+    var touches = new ArrayList<Touch>();
+    for (WriteSet.TableWrites writes : writeSet().tables()) {
+      String name = writes.table();
+      if (name.equals(Storage.CATALOG)) {
+        continue;
+      }
+      if (writes.scope() != WriteSet.Scope.ROWS || writes.changes().size() > MAX_ROW_TOUCHES) {
+        touches.add(Touch.wholeTable(Touch.Mode.WRITE, name));
+        continue;
+      }
+      Table table = catalog.require(name, Table.class);
+      for (WriteSet.Change change : writes.changes()) {
+        touches.add(Touch.row(Touch.Mode.WRITE, name, Keys.position(table, change.key())));
+      }
+    }
+    return touches;
+  }
+
+  void account(long bytes) {
+    bufferedBytes += bytes;
+    if (bufferedBytes > MAX_BUFFERED_BYTES) {
+      throw new SqlError(SqlError.LIMIT_EXCEEDED, "a transaction can change at most 2 GiB of rows");
+    }
+  }
+}
