@@ -52,7 +52,7 @@ final class Shape {
   /** Adds the definitions that it depends on to {@code reads}, also if it fails. */
   Compiled compile(Catalog catalog, boolean inline, List<PgType> given, List<Touch> reads) {
     for (Compiled known : plans) {
-      if (known.catalogVersion == catalog.version
+      if (known.catalogVersion.equals(catalog.version)
           && known.inline == inline
           && known.given.equals(given)) {
         for (Touch definition : known.definitions) {
