@@ -160,15 +160,17 @@ final class ReplayCommand extends ClusterCommand {
                       ? replays.resumable(capture).thenApply(this::checkSameOptions)
                       : plan(context, vault, capture).thenApply(plan -> newRun(env, runs, plan));
               return chosen.thenCompose(
-                  info ->
-                      (resume
-                              ? replays.resume(capture, info, until)
-                              : replays.start(capture, info, until))
-                          .thenCompose(
-                              result ->
-                                  reports
-                                      .write(info.run(), true, context.progress())
-                                      .thenApply(written -> reply(info, result, written))));
+                  info -> {
+                    context.onInterrupt(replays::interrupt);
+                    return (resume
+                            ? replays.resume(capture, info, until)
+                            : replays.start(capture, info, until))
+                        .thenCompose(
+                            result ->
+                                reports
+                                    .write(info.run(), true, context.progress())
+                                    .thenApply(written -> reply(info, result, written)));
+                  });
             })
         .exceptionallyCompose(
             error ->

@@ -16,6 +16,7 @@ import reprise.node.Roles;
 import reprise.replay.coordinator.Replays;
 import reprise.replay.coordinator.TestGateways;
 import reprise.replay.protocol.GateControl.Wish;
+import reprise.replay.protocol.RunStatus;
 import reprise.run.RunInfo;
 import reprise.run.RunResult;
 import reprise.run.Runs;
@@ -44,6 +45,30 @@ final class ReplayCommands {
         runs,
         Roles.testDatabase(context.env(), context.cluster()),
         context.progress());
+  }
+
+  /** The running replay, for {@code status}. */
+  static CompletableFuture<BaseCommand.Reply> status(ClusterCommand.Context context) {
+    return new TestGateways(context.env(), context.cluster())
+        .running()
+        .thenApply(
+            running ->
+                new BaseCommand.Reply(
+                    0, running, running.map(ReplayCommands::describe).orElse("")));
+  }
+
+  private static String describe(RunStatus status) {
+    return String.format(
+        Locale.ROOT,
+        "replaying %s as run %s: %,d of %,d requests, %,d mismatches, %,d requests/s%s%n%s%n",
+        status.capture(),
+        status.run(),
+        status.replayed(),
+        status.requests(),
+        status.mismatches(),
+        status.requestsPerSecond(),
+        status.secondsLeft() < 0 ? "" : ", " + status.secondsLeft() + " s left",
+        status.waitingFor());
   }
 
   private static Runs runs(ClusterCommand.Context context) {

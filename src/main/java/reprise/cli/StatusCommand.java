@@ -31,7 +31,8 @@ final class StatusCommand extends BaseCommand {
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
   /** What else is shown, by its JSON field. One that fails or is slow is left out. */
-  private static final Map<String, Function<Context, CompletableFuture<Reply>>> SECTIONS = Map.of();
+  private static final Map<String, Function<Context, CompletableFuture<Reply>>> SECTIONS =
+      Map.of("replay", ReplayCommands::status);
 
   enum State {
     RUNNING,
