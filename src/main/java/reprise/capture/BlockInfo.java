@@ -1,5 +1,6 @@
 package reprise.capture;
 
+import reprise.capture.block.Block;
 import reprise.model.OrderKey;
 
 /**
@@ -9,4 +10,8 @@ import reprise.model.OrderKey;
  * @param requests how many it holds, auxiliary ones included
  * @param bytes its stored size
  */
-public record BlockInfo(String key, OrderKey lowest, OrderKey highest, int requests, int bytes) {}
+public record BlockInfo(String key, OrderKey lowest, OrderKey highest, int requests, int bytes) {
+  public static BlockInfo of(String key, Block block) {
+    return new BlockInfo(key, block.lowest(), block.highest(), block.count(), block.bytes().length);
+  }
+}

@@ -156,8 +156,7 @@ final class StreamUpload {
 
   private void confirmed(String key, Batch.Encoded encoded) {
     Block block = encoded.block();
-    blocks.add(
-        new BlockInfo(key, block.lowest(), block.highest(), block.count(), block.bytes().length));
+    blocks.add(BlockInfo.of(key, block));
     requests += encoded.requests();
     sessions.addAll(encoded.sessions());
     bytes += block.bytes().length;

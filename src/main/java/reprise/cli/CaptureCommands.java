@@ -1,10 +1,217 @@
 package reprise.cli;
 
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+import reprise.capture.CaptureSource;
+import reprise.capture.Captures;
+import reprise.capture.Manifest;
+import reprise.capture.lines.Export;
+import reprise.capture.lines.Import;
+import reprise.model.Failure;
+import reprise.node.Roles;
+import reprise.vault.Vault;
+import reprise.vault.Vaults;
+import tools.jackson.databind.node.ObjectNode;
 
-/** The top-level commands of one area. */
+/** {@code reprise capture} and its subcommands. */
 final class CaptureCommands {
-  static final List<Class<?>> ALL = List.of();
+  static final List<Class<?>> ALL = List.of(Capture.class);
 
   private CaptureCommands() {}
+
+  @Command(
+      name = "capture",
+      description = "Record production's requests, and manage captures.",
+      subcommands = {
+        Start.class,
+        Stop.class,
+        ListAll.class,
+        Show.class,
+        Verify.class,
+        Delete.class,
+        ImportLines.class,
+        ExportLines.class
+      })
+  static final class Capture {}
+
+  abstract static class OnOneCapture extends ClusterCommand {
+    @Parameters(index = "0", paramLabel = "NAME", description = "The capture's name.")
+    String name;
+  }
+
+  @Command(name = "start", description = "Start recording, and return once it has begun.")
+  static final class Start extends OnOneCapture {
+    @Override
+    CompletableFuture<Reply> run(Context context) {
+      context.progress().update("saving the base", 0, 0, "");
+      return captures(context)
+          .start(name, source(context))
+          .thenApply(
+              capture ->
+                  new Reply(
+                      0,
+                      CaptureText.json(capture),
+                      "Recording " + name + ". Stop it with 'reprise capture stop " + name + "'."));
+    }
+  }
+
+  @Command(
+      name = "stop",
+      description = "Stop recording, and prove the capture complete. Exits 3 if it has a gap.")
+  static final class Stop extends OnOneCapture {
+    @Override
+    CompletableFuture<Reply> run(Context context) {
+      return captures(context)
+          .stop(name, source(context), context.progress())
+          .thenApply(capture -> summary(capture.state() == Manifest.State.GAP, capture));
+    }
+  }
+
+  @Command(name = "list", description = "List the captures.")
+  static final class ListAll extends ClusterCommand {
+    @Override
+    CompletableFuture<Reply> run(Context context) {
+      Captures captures = captures(context);
+      return captures
+          .list()
+          .thenCombine(
+              captures.unfinished(),
+              (all, unfinished) ->
+                  new Reply(
+                      0,
+                      all.stream().map(CaptureText::json).toList(),
+                      CaptureText.table(all, unfinished)));
+    }
+  }
+
+  @Command(name = "show", description = "Show a capture's state, size and gaps.")
+  static final class Show extends OnOneCapture {
+    @Override
+    CompletableFuture<Reply> run(Context context) {
+      return captures(context).get(name).thenApply(capture -> summary(false, capture));
+    }
+  }
+
+  @Command(
+      name = "verify",
+      description =
+          "Check every copy of a capture, and repair those that are damaged. Exits 3 if it has a"
+              + " gap or a part is lost.")
+  static final class Verify extends OnOneCapture {
+    @Override
+    CompletableFuture<Reply> run(Context context) {
+      return captures(context).verify(name, context.progress()).thenApply(Verify::reply);
+    }
+
+    private static Reply reply(Captures.Verified verified) {
+      Manifest capture = verified.capture();
+      List<Vault.Copies> parts = verified.parts();
+      List<String> lost =
+          parts.stream().filter(part -> part.good() == 0).map(Vault.Copies::key).toList();
+      int repaired = parts.stream().mapToInt(Vault.Copies::repaired).sum();
+      int fewest = parts.stream().mapToInt(Vault.Copies::good).min().orElseThrow();
+      ObjectNode json = CaptureText.json(capture);
+      json.put("parts", parts.size()).put("repaired", repaired).put("fewest_copies", fewest);
+      json.putPOJO("lost", lost);
+      return new Reply(
+          exitCode(capture.state() == Manifest.State.GAP || !lost.isEmpty()),
+          json,
+          CaptureText.verified(capture, parts.size(), repaired, fewest, lost));
+    }
+  }
+
+  @Command(name = "delete", description = "Delete a capture and its plans.")
+  static final class Delete extends OnOneCapture {
+    @Override
+    CompletableFuture<Reply> run(Context context) {
+      return captures(context)
+          .delete(name, source(context))
+          .thenApply(_ -> new Reply(0, Map.of("deleted", name), "Deleted " + name + "."));
+    }
+  }
+
+  @Command(
+      name = "import",
+      description = "Make a capture from stamps. It can be planned, not replayed.")
+  static final class ImportLines extends OnOneCapture {
+    @Parameters(
+        index = "1",
+        paramLabel = "FILE",
+        description = "JSON Lines in any order, or - for standard input.")
+    Path file;
+
+    @Override
+    CompletableFuture<Reply> run(Context context) {
+      boolean piped = file.toString().equals("-");
+      if (Files.isDirectory(file)) {
+        throw Failure.badInput(file + " is a folder: give a file of JSON Lines");
+      }
+      try {
+        long size = piped || !Files.isRegularFile(file) ? 0 : Files.size(file);
+        InputStream input = piped ? System.in : new FileInputStream(file.toFile());
+        return Import.run(context.env(), vault(context), name, input, size, context.progress())
+            .thenApply(capture -> summary(capture.state() == Manifest.State.GAP, capture));
+      } catch (IOException unreadable) {
+        throw Failure.badInput("cannot read " + unreadable.getMessage());
+      }
+    }
+  }
+
+  @Command(
+      name = "export",
+      description = "Print a capture's stamps as JSON Lines, in timestamp order.")
+  static final class ExportLines extends OnOneCapture {
+    @Override
+    CompletableFuture<Reply> run(Context context) {
+      Captures captures = captures(context);
+      return captures
+          .requireComplete(name)
+          .thenCompose(
+              capture ->
+                  Export.run(
+                      context.env(),
+                      captures,
+                      capture,
+                      lines -> print(context.out(), lines),
+                      context.progress()))
+          .thenApply(_ -> new Reply(0, "", ""));
+    }
+
+    private static void print(PrintWriter out, String lines) {
+      out.print(lines);
+      if (out.checkError()) {
+        throw Failure.failed("the export is incomplete: standard output is closed or full");
+      }
+    }
+  }
+
+  private static ClusterCommand.Reply summary(boolean refused, Manifest capture) {
+    return new ClusterCommand.Reply(
+        exitCode(refused), CaptureText.json(capture), CaptureText.details(capture));
+  }
+
+  private static int exitCode(boolean refused) {
+    return refused ? Failure.Kind.REFUSED.exitCode : 0;
+  }
+
+  private static Vault vault(ClusterCommand.Context context) {
+    return Vaults.connect(context.env(), context.cluster());
+  }
+
+  private static Captures captures(ClusterCommand.Context context) {
+    return new Captures(context.env(), vault(context));
+  }
+
+  private static CaptureSource source(ClusterCommand.Context context) {
+    return Roles.captureSource(context.env(), context.cluster());
+  }
 }

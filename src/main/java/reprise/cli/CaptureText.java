@@ -1,0 +1,151 @@
+package reprise.cli;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import reprise.capture.CaptureSource;
+import reprise.capture.Manifest;
+import reprise.model.Json;
+import tools.jackson.databind.node.ObjectNode;
+
+/** How the capture commands show a capture. */
+final class CaptureText {
+  private static final int NAMED_LOSSES = 20;
+
+  private CaptureText() {}
+
+  static ObjectNode json(Manifest capture) {
+    CaptureSource.Closing closing = capture.closing();
+    return Json.MAPPER
+        .createObjectNode()
+        .put("name", capture.name())
+        .put("state", state(capture))
+        .put("backend", capture.opening().backend())
+        .put("started", time(capture.opening().wallMicros()))
+        .put("stopped", closing == null ? null : time(closing.wallMicros()))
+        .put("requests", capture.requests())
+        .put("sessions", capture.sessions())
+        .put("bytes", capture.bytes())
+        .put("row_bytes", capture.rowBytes())
+        .putPOJO("gaps", capture.gaps())
+        .putPOJO("caveats", closing == null ? List.of() : closing.caveats());
+  }
+
+  static String details(Manifest capture) {
+    var lines = new ArrayList<String>();
+    CaptureSource.Closing closing = capture.closing();
+    lines.add(headline(capture));
+    lines.add("  source    " + capture.opening().backend());
+    lines.add("  started   " + time(capture.opening().wallMicros()));
+    if (closing != null) {
+      lines.add("  stopped   " + time(closing.wallMicros()));
+    }
+    lines.add(
+        String.format(
+            Locale.ROOT,
+            "  requests  %,d in %,d sessions",
+            capture.requests(),
+            capture.sessions()));
+    lines.add(
+        String.format(
+            Locale.ROOT,
+            "  bytes     %,d a copy, of which %,d are result rows",
+            capture.bytes(),
+            capture.rowBytes()));
+    capture.gaps().forEach(gap -> lines.add("  gap       " + gap));
+    if (closing != null) {
+      closing
+          .caveats()
+          .forEach(
+              caveat ->
+                  lines.add(
+                      String.format(
+                          Locale.ROOT,
+                          "  caveat    up to %,d requests: %s",
+                          caveat.requests(),
+                          caveat.reason())));
+    }
+    return String.join("\n", lines);
+  }
+
+  static String table(List<Manifest> captures, List<String> unfinished) {
+    var lines = new ArrayList<String>();
+    int width =
+        captures.stream()
+            .mapToInt(capture -> capture.name().length())
+            .reduce("NAME".length(), Math::max);
+    String row = "%-" + width + "s  %-9s  %-8s  %-20s  %13s  %9s  %15s";
+    lines.add(
+        captures.isEmpty()
+            ? "There are no captures. Make one with 'reprise capture start NAME'."
+            : String.format(
+                Locale.ROOT,
+                row,
+                "NAME",
+                "STATE",
+                "SOURCE",
+                "STARTED",
+                "REQUESTS",
+                "SESSIONS",
+                "BYTES"));
+    for (Manifest capture : captures) {
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              row,
+              capture.name(),
+              state(capture),
+              capture.opening().backend(),
+              time(capture.opening().wallMicros()),
+              String.format(Locale.ROOT, "%,d", capture.requests()),
+              String.format(Locale.ROOT, "%,d", capture.sessions()),
+              String.format(Locale.ROOT, "%,d", capture.bytes())));
+    }
+    unfinished.forEach(
+        name ->
+            lines.add(
+                name
+                    + " is being made. If its command was killed, run 'reprise capture delete "
+                    + name
+                    + "'."));
+    return String.join("\n", lines);
+  }
+
+  static String verified(
+      Manifest capture, int parts, int repaired, int fewestCopies, List<String> lost) {
+    var lines = new ArrayList<String>();
+    lines.add(
+        lost.isEmpty()
+            ? headline(capture)
+            : "Capture " + capture.name() + " is damaged, and cannot be replayed.");
+    lines.add(String.format(Locale.ROOT, "  checked   %,d parts", parts));
+    lines.add(String.format(Locale.ROOT, "  repaired  %,d copies", repaired));
+    lines.add(
+        lost.isEmpty()
+            ? String.format(
+                Locale.ROOT, "  copies    at least %d good ones of each part", fewestCopies)
+            : String.format(Locale.ROOT, "  lost      %,d parts", lost.size()));
+    lost.stream().limit(NAMED_LOSSES).forEach(key -> lines.add("  no good copy is left of " + key));
+    capture.gaps().forEach(gap -> lines.add("  gap       " + gap));
+    return String.join("\n", lines);
+  }
+
+  private static String headline(Manifest capture) {
+    return "Capture "
+        + capture.name()
+        + switch (capture.state()) {
+          case RECORDING -> " is recording.";
+          case COMPLETE -> " is complete.";
+          case GAP -> " has a gap, and cannot be planned or replayed.";
+        };
+  }
+
+  private static String state(Manifest capture) {
+    return capture.state().name().toLowerCase(Locale.ROOT);
+  }
+
+  private static String time(long wallMicros) {
+    return Instant.ofEpochSecond(wallMicros / 1_000_000).toString();
+  }
+}
