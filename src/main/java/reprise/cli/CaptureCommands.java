@@ -194,8 +194,8 @@ final class CaptureCommands {
     }
   }
 
-  private static ClusterCommand.Reply summary(boolean refused, Manifest capture) {
-    return new ClusterCommand.Reply(
+  private static BaseCommand.Reply summary(boolean refused, Manifest capture) {
+    return new BaseCommand.Reply(
         exitCode(refused), CaptureText.json(capture), CaptureText.details(capture));
   }
 

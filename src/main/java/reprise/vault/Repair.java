@@ -25,6 +25,7 @@ final class Repair {
   /** How long a peer must be silent before the recorder settles for the other. */
   static final Duration PEER_GONE = Duration.ofSeconds(8);
 
+  private static final Duration LONGEST_MISS = Duration.ofSeconds(3);
   private static final Duration POLL = Duration.ofMillis(250);
   private static final Duration EAGER_POLL = Duration.ofMillis(50);
   private static final Duration RETRY_WANTED = Duration.ofSeconds(1);
@@ -50,11 +51,7 @@ final class Repair {
 
   void start() {
     Futures.every(env, RETRY_WANTED, store::retryDeletions);
-    followers.forEach(
-        follower -> {
-          follower.lastHeard = env.nanoTime();
-          forever(follower::step);
-        });
+    followers.forEach(follower -> forever(follower::step));
     forever(
         () ->
             Futures.forEach(
@@ -117,7 +114,7 @@ final class Repair {
   private final class Follower {
     private final Remote peer;
     private Cursor cursor = new Cursor(0, 0);
-    private long lastHeard;
+    private long silentNanos;
     private boolean caughtUp;
 
     /** The peer's latest change when its incarnation was first heard. */
@@ -127,20 +124,28 @@ final class Repair {
       this.peer = peer;
     }
 
-    /** Copying a long list is no silence, so it counts only from the last step that worked. */
     boolean isGone() {
-      return env.nanoTime() - lastHeard > PEER_GONE.toNanos() && !peer.isHealthy(env.nanoTime());
+      return silentNanos > PEER_GONE.toNanos();
     }
 
     CompletableFuture<?> step() {
+      long start = env.nanoTime();
       return peer.call(Protocol.CHANGES, cursor)
           .thenCompose(this::follow)
           .exceptionallyCompose(
-              error -> Failure.unwrap(error) instanceof Failure ? pause() : failedFuture(error));
+              error ->
+                  Failure.unwrap(error) instanceof Failure
+                      ? pause().whenComplete((_, _) -> missed(start))
+                      : failedFuture(error));
+    }
+
+    /** One try counts for only so much, in case it was this recorder that stood still. */
+    private void missed(long start) {
+      silentNanos += Math.min(env.nanoTime() - start, LONGEST_MISS.toNanos());
     }
 
     private CompletableFuture<Done> follow(Changes page) {
-      lastHeard = env.nanoTime();
+      silentNanos = 0;
       standing.heard(peer.name, page.marks());
       if (page.next().incarnation() != cursor.incarnation()) {
         goal = page.end();
@@ -179,7 +184,6 @@ final class Repair {
                 if (!answered.test(peer)) {
                   throw Failure.unreachable(peer.name + " stopped answering");
                 }
-                lastHeard = env.nanoTime();
                 store.want(name);
               });
     }

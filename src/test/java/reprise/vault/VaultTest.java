@@ -1,0 +1,256 @@
+package reprise.vault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import reprise.model.ByteReader;
+import reprise.model.ByteWriter;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.sim.Machine;
+import reprise.sim.SimDisk;
+import reprise.sim.Simulation;
+
+/** One fault at a time, each set up exactly. */
+class VaultTest {
+  private static final byte[] BLOB = blob(0, 5000);
+
+  private final SimVault vault = new SimVault(7);
+  private final Simulation sim = vault.sim;
+  private final Vault client = vault.client("client");
+
+  @Test
+  void listsReadsAndDeletes() {
+    for (String key : List.of("b/2", "a", "b/1")) {
+      sim.await(client.put("x/y z", key, BLOB));
+    }
+    sim.await(client.put("other", "empty", new byte[0]));
+    assertThat(sim.await(client.keys("x/y z", "b/"))).containsExactly("b/1", "b/2");
+    assertThat(sim.await(client.folders("x/"))).containsExactly("x/y z");
+    assertThat(sim.await(client.get("other", "empty"))).hasValue(new byte[0]);
+    assertThat(sim.await(client.get("x/y z", "b"))).isEmpty();
+    assertFails(Failure.Kind.FAILED, "other bytes", client.put("x/y z", "a", blob(1, 10)));
+    assertFails(Failure.Kind.BAD_INPUT, "cannot name", client.put("..", "a", BLOB));
+
+    sim.await(client.delete("x/y z"));
+    assertThat(sim.await(client.folders(""))).containsExactly("other");
+    assertFails(Failure.Kind.REFUSED, "deleted", client.put("x/y z", "c", BLOB));
+    assertThat(vault.bytesOnDisk(0)).isLessThan(1000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"kill", "pause", "isolate", "full", "slow"})
+  void oneFailedRecorderCostsWritersNothingAndReadersAHedge(String fault) {
+    Map<String, byte[]> blobs = blobs(60);
+    sim.await(client.putRecomputable("before", blobs));
+    Machine failed = vault.recorder(1);
+    switch (fault) {
+      case "kill" -> failed.kill();
+      case "pause" -> failed.pause();
+      case "isolate" -> sim.network().isolate(failed);
+      case "full" -> failed.disk().setFull(true);
+      default -> failed.disk().setDelay(Duration.ofSeconds(2));
+    }
+    blobs.forEach((key, bytes) -> sim.await(client.put("f", key, bytes), Duration.ofMillis(50)));
+    blobs.forEach(
+        (key, bytes) ->
+            assertThat(sim.await(client.get("before", key), Duration.ofMillis(250)))
+                .hasValue(bytes));
+    sim.await(client.putRecomputable("after", blobs), Duration.ofMillis(600));
+    blobs.forEach(
+        (key, bytes) ->
+            assertThat(sim.await(client.get("after", key), Duration.ofMillis(250)))
+                .hasValue(bytes));
+
+    vault.settle();
+    sim.runFor(Duration.ofSeconds(30));
+    assertThat(blobs.keySet()).allMatch(key -> vault.holds(1, "f", key));
+  }
+
+  @Test
+  void recomputableBlobsTakeTwoCopiesSpreadEvenlyAndOutliveARestart() {
+    Map<String, byte[]> blobs = blobs(900);
+    sim.await(client.putRecomputable("plan", blobs));
+    vault.recorders.forEach(Machine::restart);
+    vault.settle();
+    blobs.forEach((key, bytes) -> assertThat(sim.await(client.get("plan", key))).hasValue(bytes));
+    for (int recorder = 0; recorder < 3; recorder++) {
+      assertThat(vault.bytesOnDisk(recorder)).isBetween(550_000L, 700_000L);
+      assertThat(vault.recorder(recorder).metric("recorder_read_bytes"))
+          .isBetween(250_000L, 350_000L);
+    }
+  }
+
+  @Test
+  void aPausedRecorderIsSentOnlySoMuch() {
+    vault.recorder(2).pause();
+    byte[] megabyte = blob(1, 1 << 20);
+    for (int number = 0; number < 60; number++) {
+      sim.await(client.put("f", "k" + number, megabyte));
+    }
+    vault.recorder(0).kill();
+    vault.recorder(1).kill();
+    vault.recorder(2).resume();
+    sim.runFor(Duration.ofSeconds(5));
+    assertThat(vault.bytesOnDisk(2) >> 20).isBetween(1L, 34L);
+  }
+
+  @Test
+  void oneRecorderIsNotEnoughToConfirm() {
+    vault.recorder(0).kill();
+    vault.recorder(1).disk().setFull(true);
+    assertFails(Failure.Kind.UNREACHABLE, "No space left", client.put("f", "k", BLOB));
+    assertThat(vault.recorder(1).disk().files()).hasSizeLessThan(5);
+  }
+
+  @Test
+  void aFullDiskIsFreedByADelete() {
+    sim.await(client.put("f", "k", BLOB));
+    vault.settle();
+    vault.recorder(0).disk().setFull(true);
+    sim.await(client.delete("f"));
+    sim.runFor(Duration.ofSeconds(1));
+    assertThat(vault.bytesOnDisk(0)).isLessThan(1000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"empty", "old", "damaged index"})
+  void aRecorderThatLostDataIsNeitherBelievedNorCountedWhileTheOtherHolderIsAway(String loss) {
+    SimDisk disk = vault.recorder(0).disk();
+    SimDisk.Image old = disk.save();
+    sim.await(client.put("f", "earlier", BLOB));
+    vault.settle();
+    vault.recorder(2).kill();
+    sim.await(client.put("g", "k", BLOB));
+    sim.runFor(Duration.ofSeconds(1));
+    vault.recorder(1).kill();
+    switch (loss) {
+      case "empty" -> disk.wipe();
+      case "old" -> disk.putBack(old);
+      default -> disk.flipByte(file -> file.startsWith("blobs/g/") && file.endsWith(".index"));
+    }
+    for (int restarts = 0; restarts < 2; restarts++) {
+      vault.recorder(0).restart();
+      vault.recorder(2).restart();
+      sim.runFor(Duration.ofMinutes(1));
+      assertFails(Failure.Kind.UNREACHABLE, "recorder-2", client.get("g", "k"));
+      assertFails(Failure.Kind.UNREACHABLE, "recorder-2", client.folders(""));
+      assertFails(Failure.Kind.UNREACHABLE, "not caught up", client.put("f", "later", BLOB));
+      assertThat(sim.await(client.get("f", "earlier"))).hasValue(BLOB);
+    }
+    vault.settle();
+    assertThat(IntStream.range(0, 3)).allMatch(recorder -> vault.holds(recorder, "g", "k"));
+  }
+
+  @Test
+  void twoRestartedRecordersCarryOnWithoutTheThird() {
+    vault.recorder(2).kill();
+    sim.await(client.put("f", "k", BLOB));
+    vault.recorders.forEach(Machine::losePower);
+    vault.recorder(0).start();
+    vault.recorder(2).start();
+    assertThat(sim.await(client.get("f", "k"), Duration.ofSeconds(8))).hasValue(BLOB);
+    assertThat(sim.await(client.keys("f", ""))).containsExactly("k");
+    sim.await(client.put("f", "later", BLOB));
+    assertThat(vault.holds(2, "f", "k")).isTrue();
+  }
+
+  @Test
+  void anAcknowledgementFromBeforeARestartDoesNotCount() {
+    Machine writer = sim.machine("client");
+    sim.await(client.put("f", "connect", BLOB));
+    vault.settle();
+    sim.network().cutOneWay(writer, vault.recorder(1));
+    sim.network().cutOneWay(writer, vault.recorder(2));
+    CompletableFuture<Done> put = client.put("f", "k", BLOB);
+    sim.runFor(Duration.ofMillis(30));
+    vault.recorder(0).disk().wipe();
+    vault.recorder(0).start();
+    sim.runUntil(() -> SimVault.isCurrent(vault.recorder(0)), Duration.ofSeconds(2));
+    sim.network().heal();
+    sim.network().isolate(vault.recorder(2));
+    sim.await(put);
+    assertThat(vault.holds(0, "f", "k") && vault.holds(1, "f", "k")).isTrue();
+  }
+
+  @Test
+  void aDeletedFolderStaysDeletedWhenAnOldDiskReturns() {
+    sim.await(client.put("f", "k", BLOB));
+    vault.settle();
+    SimDisk.Image old = vault.recorder(0).disk().save();
+    sim.await(client.delete("f"));
+    vault.recorder(0).disk().putBack(old);
+    vault.recorders.forEach(Machine::restart);
+    assertThat(sim.await(client.folders(""))).isEmpty();
+    vault.settle();
+    assertThat(sim.await(client.get("f", "k"))).isEmpty();
+    assertThat(vault.bytesOnDisk(0)).isLessThan(1000);
+  }
+
+  @Test
+  void flippedBytesAreRepairedWhileOneCopyIsGood() {
+    sim.await(client.put("f", "k", BLOB));
+    vault.settle();
+    int home = new Protocol.Name("f", "k").home();
+    vault.damage(home, BLOB);
+    assertThat(sim.await(client.get("f", "k"))).hasValue(BLOB);
+    vault.settle();
+    assertThat(vault.holds(home, "f", "k")).isTrue();
+
+    vault.damage(0, BLOB);
+    vault.damage(1, BLOB);
+    sim.runFor(Duration.ofSeconds(5));
+    assertThat(sim.await(client.verify("f", List.of("k", "none"))))
+        .containsExactly(new Vault.Copies("k", 3, 2), new Vault.Copies("none", 0, 0));
+    vault.recorders.forEach(Machine::restart);
+    vault.settle();
+    assertThat(sim.await(client.verify("f", List.of("k"))))
+        .containsExactly(new Vault.Copies("k", 3, 0));
+
+    IntStream.range(0, 3).forEach(recorder -> vault.damage(recorder, BLOB));
+    assertFails(Failure.Kind.REFUSED, "no good copy is left of k in f", client.get("f", "k"));
+    assertThat(sim.await(client.verify("f", List.of("k"))))
+        .containsExactly(new Vault.Copies("k", 0, 0));
+  }
+
+  @Test
+  void aDamagedIndexRecordCostsOnlyItsOwnBlob() {
+    var out = new ByteWriter();
+    IntStream.range(0, 3).forEach(number -> Records.write(out, body -> body.int32(number)));
+    for (int at = 0; at < out.size(); at++) {
+      byte[] file = out.toArray();
+      file[at] ^= 0x40;
+      int hit = at / (out.size() / 3);
+      assertThat(Records.read(file).stream().map(ByteReader::int32))
+          .isEqualTo(IntStream.range(0, 3).filter(number -> number != hit).boxed().toList());
+    }
+  }
+
+  private void assertFails(Failure.Kind kind, String words, CompletableFuture<?> call) {
+    assertThatThrownBy(() -> sim.await(call))
+        .hasMessageContaining(words)
+        .matches(error -> Failure.is(kind, error), kind.name());
+  }
+
+  private static Map<String, byte[]> blobs(int count) {
+    var blobs = new TreeMap<String, byte[]>();
+    IntStream.range(0, count).forEach(number -> blobs.put("k" + number, blob(number, 1000)));
+    return blobs;
+  }
+
+  private static byte[] blob(long seed, int length) {
+    byte[] bytes = new byte[length];
+    new SplittableRandom(seed).nextBytes(bytes);
+    return bytes;
+  }
+}
