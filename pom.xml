@@ -124,6 +124,7 @@
         <configuration>
           <forkCount>0.125C</forkCount>
           <argLine>--enable-native-access=ALL-UNNAMED -Xmx4g</argLine>
+          <systemPropertyVariables><archive>${project.build.directory}/reprise-${project.version}.tar.gz</archive></systemPropertyVariables>
           <classesDirectory>${project.build.outputDirectory}</classesDirectory>
         </configuration>
         <executions><execution><goals><goal>integration-test</goal><goal>verify</goal></goals></execution></executions>
@@ -168,6 +169,17 @@
         </executions>
       </plugin>
       <plugin>
+        <artifactId>maven-assembly-plugin</artifactId>
+        <version>3.8.0</version>
+        <configuration>
+          <descriptors><descriptor>src/assembly/archive.xml</descriptor></descriptors>
+          <finalName>reprise-${project.version}</finalName>
+          <appendAssemblyId>false</appendAssemblyId>
+          <attach>false</attach>
+        </configuration>
+        <executions><execution><phase>package</phase><goals><goal>single</goal></goals></execution></executions>
+      </plugin>
+      <plugin>
         <groupId>org.codehaus.mojo</groupId>
         <artifactId>exec-maven-plugin</artifactId>
         <version>3.6.4</version>
@@ -196,7 +208,10 @@
     <!-- The launcher's build has its own folder, so that it never stands in for a checked one. -->
     <profile>
       <id>launcher</id>
-      <properties><maven.test.skip>true</maven.test.skip></properties>
+      <properties>
+        <maven.test.skip>true</maven.test.skip>
+        <assembly.skipAssembly>true</assembly.skipAssembly>
+      </properties>
       <build>
         <directory>${project.basedir}/target/launcher</directory>
         <plugins>

@@ -59,7 +59,7 @@ public final class Main {
   static CommandLine commands() {
     var commands = new CommandLine(new Main());
     Stream.<List<Class<?>>>of(
-            List.of(UpCommand.class, StatusCommand.class, DownCommand.class),
+            List.of(DemoCommand.class, UpCommand.class, StatusCommand.class, DownCommand.class),
             CaptureCommands.ALL,
             WorkloadCommands.ALL,
             PlanCommands.ALL,

@@ -34,12 +34,12 @@ public final class PostgresServer implements AutoCloseable {
   private final Path folder;
   private final FreePorts ports = FreePorts.claim();
   private final String password = Secrets.token();
-  private final Thread onExit = new Thread(this::remove);
+  private final Cleanup cleanup;
 
   private PostgresServer(Path bin) throws IOException {
     this.bin = bin;
     folder = Files.createTempDirectory("reprise-postgres");
-    Runtime.getRuntime().addShutdownHook(onExit);
+    cleanup = new Cleanup(this::remove);
   }
 
   /** Starts the installed version. Each setting is a line of postgresql.conf. */
@@ -119,8 +119,7 @@ public final class PostgresServer implements AutoCloseable {
 
   @Override
   public void close() {
-    Runtime.getRuntime().removeShutdownHook(onExit);
-    remove();
+    cleanup.close();
   }
 
   private void create(String... settings) throws IOException {

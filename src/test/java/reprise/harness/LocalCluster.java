@@ -5,7 +5,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,11 +13,11 @@ import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import reprise.host.Cleanup;
 import reprise.host.FreePorts;
 import reprise.host.PrivateFiles;
 import reprise.host.deploy.ClusterFolder;
 import reprise.host.deploy.NodeProcesses;
-import reprise.host.deploy.PostgresUrl;
 import reprise.runtime.Cluster;
 import reprise.runtime.Node;
 import tools.jackson.databind.JsonNode;
@@ -29,7 +28,7 @@ public final class LocalCluster implements AutoCloseable {
 
   private final FreePorts ports = FreePorts.claim();
   private final List<Running> programs = new ArrayList<>();
-  private final Thread onExit = new Thread(this::remove);
+  private final Cleanup cleanup;
   private final ClusterFolder folder;
 
   /** Makes the folder, and starts nothing. */
@@ -39,7 +38,7 @@ public final class LocalCluster implements AutoCloseable {
     } catch (IOException error) {
       throw new UncheckedIOException(error);
     }
-    Runtime.getRuntime().addShutdownHook(onExit);
+    cleanup = new Cleanup(this::remove);
   }
 
   /** Runs {@code reprise up} with these flags. There are ports for 42 nodes. */
@@ -101,9 +100,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public Connection connect(String gateway) throws SQLException {
-    PostgresUrl url = folder.load().url(node(gateway));
-    return DriverManager.getConnection(
-        "jdbc:postgresql://" + url.server() + "/" + url.database(), url.user(), url.password());
+    return folder.load().url(node(gateway)).connect();
   }
 
   /** Prints bare rows, and stops at the first error. */
@@ -161,8 +158,7 @@ public final class LocalCluster implements AutoCloseable {
 
   @Override
   public void close() {
-    Runtime.getRuntime().removeShutdownHook(onExit);
-    remove();
+    cleanup.close();
   }
 
   private void remove() {

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLDecoder;
 import java.net.URLEncoder;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -58,6 +61,11 @@ public record PostgresUrl(
   public PostgresUrl through(Address gateway) {
     String host = gateway.host().contains(":") ? "[" + gateway.host() + "]" : gateway.host();
     return new PostgresUrl(user, password, host + ":" + gateway.port(), database, "");
+  }
+
+  public Connection connect() throws SQLException {
+    return DriverManager.getConnection(
+        "jdbc:postgresql://" + server + "/" + encode(database), user, password);
   }
 
   /** The whole URL, password included. */

@@ -1,0 +1,99 @@
+package reprise.cli;
+
+import static java.util.stream.Collectors.toMap;
+import static org.assertj.core.api.Assertions.assertThat;
+import static reprise.harness.LocalCluster.awaitUntil;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import reprise.harness.LocalCluster;
+import reprise.harness.Running;
+import tools.jackson.databind.JsonNode;
+
+class NodesIT {
+  private static Map<String, JsonNode> nodes(JsonNode status) {
+    return status.get("nodes").valueStream().collect(toMap(n -> n.get("name").asString(), n -> n));
+  }
+
+  private static String state(LocalCluster cluster, String name) {
+    return nodes(cluster.json("status")).get(name).get("state").asString();
+  }
+
+  @Test
+  void nodesAreStartedShownRepairedDrainedAndStopped() throws IOException, SQLException {
+    try (var cluster = LocalCluster.up("--shards", "1", "--planners", "1", "--agents", "1")) {
+      JsonNode status = cluster.json("status");
+      JsonNode recorder = nodes(status).get("recorder-1");
+      assertThat(recorder.get("role").asString()).isEqualTo("recorder");
+      assertThat(recorder.get("side").isNull()).isTrue();
+      assertThat(recorder.get("pid").asLong()).isEqualTo(cluster.pid("recorder-1"));
+      assertThat(Path.of(recorder.get("dir").asString())).isDirectory();
+      var psql = List.of("psql", "-XAtw", "-c", "SELECT 7", status.get("production").asString());
+      assertThat(cluster.startProgram(psql).await().expect(0).out()).isEqualTo("7\n");
+
+      cluster.kill("agent-1");
+      assertThat(state(cluster, "agent-1")).isEqualTo("stopped");
+      int taken = cluster.node("agent-1").port();
+      try (var _ = new ServerSocket(taken, 1, InetAddress.getLoopbackAddress())) {
+        assertThat(cluster.run("up").expect(2).err())
+            .contains("agent-1", taken + ": Address already");
+      }
+      Map<String, JsonNode> grown = nodes(cluster.json("up", "--agents", "2"));
+      assertThat(grown).containsKeys("agent-1", "agent-2");
+      assertThat(grown.get("recorder-1").get("pid")).isEqualTo(recorder.get("pid"));
+      assertThat(cluster.run("node", "agent-1").expect(2).err()).contains("already running");
+
+      drainWaitsForTheLastSession(cluster);
+
+      cluster.pause("agent-2");
+      assertThat(state(cluster, "agent-2")).isEqualTo("unresponsive");
+      cluster.run("down").expect(0);
+      assertThat(nodes(cluster.json("status")).values()).allMatch(node -> node.get("pid").isNull());
+      assertThat(cluster.run("runs").expect(4).err()).contains("is not running");
+    }
+  }
+
+  private static void drainWaitsForTheLastSession(LocalCluster cluster) throws SQLException {
+    String gateway = "production-gateway-1";
+    assertThat(cluster.run("drain", "agent-1").expect(2).err()).contains("not a gateway");
+    Running drain;
+    try (var session = cluster.connect(gateway)) {
+      drain = cluster.start("drain", gateway);
+      awaitUntil("it turns clients away", () -> cluster.psql(gateway, "SELECT 1").exitCode() != 0);
+      assertThat(session.createStatement().execute("SELECT 1")).isTrue();
+      assertThat(drain.isAlive()).isTrue();
+    }
+    drain.await().expect(0);
+    assertThat(cluster.json("status").get("production").asString())
+        .isEqualTo(cluster.url("production-gateway-2"));
+  }
+
+  /** 127.0.0.2 stands in for another machine: it is not among the names that spare a link TLS. */
+  @Test
+  void aClusterBeyondLoopbackRunsOnTls() throws IOException {
+    try (var cluster =
+        LocalCluster.up("--gateways", "1", "--shards", "1", "--planners", "1", "--agents", "1")) {
+      cluster.run("down").expect(0);
+      Path settings = cluster.folder().resolve("cluster.toml");
+      Files.writeString(settings, Files.readString(settings).replace("127.0.0.1", "127.0.0.2"));
+      assertThat(cluster.run("up").expect(2).err()).contains("reprise certs");
+      cluster.run("certs").expect(0);
+
+      Running foreground = cluster.start("node", "agent-1");
+      awaitUntil("the node serves", () -> foreground.errSoFar().contains("serving on"));
+      assertThat(cluster.pid("agent-1")).isEqualTo(foreground.pid());
+      String url =
+          cluster.json("up").get("production").asString()
+              + "?sslmode=verify-full&sslrootcert=certs/cluster_ca.crt";
+      var psql = List.of("psql", "-XAtw", "-c", "CREATE TABLE t (a int)", "-c", "\\conninfo", url);
+      assertThat(cluster.startProgram(psql).await().expect(0).out()).contains("TLSv1.3");
+    }
+  }
+}
