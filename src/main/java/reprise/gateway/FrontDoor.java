@@ -19,6 +19,7 @@ import reprise.runtime.Env;
 import reprise.runtime.Link;
 import reprise.runtime.Network;
 import reprise.runtime.Node;
+import reprise.runtime.NodeStatus;
 import reprise.runtime.RpcServer;
 
 /**
@@ -79,6 +80,8 @@ public final class FrontDoor {
     env.metrics().counter("gateway_sessions_admitted", "Client sessions so far", () -> admitted);
     env.metrics().counter("gateway_clients_refused", "Clients turned away", () -> turnedAway);
     control.on(Drain.METHOD, _ -> drain());
+    control.answer(
+        NodeStatus.DETAIL, _ -> (draining ? "draining, " : "") + "sessions: " + sessions);
     return env.network().listen(node.data(), Network.Trust.FOREIGN, this::accept);
   }
 
@@ -107,10 +110,6 @@ public final class FrontDoor {
       retired = service.retire();
     }
     return retired;
-  }
-
-  private static @Nullable SSLEngine serverTls() {
-    return null;
   }
 
   private void sessionEnded() {
@@ -151,7 +150,7 @@ public final class FrontDoor {
       if (encrypted) {
         throw Failure.badInput("the connection is encrypted already");
       }
-      SSLEngine engine = request == Startup.Encrypt.TLS ? serverTls() : null;
+      SSLEngine engine = request == Startup.Encrypt.TLS ? env.network().serverTls() : null;
       wire.sendRaw((engine == null ? "N" : "S").getBytes(US_ASCII));
       if (engine != null) {
         wire.startTls(engine);

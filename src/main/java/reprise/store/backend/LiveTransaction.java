@@ -32,8 +32,9 @@ final class LiveTransaction {
   private final Sessions gateway;
   private final long session;
   private final OpenTransaction open;
-  private final long began;
+
   private final long nowMicros;
+  private @Nullable Recording snapshotsRecording;
   private boolean placed;
   private @Nullable Stamper stamper;
   private @Nullable Running<?> running;
@@ -44,8 +45,7 @@ final class LiveTransaction {
   LiveTransaction(Sessions gateway, long session) {
     this.gateway = gateway;
     this.session = session;
-    open = new OpenTransaction(gateway.storage, gateway.engine, null);
-    began = gateway.clock.micros();
+    open = new OpenTransaction(gateway.storage, gateway.engine, this::takeSnapshot);
     nowMicros = gateway.clock.wallMicros();
   }
 
@@ -119,7 +119,7 @@ final class LiveTransaction {
     }
     long sent = gateway.clock.micros();
     WriteSet writes = open.writeSet();
-    Recordings.Commits unsettled = gateway.recordings.commitSent();
+    Recordings.Calls unsettled = gateway.recordings.callSent();
     return open.commit(writes, null)
         .handle(
             (result, error) -> {
@@ -131,6 +131,21 @@ final class LiveTransaction {
                 throw failure;
               }
               return Done.DONE;
+            });
+  }
+
+  private CompletableFuture<Snapshot> takeSnapshot() {
+    long asked = gateway.clock.micros();
+    Recordings.Calls unsettled = gateway.recordings.callSent();
+    return gateway
+        .storage
+        .snapshot(null)
+        .whenComplete(
+            (taken, error) -> {
+              if (error == null) {
+                snapshotsRecording = gateway.recordings.ofSnapshot(taken, asked);
+              }
+              unsettled.settle();
             });
   }
 
@@ -179,11 +194,8 @@ final class LiveTransaction {
     if (!placed) {
       placed = true;
       Snapshot snapshot = open.snapshot();
-      Recording recording =
-          snapshot == null
-              ? gateway.recordings.current()
-              : gateway.recordings.ofSnapshot(snapshot.window(), snapshot.timestamp(), began);
-      if (recording != null) {
+      Recording recording = snapshot == null ? gateway.recordings.current() : snapshotsRecording;
+      if (recording != null && !recording.isCutOff()) {
         stamper =
             recording.begin(session, snapshot == null ? recording.latest() : snapshot.timestamp());
       }
@@ -214,11 +226,7 @@ final class LiveTransaction {
       request.data = data;
       return request.await(
           open.copyPiece(statement, data, last, inputs, reads)
-              .whenComplete(
-                  (_, _) -> {
-                    request.reads.addAll(reads);
-                    reads.clear();
-                  }));
+              .whenComplete((_, _) -> request.reads.addAll(reads)));
     }
   }
 

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Statement;
 import reprise.model.Touch;
@@ -28,17 +29,18 @@ final class OpenTransaction {
 
   private final Storage storage;
   private final SqlEngine engine;
-  private final @Nullable Ticket snapshotTicket;
+  private final Supplier<CompletableFuture<Snapshot>> takeSnapshot;
   private @Nullable Snapshot snapshot;
   private @Nullable Transaction statements;
   private @Nullable CopyIn copy;
   private boolean aborted;
   private boolean ended;
 
-  OpenTransaction(Storage storage, SqlEngine engine, @Nullable Ticket snapshotTicket) {
+  OpenTransaction(
+      Storage storage, SqlEngine engine, Supplier<CompletableFuture<Snapshot>> takeSnapshot) {
     this.storage = storage;
     this.engine = engine;
-    this.snapshotTicket = snapshotTicket;
+    this.takeSnapshot = takeSnapshot;
   }
 
   @Nullable Snapshot snapshot() {
@@ -122,7 +124,7 @@ final class OpenTransaction {
     }
     return statements != null
         ? completedFuture(statements)
-        : storage.snapshot(snapshotTicket).thenApply(this::begin);
+        : takeSnapshot.get().thenApply(this::begin);
   }
 
   private Transaction begin(Snapshot taken) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -43,6 +44,7 @@ final class Portal implements RowSink {
   private final @Nullable List<ResultColumn> described;
   private final ArrayDeque<byte[]> held = new ArrayDeque<>(0);
   private long heldBytes;
+  private long heldElsewhere;
   private long wanted;
   private Rest rest = Rest.WAITS;
   private @Nullable CompletableFuture<Result> running;
@@ -119,10 +121,12 @@ final class Portal implements RowSink {
   }
 
   /** Runs a suspended statement to its end. Its other rows are kept only if they may be fetched. */
-  CompletableFuture<?> finish(boolean keepRows) {
+  CompletableFuture<?> finish(boolean keepRows, Collection<Portal> all) {
     if (running == null || running.isDone()) {
       return Futures.done();
     }
+    heldElsewhere =
+        all.stream().filter(other -> other != this).mapToLong(other -> other.heldBytes).sum();
     rest = keepRows ? Rest.IS_HELD : Rest.IS_DROPPED;
     resumed.complete(Done.DONE);
     return running;
@@ -169,14 +173,15 @@ final class Portal implements RowSink {
     }
     held.add(Arrays.copyOfRange(body, offset, offset + length));
     heldBytes += length;
-    if (heldBytes > MAX_HELD_BYTES) {
+    if (heldBytes + heldElsewhere > MAX_HELD_BYTES) {
       held.clear();
       session.interrupt(
           new SqlError(
               SqlError.LIMIT_EXCEEDED,
-              "a suspended portal has over "
+              "suspended portals have over "
                   + (MAX_HELD_BYTES >> 20)
-                  + " MiB of rows left: fetch them or close it before the next statement"));
+                  + " MiB of rows left: fetch them or close the portals before the next"
+                  + " statement"));
     }
   }
 

@@ -235,11 +235,11 @@ final class Queries {
   }
 
   private CompletableFuture<?> finishLatest(boolean keepRows) {
-    return latest == null ? Futures.done() : latest.finish(keepRows);
+    return latest == null ? Futures.done() : latest.finish(keepRows, portals.values());
   }
 
   private static CompletableFuture<?> drop(@Nullable Portal portal) {
-    return portal == null ? Futures.done() : portal.finish(false);
+    return portal == null ? Futures.done() : portal.finish(false, List.of());
   }
 
   private void forget(String name) {

@@ -27,6 +27,7 @@ final class Recording {
   private final long origin;
   private final Set<Stamper> open = new LinkedHashSet<>();
   private long latest;
+  private boolean cutOff;
 
   /** {@code origin} is when the window opened, on the steady clock. */
   Recording(Window window, Tape tape, TieBreaks tieBreaks, Clock clock, long origin) {
@@ -72,7 +73,12 @@ final class Recording {
 
   /** Ends every open transaction in a rollback, as far as the capture can tell. */
   void cutOff() {
+    cutOff = true;
     new ArrayList<>(open).forEach(Stamper::rollback);
+  }
+
+  boolean isCutOff() {
+    return cutOff;
   }
 
   /** Records the commit of a transaction whose statements ran before the window. */

@@ -17,6 +17,7 @@ import reprise.gateway.TieBreaks;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.runtime.Futures;
+import reprise.store.kv.Snapshot;
 import reprise.store.kv.Window;
 
 /**
@@ -36,22 +37,22 @@ public final class Recordings {
   private final Function<String, Tape> tapes;
   private final List<Recording> active = new ArrayList<>();
   private final SequencedMap<String, CompletableFuture<Done>> seals = new LinkedHashMap<>();
-  private Commits commits = new Commits(Futures.done());
+  private Calls calls = new Calls(Futures.done());
   private @Nullable Long lastSeenOutside;
   private @Nullable Instant doubtSince;
   private long doubtUntil;
 
-  /** The commits that were sent between two seals. */
-  static final class Commits {
+  /** The snapshots and commits that were asked for between two seals. */
+  static final class Calls {
     private final CompletableFuture<Done> earlier;
     private final CompletableFuture<Done> settled = new CompletableFuture<>();
     private int unsettled = 1;
 
-    private Commits(CompletableFuture<Done> earlier) {
+    private Calls(CompletableFuture<Done> earlier) {
       this.earlier = earlier;
     }
 
-    /** Called once a commit's outcome has been recorded. */
+    /** Called once a call's answer has been dealt with. */
     void settle() {
       if (--unsettled == 0) {
         settled.complete(Done.DONE);
@@ -73,7 +74,7 @@ public final class Recordings {
   public CompletableFuture<Done> seal(String folder) {
     CompletableFuture<Done> sealed = seals.get(folder);
     if (sealed == null) {
-      sealed = commitsSoFar().thenCompose(_ -> finish(folder));
+      sealed = callsSoFar().thenCompose(_ -> finish(folder));
       seals.put(folder, sealed);
       if (seals.size() > SEALS_KEPT) {
         seals.pollFirstEntry();
@@ -84,7 +85,7 @@ public final class Recordings {
 
   /** Seals every stream of a gateway that has no sessions left and admits no more. */
   CompletableFuture<Done> retire() {
-    return commitsSoFar()
+    return callsSoFar()
         .thenCompose(
             _ -> {
               List.copyOf(active).forEach(recording -> seal(recording.window.folder()));
@@ -95,9 +96,12 @@ public final class Recordings {
   }
 
   /** The recording that a snapshot asked for at {@code asked} belongs to, if any. */
-  @Nullable Recording ofSnapshot(@Nullable Window window, long timestamp, long asked) {
+  @Nullable Recording ofSnapshot(Snapshot snapshot, long asked) {
+    Window window = snapshot.window();
     Recording recording =
-        window != null && seals.containsKey(window.folder()) ? null : of(window, timestamp);
+        window != null && seals.containsKey(window.folder())
+            ? null
+            : of(window, snapshot.timestamp());
     if (window == null) {
       lastSeenOutside = asked;
     }
@@ -135,10 +139,12 @@ public final class Recordings {
         : active.getLast();
   }
 
-  /** Holds back every later seal until the commit has {@linkplain Commits#settle settled}. */
-  Commits commitSent() {
-    commits.unsettled++;
-    return commits;
+  /**
+   * Holds back every later seal until a call to the store has {@linkplain Calls#settle settled}.
+   */
+  Calls callSent() {
+    calls.unsettled++;
+    return calls;
   }
 
   /** A commit sent at {@code sent} may or may not take effect, in this window or in the next. */
@@ -152,10 +158,10 @@ public final class Recordings {
     doubtUntil = now + DOUBT_MICROS;
   }
 
-  private CompletableFuture<Done> commitsSoFar() {
-    Commits sent = commits;
+  private CompletableFuture<Done> callsSoFar() {
+    Calls sent = calls;
     CompletableFuture<Done> settled = sent.earlier.thenCompose(_ -> sent.settled);
-    commits = new Commits(settled);
+    calls = new Calls(settled);
     sent.settle();
     return settled;
   }

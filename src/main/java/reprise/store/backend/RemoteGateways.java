@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reprise.capture.StreamWriter;
 import reprise.gateway.Incarnation;
 import reprise.model.Done;
 import reprise.model.Failure;
@@ -65,9 +66,7 @@ final class RemoteGateways implements StoreSource.Gateways {
         .call(StoreGateway.SEAL, new StoreGateway.Seal(folder, incarnation), CALL_TIMEOUT)
         .exceptionallyCompose(
             error ->
-                vault
-                    .keys(folder, incarnation)
-                    .thenApply(_ -> false)
+                StreamWriter.isSealed(vault, folder, incarnation)
                     .thenCompose(seal -> seal ? Futures.done() : failedFuture(error)));
   }
 }

@@ -71,7 +71,7 @@ public final class StoreReplay implements ReplayBackend {
   private final class Replayed implements ReplayBackend.Session {
     private final Attempt attempt;
     private final CapturedInputs inputs = new CapturedInputs();
-    private final List<Touch> reads = new ArrayList<>();
+
     private @Nullable OpenTransaction transaction;
     private @Nullable ByteWriter rowChanges;
 
@@ -126,7 +126,7 @@ public final class StoreReplay implements ReplayBackend {
       Call call = work.call();
       var digest = new Digest();
       inputs.use(context);
-      reads.clear();
+      var reads = new ArrayList<Touch>(2);
       CompletableFuture<Result> running =
           context.payload() == Context.Payload.COPY
               ? open.copyPiece(
@@ -176,7 +176,7 @@ public final class StoreReplay implements ReplayBackend {
 
     private OpenTransaction begin(@Nullable Ticket snapshotTicket) {
       endTransaction();
-      transaction = new OpenTransaction(storage, engine, snapshotTicket);
+      transaction = new OpenTransaction(storage, engine, () -> storage.snapshot(snapshotTicket));
       return transaction;
     }
 

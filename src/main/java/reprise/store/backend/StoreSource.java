@@ -17,6 +17,7 @@ import reprise.runtime.Futures;
 import reprise.store.kv.Snapshot;
 import reprise.store.kv.Storage;
 import reprise.store.kv.StoreAdmin;
+import reprise.vault.Agreement;
 import reprise.vault.Vault;
 
 /** Starts and stops captures of a store. Both ends are snapshots, so production never waits. */
@@ -123,7 +124,7 @@ public final class StoreSource implements CaptureSource {
             (streams, tables) ->
                 new Closing(streams, closed, rowData(tables), List.of(), List.of()))
         .thenCompose(
-            closing ->
-                vault.put(folder, CLOSING_KEY, CLOSING.encode(closing)).thenApply(_ -> closing));
+            closing -> Agreement.decide(env, vault, folder, CLOSING_KEY, CLOSING.encode(closing)))
+        .thenApply(CLOSING::decode);
   }
 }

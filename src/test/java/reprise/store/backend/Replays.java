@@ -1,0 +1,222 @@
+package reprise.store.backend;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import reprise.capture.Manifest;
+import reprise.model.Outcome;
+import reprise.model.Request;
+import reprise.model.Touch;
+import reprise.plan.Step;
+import reprise.replay.ReplayBackend;
+import reprise.replay.TestDatabase;
+import reprise.runtime.Progress;
+import reprise.sim.Simulation;
+import reprise.store.kv.MemoryStore;
+
+/** Replays one capture on fresh in-memory stores, in orders that only the graph restrains. */
+final class Replays {
+  final Manifest capture;
+  final List<Request> requests = new ArrayList<>();
+
+  private final Production production;
+
+  /** For each request, the indexes of those that it must follow. */
+  private List<int[]> predecessors;
+
+  record Verdict(List<String> mismatches, List<String> differentTables) {
+    boolean consistent() {
+      return mismatches.isEmpty() && differentTables.isEmpty();
+    }
+  }
+
+  Replays(Production production, Manifest capture) {
+    assertThat(capture.gaps()).isEmpty();
+    this.production = production;
+    this.capture = capture;
+    production.sim.await(
+        production.captures.read(capture, (_, batch) -> completedFuture(requests.addAll(batch))));
+    checkOrder();
+  }
+
+  /** The requests as in "READ[ WRITE COMMIT]": a bracket marks one that opens or closes. */
+  String outline() {
+    return requests.stream()
+        .map(
+            request ->
+                (request.opens() ? "[" : "")
+                    + request.kind()
+                    + (request.check() == Request.Check.INTERRUPTED ? "!" : "")
+                    + (request.closes() ? "]" : ""))
+        .collect(Collectors.joining(" "));
+  }
+
+  void assertConsistent() {
+    assertConsistent(30);
+  }
+
+  void assertConsistent(int orders) {
+    for (int order = 0; order < orders; order++) {
+      assertThat(replay(order, "", _ -> {}))
+          .as("%s, order %d", production.sim, order)
+          .isEqualTo(new Verdict(List.of(), List.of()));
+    }
+  }
+
+  /** Orders the requests by other stamps, to show what goes wrong without the real ones. */
+  void restamp(Function<Request, List<Touch>> stamp) {
+    predecessors =
+        byRule(
+            requests.stream().map(request -> request.withTouches(stamp.apply(request))).toList());
+  }
+
+  /** {@code change} alters the test store between restore and replay. */
+  Verdict replay(long order, String fault, Consumer<MemoryStore> change) {
+    Simulation sim = production.sim;
+    var store = new MemoryStore("test");
+    var database = new TestStore(production.env, store, production.captures);
+    sim.await(
+        database.restore(capture, Progress.NONE).thenCompose(_ -> database.checkReady(capture)));
+    change.accept(store);
+    var backend = new StoreReplay(store, Clock.of(production.env));
+    var random = new Random(order);
+    String attempt = sim.await(database.beginAttempt(capture, "run", true, fault));
+    List<String> mismatches = run(backend.join(attempt), random);
+    if (order % 2 == 1) {
+      // A later attempt repeats every request. It must get the same answers, with no second effect.
+      attempt = sim.await(database.beginAttempt(capture, "run", false, fault));
+      assertThat(run(backend.join(attempt), random))
+          .containsExactlyInAnyOrderElementsOf(mismatches);
+    }
+    TestDatabase.FinalState end = sim.await(database.finish(capture, "run", attempt));
+    assertThat(end.foreignWrites()).isZero();
+    return new Verdict(mismatches, capture.closing().digests().differences(end.digests()));
+  }
+
+  /** Each session gets a speed, from a wide range, so that some run as far ahead as they may. */
+  private List<String> run(ReplayBackend.Sessions backend, Random random) {
+    if (predecessors == null) {
+      predecessors = byRule(requests);
+    }
+    var queues = new LinkedHashMap<Long, ArrayDeque<Integer>>();
+    IntStream.range(0, requests.size())
+        .forEach(
+            i -> queues.computeIfAbsent(requests.get(i).session(), _ -> new ArrayDeque<>()).add(i));
+    var slowness = new HashMap<Long, Double>();
+    var sessions = new HashMap<Long, ReplayBackend.Session>();
+    for (long session : queues.keySet()) {
+      slowness.put(session, Math.pow(1000, random.nextDouble()));
+      sessions.put(session, backend.open(session));
+    }
+    var done = new BitSet();
+    var mismatches = new ArrayList<String>();
+    while (!queues.isEmpty()) {
+      long session = pick(queues, slowness, done, random);
+      int index = queues.get(session).remove();
+      boolean last = queues.get(session).isEmpty();
+      Request request = requests.get(index);
+      var work =
+          new Step.Work(
+              request.kind(),
+              request.opens(),
+              request.closes(),
+              last,
+              request.startMicros(),
+              request.call(),
+              request.outcome(),
+              request.check());
+      Outcome actual = production.sim.await(sessions.get(session).execute(index + 1, work));
+      if (!actual.sameResultAs(request.outcome())) {
+        mismatches.add(
+            "%d %s: %s/%d, not %s/%d"
+                .formatted(
+                    index + 1,
+                    request.call().statement().text(),
+                    actual.sqlState(),
+                    actual.rowCount(),
+                    request.outcome().sqlState(),
+                    request.outcome().rowCount()));
+      }
+      done.set(index);
+      if (last) {
+        queues.remove(session);
+        sessions.get(session).close();
+      }
+    }
+    backend.close();
+    return mismatches;
+  }
+
+  private long pick(
+      Map<Long, ArrayDeque<Integer>> queues,
+      Map<Long, Double> slowness,
+      BitSet done,
+      Random random) {
+    long fastest = -1;
+    double soonest = Double.MAX_VALUE;
+    for (var queue : queues.entrySet()) {
+      double time = slowness.get(queue.getKey()) * random.nextExponential();
+      if (time < soonest
+          && Arrays.stream(predecessors.get(queue.getValue().element())).allMatch(done::get)) {
+        soonest = time;
+        fastest = queue.getKey();
+      }
+    }
+    return fastest;
+  }
+
+  private static List<int[]> byRule(List<Request> stamped) {
+    int[] touching =
+        IntStream.range(0, stamped.size())
+            .filter(i -> !stamped.get(i).touches().isEmpty())
+            .toArray();
+    return IntStream.range(0, stamped.size())
+        .mapToObj(
+            later ->
+                Arrays.stream(touching)
+                    .takeWhile(earlier -> earlier < later)
+                    .filter(earlier -> conflict(stamped.get(earlier), stamped.get(later)))
+                    .toArray())
+        .toList();
+  }
+
+  static boolean conflict(Request first, Request second) {
+    for (Touch touch : first.touches()) {
+      for (Touch other : second.touches()) {
+        if (touch.conflictsWith(other)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Keys are unique, and in key order each session is a row of whole transactions. */
+  private void checkOrder() {
+    assertThat(requests.stream().map(Request::key).distinct().count()).isEqualTo(requests.size());
+    var open = new HashSet<Long>();
+    for (Request request : requests) {
+      assertThat(open.add(request.session()))
+          .as("%s: %s", production.sim, request)
+          .isEqualTo(request.opens());
+      if (request.closes()) {
+        open.remove(request.session());
+      }
+    }
+    assertThat(open).isEmpty();
+  }
+}

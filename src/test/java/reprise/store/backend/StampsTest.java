@@ -1,0 +1,386 @@
+package reprise.store.backend;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static reprise.store.backend.Replays.conflict;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import reprise.capture.Gap;
+import reprise.gateway.Incarnation;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.model.Request;
+import reprise.model.Statement;
+import reprise.model.Touch;
+import reprise.pgwire.Frontend;
+import reprise.pgwire.WireClient;
+import reprise.sim.Simulation;
+import reprise.store.backend.Production.Client;
+import reprise.store.kv.MemoryStore;
+import reprise.store.sql.Settings;
+
+/** Each trap on the way from a stamp to a consistent replay, in a history of its own. */
+class StampsTest {
+  private final Production production = new Production(1);
+  private final Simulation sim = production.sim;
+  private final Client a = production.client(0);
+  private final Client b = production.client(1);
+  private final Client c = production.client(0);
+
+  StampsTest() {
+    a.run("create table t (k int primary key, v int); create table u (k int primary key, v int)");
+    a.run("insert into t values (1, 10), (2, 20), (3, 30)");
+    production.start("it");
+  }
+
+  @Test
+  void theOpenerCarriesWhatIsReadLaterUnderItsSnapshot() {
+    a.run("begin; select v from t where k = 1");
+    b.run("update t set v = 21 where k = 2");
+    assertThat(a.run("select v from t where k = 2; commit")).containsExactly("20");
+    Replays replays = production.finish("it");
+    assertThat(replays.outline()).isEqualTo("[READ [WRITE READ COMMIT] COMMIT]");
+    assertNeeds(replays, request -> request.opens() ? request.reads() : request.touches());
+  }
+
+  @Test
+  void aLostConflictReadsItsWriteSetAndLosesAgain() {
+    a.run("begin; update t set v = v + 1 where k = 1");
+    b.run("update t set v = v + 100 where k = 1");
+    assertThat(a.attempt("commit").sqlState()).isEqualTo("40001");
+    assertThat(a.run("update t set v = v + 1 where k = 1 returning v")).containsExactly("111");
+    Replays replays = production.finish("it");
+    Request lost =
+        replays.requests.stream()
+            .filter(request -> request.outcome().failed())
+            .findAny()
+            .orElseThrow();
+    assertThat(lost.touches()).containsExactly(Touch.row(Touch.Mode.READ, "t", 1));
+    assertNeeds(replays, request -> request.outcome().failed() ? List.of() : request.touches());
+  }
+
+  @Test
+  void aReadOfAnAbsentRowTouchesThatRow() {
+    assertThat(a.run("select v from t where k = 9")).isEmpty();
+    b.run("insert into t values (9, 90)");
+    b.run("delete from t where k = 1");
+    assertThat(c.run("select v from t where k = 1")).isEmpty();
+    assertNeeds(production.finish("it"), StampsTest::withoutReadStamps);
+  }
+
+  @Test
+  void aScanTouchesRowsThatDoNotExistYet() {
+    assertThat(a.run("select count(*) from t where v > 0")).containsExactly("3");
+    b.run("insert into t values (9, 90)");
+    c.run("insert into t values (8, 80)");
+    assertThat(a.run("select count(*) from t where v > 0")).containsExactly("5");
+    Replays replays = production.finish("it");
+    assertThat(conflict(replays.requests.get(2), replays.requests.get(4)))
+        .as("the two inserts")
+        .isFalse();
+    assertNeeds(replays, StampsTest::withoutReadStamps);
+  }
+
+  @Test
+  void aKeyRangeIsOrderedByItsRange() {
+    a.run("select k from t where k between 2 and 6");
+    b.run("insert into t values (5, 50)");
+    c.run("insert into t values (7, 70)");
+    Replays replays = production.finish("it");
+    assertThat(conflict(replays.requests.get(0), replays.requests.get(2))).isTrue();
+    assertThat(conflict(replays.requests.get(0), replays.requests.get(4))).isFalse();
+    assertNeeds(replays, StampsTest::withoutReadStamps);
+  }
+
+  @Test
+  void anotherCommitCanFallInsideAnAutocommitWrite() {
+    CompletableFuture<Done> held = production.view(0).commits.holdCalls();
+    CompletableFuture<WireClient.Reply> slow =
+        a.wire.query("update t set v = v + 1 where k <= 2 and v < 15");
+    production.settle();
+    b.run("update t set v = 5 where k = 2");
+    b.run("select v from t where k = 1");
+    held.complete(Done.DONE);
+    assertThat(sim.await(slow).tags()).containsExactly("UPDATE 1");
+    Replays replays = production.finish("it");
+    assertThat(replays.outline()).isEqualTo("[WRITE [WRITE COMMIT] [READ] COMMIT]");
+    replays.assertConsistent();
+  }
+
+  @Test
+  void aSchemaChangeIsACommitOnTheWholeTable() {
+    assertThat(a.attempt("select * from fresh").sqlState()).isEqualTo("42P01");
+    b.run("create table fresh (k int primary key)");
+    assertThat(c.attempt("select missing from fresh").sqlState()).isEqualTo("42703");
+    a.run("begin; insert into t values (7, 70)");
+    b.run("truncate t");
+    assertThat(a.attempt("commit").sqlState()).isEqualTo("40001");
+    c.run("select v from t where k = 2");
+    b.run("drop table fresh");
+    assertThat(c.attempt("select missing from fresh").sqlState()).isEqualTo("42P01");
+    assertNeeds(production.finish("it"), StampsTest::withoutReadStamps);
+  }
+
+  @Test
+  void rowsOfATableWithoutAKeyComeBackTheSame() {
+    a.run("create table log (v int)");
+    a.run("begin; insert into log values (1), (1)");
+    b.run("insert into log values (1), (2)");
+    a.run("commit");
+    c.run("insert into log values (3)");
+    b.run("select v from log limit 2");
+    c.run("delete from log where v = 2");
+    production.finish("it").assertConsistent();
+  }
+
+  @Test
+  void theClockSequencesAndTheTimeZoneAreGivenBack() {
+    a.run("create table events (id serial primary key, at timestamptz default now())");
+    b.run("set timezone = 'Asia/Tokyo'");
+    for (Client client : List.of(a, b, c, b, a)) {
+      client.run(
+          "insert into events values (default, default), (default, default) returning id, at");
+      client.run("select nextval('events_id_seq'), current_timestamp");
+    }
+    assertThat(b.run("select now()").getFirst()).endsWith("+09");
+    production.finish("it").assertConsistent();
+  }
+
+  @Test
+  void plainStatementsHaveNoContext() {
+    a.run(
+        "begin; set application_name = 'x'; select v from t where k = 1; update t set v = 0;"
+            + " commit");
+    Replays replays = production.finish("it");
+    assertThat(replays.outline()).isEqualTo("[READ WRITE COMMIT]");
+    assertThat(replays.requests)
+        .allSatisfy(request -> assertThat(request.call().context()).isEmpty());
+    assertThat(replays.requests.getFirst().call().statement().text())
+        .isEqualTo("select v from t where k = $1");
+  }
+
+  @Test
+  void rowsAreAMultisetExceptAsFarAsOrderByDefinesTheirOrder() {
+    a.run("select v from t");
+    a.run("select v from t order by v");
+    a.run("select v from t order by v desc");
+    a.run("select v from t order by k * 0");
+    Replays replays = production.finish("it");
+    Replays.Verdict reversed =
+        replays.replay(0, "", store -> alter(store, "update t set v = 40 - v"));
+    assertThat(reversed.mismatches()).isEmpty();
+    assertThat(replays.requests.get(1).outcome().digest())
+        .isNotEqualTo(replays.requests.get(2).outcome().digest());
+  }
+
+  @Test
+  void aFailedStatementFailsAgainAndAbortsItsTransaction() {
+    b.run("insert into t values (4, 40)");
+    a.run("begin; update t set v = 0 where k = 1");
+    assertThat(a.attempt("insert into t values (4, 41)").sqlState()).isEqualTo("23505");
+    assertThat(a.attempt("select 1").sqlState()).isEqualTo("25P02");
+    assertThat(a.attempt("commit").tags()).containsExactly("ROLLBACK");
+    assertThat(c.attempt("insert into t values (4, 42)").sqlState()).isEqualTo("23505");
+    assertThat(c.attempt("selec 1").sqlState()).isEqualTo("42601");
+    b.run("delete from t where k = 4");
+    Replays replays = production.finish("it");
+    assertThat(replays.outline())
+        .isEqualTo("[WRITE COMMIT] [WRITE WRITE READ ROLLBACK] [WRITE] [READ] [WRITE COMMIT]");
+    replays.assertConsistent();
+  }
+
+  @Test
+  void aParseThatNeedsTheCatalogFailsAgain() {
+    var parse = new Frontend.Parse("s", "select v from fresh where k = $1", List.of());
+    a.run("begin; update t set v = 0 where k = 1");
+    assertThat(a.pipeline(parse).sqlState()).isEqualTo("42P01");
+    b.run("create table fresh (k int primary key, v int)");
+    a.run("commit");
+    assertThat(a.pipeline(parse).error()).isEmpty();
+    Replays replays = production.finish("it");
+    assertThat(replays.outline()).isEqualTo("[WRITE READ [WRITE ROLLBACK] COMMIT]");
+    replays.assertConsistent();
+  }
+
+  @Test
+  void aSnapshotThatAParseTookIsTheTransactions() {
+    a.run("begin");
+    a.pipeline(new Frontend.Parse("s", "select v from t where k = $1", List.of()));
+    b.run("update t set v = 11 where k = 1");
+    c.run("select 1");
+    assertThat(a.pipeline(WireClient.bind("", "s", 1), new Frontend.Execute("", 0)).rows())
+        .containsExactly("10");
+    production.finish("it").assertConsistent();
+  }
+
+  @Test
+  void anErrorOutsideAnyStatementAbortsTheReplayedTransactionToo() {
+    a.run("begin; update t set v = 0 where k = 1");
+    assertThat(a.pipeline(new Frontend.Execute("nothing", 0)).sqlState()).isEqualTo("34000");
+    assertThat(a.attempt("select 1").sqlState()).isEqualTo("25P02");
+    a.run("commit");
+    c.run("begin read only");
+    assertThat(c.attempt("delete from t").sqlState()).isEqualTo("25006");
+    assertThat(c.attempt("select 1").sqlState()).isEqualTo("25P02");
+    Replays replays = production.finish("it");
+    assertThat(replays.outline())
+        .isEqualTo("[WRITE AUXILIARY! READ ROLLBACK] [WRITE! READ ROLLBACK]");
+    replays.assertConsistent();
+  }
+
+  @Test
+  void aSlowUpdateThatWasCancelledHasNoEffectOnAFasterDatabase() {
+    CompletableFuture<Done> held = production.view(0).reads.holdAnswers();
+    CompletableFuture<WireClient.Reply> slow = a.wire.query("update t set v = 0");
+    production.settle();
+    production.cancel(0, a.wire.cancelRequest());
+    assertThat(sim.await(slow).sqlState()).isEqualTo("57014");
+    held.complete(Done.DONE);
+    assertThat(a.run("select sum(v) from t")).containsExactly("60");
+    Replays replays = production.finish("it");
+    assertThat(replays.outline()).isEqualTo("[WRITE!] [READ]");
+    replays.assertConsistent();
+    assertThat(production.view(0).openSnapshots).isZero();
+  }
+
+  @Test
+  void anUnreachableStoreIsNoResult() {
+    a.run("begin; update t set v = 0 where k = 1");
+    production.view(0).reads.calls = unreachable();
+    production.view(0).snapshots.calls = unreachable();
+    assertThat(a.attempt("select v from t where k = 2").sqlState()).isEqualTo("58000");
+    assertThat(c.attempt("select v from t where k = 2").sqlState()).isEqualTo("58000");
+    a.run("commit");
+    Replays replays = production.finish("it");
+    assertThat(replays.outline()).isEqualTo("[WRITE READ! [READ!] ROLLBACK]");
+    replays.assertConsistent();
+  }
+
+  @Test
+  void aDroppedClientRollsBack() {
+    a.run("begin; update t set v = 0 where k = 1");
+    a.drop();
+    b.run("select v from t where k = 1");
+    Replays replays = production.finish("it");
+    assertThat(replays.outline()).isEqualTo("[WRITE ROLLBACK] [READ]");
+    replays.assertConsistent();
+    assertThat(production.view(0).openSnapshots).isZero();
+  }
+
+  @Test
+  void aClientThatDropsDuringItsCommitHasCommitted() {
+    CompletableFuture<Done> held = production.view(0).commits.holdAnswers();
+    a.wire.query("begin; update t set v = 0 where k = 1; commit; begin; delete from t");
+    production.settle();
+    a.drop();
+    held.complete(Done.DONE);
+    assertThat(b.run("select v from t where k = 1")).containsExactly("0");
+    Replays replays = production.finish("it");
+    assertThat(replays.outline()).isEqualTo("[WRITE COMMIT] [READ]");
+    replays.assertConsistent();
+    assertThat(production.view(0).openSnapshots).isZero();
+  }
+
+  @Test
+  void aCommitOfUnknownOutcomeIsAGap() {
+    production.view(0).commits.answers = unreachable();
+    assertThat(a.attempt("update t set v = 0").sqlState()).isEqualTo("40003");
+    assertThat(production.stop("it").gaps())
+        .singleElement()
+        .extracting(Gap::cause)
+        .asString()
+        .contains("whether a commit took effect");
+  }
+
+  @Test
+  void aCopyIsReplayedInPiecesAndAnAbandonedOneIsNot() {
+    String rows =
+        IntStream.range(0, 60_000)
+            .mapToObj(k -> k + "\t" + (k % 2 == 0 ? "\\N" : k) + "\n")
+            .collect(Collectors.joining());
+    assertThat(copy(a, rows, Frontend.Signal.COPY_DONE).tags()).containsExactly("COPY 60000");
+    assertThat(b.run("select count(*), count(v) from u")).containsExactly("60000|30000");
+    assertThat(copy(b, "-1\t1\n", new Frontend.CopyFail("no more")).sqlState()).isEqualTo("57014");
+    assertThat(copy(b, "-2\t1\n" + rows, Frontend.Signal.COPY_DONE).sqlState()).isEqualTo("23505");
+    assertThat(c.run("select count(*) from u")).containsExactly("60000");
+    Replays replays = production.finish("it");
+    assertThat(replays.outline())
+        .startsWith("[AUXILIARY AUXILIARY WRITE COMMIT] [READ] [WRITE!] [");
+    assertThat(replays.requests)
+        .allSatisfy(
+            request -> {
+              assertThat(request.touches().size()).isLessThanOrEqualTo(Footprint.MAX_TOUCHES);
+              assertThat(request.call().context().length).isLessThan(Context.PIECE_BYTES + 100);
+            });
+    replays.assertConsistent(4);
+  }
+
+  @Test
+  void aRegressionThatChangesHowStatementsEndStillGivesEveryStepAnOutcome() {
+    a.run("begin; insert into t values (4, 40); select v from t where k = 4; commit");
+    assertThat(b.attempt("begin; insert into t values (1, 0)").sqlState()).isEqualTo("23505");
+    b.attempt("delete from t");
+    b.run("commit");
+    Replays.Verdict verdict =
+        production
+            .finish("it")
+            .replay(0, "", store -> alter(store, "update t set k = 4, v = 40 where k = 1"));
+    assertThat(verdict.mismatches())
+        .containsExactlyInAnyOrder(
+            "1 insert into t values ($1, $2): 23505/0, not /1",
+            "2 select v from t where k = $1: 25P02/0, not /1",
+            "3 COMMIT: 25P02/0, not /0",
+            "4 insert into t values ($1, $2): /1, not 23505/0",
+            "5 delete from t: /4, not 25P02/0");
+    assertThat(verdict.differentTables()).containsExactly("t");
+  }
+
+  /** Sends the data in messages that end in the middle of rows. */
+  private WireClient.Reply copy(Client client, String rows, Frontend end) {
+    assertThat(client.attempt("copy u from stdin").types()).isEqualTo("G");
+    byte[] data = rows.getBytes(UTF_8);
+    for (int at = 0; at < data.length; at += 4099) {
+      client.wire.wire.send(
+          new Frontend.CopyData(Arrays.copyOfRange(data, at, Math.min(data.length, at + 4099))));
+    }
+    return sim.await(client.wire.send(end));
+  }
+
+  private void alter(MemoryStore store, String sql) {
+    Clock clock = Clock.of(production.env);
+    Session session =
+        new Sessions(store, clock, new Recordings(new Incarnation("other", 0), clock, _ -> null))
+            .open(1, Settings.DEFAULTS);
+    sim.await(
+        session
+            .execute(Statement.plain(sql), List.of(), new Digest())
+            .thenCompose(_ -> session.sync()));
+  }
+
+  /**
+   * The replay is consistent, and with weaker stamps it is not: so the history does hold its trap.
+   */
+  private static void assertNeeds(Replays replays, Function<Request, List<Touch>> weaker) {
+    replays.assertConsistent();
+    replays.restamp(weaker);
+    assertThat(
+            IntStream.range(0, 100)
+                .anyMatch(order -> !replays.replay(2L * order, "", _ -> {}).consistent()))
+        .isTrue();
+  }
+
+  private static List<Touch> withoutReadStamps(Request request) {
+    return request.kind() == Request.Kind.READ ? List.of() : request.touches();
+  }
+
+  private static CompletableFuture<Done> unreachable() {
+    return failedFuture(Failure.unreachable("no answer in time"));
+  }
+}

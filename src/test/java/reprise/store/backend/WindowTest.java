@@ -1,0 +1,285 @@
+package reprise.store.backend;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import reprise.capture.Gap;
+import reprise.capture.Manifest;
+import reprise.gateway.Drain;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.model.Request;
+import reprise.pgwire.Frontend;
+import reprise.pgwire.WireClient;
+import reprise.runtime.Progress;
+import reprise.runtime.RpcClient;
+import reprise.sim.Simulation;
+import reprise.store.backend.Production.Client;
+import reprise.store.kv.MemoryStore;
+
+/** Captures that start and stop under load, and gateways that come and go meanwhile. */
+class WindowTest {
+  private final Production production = new Production(2);
+  private final Simulation sim = production.sim;
+  private final Client a = production.client(0);
+  private final Client b = production.client(1);
+
+  WindowTest() {
+    a.run("create table t (k int primary key, v int); insert into t values (1, 10), (2, 20)");
+  }
+
+  @Test
+  void anEmptyCaptureReplays() {
+    production.start("it");
+    Replays replays = production.finish("it");
+    assertThat(replays.requests).isEmpty();
+    replays.assertConsistent(2);
+  }
+
+  @Test
+  void aSessionThatSetPreparedBeganAndWroteBeforeTheStartGoesOn() {
+    a.run("set timezone = 'Europe/Paris'");
+    a.pipeline(new Frontend.Parse("s", "select v, now() from t where k = $1", List.of()));
+    a.run("begin; update t set v = v + 1 where k = 1");
+    b.run("update t set v = 21 where k = 2");
+    production.start("it");
+    b.run("select v from t where k = 1");
+    assertThat(a.run("update t set v = v + 1 where k = 1; select v from t where k = 2; commit"))
+        .containsExactly("20");
+    assertThat(b.run("select v from t where k = 1")).containsExactly("12");
+    assertThat(a.pipeline(WireClient.bind("", "s", 1), new Frontend.Execute("", 0)).rows())
+        .singleElement()
+        .asString()
+        .matches("12\\|.*\\+0[12]");
+    Replays replays = production.finish("it");
+    assertThat(replays.outline()).isEqualTo("[READ] [COMMIT] [READ] [READ]");
+    replays.assertConsistent();
+  }
+
+  @Test
+  void aTransactionOpenAtTheStartLeavesNothingUnlessItCommits() {
+    Client c = production.client(0);
+    a.run("begin; update t set v = 0 where k = 1");
+    c.run("begin; update t set v = 0 where k = 2");
+    production.start("it");
+    b.run("update t set v = 1 where k = 1");
+    assertThat(a.attempt("commit").sqlState()).isEqualTo("40001");
+    c.run("rollback");
+    Replays replays = production.finish("it");
+    assertThat(replays.outline()).isEqualTo("[WRITE COMMIT]");
+    replays.assertConsistent();
+  }
+
+  @Test
+  void aLargeTransactionOpenAtTheStartComesInPiecesAndStillWinsItsConflict() {
+    a.run("begin; create table wide (k int primary key, v text); update t set v = 0 where k = 1");
+    for (int k = 0; k < 6; k++) {
+      a.run("insert into wide values (" + k + ", '" + "x".repeat(100_000) + "')");
+    }
+    production.start("it");
+    b.run("begin; update t set v = 1 where k = 1");
+    a.run("commit");
+    assertThat(b.attempt("commit").sqlState()).isEqualTo("40001");
+    assertThat(b.run("select count(*) from wide")).containsExactly("6");
+    Replays replays = production.finish("it");
+    assertThat(replays.outline()).isEqualTo("[WRITE [AUXILIARY AUXILIARY COMMIT] COMMIT] [READ]");
+    replays.assertConsistent();
+  }
+
+  @Test
+  void aTransactionOpenAtTheStopEndsInARollbackAndCommitsIntoTheNextCapture() {
+    production.start("first");
+    a.run("begin; update t set v = 0 where k = 1");
+    Replays first = production.finish("first");
+    production.start("second");
+    a.run("update t set v = 0 where k = 2; commit");
+    Replays second = production.finish("second");
+    assertThat(first.outline()).isEqualTo("[WRITE ROLLBACK]");
+    assertThat(second.outline()).isEqualTo("[COMMIT]");
+    first.assertConsistent();
+    second.assertConsistent();
+  }
+
+  @Test
+  void theSealWaitsForCommitsUnderWayOnEitherSideOfTheStop() {
+    production.start("it");
+    CompletableFuture<Done> answer = production.view(0).commits.holdAnswers();
+    CompletableFuture<Done> call = production.view(1).commits.holdCalls();
+    a.wire.query("update t set v = 0 where k = 1");
+    CompletableFuture<WireClient.Reply> late = b.wire.query("update t set v = 0 where k = 2");
+    production.settle();
+    CompletableFuture<Manifest> stopped = production.beginStop("it");
+    sim.runFor(Duration.ofSeconds(5));
+    assertThat(stopped).isNotDone();
+    answer.complete(Done.DONE);
+    call.complete(Done.DONE);
+    var replays = new Replays(production, sim.await(stopped));
+    assertThat(sim.await(late).tags()).containsExactly("UPDATE 1");
+    assertThat(replays.requests)
+        .extracting(Request::kind)
+        .containsExactlyInAnyOrder(
+            Request.Kind.WRITE, Request.Kind.WRITE, Request.Kind.COMMIT, Request.Kind.ROLLBACK);
+    replays.assertConsistent();
+  }
+
+  @Test
+  void aLostCommitThatMayReachALaterWindowIsAGapThereToo() {
+    production.view(0).commits.answers = failedFuture(Failure.unreachable("no answer in time"));
+    assertThat(a.attempt("update t set v = 0").sqlState()).isEqualTo("40003");
+    production.start("soon");
+    a.run("select 1");
+    assertThat(production.stop("soon").state()).isEqualTo(Manifest.State.GAP);
+
+    sim.runFor(Duration.ofMinutes(2));
+    a.run("select 1");
+    production.start("later");
+    a.run("select 1");
+    assertThat(production.stop("later").state()).isEqualTo(Manifest.State.COMPLETE);
+  }
+
+  @Test
+  void aGatewayThatRestartedIsAGapEvenIfItServedOnlyReads() {
+    production.start("it");
+    b.run("select v from t");
+    production.machine(1).restart();
+    production.awaitGateways();
+    production.client(1).run("select v from t");
+    assertThat(production.stop("it").gaps())
+        .singleElement()
+        .extracting(Gap::cause)
+        .asString()
+        .contains("production-gateway-2");
+  }
+
+  @Test
+  void aDeadGatewayIsAGapOnlyIfItServedInTheWindow() {
+    production.start("served");
+    b.run("select v from t");
+    production.machine(1).losePower();
+    assertThat(production.stop("served").state()).isEqualTo(Manifest.State.GAP);
+    production.start("absent");
+    a.run("select v from t");
+    production.finish("absent").assertConsistent(1);
+  }
+
+  @Test
+  void aGatewayThatIsPausedAtTheStopGetsTimeToAnswer() {
+    production.start("it");
+    b.run("update t set v = 0");
+    production.machine(1).pause();
+    sim.after(Duration.ofSeconds(20), production.machine(1)::resume);
+    production.finish("it").assertConsistent(1);
+  }
+
+  @Test
+  void aDrainedGatewayLeavesNoGapAndItsNextLifeHasOtherSessionIds() {
+    production.start("it");
+    b.run("begin; update t set v = 0 where k = 1");
+
+    assertThat(drain()).isEqualTo(new Drain(1, false));
+    assertThat(sim.await(production.connect(1)).greeting().sqlState()).isEqualTo("57P03");
+    b.run("commit");
+    b.drop();
+    assertThat(drain()).isEqualTo(new Drain(0, true));
+    production.machine(1).restart();
+    production.awaitGateways();
+    Client later = production.client(1);
+    later.run("select v from t");
+    later.drop();
+    assertThat(drain().sessions()).isZero();
+    production.settle();
+    production.machine(1).kill();
+
+    Duration before = sim.elapsed();
+    Replays replays = production.finish("it");
+    assertThat(sim.elapsed().minus(before)).isLessThan(Duration.ofSeconds(5));
+    assertThat(replays.requests.stream().map(Request::session).distinct()).hasSize(2);
+    replays.assertConsistent();
+  }
+
+  @Test
+  void aDrainedGatewayThatOnlyParsedInTheWindowSealsToo() {
+    production.start("it");
+    b.pipeline(new Frontend.Parse("s", "select v from t", List.of()));
+    b.drop();
+    assertThat(drain()).isEqualTo(new Drain(0, false));
+    production.settle();
+    assertThat(drain()).isEqualTo(new Drain(0, true));
+    production.machine(1).kill();
+    assertThat(production.finish("it").requests).isEmpty();
+  }
+
+  @Test
+  void aGatewayWithAWrongClockStillTimesRequestsFromTheStart() {
+    b.run("select 1");
+    production.machine(1).jumpClock(Duration.ofDays(1));
+    production.start("it");
+    b.run("select 1");
+    production.machine(1).jumpClock(Duration.ofDays(-2));
+    sim.runFor(Duration.ofSeconds(10));
+    b.run("select 1");
+    List<Request> requests = production.finish("it").requests;
+    assertThat(requests.getFirst().startMicros()).isLessThan(1_000_000);
+    assertThat(requests.getLast().startMicros()).isBetween(10_000_000L, 11_000_000L);
+  }
+
+  @Test
+  void aGatewayWhoseClockIsDecadesAheadStillKeepsTheOrder() {
+    production.machine(1).jumpClock(Duration.ofDays(365 * 57));
+    production.start("it");
+    b.run("update t set v = 0");
+    b.run("select v from t");
+    Replays replays = production.finish("it");
+    assertThat(replays.outline()).isEqualTo("[WRITE COMMIT] [READ]");
+    replays.assertConsistent(2);
+  }
+
+  @Test
+  void stoppingAgainGivesTheSameClosing() {
+    production.start("it");
+    a.run("update t set v = 0");
+    Manifest capture = production.stop("it");
+    assertThat(sim.await(production.source.stop(capture.folder(), capture.opening())))
+        .isEqualTo(capture.closing());
+  }
+
+  @Test
+  void aBaseOfManyPartsComesBackWhole() {
+    a.run("create table wide (k int primary key, v text); create table empty (k int)");
+    for (int k = 0; k < 200; k++) {
+      a.run("insert into wide values (" + k + ", '" + "x".repeat(50_000) + "')");
+    }
+    production.start("it");
+    a.run("select count(*) from empty");
+    Replays replays = production.finish("it");
+    assertThat(replays.capture.opening().baseParts()).isGreaterThan(1);
+    assertThat(replays.capture.opening().digests().tables()).containsOnlyKeys("t", "wide");
+    replays.assertConsistent(1);
+  }
+
+  @Test
+  void replayRefusesProductionAndADatabaseThatIsNotTheBase() {
+    production.start("it");
+    Manifest capture = production.stop("it");
+    var itself = new TestStore(production.env, production.store, production.captures);
+    assertThatThrownBy(() -> sim.await(itself.restore(capture, Progress.NONE)))
+        .hasMessageContaining("is the production database");
+    assertThatThrownBy(() -> sim.await(itself.checkReady(capture)))
+        .matches(error -> Failure.is(Failure.Kind.REFUSED, error));
+    assertThat(a.run("select count(*) from t")).containsExactly("2");
+
+    var empty = new TestStore(production.env, new MemoryStore("test"), production.captures);
+    assertThatThrownBy(() -> sim.await(empty.checkReady(capture)))
+        .hasMessageContaining("the rows of t differ");
+  }
+
+  private Drain drain() {
+    var control = new RpcClient(production.env, production.gateways.get(1).control());
+    return sim.await(control.call(Drain.METHOD, Done.DONE, Duration.ofSeconds(5)));
+  }
+}
