@@ -3,7 +3,7 @@
 @param Result result
 @param Result other
 <div class="result ${side}">
-  <h4>${side} <span>${result.summary()}@if(!result.rows().isEmpty() && result.rows().size() < result.rowCount()), first ${result.rows().size()} shown@endif</span></h4>
+  <h4>${side} <span>${result.summary()}@if(!result.rows().isEmpty() && result.rows().size() < result.rowCount()), ${result.rows().size()} shown@endif</span></h4>
   <table>
     @for(int row = 0; row < result.rows().size(); row++)
       <tr>

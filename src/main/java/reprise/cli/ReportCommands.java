@@ -54,7 +54,7 @@ final class ReportCommands {
       return reports(context)
           .mismatches(
               run, !noValues, line -> context.out().print(json.writeValueAsString(line) + "\n"))
-          .thenApply(_ -> new Reply(0, "", ""));
+          .thenApply(_ -> Reply.STREAMED);
     }
   }
 

@@ -1,10 +1,148 @@
 package reprise.cli;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import reprise.host.deploy.PostgresUrl;
+import reprise.model.Failure;
+import reprise.report.Speed.Latency;
+import reprise.report.Words;
+import reprise.vault.Vaults;
+import reprise.workload.Generator;
+import reprise.workload.LiveLoad;
+import reprise.workload.Mix;
+import reprise.workload.Workload;
 
-/** The top-level commands of one area. */
+/** The commands that run a built-in workload. */
 final class WorkloadCommands {
-  static final List<Class<?>> ALL = List.of();
+  static final List<Class<?>> ALL = List.of(Generate.class, Load.class);
 
   private WorkloadCommands() {}
+
+  static final class WorkloadOptions {
+    @Option(
+        names = "--workload",
+        paramLabel = "W",
+        required = true,
+        description =
+            "hot-row, hot-write or hot-table; or scan-heavy, long-transactions, session-churn,"
+                + " commit-storm or big-rows.")
+    String name;
+
+    @Option(names = "--seed", paramLabel = "S", description = "Default: ${DEFAULT-VALUE}.")
+    long seed = 1;
+
+    @Option(names = "--sessions", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+    int sessions = Workload.SESSIONS;
+
+    @Option(names = "--tables", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+    int tables = Workload.TABLES;
+
+    @Option(
+        names = "--rows",
+        paramLabel = "N",
+        description = "In each table. Default: 25000, or 250 for big-rows.")
+    @Nullable Integer rows;
+
+    @Option(
+        names = "--rate",
+        paramLabel = "R",
+        description = "Requests a second. Default: ${DEFAULT-VALUE}.")
+    double rate = Workload.RATE;
+
+    Workload workload() {
+      Mix mix = Mix.named(name);
+      return new Workload(
+          mix, sessions, tables, rows == null ? mix.defaultRows() : rows, rate, seed);
+    }
+  }
+
+  @Command(name = "generate", description = "Make a capture of a workload, in virtual time.")
+  static final class Generate extends ClusterCommand {
+    @Parameters(paramLabel = "NAME", description = "The new capture's name.")
+    String name;
+
+    @Option(names = "--requests", paramLabel = "N", required = true, description = "How many.")
+    long requests;
+
+    @Mixin WorkloadOptions options;
+
+    @Override
+    CompletableFuture<Reply> run(Context context) {
+      if (requests < 0) {
+        throw Failure.badInput("--requests must not be negative");
+      }
+      return Generator.generate(
+              context.env(),
+              Vaults.connect(context.env(), context.cluster()),
+              name,
+              options.workload(),
+              requests,
+              context.progress())
+          .thenApply(made -> new Reply(0, CaptureText.json(made), CaptureText.details(made)));
+    }
+  }
+
+  @Command(name = "load", description = "Run a workload over real connections.")
+  static final class Load extends BaseCommand {
+    @Option(
+        names = "--url",
+        paramLabel = "URL",
+        required = true,
+        description = "A gateway or a PostgreSQL server. Repeat it for several gateways.")
+    List<String> urls;
+
+    @Option(names = "--seconds", paramLabel = "N", required = true, description = "How long.")
+    int seconds;
+
+    @Option(names = "--init", description = "First create and fill the tables.")
+    boolean init;
+
+    @Mixin WorkloadOptions options;
+
+    @Override
+    Reply reply() {
+      if (seconds < 0) {
+        throw Failure.badInput("--seconds must not be negative");
+      }
+      List<PostgresUrl> servers =
+          urls.stream().map(url -> PostgresUrl.parse(url, "--url")).toList();
+      try (var progress = ProgressMeter.onStandardError()) {
+        var load = new LiveLoad(options.workload(), servers, progress);
+        if (init) {
+          load.initialise();
+        }
+        LiveLoad.Measured measured = load.run(Duration.ofSeconds(seconds));
+        return new Reply(0, measured, text(measured));
+      }
+    }
+
+    private static String text(LiveLoad.Measured measured) {
+      return String.format(
+          Locale.ROOT,
+          "%,d requests in %.1f s: %,.0f a second, with %,d lost conflicts.%nLatency:         %s%n"
+              + "Behind schedule: %s",
+          measured.requests(),
+          measured.seconds(),
+          measured.requestsPerSecond(),
+          measured.conflicts(),
+          text(measured.latency()),
+          text(measured.behindSchedule()));
+    }
+
+    private static String text(Latency latency) {
+      return "p50 %s, p99 %s, p99.9 %s, at most %s"
+          .formatted(
+              Words.duration((double) latency.p50Micros()),
+              Words.duration((double) latency.p99Micros()),
+              Words.duration((double) latency.p999Micros()),
+              Words.duration((double) latency.maxMicros()));
+    }
+  }
 }

@@ -45,8 +45,8 @@ public record Mismatch(
             .<@Nullable String>map(value -> value == null ? null : Words.cut(value, 200))
             .toList(),
         check,
-        expected.withFirstRows(EXAMPLE_ROWS),
-        actual == null ? null : actual.withFirstRows(EXAMPLE_ROWS),
+        expected.shortened(EXAMPLE_ROWS, actual),
+        actual == null ? null : actual.shortened(EXAMPLE_ROWS, expected),
         path,
         fromBase,
         cause,

@@ -1,5 +1,6 @@
 package reprise.report;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param sqlState the error's code, or null on success
  * @param message the error's message, or null on success and when values are left out
  * @param rowCount rows returned, or affected by a statement that returns none
- * @param rows the first rows, as far as they were kept; null is SQL's NULL
+ * @param rows some or all of them; null is SQL's NULL
  */
 public record Result(
     @Nullable String sqlState,
@@ -25,8 +26,16 @@ public record Result(
     return Words.visible("error " + sqlState + (message == null ? "" : ": " + message));
   }
 
-  Result withFirstRows(int limit) {
+  /** With at most that many rows: if there are more, those that the other result lacks. */
+  Result shortened(int limit, @Nullable Result other) {
+    if (rows.size() <= limit) {
+      return this;
+    }
+    var kept = new ArrayList<>(rows);
+    if (other != null && !other.rows.containsAll(rows)) {
+      kept.removeAll(other.rows);
+    }
     return new Result(
-        sqlState, message, rowCount, List.copyOf(rows.subList(0, Math.min(limit, rows.size()))));
+        sqlState, message, rowCount, List.copyOf(kept.subList(0, Math.min(limit, kept.size()))));
   }
 }

@@ -128,9 +128,9 @@ public final class TerminalText {
     if (!mismatch.parameters().isEmpty()) {
       line(out, "  with:     %s", row(mismatch.parameters(), width));
     }
-    result(out, "expected:", mismatch.expected(), rows, width);
+    result(out, "expected:", mismatch.expected().shortened(rows, mismatch.actual()), width);
     if (mismatch.actual() != null) {
-      result(out, "actual:  ", mismatch.actual(), rows, width);
+      result(out, "actual:  ", mismatch.actual().shortened(rows, mismatch.expected()), width);
     }
     return out;
   }
@@ -147,14 +147,14 @@ public final class TerminalText {
     };
   }
 
-  private static void result(StringBuilder out, String name, Result result, int rows, int width) {
-    List<List<@Nullable String>> shown = result.withFirstRows(rows).rows();
+  private static void result(StringBuilder out, String name, Result result, int width) {
+    List<List<@Nullable String>> shown = result.rows();
     line(
         out,
         "  %s %s%s",
         name,
         Words.cut(result.summary(), width),
-        shown.isEmpty() || shown.size() == result.rowCount() ? "" : ", starting with");
+        shown.isEmpty() || shown.size() == result.rowCount() ? "" : ", among them");
     for (List<@Nullable String> row : shown) {
       line(out, "            %s", row(row, width));
     }

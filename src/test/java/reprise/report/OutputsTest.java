@@ -143,6 +143,14 @@ class OutputsTest {
     assertThat(TerminalText.of(mismatch)).contains("15  session 5");
   }
 
+  @Test
+  void aShortenedResultKeepsTheRowsThatDiffer() {
+    var expected = new Result(null, null, 3, List.of(List.of("a"), List.of("b"), List.of("c")));
+    var actual = new Result(null, null, 3, List.of(List.of("a"), List.of("b"), List.of("x")));
+    assertThat(expected.shortened(2, actual).rows()).containsExactly(List.of("c"));
+    assertThat(expected.shortened(2, expected).rows()).containsExactly(List.of("a"), List.of("b"));
+  }
+
   private static Element parse(String xml) throws Exception {
     return DocumentBuilderFactory.newInstance()
         .newDocumentBuilder()

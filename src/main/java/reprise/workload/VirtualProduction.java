@@ -1,0 +1,184 @@
+package reprise.workload;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import reprise.gateway.Incarnation;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.model.Hashes;
+import reprise.model.Request;
+import reprise.model.Statement;
+import reprise.pgtypes.SqlError;
+import reprise.runtime.Futures;
+import reprise.store.backend.Clock;
+import reprise.store.backend.Recordings;
+import reprise.store.backend.Session;
+import reprise.store.backend.Sessions;
+import reprise.store.backend.Tape;
+import reprise.store.kv.MemoryStore;
+import reprise.store.sql.RowSink;
+import reprise.store.sql.Settings;
+
+/**
+ * A workload's clients on a gateway and a store in memory, in virtual time. Requests take no time.
+ * One thread at a time may use it.
+ */
+final class VirtualProduction {
+  static final Incarnation GATEWAY = new Incarnation("generator", 0);
+
+  private static final Statement BEGIN = Statement.plain("BEGIN");
+
+  final MemoryStore store = new MemoryStore(GATEWAY.name());
+
+  private final Application application;
+  private final Sessions sessions;
+  private final PriorityQueue<Seat> seats = new PriorityQueue<>();
+  private final RowDigest rows = new RowDigest();
+  private List<Request> stamped = new ArrayList<>();
+  private long now;
+  private long sessionsOpened;
+  private long undrawnRequests;
+
+  VirtualProduction(Application application, long requests) {
+    this.application = application;
+    undrawnRequests = requests;
+    var clock = new Clock(() -> now, () -> now);
+    sessions = new Sessions(store, clock, new Recordings(GATEWAY, clock, _ -> new Collector()));
+    for (int number = 0; number < application.workload.sessions(); number++) {
+      seats.add(new Seat(number));
+    }
+  }
+
+  /** Creates and fills a table. */
+  Done load(Table table) {
+    Session loader = sessions.open(0, Settings.DEFAULTS);
+    table
+        .loading()
+        .forEach(
+            query -> {
+              execute(loader, query);
+              loader.sync().join();
+            });
+    return Done.DONE;
+  }
+
+  /** Runs until about that many more requests are stamped. Empty once all have been. */
+  List<Request> advance(int requests) {
+    stamped = new ArrayList<>(requests + 2);
+    while (stamped.size() < requests && !seats.isEmpty()) {
+      Seat seat = seats.remove();
+      now = seat.due;
+      if (seat.inTransaction || undrawnRequests > 0) {
+        seat.due += seat.step();
+        seats.add(seat);
+      }
+    }
+    return stamped;
+  }
+
+  long micros() {
+    return now;
+  }
+
+  private long execute(Session session, Query query) {
+    var arguments = new ArrayList<byte @Nullable []>(query.arguments().size());
+    for (Object argument : query.arguments()) {
+      arguments.add(argument.toString().getBytes(UTF_8));
+    }
+    rows.digest = 0;
+    return session.execute(query.statement(), arguments, rows).join().rowCount();
+  }
+
+  /** A client, its session, and when it acts next. */
+  private final class Seat implements Comparable<Seat> {
+    final int number;
+    final Client client;
+    Session session = connect();
+    boolean inTransaction;
+    long due;
+
+    Seat(int number) {
+      this.number = number;
+      client = new Client(application, number);
+      due = client.thinkMicros();
+    }
+
+    /** Sends one request, and returns the pause before the next. */
+    long step() {
+      if (!inTransaction) {
+        undrawnRequests -= client.begin(undrawnRequests);
+        inTransaction = true;
+        if (!client.autocommit()) {
+          session.execute(BEGIN, List.of(), rows).join();
+        }
+      }
+      if (!client.hasNext()) {
+        return end(session.execute(Statement.COMMIT, List.of(), rows));
+      }
+      long rowCount = execute(session, client.next());
+      client.answered(rowCount, rows.digest);
+      return client.autocommit() ? end(session.sync()) : client.stepMicros();
+    }
+
+    private long end(CompletableFuture<?> commit) {
+      boolean lost =
+          commit.isCompletedExceptionally()
+              && commit.exceptionNow() instanceof SqlError error
+              && error.sqlState.equals(SqlError.SERIALIZATION_FAILURE);
+      if (!lost) {
+        commit.join();
+      }
+      client.ended(!lost);
+      inTransaction = false;
+      if (client.reconnects()) {
+        session.close();
+        session = connect();
+      }
+      return client.thinkMicros();
+    }
+
+    @Override
+    public int compareTo(Seat other) {
+      return due != other.due ? Long.compare(due, other.due) : number - other.number;
+    }
+  }
+
+  private Session connect() {
+    return sessions.open(++sessionsOpened, Settings.DEFAULTS);
+  }
+
+  private final class Collector implements Tape {
+    @Override
+    public void append(Request request) {
+      stamped.add(request);
+    }
+
+    @Override
+    public void markGap(Instant since, String cause) {
+      throw Failure.failed("the generated capture has a gap: " + cause);
+    }
+
+    @Override
+    public CompletableFuture<Done> seal() {
+      return Futures.done();
+    }
+  }
+
+  private static final class RowDigest implements RowSink {
+    long digest;
+
+    @Override
+    public void row(byte[] body, int offset, int length) {
+      digest += Hashes.of(body, offset, length);
+    }
+
+    @Override
+    public void sortKey(long hash) {}
+  }
+}
