@@ -17,7 +17,8 @@ public final class StepCursor implements Iterator<Step> {
 
   private final ByteReader page;
   private final StatementCache cache;
-  private final Statement[] statements;
+  private Statement[] statements = {};
+  private int requestsRead;
   private @Nullable ByteReader steps;
   private int remaining;
   private long position;
@@ -32,7 +33,6 @@ public final class StepCursor implements Iterator<Step> {
       throw Failure.refused("a page has format version " + version + ": plan the capture again");
     }
     remaining = page.smallVarint();
-    statements = new Statement[Math.min(remaining, page.smallVarint())];
   }
 
   /** The number of steps not yet returned. */
@@ -60,10 +60,7 @@ public final class StepCursor implements Iterator<Step> {
     session += in.signed();
     int pairs = head >> PageBuilder.HEAD_BITS;
     long[] predecessors = pairs == 0 ? NO_PREDECESSORS : new long[2 * pairs];
-    for (int i = 0; i < predecessors.length; i += 2) {
-      predecessors[i] = session + in.signed();
-      predecessors[i + 1] = position - in.signed();
-    }
+    Pairs.read(predecessors, 0, predecessors.length, session, position, in);
     boolean last = (head & PageBuilder.LAST_OF_SESSION) != 0;
     return new Step(
         position, session, predecessors, (head & PageBuilder.JOIN) != 0 ? null : work(in, last));
@@ -71,16 +68,21 @@ public final class StepCursor implements Iterator<Step> {
 
   private ByteReader inflate() {
     ByteReader in = Packing.unpack(page);
-    for (int i = 0; i < statements.length; i++) {
+    var distinct = new Statement[in.count()];
+    for (int i = 0; i < distinct.length; i++) {
       int length = in.smallVarint();
-      statements[i] = cache.get(in.array(), in.skip(length), length);
+      distinct[i] = cache.get(in.array(), in.skip(length), length);
+    }
+    statements = new Statement[in.count()];
+    for (int i = 0; i < statements.length; i++) {
+      statements[i] = distinct[in.smallVarint()];
     }
     return Packing.unpack(page);
   }
 
   private Step.Work work(ByteReader in, boolean lastOfSession) {
     int flags = in.int8();
-    Statement statement = statements[in.smallVarint()];
+    Statement statement = statements[requestsRead++];
     startMicros += in.signed();
     long digest = Flags.hasDigest(flags) ? in.int64() : 0;
     Call call = CallFormat.readCall(statement, in);

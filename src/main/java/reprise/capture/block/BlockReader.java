@@ -1,6 +1,7 @@
 package reprise.capture.block;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import reprise.capture.block.Block.Section;
 import reprise.model.ByteReader;
@@ -44,10 +45,21 @@ public final class BlockReader {
           "a block has format version " + version + ", and this release reads " + Block.VERSION);
     }
     count = in.smallVarint();
-    for (int i = 0; i < starts.length; i++) {
+    Arrays.fill(starts, bytes.length);
+    for (int i = 0; i < starts.length && in.hasMore(); i++) {
       starts[i] = in.position();
       Packing.skip(in);
     }
+  }
+
+  /** A smaller copy that serves {@link #heads}, {@link #tables} and {@link #stamps}. */
+  public BlockReader stampsOnly() {
+    return before(Section.READS);
+  }
+
+  /** A smaller copy that serves all but {@link #requests}. */
+  public BlockReader withoutSamples() {
+    return before(Section.SAMPLES);
   }
 
   public int count() {
@@ -152,6 +164,10 @@ public final class BlockReader {
               Flags.check(flags)));
     }
     return requests;
+  }
+
+  private BlockReader before(Section section) {
+    return new BlockReader(Arrays.copyOf(bytes, starts[section.ordinal()]));
   }
 
   private ByteReader section(Section section) {

@@ -17,6 +17,17 @@ public final class Packing implements AutoCloseable {
   private final ZstdCompressCtx zstd = new ZstdCompressCtx().setLevel(1);
   private byte[] scratch = CallFormat.NO_BYTES;
 
+  /** These sections, one after another. */
+  public static byte[] of(ByteWriter... sections) {
+    var out = new ByteWriter();
+    try (var packing = new Packing()) {
+      for (ByteWriter section : sections) {
+        packing.pack(section, out);
+      }
+    }
+    return out.toArray();
+  }
+
   public void pack(ByteWriter section, ByteWriter out) {
     int raw = section.size();
     int packed = raw;

@@ -43,8 +43,13 @@ public final class Touches {
     high = shape == WHOLE ? Long.MAX_VALUE : shape == RANGE ? low + in.varint() : low;
   }
 
-  public boolean isWholeTable() {
-    return low == Long.MIN_VALUE && high == Long.MAX_VALUE;
+  /** Passes over one request's count and touches, and returns the count. */
+  public int skipAll(ByteReader in) {
+    int count = in.count();
+    for (int i = 0; i < count; i++) {
+      read(in);
+    }
+    return count;
   }
 
   /** Reads {@code count} touches as objects. */

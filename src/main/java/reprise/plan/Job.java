@@ -1,0 +1,30 @@
+package reprise.plan;
+
+/**
+ * What all tasks of one plan share.
+ *
+ * @param capture the capture's vault folder
+ * @param folder the plan's vault folder
+ * @param parts how many tasks merge seams by object, and how many by session
+ * @param imported true for stamps that are taken as given, with no transactions to check
+ */
+record Job(
+    String capture,
+    String folder,
+    Chunks chunks,
+    int parts,
+    Plan.Granularity objects,
+    boolean imported) {
+  /** Where intermediate results are kept until the plan is finished. */
+  String workFolder() {
+    return PlanFolders.workOf(folder);
+  }
+
+  int partOfSession(long session) {
+    return Step.laneOf(session) * parts / Step.LANES;
+  }
+
+  int partOfObject(long access) {
+    return (int) (((access >>> 32) * parts) >>> 32);
+  }
+}

@@ -1,0 +1,22 @@
+package reprise.plan;
+
+import reprise.model.ByteReader;
+import reprise.model.ByteWriter;
+
+/** The stored form of a node's predecessors: (session, position) pairs, relative to the node's. */
+final class Pairs {
+  private Pairs() {}
+
+  static void write(long[] pairs, int from, int to, long session, long position, ByteWriter out) {
+    for (int i = from; i < to; i += 2) {
+      out.signed(pairs[i] - session).varint(position - pairs[i + 1]);
+    }
+  }
+
+  static void read(long[] pairs, int from, int to, long session, long position, ByteReader in) {
+    for (int i = from; i < to; i += 2) {
+      pairs[i] = session + in.signed();
+      pairs[i + 1] = position - in.varint();
+    }
+  }
+}

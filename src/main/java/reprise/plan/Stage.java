@@ -1,0 +1,25 @@
+package reprise.plan;
+
+/** The kinds of planning task, in order. Each needs all tasks of the stages before it. */
+enum Stage {
+  ORDER("ordering"),
+  SCAN("scanning chunks"),
+  OBJECTS("merging seams by object"),
+  SESSIONS("merging seams by session"),
+  LAYOUT("writing lanes");
+
+  final String activity;
+
+  Stage(String activity) {
+    this.activity = activity;
+  }
+
+  int tasks(Job job) {
+    return this == OBJECTS || this == SESSIONS ? job.parts() : job.chunks().count();
+  }
+
+  /** The key of what this stage's task {@code from} leaves for a later stage's task {@code to}. */
+  String key(int from, Stage reader, int to) {
+    return ordinal() + "." + from + "/" + reader.ordinal() + "." + to;
+  }
+}
