@@ -1,10 +1,174 @@
 package reprise.cli;
 
+import java.io.PrintWriter;
 import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import reprise.capture.Captures;
+import reprise.model.Failure;
+import reprise.plan.Plan;
+import reprise.plan.Planning;
+import reprise.plan.Plans;
+import reprise.runtime.Env;
+import reprise.vault.Vault;
+import reprise.vault.Vaults;
 
-/** The top-level commands of one area. */
+/** {@code reprise plan} and {@code reprise graph}. */
 final class PlanCommands {
-  static final List<Class<?>> ALL = List.of();
+  static final List<Class<?>> ALL = List.of(Build.class, Graph.class);
 
   private PlanCommands() {}
+
+  @Command(
+      name = "plan",
+      description = "Build a capture's plan, or build it again. A killed build is carried on.")
+  static final class Build extends ClusterCommand {
+    @Parameters(index = "0", paramLabel = "NAME", description = "The capture's name.")
+    String name;
+
+    @Option(
+        names = "--workers",
+        paramLabel = "N",
+        description = "Tasks at once over all planners (default: one for each of their cores).")
+    @Nullable Integer workers;
+
+    @Option(
+        names = "--chunks",
+        paramLabel = "N",
+        description = "Chunks to scan apart (default: one for every 900,000 requests).")
+    @Nullable Integer chunks;
+
+    @Option(
+        names = "--objects",
+        paramLabel = "row|table|database",
+        description = "What counts as one object (default: row).")
+    Plan.Granularity objects = Plan.Granularity.ROW;
+
+    record Summary(
+        String capture,
+        String digest,
+        long requests,
+        long edges,
+        long criticalPath,
+        double seconds,
+        int chunks,
+        Plan.Granularity objects) {}
+
+    @Override
+    CompletableFuture<Reply> run(Context context) {
+      var options =
+          new Planning.Options(count("--workers", workers), count("--chunks", chunks), objects);
+      Env env = context.env();
+      Vault vault = Vaults.connect(env, context.cluster());
+      long start = env.nanoTime();
+      return new Captures(env, vault)
+          .requireComplete(name)
+          .thenCompose(
+              capture ->
+                  Planning.build(
+                      env, context.cluster(), vault, capture, options, context.progress()))
+          .thenApply(plan -> summarize(plan, Math.round((env.nanoTime() - start) / 1e6) / 1e3));
+    }
+
+    private Reply summarize(Plan plan, double seconds) {
+      return new Reply(
+          0,
+          new Summary(
+              name,
+              plan.digest(),
+              plan.requests(),
+              plan.edges(),
+              plan.criticalPath(),
+              seconds,
+              plan.chunks(),
+              plan.objects()),
+          String.format(
+              Locale.ROOT,
+              """
+              Planned %s in %.1f s.
+                requests       %,d
+                edges          %,d
+                critical path  %,d
+                chunks         %,d
+                digest         %s
+              """,
+              name,
+              seconds,
+              plan.requests(),
+              plan.edges(),
+              plan.criticalPath(),
+              plan.chunks(),
+              plan.digest()));
+    }
+
+    private static int count(String option, @Nullable Integer given) {
+      if (given != null && given < 1) {
+        throw Failure.badInput(option + " must be at least 1, not " + given);
+      }
+      return given == null ? 0 : given;
+    }
+  }
+
+  @Command(
+      name = "graph",
+      description = {
+        "Print the plan's edges as FROM<tab>TO, sorted by TO and then FROM. Plans if needed.",
+        "Join nodes have IDs above the last request's. With --json, prints [[FROM, TO], ...]."
+      })
+  static final class Graph extends ClusterCommand {
+    @Parameters(index = "0", paramLabel = "NAME", description = "The capture's name.")
+    String name;
+
+    @Override
+    CompletableFuture<Reply> run(Context context) {
+      Env env = context.env();
+      Vault vault = Vaults.connect(env, context.cluster());
+      var printer = new EdgePrinter(context.out(), wantsJson());
+      return new Captures(env, vault)
+          .requireComplete(name)
+          .thenCompose(
+              capture ->
+                  Planning.findOrBuild(env, context.cluster(), vault, capture, context.progress()))
+          .thenCompose(plan -> new Plans(env, vault).edges(plan, printer))
+          .thenApply(_ -> printer.finish());
+    }
+  }
+
+  private static final class EdgePrinter implements Plans.EdgeConsumer {
+    private static final int BATCH_CHARS = 1 << 16;
+
+    private final PrintWriter out;
+    private final boolean json;
+    private final StringBuilder text = new StringBuilder();
+    private String separator = "";
+
+    EdgePrinter(PrintWriter out, boolean json) {
+      this.out = out;
+      this.json = json;
+      text.append(json ? "[" : "");
+    }
+
+    @Override
+    public void accept(long from, long to) {
+      if (json) {
+        text.append(separator).append('[').append(from).append(',').append(to).append(']');
+        separator = ",\n";
+      } else {
+        text.append(from).append('\t').append(to).append('\n');
+      }
+      if (text.length() >= BATCH_CHARS) {
+        out.append(text);
+        text.setLength(0);
+      }
+    }
+
+    BaseCommand.Reply finish() {
+      out.append(text).append(json ? "]\n" : "");
+      return BaseCommand.Reply.STREAMED;
+    }
+  }
 }

@@ -1,5 +1,6 @@
 package reprise.plan;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.List;
@@ -31,16 +32,25 @@ public final class Planning {
     public static final Options DEFAULT = new Options(0, 0, Plan.Granularity.ROW);
 
     public Options {
-      if (workers < 0 || chunks < 0 || chunks > MAX_CHUNKS) {
-        throw Failure.badInput(
-            workers < 0
-                ? "--workers must be at least 1"
-                : "--chunks must be from 1 to " + MAX_CHUNKS);
+      if (chunks > MAX_CHUNKS) {
+        throw Failure.badInput("--chunks must be at most " + MAX_CHUNKS + ", not " + chunks);
       }
     }
   }
 
   private Planning() {}
+
+  /** The capture's current plan, built with the default options if there is none. */
+  public static CompletableFuture<Plan> findOrBuild(
+      Env env, Cluster cluster, Vault vault, Manifest capture, Progress progress) {
+    return new Plans(env, vault)
+        .find(capture)
+        .thenCompose(
+            plan ->
+                plan.isPresent()
+                    ? completedFuture(plan.get())
+                    : build(env, cluster, vault, capture, Options.DEFAULT, progress));
+  }
 
   /**
    * Builds the plan, and makes it the capture's current one. It carries on from a build with the
@@ -48,9 +58,6 @@ public final class Planning {
    */
   public static CompletableFuture<Plan> build(
       Env env, Cluster cluster, Vault vault, Manifest capture, Options options, Progress progress) {
-    if (capture.state() != Manifest.State.COMPLETE) {
-      return failedFuture(Failure.refused("capture " + capture.name() + " is not complete"));
-    }
     List<Node> planners = cluster.nodes(Node.Role.PLANNER);
     if (planners.isEmpty()) {
       return failedFuture(Failure.badInput("the cluster has no planner"));

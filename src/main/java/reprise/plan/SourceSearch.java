@@ -53,7 +53,7 @@ final class SourceSearch {
     var survey = new HashMap<>(Map.of(Touch.EVERY_TABLE, Survey.COMMITTED, "", Survey.COMMITTED));
     for (Query query : queries) {
       for (Touch read : query.reads) {
-        int uses = Survey.COMMITTED | Survey.bitOf(read.mode(), read.low(), read.high());
+        int uses = Survey.COMMITTED | Survey.bitOf(Touch.Mode.READ, read.low(), read.high());
         survey.merge(read.table(), uses, (a, b) -> a | b);
       }
     }
@@ -121,7 +121,7 @@ final class SourceSearch {
   private void startAbove(long id) {
     for (; started < queries.size() && queries.get(started).before > id; started++) {
       Query query = queries.get(started);
-      int count = accesses(query.reads);
+      int count = accesses(query.reads.stream().map(Touch::asRead).toList());
       for (int i = 0; i < count; i++) {
         long object = ObjectMap.object(objects.access(i));
         byObject.computeIfAbsent(object, _ -> new ArrayList<>(2)).add(query);

@@ -160,9 +160,7 @@ final class Tracer {
    */
   private static SourceSearch.Query query(Case one) {
     Request request = one.request;
-    List<Touch> reads =
-        (request.reads().isEmpty() ? request.touches() : request.reads())
-            .stream().map(Touch::asRead).toList();
+    List<Touch> reads = request.reads().isEmpty() ? request.touches() : request.reads();
     Set<String> stamped = request.touches().stream().map(Touch::table).collect(toSet());
     boolean ownSnapshot =
         stamped.contains(Touch.EVERY_TABLE)
