@@ -65,7 +65,7 @@ public final class PageBuilder {
   /** Adds a step, with a range of (session, position) pairs. A request's work must follow. */
   void step(long newPosition, long newSession, int headBits, long[] pairs, int from, int to) {
     steps
-        .varint((long) (to - from) / 2 << HEAD_BITS | headBits)
+        .varint(((to - from) / 2L) << HEAD_BITS | headBits)
         .signed(newPosition - position)
         .signed(newSession - session);
     position = newPosition;
