@@ -61,7 +61,7 @@ final class Histories {
         new Call(Statement.plain("SELECT " + id % 11), List.of(argument), new byte[0]),
         stamp,
         reads,
-        new Outcome("", id % 3, id % 2 * Hashes.of(id, 0), argument, id % 100),
+        new Outcome("", id % 3, (id % 2) * Hashes.of(id, 0), argument, id % 100),
         Request.Check.EXACT);
   }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -34,7 +33,7 @@ final class Oracle {
   }
 
   void checkAll() {
-    assertThat(edges).isSortedAccordingTo(Comparator.comparing(Edge::to).thenComparing(Edge::from));
+    assertThat(edges).isSortedAccordingTo(Edge.LISTED);
     assertThat(new HashSet<>(edges)).as("distinct edges").hasSize(edges.size());
     everyEdgeObeysTheRule();
     everyOrderingIsImplied();

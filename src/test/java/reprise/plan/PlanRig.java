@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -31,7 +32,10 @@ import reprise.vault.Vaults;
 
 /** Planners in the simulator, on a vault in memory or on simulated recorders. */
 final class PlanRig {
-  record Edge(int from, int to) {}
+  record Edge(int from, int to) {
+    static final Comparator<Edge> LISTED =
+        Comparator.comparingInt(Edge::to).thenComparingInt(Edge::from);
+  }
 
   final Simulation sim;
   final Cluster cluster;

@@ -86,7 +86,8 @@ class PlannerPropertyTest {
   private static void checkLanes(
       Map<Integer, List<Step>> lanes, List<Request> history, List<Edge> edges) {
     var steps = new ArrayList<Step>();
-    Comparator<Step> order = Comparator.comparing(Step::position).thenComparing(Step::session);
+    Comparator<Step> order =
+        Comparator.comparingLong(Step::position).thenComparingLong(Step::session);
     lanes.forEach(
         (lane, ofLane) -> {
           assertThat(ofLane).isSortedAccordingTo(order);
@@ -112,7 +113,7 @@ class PlannerPropertyTest {
                 ids.get(List.of(step.session(), step.position()))));
       }
     }
-    found.sort(Comparator.comparing(Edge::to).thenComparing(Edge::from));
+    found.sort(Edge.LISTED);
     assertThat(found).isEqualTo(edges);
     assertThat(
             steps.stream().filter(step -> step.work() != null).map(step -> fields(step)).toList())
