@@ -61,7 +61,7 @@ record BasePart(List<Rows> runs) {
     }
     var runs = new ArrayList<Rows>();
     while (in.hasMore()) {
-      runs.add(new Rows(in.string(), Codecs.readList(in, () -> new Row(in.bytes(), in.bytes()))));
+      runs.add(new Rows(in.string(), in.list(Codecs.ROW)));
     }
     return new BasePart(runs);
   }

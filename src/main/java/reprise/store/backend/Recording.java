@@ -90,7 +90,7 @@ final class Recording {
       long arrived,
       Outcome outcome) {
     var encoded = new ByteWriter();
-    Codecs.writeWrites(changes, encoded);
+    encoded.value(changes, Codecs.WRITES);
     for (int from = 0; from < encoded.size(); from += Context.PIECE_BYTES) {
       int to = Math.min(encoded.size(), from + Context.PIECE_BYTES);
       boolean last = to == encoded.size();

@@ -163,7 +163,7 @@ public final class StoreReplay implements ReplayBackend {
       if (!work.closes()) {
         return completedFuture(Outcomes.done(0));
       }
-      WriteSet changes = Codecs.readWrites(new ByteReader(pieces.array(), 0, pieces.size()));
+      WriteSet changes = new ByteReader(pieces.array(), 0, pieces.size()).value(Codecs.WRITES);
       return commit(begin(null), changes, position, work);
     }
 

@@ -1,106 +1,162 @@
 package reprise.store.cluster;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
+import reprise.model.Failure;
 import reprise.model.TableDigests;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
+import reprise.runtime.Futures;
 import reprise.runtime.Node;
 import reprise.store.kv.CommitResult;
 import reprise.store.kv.Row;
+import reprise.store.kv.RowPage;
 import reprise.store.kv.Snapshot;
 import reprise.store.kv.Storage;
 import reprise.store.kv.StoreAdmin;
 import reprise.store.kv.Ticket;
+import reprise.store.kv.VersionedRows;
 import reprise.store.kv.WriteSet;
 
 /** One side's store, for one loop of a gateway or of the CLI. */
 public final class StoreClient implements Storage, StoreAdmin {
+  /** How long a call waits for a store that is away. */
+  static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  /** A commit or a load is one log entry, and leaves room there for others. */
+  private static final long MAX_WRITE_BYTES = 240 << 20;
+
+  private static final int LENGTH_BYTES_PER_ROW = 8;
+  private static final int ROWS_PER_DIGEST_STEP = 50_000;
+
+  private final SequencerClient sequencer;
+  private final ShardClient shards;
+  private final Slowdown slowdown;
+  private final int partitions;
+
   /** {@code incarnation} is a gateway's name on rosters, or empty for a client that is none. */
-  public StoreClient(Env env, Cluster cluster, Node.Side side, String incarnation) {}
+  public StoreClient(Env env, Cluster cluster, Node.Side side, String incarnation) {
+    Layout layout = Layout.of(cluster, side);
+    this.sequencer = new SequencerClient(env, layout, incarnation);
+    this.shards = new ShardClient(env, layout);
+    this.slowdown = new Slowdown(env);
+    this.partitions = layout.partitions().size();
+  }
 
   @Override
   public CompletableFuture<Snapshot> snapshot(@Nullable Ticket ticket) {
-    throw new UnsupportedOperationException("not built yet");
+    return ticket == null ? sequencer.snapshot(null) : slowdown.timed(sequencer.snapshot(ticket));
   }
 
   @Override
   public void release(Snapshot snapshot) {
-    throw new UnsupportedOperationException("not built yet");
+    sequencer.release(snapshot);
   }
 
   @Override
   public CompletableFuture<List<byte @Nullable []>> get(
       Snapshot snapshot, String table, List<byte[]> keys) {
-    throw new UnsupportedOperationException("not built yet");
+    return slowdown.apply(snapshot, table, shards.get(snapshot, table, keys));
   }
 
   @Override
   public CompletableFuture<List<Row>> scan(
       Snapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
-    throw new UnsupportedOperationException("not built yet");
+    return slowdown.apply(snapshot, table, shards.scan(snapshot, table, from, to, limit));
   }
 
   @Override
   public CompletableFuture<CommitResult> commit(
       Snapshot snapshot, WriteSet writes, @Nullable Ticket ticket) {
-    throw new UnsupportedOperationException("not built yet");
+    long bytes = 0;
+    for (WriteSet.TableWrites table : writes.tables()) {
+      for (WriteSet.Change change : table.changes()) {
+        byte[] value = change.value();
+        bytes += LENGTH_BYTES_PER_ROW + change.key().length + (value == null ? 0 : value.length);
+      }
+    }
+    return bytes > MAX_WRITE_BYTES
+        ? tooLarge()
+        : sequencer.commit(snapshot.timestamp(), writes, ticket);
   }
 
   @Override
   public CompletableFuture<Long> nextValues(String sequence, int count) {
-    throw new UnsupportedOperationException("not built yet");
+    return sequencer.call(SequencerCalls.NEXT_VALUES, new SequencerCalls.Reserve(sequence, count));
   }
 
   @Override
   public CompletableFuture<String> identity() {
-    throw new UnsupportedOperationException("not built yet");
+    return sequencer.call(SequencerCalls.IDENTITY, Done.DONE);
   }
 
   @Override
   public CompletableFuture<TableDigests> digests(Snapshot snapshot) {
-    throw new UnsupportedOperationException("not built yet");
+    var total = new TreeMap<String, TableDigests.Digest>();
+    return shards
+        .walk(
+            ShardCalls.DIGEST,
+            snapshot.timestamp(),
+            ROWS_PER_DIGEST_STEP,
+            partitions,
+            part -> {
+              VersionedRows.addUp(total, part);
+              return Futures.done();
+            })
+        .thenApply(_ -> new TableDigests(total));
   }
 
   @Override
   public CompletableFuture<Snapshot> openWindow(String folder) {
-    throw new UnsupportedOperationException("not built yet");
+    return sequencer.call(SequencerCalls.OPEN_WINDOW, folder);
   }
 
   @Override
   public CompletableFuture<ClosedWindow> closeWindow(String folder) {
-    throw new UnsupportedOperationException("not built yet");
+    return sequencer.call(SequencerCalls.CLOSE_WINDOW, folder);
   }
 
   @Override
   public CompletableFuture<Done> unpin(String folder) {
-    throw new UnsupportedOperationException("not built yet");
+    return sequencer.call(SequencerCalls.UNPIN, folder);
   }
 
   @Override
   public CompletableFuture<Done> reset() {
-    throw new UnsupportedOperationException("not built yet");
+    return sequencer.call(SequencerCalls.RESET, sequencer.newRequest());
   }
 
   @Override
   public CompletableFuture<Done> load(String table, List<Row> rows) {
-    throw new UnsupportedOperationException("not built yet");
+    RowPage page = RowPage.of(table, rows);
+    return page.packed().length > MAX_WRITE_BYTES
+        ? tooLarge()
+        : sequencer.call(SequencerCalls.LOAD, page);
   }
 
   @Override
   public CompletableFuture<Long> beginAttempt(String run, boolean first, String fault) {
-    throw new UnsupportedOperationException("not built yet");
+    var attempt = new SequencerCalls.Attempt(run, first, fault);
+    return sequencer.call(SequencerCalls.BEGIN_ATTEMPT, attempt);
   }
 
   @Override
   public CompletableFuture<Done> forgetBelow(long attempt, long position) {
-    throw new UnsupportedOperationException("not built yet");
+    return sequencer.call(SequencerCalls.FORGET_BELOW, new Ticket(attempt, position));
   }
 
   @Override
   public CompletableFuture<Long> endRun(String run) {
-    throw new UnsupportedOperationException("not built yet");
+    return sequencer.call(SequencerCalls.END_RUN, run);
+  }
+
+  private static <T> CompletableFuture<T> tooLarge() {
+    return CompletableFuture.failedFuture(
+        Failure.badInput(
+            "a transaction may write at most " + (MAX_WRITE_BYTES >> 20) + " MiB to the store"));
   }
 }

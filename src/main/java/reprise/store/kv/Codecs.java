@@ -1,13 +1,7 @@
 package reprise.store.kv;
 
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
-import reprise.model.ByteReader;
-import reprise.model.ByteWriter;
+import reprise.model.Codec;
 import reprise.store.kv.WriteSet.Change;
 import reprise.store.kv.WriteSet.Scope;
 import reprise.store.kv.WriteSet.TableWrites;
@@ -16,51 +10,35 @@ import reprise.store.kv.WriteSet.TableWrites;
 public final class Codecs {
   private static final List<Scope> SCOPES = List.of(Scope.values());
 
+  private static final Codec<Change> CHANGE =
+      new Codec<>(
+          (it, out) -> out.bytes(it.key()).nullableBytes(it.value()),
+          in -> new Change(in.bytes(), in.nullableBytes()));
+
+  private static final Codec<TableWrites> TABLE_WRITES =
+      new Codec<>(
+          (it, out) -> out.string(it.table()).int8(it.scope().ordinal()).list(it.changes(), CHANGE),
+          in -> new TableWrites(in.string(), SCOPES.get(in.int8()), in.list(CHANGE)));
+
+  public static final Codec<WriteSet> WRITES =
+      new Codec<>(
+          (it, out) -> out.list(it.tables(), TABLE_WRITES),
+          in -> new WriteSet(in.list(TABLE_WRITES)));
+
+  public static final Codec<Row> ROW =
+      new Codec<>(
+          (it, out) -> out.bytes(it.key()).bytes(it.value()),
+          in -> new Row(in.bytes(), in.bytes()));
+
+  public static final Codec<Window> WINDOW =
+      new Codec<>(
+          (it, out) -> out.varint(it.timestamp()).string(it.folder()).signed(it.wallMicros()),
+          in -> new Window(in.varint(), in.string(), in.signed()));
+
+  public static final Codec<RowPage> PAGE =
+      new Codec<>(
+          (it, out) -> out.string(it.table()).varint(it.clearedAt()).bytes(it.packed()),
+          in -> new RowPage(in.string(), in.varint(), in.bytes()));
+
   private Codecs() {}
-
-  public static <T extends @Nullable Object> void writeList(
-      Collection<T> items, ByteWriter out, Consumer<T> writeItem) {
-    out.varint(items.size());
-    items.forEach(writeItem);
-  }
-
-  public static <T extends @Nullable Object> List<T> readList(ByteReader in, Supplier<T> readItem) {
-    int count = in.count();
-    var items = new ArrayList<T>(count);
-    for (int i = 0; i < count; i++) {
-      items.add(readItem.get());
-    }
-    return items;
-  }
-
-  public static void writeWindow(Window window, ByteWriter out) {
-    out.varint(window.timestamp()).string(window.folder()).signed(window.wallMicros());
-  }
-
-  public static Window readWindow(ByteReader in) {
-    return new Window(in.varint(), in.string(), in.signed());
-  }
-
-  public static void writePage(RowPage page, ByteWriter out) {
-    out.string(page.table()).varint(page.clearedAt()).bytes(page.packed());
-  }
-
-  public static RowPage readPage(ByteReader in) {
-    return new RowPage(in.string(), in.varint(), in.bytes());
-  }
-
-  public static void writeWrites(WriteSet writes, ByteWriter out) {
-    out.varint(writes.tables().size());
-    for (TableWrites table : writes.tables()) {
-      out.string(table.table()).int8(table.scope().ordinal());
-      writeList(table.changes(), out, row -> out.bytes(row.key()).nullableBytes(row.value()));
-    }
-  }
-
-  public static WriteSet readWrites(ByteReader in) {
-    Supplier<Change> change = () -> new Change(in.bytes(), in.nullableBytes());
-    return new WriteSet(
-        readList(
-            in, () -> new TableWrites(in.string(), SCOPES.get(in.int8()), readList(in, change))));
-  }
 }

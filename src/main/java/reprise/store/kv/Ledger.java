@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
+import reprise.model.Codec;
 import reprise.model.Failure;
 import reprise.store.kv.Run.Answer;
 import reprise.store.kv.Run.Kind;
@@ -27,6 +28,7 @@ public final class Ledger {
   private String identity = "";
   private long timestamp;
   private long lastReset;
+  private long bulkBytes;
   private long oldestWriter;
   private Retention retention = Retention.EVERYTHING;
   private long attempt;
@@ -172,6 +174,7 @@ public final class Ledger {
       return;
     }
     lastReset = request;
+    bulkBytes = 0;
     oldestWriter = ++timestamp;
     retention = new Retention(timestamp, false);
     attemptLive = false;
@@ -220,15 +223,35 @@ public final class Ledger {
     }
   }
 
-  /** The state as a record from which a log can begin, once images of the rows have followed it. */
-  public LogRecord.Origin checkpoint() {
-    return origin(false);
+  /** Logs the state as an origin, unless it takes over {@code maxBytes}. Images must follow. */
+  public boolean beginCheckpoint(int maxBytes) {
+    LogRecord.Origin origin = origin(false);
+    if (origin.ledger().length > maxBytes) {
+      return false;
+    }
+    bulkBytes = 0;
+    log.accept(origin);
+    return true;
+  }
+
+  public void addImage(List<RowPage> pages) {
+    decide(new LogRecord.Image(pages));
+  }
+
+  public void completeCheckpoint() {
+    decide(new LogRecord.ImagesComplete());
+  }
+
+  /** The size of the rows that were loaded or imaged since the last origin. */
+  public long bulkBytes() {
+    return bulkBytes;
   }
 
   public void apply(LogRecord record) {
     switch (record) {
       case LogRecord.Origin origin -> restore(origin);
-      case LogRecord.Image _, LogRecord.ImagesComplete _ -> {}
+      case LogRecord.Image image -> image.pages().forEach(it -> bulkBytes += it.packed().length);
+      case LogRecord.ImagesComplete _ -> {}
       case LogRecord.Elected _ -> attemptLive = false;
       case LogRecord.Committed commit -> {
         conflicts.add(commit);
@@ -242,6 +265,7 @@ public final class Ledger {
       case LogRecord.Loaded load -> {
         conflicts.addExclusive(load.rows().table(), load.timestamp());
         noteWrite(load.rows().table(), load.timestamp());
+        bulkBytes += load.rows().packed().length;
         if (run != null) {
           run.foreignCommits++;
         }
@@ -348,7 +372,7 @@ public final class Ledger {
     }
     conflicts.write(out);
     windows.write(out);
-    Codecs.writeList(schemaChanges, out, out::varint);
+    out.list(schemaChanges, Codec.LONG);
     out.varint(sequences.size());
     sequences.forEach((name, last) -> out.string(name).varint(last));
     return new LogRecord.Origin(timestamp, empty, retention, out.toArray());
@@ -357,6 +381,7 @@ public final class Ledger {
   private void restore(LogRecord.Origin origin) {
     var in = new ByteReader(origin.ledger());
     retention = origin.retention();
+    bulkBytes = 0;
     identity = in.string();
     lastReset = in.int64();
     oldestWriter = in.varint();
@@ -366,7 +391,7 @@ public final class Ledger {
     conflicts = Conflicts.read(in);
     windows = Windows.read(in);
     schemaChanges.clear();
-    schemaChanges.addAll(Codecs.readList(in, in::varint));
+    schemaChanges.addAll(in.list(Codec.LONG));
     sequences.clear();
     for (int left = in.count(); left > 0; left--) {
       sequences.put(in.string(), in.varint());

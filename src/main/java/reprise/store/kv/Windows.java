@@ -7,6 +7,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
+import reprise.model.Codec;
 
 /** The open capture window and the latest closed ones, with their rosters and pins. */
 final class Windows {
@@ -82,20 +83,20 @@ final class Windows {
   void write(ByteWriter out) {
     out.varint(spans.size());
     for (Span span : spans) {
-      Codecs.writeWindow(span.window, out);
+      out.value(span.window, Codecs.WINDOW);
       out.varint(span.end).bool(span.basePinned).bool(span.endPinned);
-      Codecs.writeList(span.roster, out, out::string);
+      out.list(List.copyOf(span.roster), Codec.STRING);
     }
   }
 
   static Windows read(ByteReader in) {
     var windows = new Windows();
     for (int left = in.count(); left > 0; left--) {
-      var span = new Span(Codecs.readWindow(in));
+      var span = new Span(in.value(Codecs.WINDOW));
       span.end = in.varint();
       span.basePinned = in.bool();
       span.endPinned = in.bool();
-      span.roster.addAll(Codecs.readList(in, in::string));
+      span.roster.addAll(in.list(Codec.STRING));
       windows.spans.add(span);
     }
     return windows;

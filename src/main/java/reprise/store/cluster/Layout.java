@@ -1,0 +1,61 @@
+package reprise.store.cluster;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Failure;
+import reprise.model.Hashes;
+import reprise.runtime.Address;
+import reprise.runtime.Cluster;
+import reprise.runtime.Node;
+import reprise.store.consensus.Voter;
+
+/**
+ * Where things live on one side's store nodes. The first three are the voters. There is a partition
+ * for each node, and it has copies on that node and the next.
+ */
+record Layout(List<Node> nodes) {
+  /** All of an integer key but its last byte, so that a short range lies in one partition. */
+  private static final int PLACING_BYTES = 7;
+
+  static Layout of(Cluster cluster, Node.@Nullable Side side) {
+    List<Node> nodes = cluster.nodes(Node.Role.STORE, side);
+    if (nodes.size() < Voter.COUNT) {
+      throw Failure.badInput(
+          "a store needs at least 3 nodes on each side, and cluster.toml has " + nodes.size());
+    }
+    return new Layout(nodes);
+  }
+
+  List<Address> voters() {
+    return nodes.stream().limit(Voter.COUNT).map(Node::control).toList();
+  }
+
+  List<Address> shards() {
+    return nodes.stream().map(Node::data).toList();
+  }
+
+  List<Integer> partitions() {
+    return IntStream.range(0, nodes.size()).boxed().toList();
+  }
+
+  /** The node with copy 0 or 1 of a partition. */
+  int holder(int partition, int copy) {
+    return (partition + copy) % nodes.size();
+  }
+
+  int partitionOf(String table, byte[] key) {
+    long prefix = 0;
+    for (int i = 0; i < Math.min(key.length, PLACING_BYTES); i++) {
+      prefix = prefix << 8 | (key[i] & 0xFF);
+    }
+    return (int) Math.unsignedMultiplyHigh(Hashes.of(table.hashCode(), prefix), nodes.size());
+  }
+
+  List<Integer> partitionsOf(String table, byte[] from, byte @Nullable [] to) {
+    return to != null && Arrays.mismatch(from, to) >= PLACING_BYTES
+        ? List.of(partitionOf(table, from))
+        : partitions();
+  }
+}

@@ -1,0 +1,83 @@
+package reprise.store.cluster;
+
+import java.util.function.Consumer;
+import reprise.model.ByteReader;
+import reprise.model.ByteWriter;
+import reprise.store.consensus.Entry;
+import reprise.store.kv.Codecs;
+import reprise.store.kv.LogRecord;
+import reprise.store.kv.Retention;
+
+/** The stored form of log records: a type byte, then the fields. An entry holds several. */
+final class Records {
+  private Records() {}
+
+  static void write(LogRecord record, ByteWriter out) {
+    switch (record) {
+      case LogRecord.Origin it -> {
+        out.int8(0).varint(it.timestamp()).bool(it.empty());
+        writeRetention(it.retention(), out).bytes(it.ledger());
+      }
+      case LogRecord.Image it -> out.int8(1).list(it.pages(), Codecs.PAGE);
+      case LogRecord.ImagesComplete _ -> out.int8(2);
+      case LogRecord.Elected _ -> out.int8(3);
+      case LogRecord.Committed it -> {
+        out.int8(4).varint(it.timestamp()).signed(it.transaction()).signed(it.position());
+        out.value(it.writes(), Codecs.WRITES);
+      }
+      case LogRecord.Loaded it -> out.int8(5).varint(it.timestamp()).value(it.rows(), Codecs.PAGE);
+      case LogRecord.TicketLost it -> out.int8(6).varint(it.position()).varint(it.after());
+      case LogRecord.TicketSnapshot it -> out.int8(7).varint(it.position()).varint(it.snapshot());
+      case LogRecord.AttemptBegun it -> out.int8(8).string(it.run()).string(it.fault());
+      case LogRecord.TicketsForgotten it -> out.int8(9).varint(it.below());
+      case LogRecord.RunEnded _ -> out.int8(10);
+      case LogRecord.WindowOpened it ->
+          out.int8(11).varint(it.timestamp()).string(it.folder()).signed(it.wallMicros());
+      case LogRecord.Enrolled it -> out.int8(12).string(it.incarnation());
+      case LogRecord.WindowClosed it -> out.int8(13).varint(it.timestamp());
+      case LogRecord.Unpinned it -> out.int8(14).string(it.folder());
+      case LogRecord.SequenceAdvanced it -> out.int8(15).string(it.sequence()).varint(it.last());
+      case LogRecord.Horizon it ->
+          writeRetention(it.retention(), out.int8(16).varint(it.oldestWriter()));
+    }
+  }
+
+  static void forEach(Entry entry, Consumer<LogRecord> action) {
+    for (var in = new ByteReader(entry.payload()); in.hasMore(); ) {
+      action.accept(read(in));
+    }
+  }
+
+  private static LogRecord read(ByteReader in) {
+    int type = in.int8();
+    return switch (type) {
+      case 0 -> new LogRecord.Origin(in.varint(), in.bool(), readRetention(in), in.bytes());
+      case 1 -> new LogRecord.Image(in.list(Codecs.PAGE));
+      case 2 -> new LogRecord.ImagesComplete();
+      case 3 -> new LogRecord.Elected();
+      case 4 ->
+          new LogRecord.Committed(in.varint(), in.signed(), in.signed(), in.value(Codecs.WRITES));
+      case 5 -> new LogRecord.Loaded(in.varint(), in.value(Codecs.PAGE));
+      case 6 -> new LogRecord.TicketLost(in.varint(), in.varint());
+      case 7 -> new LogRecord.TicketSnapshot(in.varint(), in.varint());
+      case 8 -> new LogRecord.AttemptBegun(in.string(), in.string());
+      case 9 -> new LogRecord.TicketsForgotten(in.varint());
+      case 10 -> new LogRecord.RunEnded();
+      case 11 -> new LogRecord.WindowOpened(in.varint(), in.string(), in.signed());
+      case 12 -> new LogRecord.Enrolled(in.string());
+      case 13 -> new LogRecord.WindowClosed(in.varint());
+      case 14 -> new LogRecord.Unpinned(in.string());
+      case 15 -> new LogRecord.SequenceAdvanced(in.string(), in.varint());
+      case 16 -> new LogRecord.Horizon(in.varint(), readRetention(in));
+      default -> throw new IllegalStateException("the log holds a record of unknown type " + type);
+    };
+  }
+
+  private static ByteWriter writeRetention(Retention retention, ByteWriter out) {
+    return out.varint(retention.horizon()).bool(retention.oneMore());
+  }
+
+  private static Retention readRetention(ByteReader in) {
+    return new Retention(in.varint(), in.bool());
+  }
+}

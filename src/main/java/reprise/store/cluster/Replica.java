@@ -1,0 +1,154 @@
+package reprise.store.cluster;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.runtime.Address;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+import reprise.runtime.Method;
+import reprise.runtime.RpcServer;
+import reprise.store.consensus.Entry;
+import reprise.store.consensus.Leader;
+import reprise.store.consensus.Log;
+import reprise.store.consensus.Voter;
+import reprise.store.kv.Ledger;
+import reprise.store.kv.LogRecord;
+
+/**
+ * A voter's ledger. On a follower it tracks the committed log. On the leader it is brought to the
+ * log's end and handed to a {@link Sequencer}.
+ */
+final class Replica implements Voter.Listener {
+  private final Env env;
+  private final Layout layout;
+  private final Tuning tuning;
+  private final RpcServer server;
+  private final Voter voter;
+  private final ShardClient shards;
+
+  private Ledger ledger = new Ledger(this::decided);
+  private long appliedIndex;
+  private int rebuilds;
+  private boolean reading;
+  private @Nullable Leader leader;
+  private @Nullable Sequencer sequencer;
+
+  Replica(Env env, Layout layout, Address self, Tuning tuning, RpcServer server) {
+    this.env = env;
+    this.layout = layout;
+    this.tuning = tuning;
+    this.server = server;
+    this.shards = new ShardClient(env, layout);
+    List<Address> others = layout.voters().stream().filter(it -> !it.equals(self)).toList();
+    this.voter = new Voter(env, others, tuning.log(), this);
+  }
+
+  CompletableFuture<Done> start() {
+    server.on(SequencerCalls.SNAPSHOT, begin -> serving().snapshot(begin));
+    server.on(SequencerCalls.COMMIT, commit -> serving().commit(commit));
+    server.answer(SequencerCalls.HOLD, hold -> serving().hold(hold));
+    ask(SequencerCalls.NEXT_VALUES, (it, next) -> it.nextValues(next.sequence(), next.count()));
+    ask(SequencerCalls.IDENTITY, (it, _) -> it.identity());
+    ask(SequencerCalls.OPEN_WINDOW, (it, folder) -> it.openWindow(folder, env.wallMicros()));
+    ask(SequencerCalls.CLOSE_WINDOW, Ledger::closeWindow);
+    ask(SequencerCalls.BEGIN_ATTEMPT, (it, a) -> it.beginAttempt(a.run(), a.first(), a.fault()));
+    ask(SequencerCalls.END_RUN, Ledger::endRun);
+    tell(SequencerCalls.UNPIN, Ledger::unpin);
+    tell(SequencerCalls.RESET, Ledger::reset);
+    tell(SequencerCalls.LOAD, Ledger::load);
+    tell(SequencerCalls.FORGET_BELOW, (it, low) -> it.forgetBelow(low.attempt(), low.position()));
+    env.metrics().gauge("store_sequencer", "1 on the sequencer.", () -> sequencer == null ? 0 : 1);
+    return voter.start(server);
+  }
+
+  private <Q, R> void ask(Method<Q, R> method, BiFunction<Ledger, Q, R> decision) {
+    server.on(method, request -> serving().durably(() -> decision.apply(ledger, request)));
+  }
+
+  private <Q> void tell(Method<Q, Done> method, BiConsumer<Ledger, Q> decision) {
+    ask(
+        method,
+        (it, request) -> {
+          decision.accept(it, request);
+          return Done.DONE;
+        });
+  }
+
+  private Sequencer serving() {
+    if (sequencer == null || !sequencer.serves()) {
+      throw Failure.unreachable("the store has no sequencer: too few of its nodes are up");
+    }
+    return sequencer;
+  }
+
+  private void decided(LogRecord record) {
+    if (sequencer == null) {
+      throw new IllegalStateException("only the sequencer decides");
+    }
+    sequencer.record(record);
+  }
+
+  @Override
+  public void elected(Leader elected) {
+    leader = elected;
+    layout.shards().forEach(elected::addReader);
+    catchUp();
+  }
+
+  @Override
+  public void deposed() {
+    Sequencer stopped = sequencer;
+    leader = null;
+    sequencer = null;
+    // The ledger holds decisions that may never be committed, so it is built again.
+    ledger = new Ledger(this::decided);
+    appliedIndex = 0;
+    rebuilds++;
+    if (stopped != null) {
+      stopped.stop();
+    }
+  }
+
+  @Override
+  public void committed() {
+    if (sequencer != null) {
+      sequencer.committed();
+    } else {
+      catchUp();
+    }
+  }
+
+  private void catchUp() {
+    if (reading || sequencer != null) {
+      return;
+    }
+    Log log = voter.log();
+    long target = leader == null ? voter.commitIndex() : log.lastIndex();
+    long from = Math.max(appliedIndex + 1, log.firstIndex());
+    if (from <= target) {
+      reading = true;
+      int begun = rebuilds;
+      Futures.detach(
+          env,
+          log.read(from, target)
+              .thenAcceptAsync(entries -> apply(begun == rebuilds ? entries : List.of()), env));
+    } else if (leader != null) {
+      sequencer = new Sequencer(env, leader, ledger, log, shards, tuning);
+      sequencer.start();
+    }
+  }
+
+  private void apply(List<Entry> entries) {
+    reading = false;
+    for (Entry entry : entries) {
+      Records.forEach(entry, ledger::apply);
+      appliedIndex = entry.index();
+    }
+    catchUp();
+  }
+}

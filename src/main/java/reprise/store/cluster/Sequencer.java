@@ -1,0 +1,285 @@
+package reprise.store.cluster;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reprise.model.ByteWriter;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+import reprise.store.cluster.SequencerCalls.Begin;
+import reprise.store.cluster.SequencerCalls.Commit;
+import reprise.store.cluster.SequencerCalls.Hold;
+import reprise.store.consensus.Entry;
+import reprise.store.consensus.Leader;
+import reprise.store.consensus.Log;
+import reprise.store.kv.CommitResult;
+import reprise.store.kv.Ledger;
+import reprise.store.kv.LogRecord;
+import reprise.store.kv.Snapshot;
+import reprise.store.kv.Ticket;
+import reprise.store.kv.Window;
+
+/**
+ * Hands out snapshots and decides commits, for one term. The records of one turn of the loop become
+ * one log entry. A ticket's snapshot is answered at once, and its record rides in the next entry.
+ */
+final class Sequencer {
+  private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
+  private static final Duration TICK = Duration.ofMillis(200);
+  private static final int BATCH_BYTES = 1 << 20;
+  private static final int TICKS_BETWEEN_CHECKPOINTS = 25;
+
+  private final Env env;
+  private final Leader leader;
+  private final Ledger ledger;
+  private final Log log;
+  private final ShardClient shards;
+  private final Tuning tuning;
+  private final Holds holds;
+  private final ArrayDeque<Unconfirmed> unconfirmed = new ArrayDeque<>();
+
+  /** The window whose roster each gateway is durably on. */
+  private final Map<String, Window> enrolled = new HashMap<>();
+
+  private ByteWriter batch = new ByteWriter();
+  private long batchTimestamp;
+  private @Nullable CompletableFuture<Done> batchConfirmed;
+
+  /** The last timestamp that is on two disks. Zero until this term has committed an entry. */
+  private long confirmed;
+
+  private long lastOrigin;
+  private int ticksToCheckpoint;
+  private boolean checkpointing;
+  private boolean stopped;
+
+  /** {@code completedOrigin}, unless 0, is where the log may begin once this is confirmed. */
+  private record Unconfirmed(
+      long index, long timestamp, long completedOrigin, CompletableFuture<Done> confirmed) {}
+
+  Sequencer(Env env, Leader leader, Ledger ledger, Log log, ShardClient shards, Tuning tuning) {
+    this.env = env;
+    this.leader = leader;
+    this.ledger = ledger;
+    this.log = log;
+    this.shards = shards;
+    this.tuning = tuning;
+    this.batchTimestamp = ledger.timestamp();
+    this.holds = new Holds(tuning.clientTimeout().dividedBy(TICK));
+  }
+
+  void start() {
+    ledger.takeOver(new UUID(env.random().nextLong(), env.random().nextLong()).toString());
+    tick();
+  }
+
+  void stop() {
+    stopped = true;
+    Failure deposed = Failure.unreachable("the store's sequencer changed");
+    unconfirmed.forEach(entry -> entry.confirmed().completeExceptionally(deposed));
+    if (batchConfirmed != null) {
+      batchConfirmed.completeExceptionally(deposed);
+    }
+  }
+
+  /** Whether its ledger is known to hold every confirmed commit. */
+  boolean serves() {
+    return confirmed > 0 && leader.holdsLease();
+  }
+
+  CompletableFuture<Snapshot> snapshot(Begin begin) {
+    holds.lower(begin.client(), confirmed);
+    Ticket ticket = begin.ticket();
+    if (ticket != null) {
+      return completedFuture(ledger.snapshotFor(ticket, confirmed));
+    }
+    Snapshot snapshot = ledger.snapshotAt(confirmed);
+    String gateway = begin.incarnation();
+    Window window = snapshot.window();
+    if (window == null) {
+      return completedFuture(snapshot);
+    } else if (gateway.isEmpty()) {
+      return completedFuture(new Snapshot(snapshot.timestamp(), snapshot.schemaTimestamp(), null));
+    } else if (window.equals(enrolled.get(gateway))) {
+      return completedFuture(snapshot);
+    }
+    // If the window is closing, it is too late to join, and the second try falls after it.
+    ledger.enroll(gateway);
+    boolean joined = !ledger.missesRoster(gateway, confirmed);
+    return allConfirmed()
+        .thenCompose(
+            _ -> {
+              if (joined) {
+                enrolled.put(gateway, window);
+                return completedFuture(snapshot);
+              }
+              return snapshot(begin);
+            });
+  }
+
+  CompletableFuture<CommitResult> commit(Commit commit) {
+    return durably(
+        () -> {
+          if (!commit.incarnation().isEmpty()) {
+            ledger.enroll(commit.incarnation());
+          }
+          CommitResult result =
+              ledger.commit(
+                  commit.snapshot(), commit.writes(), commit.transaction(), commit.ticket());
+          return commit.incarnation().isEmpty()
+              ? new CommitResult(result.committed(), result.timestamp(), null)
+              : result;
+        });
+  }
+
+  long hold(Hold hold) {
+    if (hold.oldest() != Hold.NOTHING) {
+      holds.set(hold.client(), hold.oldest());
+    }
+    return confirmed;
+  }
+
+  /** Decides now, and answers or refuses once all that the decision rests on is confirmed. */
+  <T> CompletableFuture<T> durably(Supplier<T> decision) {
+    if (leader.congested()) {
+      throw Failure.unreachable("the store's disk is behind");
+    }
+    try {
+      T answer = decision.get();
+      return allConfirmed().thenApply(_ -> answer);
+    } catch (Failure refusal) {
+      return allConfirmed().thenCompose(_ -> failedFuture(refusal));
+    }
+  }
+
+  /** Takes the ledger's next record. */
+  void record(LogRecord record) {
+    boolean origin = record instanceof LogRecord.Origin;
+    if (origin) {
+      flush();
+      lastOrigin = log.lastIndex() + 1;
+    }
+    Records.write(record, batch);
+    if (record instanceof LogRecord.Timed timed) {
+      batchTimestamp = timed.timestamp();
+    }
+    if (record instanceof LogRecord.ImagesComplete
+        || (record instanceof LogRecord.Origin it && it.empty())) {
+      append(origin, lastOrigin);
+    } else if (origin || batch.size() >= BATCH_BYTES) {
+      append(origin, 0);
+    }
+  }
+
+  void committed() {
+    while (!unconfirmed.isEmpty() && unconfirmed.getFirst().index() <= leader.commitIndex()) {
+      Unconfirmed entry = unconfirmed.remove();
+      confirmed = entry.timestamp();
+      if (entry.completedOrigin() > 0) {
+        leader.dropBefore(entry.completedOrigin());
+      }
+      entry.confirmed().complete(Done.DONE);
+    }
+  }
+
+  private CompletableFuture<Done> allConfirmed() {
+    if (batch.size() == 0) {
+      return unconfirmed.isEmpty() ? Futures.done() : unconfirmed.getLast().confirmed();
+    }
+    if (batchConfirmed == null) {
+      batchConfirmed = new CompletableFuture<>();
+      env.execute(this::flush);
+    }
+    return batchConfirmed;
+  }
+
+  private void flush() {
+    if (batch.size() > 0 && !stopped) {
+      append(false, 0);
+    }
+  }
+
+  private void append(boolean origin, long completedOrigin) {
+    CompletableFuture<Done> done =
+        batchConfirmed == null ? new CompletableFuture<>() : batchConfirmed;
+    byte[] payload = batch.toArray();
+    if (payload.length > 4 * BATCH_BYTES) {
+      batch = new ByteWriter();
+    }
+    batch.truncate(0);
+    batchConfirmed = null;
+    unconfirmed.add(new Unconfirmed(log.lastIndex() + 1, batchTimestamp, completedOrigin, done));
+    leader.append(origin, payload);
+  }
+
+  private void tick() {
+    if (stopped) {
+      return;
+    }
+    env.schedule(TICK, this::tick);
+    if (serves()) {
+      ledger.collect(Math.min(confirmed, holds.tick()));
+      if (!checkpointing
+          && --ticksToCheckpoint <= 0
+          && log.bytes() > tuning.spareLogBytes() + ledger.bulkBytes() * 3 / 2) {
+        checkpoint();
+      }
+    }
+    flush();
+  }
+
+  /** Writes the state into the log again, rows from the shards, so that all before it can go. */
+  private void checkpoint() {
+    ticksToCheckpoint = TICKS_BETWEEN_CHECKPOINTS;
+    if (!ledger.beginCheckpoint(Entry.MAX_BYTES - BATCH_BYTES)) {
+      LOG.warn("the log cannot be shortened until an old snapshot is released");
+      return;
+    }
+    long origin = lastOrigin;
+    checkpointing = true;
+    LOG.info("checkpoint begun at entry {}, with {} bytes of log", origin, log.bytes());
+    CompletableFuture<Done> copied =
+        shards.walk(
+            ShardCalls.IMAGE,
+            ledger.timestamp(),
+            tuning.imageBytes(),
+            1,
+            pages -> continuing(origin, () -> ledger.addImage(pages)));
+    Futures.detach(
+        env,
+        copied
+            .thenCompose(_ -> continuing(origin, ledger::completeCheckpoint))
+            .handle(
+                (_, error) -> {
+                  checkpointing = false;
+                  if (error == null) {
+                    LOG.info("checkpoint at entry {} is complete", origin);
+                  } else if (Failure.unwrap(error) instanceof Failure) {
+                    LOG.info("checkpoint abandoned: {}", Failure.describe(error));
+                  } else {
+                    throw new IllegalStateException(error);
+                  }
+                  return true;
+                }));
+  }
+
+  private CompletableFuture<Done> continuing(long origin, Runnable step) {
+    if (stopped || origin != lastOrigin) {
+      return failedFuture(Failure.failed("the store was reset, or its sequencer changed"));
+    }
+    step.run();
+    return allConfirmed();
+  }
+}

@@ -1,0 +1,164 @@
+package reprise.store.cluster;
+
+import org.jspecify.annotations.Nullable;
+import reprise.model.ByteReader;
+import reprise.model.ByteWriter;
+import reprise.model.Codec;
+import reprise.model.Done;
+import reprise.runtime.Method;
+import reprise.store.kv.Codecs;
+import reprise.store.kv.CommitResult;
+import reprise.store.kv.PlantedFault;
+import reprise.store.kv.RowPage;
+import reprise.store.kv.Snapshot;
+import reprise.store.kv.StoreAdmin.ClosedWindow;
+import reprise.store.kv.Ticket;
+import reprise.store.kv.Window;
+import reprise.store.kv.WriteSet;
+
+/** What clients ask of the sequencer. A voter that is not the sequencer answers "unreachable". */
+final class SequencerCalls {
+  static final Codec<Snapshot> SNAPSHOT_CODEC =
+      new Codec<>(SequencerCalls::writeSnapshot, SequencerCalls::readSnapshot);
+
+  static final Method<Begin, Snapshot> SNAPSHOT =
+      Method.of(
+          "store.snapshot",
+          new Codec<>(
+              (it, out) -> writeTicket(it.ticket, out.int64(it.client).string(it.incarnation)),
+              in -> new Begin(in.int64(), in.string(), readTicket(in))),
+          SNAPSHOT_CODEC);
+
+  static final Method<Commit, CommitResult> COMMIT =
+      Method.of(
+          "store.commit",
+          new Codec<>(
+              (it, out) -> {
+                out.string(it.incarnation).int64(it.transaction).varint(it.snapshot);
+                writeTicket(it.ticket, out);
+                out.value(it.writes, Codecs.WRITES);
+              },
+              in ->
+                  new Commit(
+                      in.string(),
+                      in.int64(),
+                      in.varint(),
+                      readTicket(in),
+                      in.value(Codecs.WRITES))),
+          new Codec<>(
+              (it, out) ->
+                  writeWindow(it.window(), out.bool(it.committed()).varint(it.timestamp())),
+              in -> new CommitResult(in.bool(), in.varint(), readWindow(in))));
+
+  /** Answered with the last confirmed timestamp. */
+  static final Method<Hold, Long> HOLD =
+      Method.of(
+          "store.hold",
+          new Codec<>(
+              (it, out) -> out.int64(it.client).varint(it.oldest),
+              in -> new Hold(in.int64(), in.varint())),
+          Codec.LONG);
+
+  static final Method<Reserve, Long> NEXT_VALUES =
+      Method.of(
+          "store.nextValues",
+          new Codec<>(
+              (it, out) -> out.string(it.sequence).varint(it.count),
+              in -> new Reserve(in.string(), in.smallVarint())),
+          Codec.LONG);
+
+  static final Method<Done, String> IDENTITY =
+      Method.of("store.identity", Codec.DONE, Codec.STRING);
+  static final Method<String, Snapshot> OPEN_WINDOW =
+      Method.of("store.openWindow", Codec.STRING, SNAPSHOT_CODEC);
+  static final Method<String, ClosedWindow> CLOSE_WINDOW =
+      Method.of(
+          "store.closeWindow",
+          Codec.STRING,
+          new Codec<>(
+              (it, out) -> {
+                writeSnapshot(it.end(), out);
+                out.list(it.roster(), Codec.STRING);
+              },
+              in -> new ClosedWindow(readSnapshot(in), in.list(Codec.STRING))));
+  static final Method<String, Done> UNPIN = Method.of("store.unpin", Codec.STRING);
+  static final Method<Long, Done> RESET = Method.of("store.reset", Codec.LONG);
+  static final Method<RowPage, Done> LOAD = Method.of("store.load", Codecs.PAGE);
+  static final Method<Attempt, Long> BEGIN_ATTEMPT =
+      Method.of(
+          "store.beginAttempt",
+          new Codec<>(
+              (it, out) -> out.string(it.run).bool(it.first).string(it.fault),
+              in -> new Attempt(in.string(), in.bool(), in.string())),
+          Codec.LONG);
+  static final Method<Ticket, Done> FORGET_BELOW =
+      Method.of(
+          "store.forgetBelow",
+          new Codec<>(
+              (it, out) -> out.varint(it.attempt()).varint(it.position()),
+              in -> new Ticket(in.varint(), in.varint())));
+  static final Method<String, Long> END_RUN = Method.of("store.endRun", Codec.STRING, Codec.LONG);
+
+  private SequencerCalls() {}
+
+  record Begin(long client, String incarnation, @Nullable Ticket ticket) {}
+
+  record Commit(
+      String incarnation,
+      long transaction,
+      long snapshot,
+      @Nullable Ticket ticket,
+      WriteSet writes) {}
+
+  /** The client has no snapshot older than {@code oldest}, and will get none. */
+  record Hold(long client, long oldest) {
+    /** From a client that has never asked for a snapshot. */
+    static final long NOTHING = Long.MAX_VALUE;
+  }
+
+  record Reserve(String sequence, int count) {}
+
+  record Attempt(String run, boolean first, String fault) {}
+
+  private static void writeTicket(@Nullable Ticket ticket, ByteWriter out) {
+    out.bool(ticket != null);
+    if (ticket != null) {
+      out.varint(ticket.attempt()).varint(ticket.position());
+    }
+  }
+
+  private static @Nullable Ticket readTicket(ByteReader in) {
+    return in.bool() ? new Ticket(in.varint(), in.varint()) : null;
+  }
+
+  private static void writeWindow(@Nullable Window window, ByteWriter out) {
+    out.bool(window != null);
+    if (window != null) {
+      out.value(window, Codecs.WINDOW);
+    }
+  }
+
+  private static @Nullable Window readWindow(ByteReader in) {
+    return in.bool() ? in.value(Codecs.WINDOW) : null;
+  }
+
+  private static void writeSnapshot(Snapshot snapshot, ByteWriter out) {
+    out.varint(snapshot.timestamp()).signed(snapshot.schemaTimestamp());
+    writeWindow(snapshot.window(), out);
+    PlantedFault fault = snapshot.fault();
+    out.bool(fault != null);
+    if (fault != null) {
+      out.int8(fault.kind().ordinal()).string(fault.slowTable()).varint(fault.percent());
+      out.varint(fault.base()).varint(fault.position());
+    }
+  }
+
+  private static Snapshot readSnapshot(ByteReader in) {
+    return new Snapshot(in.varint(), in.signed(), readWindow(in), in.bool() ? readFault(in) : null);
+  }
+
+  private static PlantedFault readFault(ByteReader in) {
+    PlantedFault.Kind kind = PlantedFault.Kind.values()[in.int8()];
+    return new PlantedFault(kind, in.string(), in.smallVarint(), in.varint(), in.varint());
+  }
+}

@@ -1,0 +1,136 @@
+package reprise.store.cluster;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Failure;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+import reprise.runtime.Method;
+import reprise.runtime.RpcClient;
+import reprise.store.cluster.SequencerCalls.Begin;
+import reprise.store.cluster.SequencerCalls.Commit;
+import reprise.store.cluster.SequencerCalls.Hold;
+import reprise.store.kv.CommitResult;
+import reprise.store.kv.OpenSnapshots;
+import reprise.store.kv.Snapshot;
+import reprise.store.kv.Ticket;
+import reprise.store.kv.WriteSet;
+
+/**
+ * Calls whichever voter is the sequencer. It reports its oldest snapshot to all three a few times a
+ * second. The one that accepts is the sequencer, so calls need no short timeout to find it.
+ */
+final class SequencerClient {
+  private static final Duration REPORT_PAUSE = Duration.ofMillis(100);
+  private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(15);
+
+  private final Env env;
+  private final String incarnation;
+  private final List<RpcClient> voters;
+  private final OpenSnapshots open = new OpenSnapshots();
+  private final long id;
+  private long lastRequest;
+  private int sequencer;
+  private boolean reporting;
+  private boolean takesSnapshots;
+
+  /** A confirmed timestamp: no snapshot that is asked for from now on will be older. */
+  private long confirmed;
+
+  SequencerClient(Env env, Layout layout, String incarnation) {
+    this.env = env;
+    this.incarnation = incarnation;
+    this.voters = layout.voters().stream().map(address -> new RpcClient(env, address)).toList();
+    this.id = env.random().nextLong();
+    this.lastRequest = env.random().nextLong();
+  }
+
+  /** Tells the repeats of one request from all other requests. */
+  long newRequest() {
+    return ++lastRequest;
+  }
+
+  <Q, R> CompletableFuture<R> call(Method<Q, R> method, Q request) {
+    return Futures.retry(env, StoreClient.PATIENCE, () -> callOnce(method, request));
+  }
+
+  CompletableFuture<Snapshot> snapshot(@Nullable Ticket ticket) {
+    takesSnapshots = true;
+    long floor = confirmed;
+    open.hold(floor);
+    return call(SequencerCalls.SNAPSHOT, new Begin(id, incarnation, ticket))
+        .whenComplete(
+            (snapshot, error) -> {
+              if (error == null) {
+                open.hold(snapshot.timestamp());
+              }
+              open.release(floor);
+            });
+  }
+
+  void release(Snapshot snapshot) {
+    open.release(snapshot.timestamp());
+  }
+
+  /** The sequencer knows a repeat for as long as the snapshot is held, so a lost reply is safe. */
+  CompletableFuture<CommitResult> commit(long snapshot, WriteSet writes, @Nullable Ticket ticket) {
+    var commit = new Commit(incarnation, newRequest(), snapshot, ticket, writes);
+    int[] sends = {0};
+    open.hold(snapshot);
+    return Futures.retry(
+            env,
+            StoreClient.PATIENCE,
+            () -> {
+              sends[0]++;
+              return callOnce(SequencerCalls.COMMIT, commit);
+            })
+        .handle(
+            (result, error) -> {
+              open.release(snapshot);
+              if (error == null) {
+                return result;
+              } else if (sends[0] > 1 && Failure.is(Failure.Kind.FAILED, error)) {
+                throw Failure.unreachable("the store no longer knows whether this commit happened");
+              }
+              throw new CompletionException(Failure.unwrap(error));
+            });
+  }
+
+  private <Q, R> CompletableFuture<R> callOnce(Method<Q, R> method, Q request) {
+    if (!reporting) {
+      reporting = true;
+      for (int voter = 0; voter < voters.size(); voter++) {
+        report(voter);
+      }
+    }
+    return voters.get(sequencer).call(method, request, CALL_TIMEOUT);
+  }
+
+  private void report(int voter) {
+    var hold = new Hold(id, takesSnapshots ? open.oldest(confirmed) : Hold.NOTHING);
+    voters
+        .get(voter)
+        .call(SequencerCalls.HOLD, hold, REPORT_TIMEOUT)
+        .whenComplete(
+            (timestamp, error) -> {
+              env.schedule(REPORT_PAUSE, () -> report(voter));
+              if (error == null && timestamp >= confirmed) {
+                confirmed = timestamp;
+                follow(voter);
+              }
+            });
+  }
+
+  /** Calls that wait on the last sequencer fail, and so are repeated on this one. */
+  private void follow(int voter) {
+    int last = sequencer;
+    sequencer = voter;
+    if (last != voter) {
+      voters.get(last).close();
+    }
+  }
+}

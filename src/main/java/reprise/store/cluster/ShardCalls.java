@@ -1,0 +1,145 @@
+package reprise.store.cluster;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import reprise.model.ByteReader;
+import reprise.model.ByteWriter;
+import reprise.model.Codec;
+import reprise.model.TableDigests.Digest;
+import reprise.runtime.Method;
+import reprise.store.kv.Codecs;
+import reprise.store.kv.RowPage;
+import reprise.store.kv.Snapshot;
+import reprise.store.kv.VersionedRows.Cursor;
+import reprise.store.kv.VersionedRows.Scanned;
+import reprise.store.kv.VersionedRows.Step;
+
+/** What clients ask of a shard. It answers once it has applied the log up to their timestamp. */
+final class ShardCalls {
+  private static final Codec<Snapshot> SNAPSHOT = SequencerCalls.SNAPSHOT_CODEC;
+
+  private static final Codec<Walk> WALK =
+      new Codec<>(
+          (it, out) ->
+              writeCursor(it.from, out.varint(it.partition).varint(it.timestamp).varint(it.budget)),
+          in -> new Walk(in.smallVarint(), in.varint(), in.smallVarint(), readCursor(in)));
+
+  static final Method<Get, Values> GET =
+      Method.of(
+          "store.get",
+          new Codec<>(
+              (it, out) ->
+                  out.varint(it.partition)
+                      .value(it.snapshot, SNAPSHOT)
+                      .string(it.table)
+                      .list(it.keys, Codec.BYTES),
+              in ->
+                  new Get(in.smallVarint(), in.value(SNAPSHOT), in.string(), in.list(Codec.BYTES))),
+          new Codec<>(ShardCalls::writeValues, ShardCalls::readValues));
+
+  static final Method<Scan, Scanned> SCAN =
+      Method.of(
+          "store.scan",
+          new Codec<>(
+              (it, out) -> {
+                out.varint(it.partition).value(it.snapshot, SNAPSHOT);
+                out.string(it.table).bytes(it.from).nullableBytes(it.to).varint(it.limit);
+              },
+              in ->
+                  new Scan(
+                      in.smallVarint(),
+                      in.value(SNAPSHOT),
+                      in.string(),
+                      in.bytes(),
+                      in.nullableBytes(),
+                      in.smallVarint())),
+          new Codec<>(
+              (it, out) -> out.list(it.rows(), Codecs.ROW).bool(it.cut()),
+              in -> new Scanned(in.list(Codecs.ROW), in.bool())));
+
+  static final Method<Walk, Step<SortedMap<String, Digest>>> DIGEST =
+      Method.of(
+          "store.digest",
+          WALK,
+          step(new Codec<>(ShardCalls::writeDigests, ShardCalls::readDigests)));
+
+  static final Method<Walk, Step<List<RowPage>>> IMAGE =
+      Method.of(
+          "store.image",
+          WALK,
+          step(
+              new Codec<List<RowPage>>(
+                  (pages, out) -> out.list(pages, Codecs.PAGE), in -> in.list(Codecs.PAGE))));
+
+  /** Answered once the shard could serve a snapshot at this timestamp. */
+  static final Method<Long, Long> REACHED = Method.of("store.reached", Codec.LONG, Codec.LONG);
+
+  private ShardCalls() {}
+
+  record Get(int partition, Snapshot snapshot, String table, List<byte[]> keys) {}
+
+  record Values(List<byte @Nullable []> values) {}
+
+  record Scan(
+      int partition,
+      Snapshot snapshot,
+      String table,
+      byte[] from,
+      byte @Nullable [] to,
+      int limit) {}
+
+  /** A step through all of a partition's tables. */
+  record Walk(int partition, long timestamp, int budget, Cursor from) {}
+
+  private static <T> Codec<Step<T>> step(Codec<T> found) {
+    return new Codec<>(
+        (step, out) -> {
+          out.value(step.found(), found);
+          Cursor next = step.next();
+          out.bool(next != null);
+          if (next != null) {
+            writeCursor(next, out);
+          }
+        },
+        in -> new Step<>(in.value(found), in.bool() ? readCursor(in) : null));
+  }
+
+  private static void writeValues(Values found, ByteWriter out) {
+    out.varint(found.values.size());
+    for (byte[] value : found.values) {
+      out.nullableBytes(value);
+    }
+  }
+
+  private static Values readValues(ByteReader in) {
+    var values = new ArrayList<byte @Nullable []>();
+    for (int left = in.count(); left > 0; left--) {
+      values.add(in.nullableBytes());
+    }
+    return new Values(values);
+  }
+
+  private static void writeCursor(Cursor cursor, ByteWriter out) {
+    out.string(cursor.table()).varint(cursor.clearedAt()).bytes(cursor.key());
+  }
+
+  private static Cursor readCursor(ByteReader in) {
+    return new Cursor(in.string(), in.varint(), in.bytes());
+  }
+
+  private static void writeDigests(SortedMap<String, Digest> digests, ByteWriter out) {
+    out.varint(digests.size());
+    digests.forEach((table, digest) -> out.string(table).varint(digest.rows()).int64(digest.sum()));
+  }
+
+  private static SortedMap<String, Digest> readDigests(ByteReader in) {
+    var digests = new TreeMap<String, Digest>();
+    for (int left = in.count(); left > 0; left--) {
+      digests.put(in.string(), new Digest(in.varint(), in.int64()));
+    }
+    return digests;
+  }
+}

@@ -1,0 +1,154 @@
+package reprise.store.consensus;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import reprise.runtime.Address;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+import reprise.runtime.RpcClient;
+
+/** One term of leading: it appends, replicates, finds what is committed and keeps the lease. */
+public final class Leader {
+  /** Shorter than {@link Voter#PROMISE}, with slack for clocks that run at different rates. */
+  private static final Duration LEASE = Duration.ofMillis(700);
+
+  private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(1);
+  private static final int TICKS_PER_HEARTBEAT = 2;
+  private static final int SILENT_TICKS_TO_RESIGN = 30;
+  private static final long MAX_UNSYNCED_BYTES = 384 << 20;
+
+  final long term;
+
+  private final Env env;
+  private final Log log;
+  private final LongConsumer onTerm;
+  private final Runnable onCommit;
+  private final List<Follower> followers = new ArrayList<>();
+  private final List<Feed> readers = new ArrayList<>();
+
+  /** Entries of earlier terms are committed only along with one of this term. */
+  private final long inherited;
+
+  private long commitIndex;
+  private long leaseEnd;
+  private int ticks;
+  private int silentTicks;
+  private boolean stopped;
+
+  private final class Follower {
+    final RpcClient control;
+    final Feed feed;
+    boolean awaited;
+
+    Follower(RpcClient control, Address address) {
+      this.control = control;
+      this.feed = new Feed(env, Leader.this, log, address, log::lastIndex);
+    }
+
+    void beat() {
+      if (awaited) {
+        return;
+      }
+      awaited = true;
+      long sent = env.nanoTime();
+      Futures.detach(
+          env,
+          control
+              .call(Messages.HEARTBEAT, term, HEARTBEAT_TIMEOUT)
+              .handle(
+                  (theirs, error) -> {
+                    awaited = false;
+                    if (error == null && theirs == term) {
+                      silentTicks = 0;
+                      leaseEnd += Math.max(0, sent + LEASE.toNanos() - leaseEnd);
+                    } else if (error == null) {
+                      onTerm.accept(theirs);
+                    }
+                    return true;
+                  }));
+    }
+  }
+
+  Leader(Env env, Log log, long term, List<Peer> peers, LongConsumer onTerm, Runnable onCommit) {
+    this.env = env;
+    this.log = log;
+    this.term = term;
+    this.onTerm = onTerm;
+    this.onCommit = onCommit;
+    this.inherited = log.lastIndex();
+    this.leaseEnd = env.nanoTime();
+    peers.forEach(peer -> followers.add(new Follower(peer.control(), peer.address())));
+    followers.forEach(Follower::beat);
+  }
+
+  /** Another voter. Elections and heartbeats have a connection that no entries hold up. */
+  record Peer(Address address, RpcClient control) {}
+
+  /** Sends every committed entry to a service that answers {@link Messages#APPEND}. */
+  public void addReader(Address address) {
+    readers.add(new Feed(env, this, log, address, this::commitIndex));
+  }
+
+  /** Adds an entry, and syncs it while the followers do. Returns its index. */
+  public long append(boolean origin, byte[] payload) {
+    log.append(new Entry(log.lastIndex() + 1, term, log.lastTerm(), origin, payload));
+    Futures.detach(env, log.sync().thenRun(this::advance));
+    followers.forEach(follower -> follower.feed.pump());
+    return log.lastIndex();
+  }
+
+  /** Drops the log before an origin, here and on the followers. */
+  public void dropBefore(long origin) {
+    log.dropBefore(origin);
+  }
+
+  /** Zero until an entry of this term is on two disks. */
+  public long commitIndex() {
+    return commitIndex;
+  }
+
+  /** While true, no other leader has been elected. */
+  public boolean holdsLease() {
+    return !stopped && leaseEnd - env.nanoTime() > 0;
+  }
+
+  /** True while this node's disk is too far behind to take more. */
+  public boolean congested() {
+    return log.cachedBytes() > MAX_UNSYNCED_BYTES;
+  }
+
+  /** Returns false once no follower has answered for too long. */
+  boolean tick() {
+    if (++ticks % TICKS_PER_HEARTBEAT == 0) {
+      followers.forEach(Follower::beat);
+      followers.forEach(follower -> follower.feed.probe());
+      readers.forEach(Feed::probe);
+    }
+    return ++silentTicks < SILENT_TICKS_TO_RESIGN;
+  }
+
+  void heard(long theirTerm) {
+    onTerm.accept(theirTerm);
+    advance();
+  }
+
+  void stop() {
+    stopped = true;
+    followers.forEach(follower -> follower.feed.stop());
+    readers.forEach(Feed::stop);
+  }
+
+  private void advance() {
+    long one = followers.getFirst().feed.matched();
+    long other = followers.getLast().feed.matched();
+    long onTwoDisks = Math.clamp(log.syncedIndex(), Math.min(one, other), Math.max(one, other));
+    if (!stopped && onTwoDisks > Math.max(commitIndex, inherited)) {
+      commitIndex = onTwoDisks;
+      // Readers first, so that they have a commit before anyone who learns of it can ask them.
+      readers.forEach(Feed::pump);
+      onCommit.run();
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package reprise.store.consensus;
+
+import java.util.List;
+import reprise.model.Codec;
+import reprise.runtime.Method;
+
+/** What voters tell each other, and what the leader tells those who only read the log. */
+public final class Messages {
+  private static final Codec<Entry> ENTRY = new Codec<>(Entry::write, Entry::read);
+
+  public static final Method<Append, Ack> APPEND =
+      Method.of(
+          "store.append",
+          new Codec<>(
+              (it, out) -> {
+                out.varint(it.term).varint(it.previousIndex).varint(it.previousTerm);
+                out.varint(it.firstIndex).varint(it.commitIndex).varint(it.lastIndex);
+                out.list(it.entries, ENTRY);
+              },
+              in ->
+                  new Append(
+                      in.varint(),
+                      in.varint(),
+                      in.varint(),
+                      in.varint(),
+                      in.varint(),
+                      in.varint(),
+                      in.list(ENTRY))),
+          new Codec<>(
+              (it, out) -> out.varint(it.term).bool(it.accepted).varint(it.index),
+              in -> new Ack(in.varint(), in.bool(), in.varint())));
+
+  /** Carries the leader's term, and is answered with the follower's, never waiting for a disk. */
+  static final Method<Long, Long> HEARTBEAT = Method.of("store.heartbeat", Codec.LONG, Codec.LONG);
+
+  static final Method<Candidacy, Ballot> VOTE =
+      Method.of(
+          "store.vote",
+          new Codec<>(
+              (it, out) ->
+                  out.bool(it.trial).varint(it.term).varint(it.lastTerm).varint(it.lastIndex),
+              in -> new Candidacy(in.bool(), in.varint(), in.varint(), in.varint())),
+          new Codec<>(
+              (it, out) -> out.varint(it.term).bool(it.granted).bool(it.trusted),
+              in -> new Ballot(in.varint(), in.bool(), in.bool())));
+
+  private Messages() {}
+
+  /** The entries after {@code previousIndex}, and the bounds of the leader's log. */
+  public record Append(
+      long term,
+      long previousIndex,
+      long previousTerm,
+      long firstIndex,
+      long commitIndex,
+      long lastIndex,
+      List<Entry> entries) {
+    /** The leader has nothing older, so a receiver that cannot join these on must start over. */
+    public boolean beginsLog() {
+      return previousIndex < firstIndex && !entries.isEmpty();
+    }
+
+    public long endIndex() {
+      return previousIndex + entries.size();
+    }
+  }
+
+  /** {@code index} is how far the receiver holds the log, or if not accepted, may hold it. */
+  public record Ack(long term, boolean accepted, long index) {}
+
+  /** A trial changes nothing: it asks whether a real one would win. */
+  record Candidacy(boolean trial, long term, long lastTerm, long lastIndex) {}
+
+  /** {@code trusted} says that the voter has caught up since it started. */
+  record Ballot(long term, boolean granted, boolean trusted) {}
+}

@@ -1,0 +1,329 @@
+package reprise.store.consensus;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.runtime.Address;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+import reprise.runtime.RpcClient;
+import reprise.runtime.RpcServer;
+import reprise.store.consensus.Leader.Peer;
+import reprise.store.consensus.Messages.Ack;
+import reprise.store.consensus.Messages.Append;
+import reprise.store.consensus.Messages.Ballot;
+import reprise.store.consensus.Messages.Candidacy;
+
+/**
+ * One of the three nodes that hold the log. It follows Raft, with pre-votes and leases, except that
+ * a node cannot tell whether its disk is the one that it last wrote. So after each start:
+ *
+ * <ul>
+ *   <li>It does nothing until it is <em>informed</em>: until both others have told it their terms,
+ *       which covers every vote that it may have forgotten.
+ *   <li>It is <em>trusted</em> only once it holds all that a leader held, which covers every entry
+ *       that it may have forgotten. An election takes two trusted votes, or else all three.
+ * </ul>
+ */
+public final class Voter {
+  public static final int COUNT = 3;
+
+  /** For this long after hearing from a leader, it helps to elect no other. */
+  static final Duration PROMISE = Duration.ofMillis(850);
+
+  private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
+
+  // Timeouts count ticks, so that a stall of this node's own is not blamed on the leader.
+  private static final Duration TICK = Duration.ofMillis(50);
+  private static final int TICKS_TO_SUSPECT = 19;
+  private static final int TICKS_OF_SPREAD = 6;
+  private static final Duration VOTE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(1);
+  private static final int ENTRIES_TO_STEP_BACK = 64;
+
+  private final Env env;
+  private final Listener listener;
+  private final List<Peer> peers;
+  private final Log log;
+  private final TermFile termFile;
+
+  private long term;
+  private int uninformedBy;
+  private boolean trusted;
+  private long commitIndex;
+
+  /** The index to reach in this term to become trusted, once a leader has named it. */
+  private long catchUpIndex = Long.MAX_VALUE;
+
+  private long promiseEnd;
+  private int ticksToCampaign;
+  private @Nullable Election election;
+  private @Nullable Leader leader;
+
+  /** The state machine that the log drives. */
+  public interface Listener {
+    void elected(Leader leader);
+
+    void deposed();
+
+    /** The commit index may have moved. */
+    void committed();
+  }
+
+  public Voter(Env env, List<Address> others, Log.Sizes sizes, Listener listener) {
+    this.env = env;
+    this.listener = listener;
+    this.peers = others.stream().map(it -> new Peer(it, new RpcClient(env, it))).toList();
+    this.log = new Log(env, sizes, this::damaged);
+    this.termFile = new TermFile(env);
+    this.uninformedBy = peers.size();
+    this.promiseEnd = env.nanoTime();
+  }
+
+  /** Completes once the disk has been read. */
+  public CompletableFuture<Done> start(RpcServer server) {
+    server.on(Messages.APPEND, this::append);
+    server.on(Messages.VOTE, this::vote);
+    server.answer(Messages.HEARTBEAT, this::heartbeat);
+    env.metrics().gauge("store_term", "The latest term of the store's log.", () -> term);
+    env.metrics().gauge("store_trusted", "1 once this voter has caught up.", () -> trusted ? 1 : 0);
+    env.metrics().gauge("store_log_index", "The last entry of the log.", log::lastIndex);
+    env.metrics().gauge("store_log_start", "The first entry of the log.", log::firstIndex);
+    return log.open()
+        .thenCompose(_ -> termFile.load())
+        .thenApply(
+            saved -> {
+              term = Math.max(saved, log.lastTerm());
+              LOG.info("term {}, entries {} to {}", term, log.firstIndex(), log.lastIndex());
+              peers.forEach(this::askTerm);
+              Futures.every(env, TICK, this::tick);
+              return Done.DONE;
+            });
+  }
+
+  public Log log() {
+    return log;
+  }
+
+  /** How far this node's log is known to be committed. */
+  public long commitIndex() {
+    return Math.min(commitIndex, log.lastIndex());
+  }
+
+  private void askTerm(Peer peer) {
+    Futures.detach(
+        env,
+        peer.control()
+            .call(Messages.VOTE, new Candidacy(true, 0, 0, 0), QUERY_TIMEOUT)
+            .handle(
+                (ballot, error) -> {
+                  if (error != null) {
+                    env.schedule(TICK, () -> askTerm(peer));
+                  } else {
+                    observe(ballot.term());
+                    uninformedBy--;
+                    campaignAfter(3);
+                  }
+                  return true;
+                }));
+  }
+
+  private void campaignAfter(int ticks) {
+    ticksToCampaign = ticks + env.random().nextInt(TICKS_OF_SPREAD);
+  }
+
+  private void tick() {
+    if (leader != null) {
+      if (!leader.tick()) {
+        resign("no follower answers");
+      }
+    } else if (uninformedBy == 0 && --ticksToCampaign <= 0 && !promised()) {
+      campaignAfter(3);
+      // A candidate waits for slow disks, and a trial for nobody.
+      if (election == null || election.candidacy.trial()) {
+        new Election(true, term + 1).canvass();
+      }
+    }
+  }
+
+  private boolean promised() {
+    return promiseEnd - env.nanoTime() > 0;
+  }
+
+  private void observe(long theirTerm) {
+    if (theirTerm > term) {
+      resign("term " + theirTerm + " has begun");
+      term = theirTerm;
+      election = null;
+      catchUpIndex = Long.MAX_VALUE;
+    }
+  }
+
+  private void resign(String why) {
+    if (leader != null) {
+      LOG.info("no longer the sequencer: {}", why);
+      Leader resigned = leader;
+      leader = null;
+      resigned.stop();
+      campaignAfter(TICKS_TO_SUSPECT);
+      listener.deposed();
+    }
+  }
+
+  private void damaged(long index) {
+    LOG.warn("entry {} of the log is damaged; fetching it again from another node", index);
+    resign("its log is damaged");
+    election = null;
+    trusted = false;
+    catchUpIndex = Long.MAX_VALUE;
+    commitIndex = Math.min(commitIndex, index - 1);
+    log.truncateFrom(index);
+  }
+
+  private long heartbeat(long leaderTerm) {
+    if (uninformedBy > 0) {
+      throw Failure.unreachable("it has not heard from both other nodes since it started");
+    }
+    observe(leaderTerm);
+    if (leaderTerm == term) {
+      election = null;
+      promiseEnd = env.nanoTime() + PROMISE.toNanos();
+      campaignAfter(TICKS_TO_SUSPECT);
+    }
+    return term;
+  }
+
+  private CompletableFuture<Ack> append(Append append) {
+    if (heartbeat(append.term()) != append.term()) {
+      return completedFuture(new Ack(term, false, 0));
+    }
+    long previous = append.previousIndex();
+    if (previous < log.firstIndex() - 1) {
+      return completedFuture(new Ack(term, false, log.firstIndex() - 1));
+    }
+    if (previous > log.lastIndex() || log.termAt(previous) != append.previousTerm()) {
+      if (!append.beginsLog()) {
+        long back = Math.max(log.firstIndex() - 1, previous - ENTRIES_TO_STEP_BACK);
+        return completedFuture(
+            new Ack(term, false, previous > log.lastIndex() ? log.lastIndex() : back));
+      }
+      log.truncateFrom(0);
+    }
+    append.entries().forEach(this::store);
+    long matched = append.endIndex();
+    if (append.firstIndex() > log.firstIndex() && matched >= append.firstIndex()) {
+      log.dropBefore(append.firstIndex());
+    }
+    catchUpIndex = Math.min(catchUpIndex, append.lastIndex());
+    commitIndex = Math.max(commitIndex, Math.min(append.commitIndex(), matched));
+    CompletableFuture<Ack> ack = log.sync().thenApply(_ -> acknowledge(append.term(), matched));
+    listener.committed();
+    return ack;
+  }
+
+  private void store(Entry entry) {
+    if (entry.index() <= log.lastIndex()) {
+      if (log.termAt(entry.index()) == entry.term()) {
+        return;
+      } else if (entry.index() <= commitIndex) {
+        throw new IllegalStateException("committed entry " + entry.index() + " would be replaced");
+      }
+      log.truncateFrom(entry.index());
+    }
+    log.append(entry);
+  }
+
+  private Ack acknowledge(long leaderTerm, long matched) {
+    if (leaderTerm != term || matched > log.lastIndex()) {
+      return new Ack(term, false, log.lastIndex());
+    }
+    if (!trusted && matched >= catchUpIndex) {
+      LOG.info("caught up with the sequencer at entry {}", matched);
+      trusted = true;
+    }
+    return new Ack(term, true, matched);
+  }
+
+  /** A vote moves the term on, so there is one a term and no need to remember who got it. */
+  private CompletableFuture<Ballot> vote(Candidacy candidacy) {
+    boolean upToDate =
+        candidacy.lastTerm() != log.lastTerm()
+            ? candidacy.lastTerm() > log.lastTerm()
+            : candidacy.lastIndex() >= log.lastIndex();
+    boolean granted =
+        uninformedBy == 0 && leader == null && !promised() && candidacy.term() > term && upToDate;
+    if (!granted || candidacy.trial()) {
+      return completedFuture(new Ballot(term, granted, trusted));
+    }
+    observe(candidacy.term());
+    campaignAfter(TICKS_TO_SUSPECT);
+    var ballot = new Ballot(term, true, trusted);
+    return termFile
+        .save(term)
+        .thenApply(
+            _ -> {
+              campaignAfter(TICKS_TO_SUSPECT);
+              return ballot;
+            });
+  }
+
+  private final class Election {
+    final Candidacy candidacy;
+    private int answers;
+    private int grants;
+
+    Election(boolean trial, long forTerm) {
+      candidacy = new Candidacy(trial, forTerm, log.lastTerm(), log.lastIndex());
+      election = this;
+    }
+
+    void canvass() {
+      Duration timeout = candidacy.trial() ? QUERY_TIMEOUT : VOTE_TIMEOUT;
+      for (Peer peer : peers) {
+        Futures.detach(
+            env,
+            peer.control()
+                .call(Messages.VOTE, candidacy, timeout)
+                .exceptionally(_ -> new Ballot(0, false, false))
+                .thenAccept(this::count));
+      }
+    }
+
+    private void count(Ballot ballot) {
+      observe(ballot.term());
+      if (!equals(election)) {
+        return;
+      }
+      answers++;
+      grants += ballot.granted() ? 1 : 0;
+      if (grants == peers.size() || (ballot.granted() && ballot.trusted() && trusted)) {
+        won();
+      } else if (answers == peers.size()
+          || (!candidacy.trial() && !ballot.granted() && ballot.term() > 0)) {
+        // One refusal ends a real election, or a split vote would wait for an absent third node.
+        election = null;
+      }
+    }
+
+    private void won() {
+      if (candidacy.trial()) {
+        observe(candidacy.term());
+        var real = new Election(false, term);
+        Futures.detach(env, termFile.save(term).thenRun(real::canvass));
+        return;
+      }
+      LOG.info("elected sequencer for term {} at entry {}", term, log.lastIndex());
+      election = null;
+      trusted = true;
+      leader = new Leader(env, log, term, peers, Voter.this::observe, listener::committed);
+      listener.elected(leader);
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package reprise.store.kv;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static reprise.store.kv.Model.key;
+import static reprise.store.kv.Model.put;
+import static reprise.store.kv.Model.show;
+import static reprise.store.kv.Model.text;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import reprise.model.Failure;
+
+class MemoryStoreTest {
+  private final MemoryStore store = new MemoryStore();
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 100, 5000})
+  void agreesWithTheModelWhileVersionsAreCollected(int keys) {
+    var random = new SplittableRandom(keys);
+    var model = new Model();
+    var open = new ArrayList<Snapshot>();
+    long latest = 1;
+    for (int step = 0; step < 30_000; step++) {
+      while (open.size() < 8) {
+        open.add(store.snapshot(null).join());
+      }
+      Snapshot snapshot = open.remove(random.nextInt(300) == 0 ? 0 : random.nextInt(1, 8));
+      long at = snapshot.timestamp();
+      String table = Model.randomTable(random);
+      byte[] from = Model.randomKey(random, keys);
+      byte[] to = random.nextBoolean() ? null : Model.randomKey(random, keys);
+      assertThat(store.get(snapshot, table, List.of(from)).join().getFirst())
+          .isEqualTo(model.get(at, table, from));
+      if (step % 10 == 0) {
+        assertThat(show(store.scan(snapshot, table, from, to, 80).join()))
+            .isEqualTo(show(model.scan(at, table, from, to, 80)));
+      }
+      WriteSet writes = Model.randomWrites(random, keys, 4000);
+      CommitResult result = store.commit(snapshot, writes, null).join();
+      assertThat(result.committed()).isEqualTo(!model.conflicts(at, latest, writes));
+      if (result.committed()) {
+        model.commit(++latest, writes);
+      }
+      assertThat(result.timestamp()).isEqualTo(latest);
+      store.release(snapshot);
+    }
+  }
+
+  @Test
+  void aReleasedSnapshotFailsOnceItsVersionsAreGone() {
+    Snapshot old = store.snapshot(null).join();
+    store.release(old);
+    churn();
+    assertFails(store.get(old, "t", List.of(key(1))), Failure.Kind.FAILED, "too old");
+    assertFails(store.commit(old, put("t", 2, "x"), null), Failure.Kind.FAILED, "too old");
+  }
+
+  @Test
+  void aWindowKeepsItsBaseAndEndUntilUnpinned() {
+    commit(put("t", 1, "base"));
+    Snapshot base = store.openWindow("w").join();
+    assertThat(store.openWindow("w").join()).isEqualTo(base);
+    assertFails(store.openWindow("other"), Failure.Kind.REFUSED, "another capture");
+    assertFails(store.reset(), Failure.Kind.REFUSED, "recording");
+    churn();
+    assertThat(read(base, 1)).isEqualTo(text("base"));
+    store.unpin("w").join();
+    assertThat(commit(put("t", 1, "end")).window()).isEqualTo(base.window());
+    Snapshot end = store.closeWindow("w").join().end();
+    assertThat(commit(put("t", 1, "later")).window()).isNull();
+    churn();
+    assertThat(read(end, 1)).isEqualTo(text("end"));
+    assertFails(store.digests(base), Failure.Kind.FAILED, "too old");
+    assertThat(store.closeWindow("w").join().end()).isEqualTo(end);
+    assertFails(store.openWindow("w"), Failure.Kind.REFUSED, "already stopped");
+  }
+
+  @Test
+  void aTicketKeepsItsFirstAnswerUntilForgotten() {
+    commit(put("t", 1, "first"));
+    long first = store.beginAttempt("run", true, "").join();
+    Snapshot snapshot = store.snapshot(new Ticket(first, 1)).join();
+    CommitResult won = store.commit(snapshot, put("t", 1, "won"), new Ticket(first, 2)).join();
+    store.release(snapshot);
+    churn();
+    long second = store.beginAttempt("run", false, "").join();
+    assertFails(store.snapshot(new Ticket(first, 3)), Failure.Kind.REFUSED, "is over");
+    assertThat(store.snapshot(new Ticket(second, 1)).join()).isEqualTo(snapshot);
+    assertThat(read(snapshot, 1)).isEqualTo(text("first"));
+    assertThat(store.commit(snapshot, put("t", 1, "won"), new Ticket(second, 2)).join())
+        .isEqualTo(won);
+    store.forgetBelow(second, 2).join();
+    assertFails(store.snapshot(new Ticket(second, 1)), Failure.Kind.REFUSED, "forget");
+    assertThat(store.endRun("run").join()).as("commits without a ticket").isEqualTo(3000);
+    store.reset().join();
+    assertFails(store.beginAttempt("run", false, ""), Failure.Kind.REFUSED, "restored");
+  }
+
+  @Test
+  void theSchemaTimestampFollowsTheCatalogAndIsNeverUsedAgain() {
+    long created = commit(put(Storage.CATALOG, 1, "table")).timestamp();
+    churn();
+    assertThat(store.snapshot(null).join().schemaTimestamp()).isEqualTo(created);
+    store.reset().join();
+    assertThat(store.snapshot(null).join().schemaTimestamp()).isGreaterThan(created);
+  }
+
+  @Test
+  void digestsDependOnTheRowsAlone() {
+    commit(put("t", 1, "one"));
+    commit(put("t", 2, "two"));
+    commit(put("gone", 1, "x"));
+    commit(put("gone", 1, null));
+    var loaded = new MemoryStore();
+    loaded.load("t", List.of(new Row(key(2), text("two")), new Row(key(1), text("one")))).join();
+    var digests = loaded.digests(loaded.snapshot(null).join()).join();
+    assertThat(store.digests(store.snapshot(null).join()).join()).isEqualTo(digests);
+    commit(put("t", 2, "Two"));
+    assertThat(store.digests(store.snapshot(null).join()).join().differences(digests))
+        .containsExactly("t");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"stale-read", "lost-write", "phantom"})
+  void aPlantedFaultStrikesSoonAndSeldom(String fault) {
+    long[] counts = new long[50];
+    store.load("t", LongStream.range(0, 50).mapToObj(i -> new Row(key(i), key(0))).toList()).join();
+    long attempt = store.beginAttempt("run", true, fault).join();
+    int wrong = 0;
+    for (int i = 0; i < 1000; i++) {
+      Snapshot snapshot = store.snapshot(new Ticket(attempt, 2L * i)).join();
+      int row = i % counts.length;
+      wrong += show(read(snapshot, row)).equals(show(key(counts[row]))) ? 0 : 1;
+      var change = new WriteSet.Change(key(row), key(++counts[row]));
+      var writes = new WriteSet.TableWrites("t", WriteSet.Scope.ROWS, List.of(change));
+      store.commit(snapshot, new WriteSet(List.of(writes)), new Ticket(attempt, 2L * i + 1)).join();
+    }
+    assertThat(wrong).isBetween(3, 100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"stale", "slow:orders", "slow:orders:0", "slow::20", "slow:t:many"})
+  void anUnknownFaultListsTheKnownOnes(String fault) {
+    assertFails(
+        store.beginAttempt("run", true, fault),
+        Failure.Kind.BAD_INPUT,
+        "stale-read, lost-write, phantom or slow:TABLE:PERCENT");
+  }
+
+  private CommitResult commit(WriteSet writes) {
+    Snapshot snapshot = store.snapshot(null).join();
+    CommitResult result = store.commit(snapshot, writes, null).join();
+    store.release(snapshot);
+    return result;
+  }
+
+  private void churn() {
+    for (int i = 0; i < 3000; i++) {
+      commit(put("t", 1, "churn " + i));
+    }
+  }
+
+  private byte[] read(Snapshot snapshot, long key) {
+    return store.get(snapshot, "t", List.of(key(key))).join().getFirst();
+  }
+
+  private static void assertFails(CompletableFuture<?> call, Failure.Kind kind, String message) {
+    assertThat(call.exceptionNow()).hasMessageContaining(message);
+    assertThat(Failure.is(kind, call.exceptionNow())).isTrue();
+  }
+}
