@@ -227,13 +227,7 @@ public final class Captures {
 
   private CompletableFuture<Opening> open(
       CaptureFolder folder, @Nullable CaptureSource source, Opening opening) {
-    return folder
-        .decide(new Start(opening))
-        .exceptionallyCompose(
-            error ->
-                Failure.is(Failure.Kind.REFUSED, error)
-                    ? completedFuture(new Start(null))
-                    : failedFuture(error))
+    return Refusals.orElse(folder.decide(new Start(opening)), new Start(null))
         .thenCompose(
             start ->
                 start.opening() != null
@@ -285,9 +279,11 @@ public final class Captures {
         .thenCompose(folder::decide);
   }
 
-  /** Reads no record of a capture that has stopped, so that a damaged one can be deleted. */
+  /** A capture whose own records are damaged can be deleted too. */
   private CompletableFuture<Done> delete(CaptureFolder folder, CaptureSource source) {
-    return catalog.requireNotRecording(folder, source).thenCompose(_ -> folder.delete());
+    return Refusals.orElse(catalog.clearUnfinished(List.of(folder), source), List.of())
+        .thenCompose(_ -> catalog.requireNotRecording(folder, source))
+        .thenCompose(_ -> folder.delete());
   }
 
   private <T> CompletableFuture<T> discardIfFails(
@@ -330,16 +326,13 @@ public final class Captures {
     return Futures.forEach(
             requireNonNull(capture.closing()).streams(),
             4,
-            stream ->
-                readBlock(capture.folder(), Layout.SEALS + stream)
-                    .thenCompose(bytes -> env.offload(() -> Seal.CODEC.decode(bytes)))
-                    .thenAccept(seal -> seals.put(stream, seal))
-                    .exceptionallyCompose(
-                        error ->
-                            capture.state() == Manifest.State.GAP
-                                    && Failure.is(Failure.Kind.REFUSED, error)
-                                ? CompletableFuture.allOf()
-                                : failedFuture(error)))
+            stream -> {
+              CompletableFuture<Boolean> read =
+                  readBlock(capture.folder(), Layout.SEALS + stream)
+                      .thenCompose(bytes -> env.offload(() -> Seal.CODEC.decode(bytes)))
+                      .thenApply(seal -> seals.put(stream, seal) == null);
+              return capture.state() == Manifest.State.GAP ? Refusals.orElse(read, false) : read;
+            })
         .thenApply(_ -> seals);
   }
 

@@ -107,15 +107,14 @@ final class Catalog {
   }
 
   private static CompletableFuture<Start> abandon(CaptureFolder folder) {
+    var abandoned = new Start(null);
     return folder
         .isBeating()
         .thenCompose(
-            beating -> beating ? failedFuture(busy(folder)) : folder.decide(new Start(null)))
-        .exceptionallyCompose(
-            error ->
-                Failure.is(Failure.Kind.REFUSED, error)
-                    ? completedFuture(new Start(null))
-                    : failedFuture(error));
+            beating ->
+                beating
+                    ? failedFuture(busy(folder))
+                    : Refusals.orElse(folder.decide(abandoned), abandoned));
   }
 
   private CompletableFuture<Done> requireNoneRecording(CaptureSource source) {

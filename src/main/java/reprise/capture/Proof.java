@@ -1,7 +1,5 @@
 package reprise.capture;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.time.Duration;
@@ -23,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 import reprise.capture.CaptureSource.Closing;
 import reprise.capture.CaptureSource.Opening;
 import reprise.model.Done;
-import reprise.model.Failure;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Progress;
@@ -170,13 +167,7 @@ final class Proof {
 
   /** Empty too if every copy is damaged. */
   private CompletableFuture<Optional<byte[]>> readable(String key) {
-    return vault
-        .get(folder, key)
-        .exceptionallyCompose(
-            error ->
-                Failure.is(Failure.Kind.REFUSED, error)
-                    ? completedFuture(Optional.empty())
-                    : failedFuture(error));
+    return Refusals.orElse(vault.get(folder, key), Optional.empty());
   }
 
   private List<Gap> gaps(Closing closing, List<Vault.Copies> copies) {

@@ -172,7 +172,10 @@ final class StreamUpload {
     }
     noting = true;
     news = false;
-    put(Layout.numbered(Layout.NOTES + name, ++lastNote), Note.CODEC.encode(totals()))
+    Note totals = totals();
+    // The first use of JSON loads many classes, which production's loop must not wait for.
+    env.offload(() -> Note.CODEC.encode(totals))
+        .thenCompose(note -> put(Layout.numbered(Layout.NOTES + name, ++lastNote), note))
         .whenComplete(
             (_, _) ->
                 env.schedule(

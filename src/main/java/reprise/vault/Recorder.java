@@ -14,6 +14,7 @@ import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Node;
+import reprise.runtime.NodeStatus;
 import reprise.runtime.RpcServer;
 import reprise.vault.Protocol.Changes;
 import reprise.vault.Protocol.Checked;
@@ -55,7 +56,8 @@ public final class Recorder {
         .answer(Protocol.KEYS, recorder::keys)
         .answer(Protocol.FOLDERS, recorder::folders)
         .on(Protocol.CHECK, recorder::check)
-        .answer(Protocol.CHANGES, recorder::changes);
+        .answer(Protocol.CHANGES, recorder::changes)
+        .answer(NodeStatus.DETAIL, _ -> recorder.detail());
     return recorder
         .store
         .load()
@@ -66,6 +68,13 @@ public final class Recorder {
               Futures.every(env, SAVE_MARKS, recorder.standing::save);
               return done;
             });
+  }
+
+  private String detail() {
+    if (!store.canWrite()) {
+      return "cannot write to its disk";
+    }
+    return standing.isCurrent() ? "" : "catching up";
   }
 
   private CompletableFuture<Status> put(Protocol.Put put) {

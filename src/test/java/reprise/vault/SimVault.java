@@ -1,9 +1,13 @@
 package reprise.vault;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import reprise.model.Failure;
 import reprise.runtime.Cluster;
 import reprise.runtime.Futures;
 import reprise.runtime.Node;
@@ -81,6 +85,12 @@ public final class SimVault {
       }
     }
     throw new AssertionError("no such copy");
+  }
+
+  public void assertFails(Failure.Kind kind, String words, CompletableFuture<?> call) {
+    assertThatThrownBy(() -> sim.await(call))
+        .hasMessageContaining(words)
+        .matches(error -> Failure.is(kind, error), kind.name());
   }
 
   public long bytesOnDisk(int recorder) {

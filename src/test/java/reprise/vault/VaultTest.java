@@ -1,7 +1,6 @@
 package reprise.vault;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
@@ -39,12 +38,12 @@ class VaultTest {
     assertThat(sim.await(client.folders("x/"))).containsExactly("x/y z");
     assertThat(sim.await(client.get("other", "empty"))).hasValue(new byte[0]);
     assertThat(sim.await(client.get("x/y z", "b"))).isEmpty();
-    assertFails(Failure.Kind.FAILED, "other bytes", client.put("x/y z", "a", blob(1, 10)));
-    assertFails(Failure.Kind.BAD_INPUT, "cannot name", client.put("..", "a", BLOB));
+    vault.assertFails(Failure.Kind.FAILED, "other bytes", client.put("x/y z", "a", blob(1, 10)));
+    vault.assertFails(Failure.Kind.BAD_INPUT, "cannot name", client.put("..", "a", BLOB));
 
     sim.await(client.delete("x/y z"));
     assertThat(sim.await(client.folders(""))).containsExactly("other");
-    assertFails(Failure.Kind.REFUSED, "deleted", client.put("x/y z", "c", BLOB));
+    vault.assertFails(Failure.Kind.REFUSED, "deleted", client.put("x/y z", "c", BLOB));
     assertThat(vault.bytesOnDisk(0)).isLessThan(1000);
   }
 
@@ -109,7 +108,7 @@ class VaultTest {
   void oneRecorderIsNotEnoughToConfirm() {
     vault.recorder(0).kill();
     vault.recorder(1).disk().setFull(true);
-    assertFails(Failure.Kind.UNREACHABLE, "No space left", client.put("f", "k", BLOB));
+    vault.assertFails(Failure.Kind.UNREACHABLE, "No space left", client.put("f", "k", BLOB));
     assertThat(vault.recorder(1).disk().files()).hasSizeLessThan(5);
   }
 
@@ -143,9 +142,9 @@ class VaultTest {
       vault.recorder(0).restart();
       vault.recorder(2).restart();
       sim.runFor(Duration.ofMinutes(1));
-      assertFails(Failure.Kind.UNREACHABLE, "recorder-2", client.get("g", "k"));
-      assertFails(Failure.Kind.UNREACHABLE, "recorder-2", client.folders(""));
-      assertFails(Failure.Kind.UNREACHABLE, "not caught up", client.put("f", "later", BLOB));
+      vault.assertFails(Failure.Kind.UNREACHABLE, "recorder-2", client.get("g", "k"));
+      vault.assertFails(Failure.Kind.UNREACHABLE, "recorder-2", client.folders(""));
+      vault.assertFails(Failure.Kind.UNREACHABLE, "not caught up", client.put("f", "later", BLOB));
       assertThat(sim.await(client.get("f", "earlier"))).hasValue(BLOB);
     }
     vault.settle();
@@ -218,7 +217,7 @@ class VaultTest {
         .containsExactly(new Vault.Copies("k", 3, 0));
 
     IntStream.range(0, 3).forEach(recorder -> vault.damage(recorder, BLOB));
-    assertFails(Failure.Kind.REFUSED, "no good copy is left of k in f", client.get("f", "k"));
+    vault.assertFails(Failure.Kind.REFUSED, "no good copy is left of k in f", client.get("f", "k"));
     assertThat(sim.await(client.verify("f", List.of("k"))))
         .containsExactly(new Vault.Copies("k", 0, 0));
   }
@@ -234,12 +233,6 @@ class VaultTest {
       assertThat(Records.read(file).stream().map(ByteReader::int32))
           .isEqualTo(IntStream.range(0, 3).filter(number -> number != hit).boxed().toList());
     }
-  }
-
-  private void assertFails(Failure.Kind kind, String words, CompletableFuture<?> call) {
-    assertThatThrownBy(() -> sim.await(call))
-        .hasMessageContaining(words)
-        .matches(error -> Failure.is(kind, error), kind.name());
   }
 
   private static Map<String, byte[]> blobs(int count) {
