@@ -67,26 +67,15 @@ final class Loop implements Env {
     return io;
   }
 
-  /**
-   * Waking a thread costs several times a loopback hop. So while input keeps coming within the
-   * polling time, the loop polls for it, yielding its core to any thread that wants it.
-   */
-  @SuppressWarnings("ThreadPriorityCheck") // The yield is for speed: nothing relies on it.
   private void run() {
-    long pollNanos = host.polling.toNanos();
-    long lastBusy = System.nanoTime();
-    boolean polling = false;
+    var polling = new Polling(host.polling);
     while (!io.isTerminated()) {
-      int handled = polling || !tasks.isEmpty() ? io.runNow() : io.run(LONGEST_SLEEP_NANOS);
+      int handled = polling.isOn() || !tasks.isEmpty() ? io.runNow() : io.run(LONGEST_SLEEP_NANOS);
       long now = System.nanoTime();
-      boolean soon = now - lastBusy < pollNanos;
       if (finishTurn() || handled > 0) {
-        lastBusy = System.nanoTime();
-        polling = soon;
-      } else if (polling && soon) {
-        Thread.yield();
+        polling.busy(now);
       } else {
-        polling = false;
+        polling.idle(now);
       }
     }
   }

@@ -18,7 +18,7 @@ public record Sizing(List<Node> neighbours, int cores, long memoryMib) {
   /** From this many on, agents save memory at some cost in speed. */
   private static final int MANY_AGENTS = 32;
 
-  private static final int POLL_MICROS = 200;
+  private static final int POLL_MICROS = 500;
 
   /**
    * A role's heap, in MiB.
