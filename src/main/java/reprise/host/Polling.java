@@ -4,8 +4,9 @@ import java.time.Duration;
 
 /**
  * Decides whether an idle loop polls or sleeps. Waking a thread costs several loopback hops, so
- * while input keeps coming soon, the loop polls for it. But on a busy machine a polling thread waits
- * out the time slices of others, where a sleeping one is woken at once, so there it stops polling.
+ * while input keeps coming soon, the loop polls for it. But on a busy machine a polling thread
+ * waits out the time slices of others, where a sleeping one is woken at once, so there it stops
+ * polling.
  */
 final class Polling {
   /** A yield that takes this long gave the core to a thread with real work. */
