@@ -203,6 +203,7 @@
         <lint.main>-proc:none</lint.main>
         <lint.test>-proc:none</lint.test>
         <lint.warnings>-nowarn</lint.warnings>
+        <exec.skip>true</exec.skip>
       </properties>
     </profile>
     <!-- The launcher's build has its own folder, so that it never stands in for a checked one. -->

@@ -1,6 +1,5 @@
 package reprise.capture;
 
-
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.time.Duration;
 import java.time.Instant;
