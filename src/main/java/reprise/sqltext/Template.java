@@ -55,7 +55,7 @@ public record Template(Statement statement, List<byte @Nullable []> arguments) {
                     : fixed && !token.is(")");
         case NUMBER, STRING -> {
           int start = hasSign(tokens, i) ? previous.start() : token.start();
-          boolean position = afterBy && (previous.is("by") || previous.is(",") || previous.is("("));
+          boolean position = afterBy && startsItem(tokens.get(previous.is("-") ? i - 2 : i - 1));
           if (!fixed && !position && standsApart(sql, start, token.end())) {
             arguments.add(sql.substring(start, token.end()).getBytes(UTF_8));
             text.append(sql, copied, start).append('$').append(arguments.size());
@@ -93,6 +93,10 @@ public record Template(Statement statement, List<byte @Nullable []> arguments) {
 
   private static Template whole(String sql) {
     return new Template(Statement.plain(sql), List.of());
+  }
+
+  private static boolean startsItem(Token before) {
+    return before.is("by") || before.is(",") || before.is("(");
   }
 
   /** Whether the number at {@code index} has a minus sign that is no subtraction. */

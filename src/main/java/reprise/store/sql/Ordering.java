@@ -74,10 +74,13 @@ final class Ordering {
     }
     int first = outputs.names.indexOf(name);
     for (int i = first + 1; first >= 0 && i < outputs.names.size(); i++) {
-      int column = outputs.values.get(i).column();
+      Expr value = outputs.values.get(i);
+      Expr other = outputs.values.get(first);
       if (outputs.names.get(i).equals(name)
           && !outputs.nodes.get(i).equals(outputs.nodes.get(first))
-          && (column < 0 || column != outputs.values.get(first).column())) {
+          && (value.column() < 0
+              || value.column() != other.column()
+              || !value.declared().equals(other.declared()))) {
         throw new SqlError(SqlError.AMBIGUOUS_COLUMN, "ORDER BY \"" + name + "\" is ambiguous");
       }
     }

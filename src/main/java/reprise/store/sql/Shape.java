@@ -15,6 +15,9 @@ import reprise.store.sql.table.Catalog;
 final class Shape {
   private static final int MAX_PLANS = 8;
 
+  /** A plan is many times the size of its text, so a longer text keeps only one. */
+  private static final int LONG_TEXT = 2000;
+
   /**
    * A plan and what it was made for.
    *
@@ -34,7 +37,10 @@ final class Shape {
   private final Command command;
   private final List<Compiled> plans = new ArrayList<>(1);
 
+  private final int maxPlans;
+
   Shape(String sql) {
+    maxPlans = sql.length() > LONG_TEXT ? 1 : MAX_PLANS;
     command = Parser.statement(sql);
     parsed =
         switch (command) {
@@ -79,7 +85,7 @@ final class Shape {
             binder.program,
             binder.parameterTypes(),
             definitions));
-    if (plans.size() > MAX_PLANS) {
+    if (plans.size() > maxPlans) {
       plans.removeLast();
     }
     return plans.getFirst();

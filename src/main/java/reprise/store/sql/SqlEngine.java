@@ -11,7 +11,7 @@ import reprise.store.sql.table.Workspace;
 /** Parses and plans each shape once. An engine and its transactions belong to one event loop. */
 public final class SqlEngine {
   /** Shapes are weighed in characters of text, plus a share for what every shape holds. */
-  private static final long MAX_SHAPE_WEIGHT = 8 << 20;
+  private static final long MAX_SHAPE_WEIGHT = 4 << 20;
 
   private static final int SHAPE_OVERHEAD = 200;
   private static final int MAX_CATALOGS = 16;

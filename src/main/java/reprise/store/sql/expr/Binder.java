@@ -5,6 +5,8 @@ import static java.util.stream.Collectors.joining;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import reprise.pgtypes.PgType;
 import reprise.pgtypes.SqlError;
@@ -34,6 +36,7 @@ public final class Binder {
   private final Parameters parameters;
   private final boolean inline;
   private int nodes;
+  private int depth;
 
   /** If {@code inline}, the parameters stand for literals, of the types given. */
   public Binder(Catalog catalog, List<PgType> declared, boolean inline) {
@@ -86,14 +89,22 @@ public final class Binder {
 
   /** The value to store in a column, from the text in the same place of the frame's row. */
   public Expr storedFromText(int index, Column column) {
-    Expr text = Expr.variable(TypeName.of(PgType.UNKNOWN), -1, frame -> frame.row[index]);
-    return store(parsed(text, column.declared().type()), column);
+    PgType type = column.declared().type();
+    Expr.Code value =
+        frame -> frame.row[index] instanceof byte[] text ? type.fromText(text, frame.zone) : null;
+    return store(Expr.variable(TypeName.of(type), -1, value), column);
   }
 
   public Expr bind(Node node, Scope scope) {
-    if (++nodes > MAX_NODES) {
-      throw new SqlError(SqlError.TOO_COMPLEX, "the statement has too many expressions");
+    if (++nodes > MAX_NODES || ++depth > Node.MAX_DEPTH) {
+      throw new SqlError(SqlError.TOO_COMPLEX, "expressions are too many or nest too deeply");
     }
+    Expr bound = translate(node, scope);
+    depth--;
+    return bound;
+  }
+
+  private Expr translate(Node node, Scope scope) {
     return switch (node) {
       case Node.Constant(Literal literal) -> constant(literal);
       case Node.Parameter(int number) -> parameter(number);
@@ -105,13 +116,13 @@ public final class Binder {
           operators.sign(negative, bind(operand, scope));
       case Node.Binary(String operator, Node left, Node right) ->
           operators.binary(operator, bind(left, scope), bind(right, scope));
-      case Node.Junction(boolean all, List<Node> operands) -> {
-        var conditions = new ArrayList<Expr>();
-        for (Node operand : operands) {
-          conditions.add(condition(bind(operand, scope)));
-        }
-        yield logic.junction(all, conditions);
-      }
+      case Node.Junction(boolean all, List<Node> operands) ->
+          logic.junction(
+              all,
+              program.shortCircuit(
+                  operands,
+                  operand -> condition(bind(operand, scope)),
+                  truth -> !truth.equals(all)));
       case Node.Not(Node operand) ->
           program.map(
               condition(bind(operand, scope)), Logic.BOOLEAN, (truth, _) -> !(Boolean) truth);
@@ -177,7 +188,9 @@ public final class Binder {
             return Expr.constant(type, known.code());
           }
           Object inUtc = type.fromText((byte[]) value, () -> ZoneOffset.UTC);
-          return type == PgType.TIMESTAMPTZ ? parsed(known, type) : Expr.constant(type, _ -> inUtc);
+          return type == PgType.TIMESTAMPTZ
+              ? program.literal(type, _ -> (byte[]) value)
+              : Expr.constant(type, _ -> inUtc);
         });
   }
 
@@ -186,15 +199,11 @@ public final class Binder {
         && number >= 1
         && number <= declared.size()
         && declared.get(number - 1) == PgType.UNKNOWN) {
-      Expr text = Expr.constant(PgType.UNKNOWN, frame -> frame.parameters[number - 1]);
-      return Expr.unknown(text.code(), type -> parsed(text, type));
+      Function<Frame, byte[]> text =
+          frame -> (byte[]) Objects.requireNonNull(frame.parameters[number - 1]);
+      return Expr.unknown(text::apply, type -> program.literal(type, text));
     }
     return parameters.reference(number);
-  }
-
-  private Expr parsed(Expr text, PgType type) {
-    return program.map(
-        text, TypeName.of(type), (value, frame) -> type.fromText((byte[]) value, frame.zone));
   }
 
   private static Expr column(Node.ColumnName name, Scope scope) {
@@ -228,7 +237,8 @@ public final class Binder {
     return switch (name) {
       case "count", "sum", "min", "max" -> aggregate(name, arguments, scope);
       case "nextval" -> nextval(arguments, scope);
-      case "coalesce" -> coalesce(bindAll(arguments, scope));
+      case "coalesce" ->
+          coalesce(program.shortCircuit(arguments, item -> bind(item, scope), _ -> true));
       default -> {
         if (!arguments.isEmpty()) {
           throw noFunction(name, bindAll(arguments, scope));

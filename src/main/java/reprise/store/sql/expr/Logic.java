@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import reprise.pgtypes.PgType;
 import reprise.store.sql.expr.Expr.Bound;
@@ -92,11 +91,13 @@ final class Logic {
             sought.constant(),
             frame -> {
               Object value = sought.value(frame);
-              var list = (@Nullable Object[]) Objects.requireNonNull(sorted.value(frame));
-              if (value != null && Arrays.binarySearch(list, value, order) >= 0) {
+              if (value == null || !(sorted.value(frame) instanceof Object[] list)) {
+                return null;
+              }
+              if (Arrays.binarySearch(list, value, order) >= 0) {
                 return true;
               }
-              return value == null || list[list.length - 1] == null ? null : (Object) false;
+              return list[list.length - 1] == null ? null : (Object) false;
             });
     return sought.column() < 0
         ? test

@@ -2,8 +2,12 @@ package reprise.store.sql.expr;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import reprise.pgtypes.PgType;
 import reprise.store.sql.Inputs;
+import reprise.store.sql.syntax.Node;
 import reprise.store.sql.syntax.TypeName;
 
 /**
@@ -11,22 +15,33 @@ import reprise.store.sql.syntax.TypeName;
  * are computed once, before any row is read, which is also when PostgreSQL reports their errors.
  */
 public final class Program {
-  private record Step(int slot, Expr.Code code) {}
+  /** It is skipped if the slot {@code guard} holds a value. */
+  private record Step(int slot, Expr.Code code, int guard) {}
+
+  private static final int NO_GUARD = -1;
 
   /** A function of a value that is not null. */
   interface Mapping {
     Object apply(Object value, Frame frame);
   }
 
+  private final List<Step> literals = new ArrayList<>();
   private final List<Step> prologue = new ArrayList<>();
   private int slots;
+
+  private int guard = NO_GUARD;
 
   Program() {}
 
   public Frame start(Inputs inputs, @Nullable Object[] parameters) {
     var frame = new Frame(inputs, parameters, slots);
-    for (Step step : prologue) {
+    for (Step step : literals) {
       frame.slots[step.slot] = step.code.run(frame);
+    }
+    for (Step step : prologue) {
+      if (step.guard == NO_GUARD || frame.slots[step.guard] == null) {
+        frame.slots[step.slot] = step.code.run(frame);
+      }
     }
     return frame;
   }
@@ -40,8 +55,43 @@ public final class Program {
       return Expr.variable(type, -1, code);
     }
     int slot = newSlot();
-    prologue.add(new Step(slot, code));
+    prologue.add(new Step(slot, code, guard));
     return new Expr(type, frame -> frame.slots[slot], true, -1, List.of(), null);
+  }
+
+  /** The value of a string literal. Those are read first, and whether they are needed or not. */
+  Expr literal(PgType type, Function<Frame, byte[]> text) {
+    int slot = newSlot();
+    literals.add(new Step(slot, frame -> type.fromText(text.apply(frame), frame.zone), NO_GUARD));
+    return Expr.constant(type, frame -> frame.slots[slot]);
+  }
+
+  /**
+   * Binds the operands of AND, OR or COALESCE. Once a constant operand {@code decides} the result,
+   * the constants in later ones are not computed, so {@code $1 = 0 OR x > 9 / $1} cannot fail.
+   */
+  List<Expr> shortCircuit(
+      List<Node> operands, Function<Node, Expr> bind, Predicate<Object> decides) {
+    int outer = guard;
+    var bound = new ArrayList<Expr>(operands.size());
+    for (Node node : operands) {
+      Expr operand = bind.apply(node);
+      bound.add(operand);
+      if (operand.constant()) {
+        int earlier = guard;
+        guard = newSlot();
+        Expr.Code decided =
+            frame -> {
+              Object value = operand.value(frame);
+              return value != null && decides.test(value)
+                  ? value
+                  : earlier == NO_GUARD ? null : frame.slots[earlier];
+            };
+        prologue.add(new Step(guard, decided, NO_GUARD));
+      }
+    }
+    guard = outer;
+    return bound;
   }
 
   /** A function of one operand, which is null where the operand is. */

@@ -25,9 +25,10 @@ public record Literal(PgType type, @Nullable Object value) {
 
   /** The same number with the other sign, which may change its type. */
   Literal negated() {
-    return value instanceof Long whole && whole != Long.MIN_VALUE
-        ? integer(-whole)
-        : new Literal(PgType.NUMERIC, new BigDecimal(String.valueOf(value)).negate());
+    BigDecimal negated = new BigDecimal(String.valueOf(value)).negate();
+    boolean whole =
+        type != PgType.NUMERIC || negated.toString().equals(Long.toString(Long.MIN_VALUE));
+    return narrowest(negated, whole);
   }
 
   private static byte[] string(byte[] source) {
@@ -38,7 +39,7 @@ public record Literal(PgType type, @Nullable Object value) {
     return plain
         ? Arrays.copyOfRange(source, 1, source.length - 1)
         : StringLiterals.value(new String(source, UTF_8))
-            .orElseThrow(() -> new SqlError(SqlError.SYNTAX, "invalid Unicode escape"));
+            .orElseThrow(() -> new SqlError("22025", "invalid Unicode escape"));
   }
 
   private static Literal number(byte[] source) {
@@ -56,7 +57,10 @@ public record Literal(PgType type, @Nullable Object value) {
     if (!whole && !Numerics.isNumber(text)) {
       throw new SqlError(SqlError.SYNTAX, "trailing junk after numeric literal: " + text);
     }
-    BigDecimal big = Numerics.parse(text);
+    return narrowest(Numerics.parse(text), whole);
+  }
+
+  private static Literal narrowest(BigDecimal big, boolean whole) {
     return whole && big.unscaledValue().bitLength() < 64
         ? integer(big.longValue())
         : new Literal(PgType.NUMERIC, big);
