@@ -85,7 +85,7 @@ public final class FrontDoor {
     return env.network().listen(node.data(), Network.Trust.FOREIGN, this::accept);
   }
 
-  private void accept(Link link) {
+  void accept(Link link) {
     if (arriving >= MAX_SESSIONS) {
       turnedAway++;
       link.close();

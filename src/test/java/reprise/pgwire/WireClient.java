@@ -109,6 +109,11 @@ public final class WireClient implements Wire.Handler {
                         }));
   }
 
+  /** Completes once the server has dealt with the request. */
+  public static CompletableFuture<Reply> cancel(Env env, Address address, Startup.Cancel request) {
+    return open(env, address, "").thenCompose(client -> client.send(request));
+  }
+
   /** A connection on which nothing has been sent. */
   public static CompletableFuture<WireClient> open(Env env, Address address, String password) {
     return env.network()

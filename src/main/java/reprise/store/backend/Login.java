@@ -1,5 +1,6 @@
 package reprise.store.backend;
 
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;

@@ -11,7 +11,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.capture.StreamWriter;
 import reprise.gateway.Incarnation;
-import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
@@ -23,7 +22,10 @@ import reprise.vault.Vault;
 /** Asks a cluster's gateways to seal. A stream that stays unsealed becomes a gap of the capture. */
 final class RemoteGateways implements StoreSource.Gateways {
   private static final Logger LOG = LoggerFactory.getLogger(RemoteGateways.class);
-  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+
+  /** For a gateway that answers, and is still waiting for the store or the recorders. */
+  private static final Duration SEALING_PATIENCE = Duration.ofMinutes(2);
 
   private final Env env;
   private final Cluster cluster;
@@ -49,7 +51,12 @@ final class RemoteGateways implements StoreSource.Gateways {
     if (gateway.isEmpty()) {
       return completedFuture(incarnation);
     }
-    return Futures.retry(env, StoreSource.PATIENCE, () -> ask(gateway.get(), folder, incarnation))
+    long deadline = env.nanoTime() + SEALING_PATIENCE.toNanos();
+    return Futures.repeat(
+            () ->
+                Futures.retry(
+                        env, StoreSource.PATIENCE, () -> ask(gateway.get(), folder, incarnation))
+                    .thenApply(done -> !done && env.nanoTime() - deadline < 0))
         .handle(
             (_, error) -> {
               gateway.get().close();
@@ -61,12 +68,12 @@ final class RemoteGateways implements StoreSource.Gateways {
   }
 
   /** A gateway that was drained has sealed its stream and gone. */
-  private CompletableFuture<Done> ask(RpcClient gateway, String folder, String incarnation) {
+  private CompletableFuture<Boolean> ask(RpcClient gateway, String folder, String incarnation) {
     return gateway
         .call(StoreGateway.SEAL, new StoreGateway.Seal(folder, incarnation), CALL_TIMEOUT)
         .exceptionallyCompose(
             error ->
                 StreamWriter.isSealed(vault, folder, incarnation)
-                    .thenCompose(seal -> seal ? Futures.done() : failedFuture(error)));
+                    .thenCompose(done -> done ? completedFuture(true) : failedFuture(error)));
   }
 }

@@ -1,6 +1,7 @@
 package reprise.store.backend;
 
 import java.security.MessageDigest;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -21,8 +22,9 @@ import reprise.store.sql.Settings;
 
 /** A gateway in front of a store: logs clients in, passes cancels on and seals its streams. */
 final class StoreGateway implements FrontDoor.Service {
-  /** Answers once the stream is sealed. Refused by any other incarnation. */
-  static final Method<Seal, Done> SEAL = Method.of("store.gateway.seal", Codec.json(Seal.class));
+  /** Answers within a second whether the stream is sealed yet. Refused by any other incarnation. */
+  static final Method<Seal, Boolean> SEAL =
+      Method.of("store.gateway.seal", Codec.json(Seal.class), Codec.json(Boolean.class));
 
   private static final int SECRET_BYTES = 4;
 
@@ -99,10 +101,12 @@ final class StoreGateway implements FrontDoor.Service {
     return process;
   }
 
-  private CompletableFuture<Done> seal(Seal request) {
+  private CompletableFuture<Boolean> seal(Seal request) {
     if (!request.incarnation.equals(incarnation.name())) {
       throw Failure.refused("the gateway has restarted");
     }
-    return recordings.seal(request.folder);
+    var answer = recordings.seal(request.folder).thenApply(_ -> true);
+    env.schedule(Duration.ofSeconds(1), () -> answer.complete(false));
+    return answer;
   }
 }

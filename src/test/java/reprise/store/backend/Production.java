@@ -33,7 +33,7 @@ import reprise.vault.Vault;
 
 /** Two simulated gateways in front of one in-memory store, with clients and captures. */
 final class Production {
-  static final String PASSWORD = "secret";
+  static final String PASSWORD = SimCluster.PASSWORD;
 
   final Simulation sim;
   final Env env;
@@ -111,8 +111,7 @@ final class Production {
   }
 
   CompletableFuture<?> cancel(int gateway, Startup.Cancel request) {
-    return WireClient.open(env, gateways.get(gateway).data(), "")
-        .thenCompose(other -> other.send(request));
+    return WireClient.cancel(env, gateways.get(gateway).data(), request);
   }
 
   DistantStore view(int gateway) {
@@ -148,8 +147,12 @@ final class Production {
   }
 
   /** Stops a capture, which must be complete. */
-  Replays finish(String capture) {
-    return new Replays(this, stop(capture));
+  HostileReplays finish(String capture) {
+    return replays(stop(capture));
+  }
+
+  HostileReplays replays(Manifest capture) {
+    return new HostileReplays(sim, env, captures, capture);
   }
 
   private Set<String> roster(String folder) {

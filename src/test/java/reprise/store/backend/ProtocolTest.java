@@ -160,7 +160,7 @@ class ProtocolTest {
         new Execute("", 0));
     assertThat(a.run("select v from blobs order by k")).containsExactly("\\x010002", "\\x", "NULL");
     a.run("select v from t where k = 2; select v from t where k = 3");
-    Replays replays = production.finish("it");
+    HostileReplays replays = production.finish("it");
     assertThat(replays.requests.get(4).outcome().digest())
         .isNotEqualTo(replays.requests.get(5).outcome().digest());
     replays.assertConsistent(2);
@@ -294,7 +294,12 @@ class ProtocolTest {
   void tenThousandShortSessionsHalfOfThemDroppedFitInAHundredConnections() {
     production.start("it");
     List<Integer> numbers = IntStream.range(10, 10_010).boxed().toList();
-    sim.await(Futures.forEach(numbers, 40, this::shortSession), Duration.ofMinutes(5));
+    sim.await(
+        Futures.forEach(
+            numbers,
+            40,
+            number -> production.connect(0).thenCompose(client -> visit(client, "t", number))),
+        Duration.ofMinutes(5));
     production.settle();
     assertThat(a.run("select count(*) from t")).containsExactly("5003");
     assertThat(production.view(0).openSnapshots).isZero();
@@ -304,26 +309,28 @@ class ProtocolTest {
     assertThat(sim.await(production.connect(0)).greeting().sqlState()).isEqualTo("53300");
   }
 
-  private CompletableFuture<?> shortSession(int number) {
-    return production
-        .connect(0)
+  /**
+   * An even visitor commits a row and says goodbye. An odd one drops its connection uncommitted.
+   */
+  static CompletableFuture<?> visit(WireClient client, String table, int number) {
+    boolean polite = number % 2 == 0;
+    return client
+        .query(
+            "begin; insert into "
+                + table
+                + " values ("
+                + number
+                + ", '0')"
+                + (polite ? "; commit" : ""))
         .thenCompose(
-            client ->
-                client
-                    .query(
-                        "begin; insert into t values ("
-                            + number
-                            + ", 'x')"
-                            + (number % 2 == 0 ? "; commit" : ""))
-                    .thenCompose(
-                        reply -> {
-                          assertThat(reply.tags()).contains("INSERT 0 1");
-                          if (number % 2 == 0) {
-                            return client.send(Frontend.Signal.TERMINATE);
-                          }
-                          client.wire.close();
-                          return client.send();
-                        }));
+            reply -> {
+              assertThat(reply.tags()).contains("INSERT 0 1");
+              if (polite) {
+                return client.send(Frontend.Signal.TERMINATE);
+              }
+              client.wire.close();
+              return client.send();
+            });
   }
 
   private void fill(int rows, int width) {

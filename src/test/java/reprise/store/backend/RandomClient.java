@@ -15,16 +15,20 @@ import java.util.stream.Stream;
 import reprise.model.Done;
 import reprise.pgwire.Frontend;
 import reprise.pgwire.WireClient;
+import reprise.runtime.Address;
+import reprise.runtime.Cluster;
+import reprise.runtime.Env;
 import reprise.runtime.Futures;
+import reprise.runtime.Node;
 
 /**
  * Sends random statements on a few contended rows, by both protocols, and now and then misbehaves.
  */
-final class RandomClient {
+public final class RandomClient {
   private static final int KEYS = 8;
   private static final List<String> TABLES = List.of("a", "a", "b", "pair", "heap", "flux");
 
-  static final String SCHEMA =
+  public static final String SCHEMA =
       """
       create table a (k int primary key, v int); create table b (k text primary key, v int);
       create table pair (k int, j int default 0, v int, primary key (k, j));
@@ -33,20 +37,22 @@ final class RandomClient {
       insert into a values (1, 1), (2, 2), (3, 3); insert into b values ('1', 1), ('2', 2)
       """;
 
-  private final Production production;
+  private final Env env;
+  private final Cluster cluster;
   private final RandomGenerator random;
   private final BooleanSupplier running;
   private WireClient client;
-  private int gateway;
+  private Address gateway;
   private char status = 'I';
 
-  RandomClient(Production production, BooleanSupplier running) {
-    this.production = production;
-    this.random = production.sim.random();
+  public RandomClient(Env env, Cluster cluster, BooleanSupplier running) {
+    this.env = env;
+    this.cluster = cluster;
+    this.random = env.random();
     this.running = running;
   }
 
-  CompletableFuture<Done> run() {
+  public CompletableFuture<Done> run() {
     return Futures.repeat(
         () ->
             (client == null || client.isClosed() ? connect() : step())
@@ -54,9 +60,13 @@ final class RandomClient {
   }
 
   private CompletableFuture<?> connect() {
-    gateway = random.nextInt(2);
+    List<Node> gateways = cluster.nodes(Node.Role.GATEWAY, Node.Side.PRODUCTION);
+    gateway = gateways.get(random.nextInt(gateways.size())).data();
     status = 'I';
-    return production.connect(gateway).thenAccept(opened -> client = opened);
+    return WireClient.connect(env, gateway, cluster.password())
+        .thenAccept(opened -> client = opened)
+        .exceptionallyCompose(
+            _ -> Futures.sleep(env, Duration.ofMillis(100)).thenAccept(_ -> client = null));
   }
 
   private CompletableFuture<?> step() {
@@ -64,9 +74,9 @@ final class RandomClient {
     WireClient current = client;
     Duration soon = Duration.ofNanos(random.nextInt(2_000_000));
     if (trouble == 0) {
-      production.env.schedule(soon, current.wire::close);
+      env.schedule(soon, current.wire::close);
     } else if (trouble == 1) {
-      production.env.schedule(soon, () -> production.cancel(gateway, current.cancelRequest()));
+      env.schedule(soon, () -> WireClient.cancel(env, gateway, current.cancelRequest()));
     }
     return send()
         .thenAccept(

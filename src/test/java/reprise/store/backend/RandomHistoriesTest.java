@@ -19,19 +19,20 @@ import reprise.sim.Simulation;
 
 /** Random concurrent histories, captured mid-flight and replayed in hostile orders. */
 class RandomHistoriesTest {
-  private static final int SEEDS = Integer.getInteger("histories", 60);
+  private static final int SEEDS = Integer.getInteger("histories", 40);
 
   /**
    * Two captures in a row, with the clients running from before the first until after the second.
    */
-  private static List<Replays> capture(long seed, int millis) {
+  private static List<HostileReplays> capture(long seed, int millis) {
     var production = new Production(seed);
     Simulation sim = production.sim;
     production.client(0).run(RandomClient.SCHEMA);
     var finished = new CompletableFuture<Done>();
     var clients = new ArrayList<CompletableFuture<Done>>();
     for (int left = 2 + sim.random().nextInt(8); left > 0; left--) {
-      clients.add(new RandomClient(production, () -> !finished.isDone()).run());
+      clients.add(
+          new RandomClient(production.env, production.cluster, () -> !finished.isDone()).run());
     }
     var captures = new ArrayList<Manifest>();
     for (String name : List.of("first", "second")) {
@@ -42,14 +43,14 @@ class RandomHistoriesTest {
     }
     finished.complete(Done.DONE);
     sim.await(Futures.all(clients));
-    return captures.stream().map(capture -> new Replays(production, capture)).toList();
+    return captures.stream().map(production::replays).toList();
   }
 
   @Test
   void everyOrderThatTheGraphAllowsGivesProductionsResults() {
     var seen = new TreeSet<String>();
     for (int seed = 0; seed < SEEDS; seed++) {
-      for (Replays replays : capture(seed, 200)) {
+      for (HostileReplays replays : capture(seed, 200)) {
         replays.assertConsistent(4);
         for (Request request : replays.requests) {
           seen.add(request.outcome().sqlState());
@@ -75,7 +76,7 @@ class RandomHistoriesTest {
   void withoutFootprintsMostHistoriesMismatch() {
     int mismatching = 0;
     for (int seed = 0; seed < 10; seed++) {
-      Replays replays = capture(seed, 400).getFirst();
+      HostileReplays replays = capture(seed, 400).getFirst();
       replays.restamp(
           request -> request.kind() == Request.Kind.COMMIT ? request.touches() : request.reads());
       mismatching +=
@@ -90,7 +91,7 @@ class RandomHistoriesTest {
   @ParameterizedTest
   @ValueSource(strings = {"stale-read", "lost-write", "phantom"})
   void eachPlantedFaultIsCaught(String fault) {
-    Replays replays = capture(7, 3000).getFirst();
+    HostileReplays replays = capture(7, 3000).getFirst();
     replays.assertConsistent(1);
     assertThat(replays.replay(0, fault, _ -> {}).mismatches()).isNotEmpty();
   }

@@ -3,7 +3,7 @@ package reprise.store.backend;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
-import static reprise.store.backend.Replays.conflict;
+import static reprise.store.backend.HostileReplays.conflict;
 
 import java.util.Arrays;
 import java.util.List;
@@ -45,7 +45,7 @@ class StampsTest {
     a.run("begin; select v from t where k = 1");
     b.run("update t set v = 21 where k = 2");
     assertThat(a.run("select v from t where k = 2; commit")).containsExactly("20");
-    Replays replays = production.finish("it");
+    HostileReplays replays = production.finish("it");
     assertThat(replays.outline()).isEqualTo("[READ [WRITE READ COMMIT] COMMIT]");
     assertNeeds(replays, request -> request.opens() ? request.reads() : request.touches());
   }
@@ -56,7 +56,7 @@ class StampsTest {
     b.run("update t set v = v + 100 where k = 1");
     assertThat(a.attempt("commit").sqlState()).isEqualTo("40001");
     assertThat(a.run("update t set v = v + 1 where k = 1 returning v")).containsExactly("111");
-    Replays replays = production.finish("it");
+    HostileReplays replays = production.finish("it");
     Request lost =
         replays.requests.stream()
             .filter(request -> request.outcome().failed())
@@ -81,7 +81,7 @@ class StampsTest {
     b.run("insert into t values (9, 90)");
     c.run("insert into t values (8, 80)");
     assertThat(a.run("select count(*) from t where v > 0")).containsExactly("5");
-    Replays replays = production.finish("it");
+    HostileReplays replays = production.finish("it");
     assertThat(conflict(replays.requests.get(2), replays.requests.get(4)))
         .as("the two inserts")
         .isFalse();
@@ -93,7 +93,7 @@ class StampsTest {
     a.run("select k from t where k between 2 and 6");
     b.run("insert into t values (5, 50)");
     c.run("insert into t values (7, 70)");
-    Replays replays = production.finish("it");
+    HostileReplays replays = production.finish("it");
     assertThat(conflict(replays.requests.get(0), replays.requests.get(2))).isTrue();
     assertThat(conflict(replays.requests.get(0), replays.requests.get(4))).isFalse();
     assertNeeds(replays, StampsTest::withoutReadStamps);
@@ -109,7 +109,7 @@ class StampsTest {
     b.run("select v from t where k = 1");
     held.complete(Done.DONE);
     assertThat(sim.await(slow).tags()).containsExactly("UPDATE 1");
-    Replays replays = production.finish("it");
+    HostileReplays replays = production.finish("it");
     assertThat(replays.outline()).isEqualTo("[WRITE [WRITE COMMIT] [READ] COMMIT]");
     replays.assertConsistent();
   }
@@ -158,7 +158,7 @@ class StampsTest {
     a.run(
         "begin; set application_name = 'x'; select v from t where k = 1; update t set v = 0;"
             + " commit");
-    Replays replays = production.finish("it");
+    HostileReplays replays = production.finish("it");
     assertThat(replays.outline()).isEqualTo("[READ WRITE COMMIT]");
     assertThat(replays.requests)
         .allSatisfy(request -> assertThat(request.call().context()).isEmpty());
@@ -172,8 +172,8 @@ class StampsTest {
     a.run("select v from t order by v");
     a.run("select v from t order by v desc");
     a.run("select v from t order by k * 0");
-    Replays replays = production.finish("it");
-    Replays.Verdict reversed =
+    HostileReplays replays = production.finish("it");
+    HostileReplays.Verdict reversed =
         replays.replay(0, "", store -> alter(store, "update t set v = 40 - v"));
     assertThat(reversed.mismatches()).isEmpty();
     assertThat(replays.requests.get(1).outcome().digest())
@@ -190,7 +190,7 @@ class StampsTest {
     assertThat(c.attempt("insert into t values (4, 42)").sqlState()).isEqualTo("23505");
     assertThat(c.attempt("selec 1").sqlState()).isEqualTo("42601");
     b.run("delete from t where k = 4");
-    Replays replays = production.finish("it");
+    HostileReplays replays = production.finish("it");
     assertThat(replays.outline())
         .isEqualTo("[WRITE COMMIT] [WRITE WRITE READ ROLLBACK] [WRITE] [READ] [WRITE COMMIT]");
     replays.assertConsistent();
@@ -204,7 +204,7 @@ class StampsTest {
     b.run("create table fresh (k int primary key, v int)");
     a.run("commit");
     assertThat(a.pipeline(parse).error()).isEmpty();
-    Replays replays = production.finish("it");
+    HostileReplays replays = production.finish("it");
     assertThat(replays.outline()).isEqualTo("[WRITE READ [WRITE ROLLBACK] COMMIT]");
     replays.assertConsistent();
   }
@@ -229,7 +229,7 @@ class StampsTest {
     c.run("begin read only");
     assertThat(c.attempt("delete from t").sqlState()).isEqualTo("25006");
     assertThat(c.attempt("select 1").sqlState()).isEqualTo("25P02");
-    Replays replays = production.finish("it");
+    HostileReplays replays = production.finish("it");
     assertThat(replays.outline())
         .isEqualTo("[WRITE AUXILIARY! READ ROLLBACK] [WRITE! READ ROLLBACK]");
     replays.assertConsistent();
@@ -244,7 +244,7 @@ class StampsTest {
     assertThat(sim.await(slow).sqlState()).isEqualTo("57014");
     held.complete(Done.DONE);
     assertThat(a.run("select sum(v) from t")).containsExactly("60");
-    Replays replays = production.finish("it");
+    HostileReplays replays = production.finish("it");
     assertThat(replays.outline()).isEqualTo("[WRITE!] [READ]");
     replays.assertConsistent();
     assertThat(production.view(0).openSnapshots).isZero();
@@ -258,7 +258,7 @@ class StampsTest {
     assertThat(a.attempt("select v from t where k = 2").sqlState()).isEqualTo("58000");
     assertThat(c.attempt("select v from t where k = 2").sqlState()).isEqualTo("58000");
     a.run("commit");
-    Replays replays = production.finish("it");
+    HostileReplays replays = production.finish("it");
     assertThat(replays.outline()).isEqualTo("[WRITE READ! [READ!] ROLLBACK]");
     replays.assertConsistent();
   }
@@ -268,7 +268,7 @@ class StampsTest {
     a.run("begin; update t set v = 0 where k = 1");
     a.drop();
     b.run("select v from t where k = 1");
-    Replays replays = production.finish("it");
+    HostileReplays replays = production.finish("it");
     assertThat(replays.outline()).isEqualTo("[WRITE ROLLBACK] [READ]");
     replays.assertConsistent();
     assertThat(production.view(0).openSnapshots).isZero();
@@ -282,7 +282,7 @@ class StampsTest {
     a.drop();
     held.complete(Done.DONE);
     assertThat(b.run("select v from t where k = 1")).containsExactly("0");
-    Replays replays = production.finish("it");
+    HostileReplays replays = production.finish("it");
     assertThat(replays.outline()).isEqualTo("[WRITE COMMIT] [READ]");
     replays.assertConsistent();
     assertThat(production.view(0).openSnapshots).isZero();
@@ -310,7 +310,7 @@ class StampsTest {
     assertThat(copy(b, "-1\t1\n", new Frontend.CopyFail("no more")).sqlState()).isEqualTo("57014");
     assertThat(copy(b, "-2\t1\n" + rows, Frontend.Signal.COPY_DONE).sqlState()).isEqualTo("23505");
     assertThat(c.run("select count(*) from u")).containsExactly("60000");
-    Replays replays = production.finish("it");
+    HostileReplays replays = production.finish("it");
     assertThat(replays.outline())
         .startsWith("[AUXILIARY AUXILIARY WRITE COMMIT] [READ] [WRITE!] [");
     assertThat(replays.requests)
@@ -328,7 +328,7 @@ class StampsTest {
     assertThat(b.attempt("begin; insert into t values (1, 0)").sqlState()).isEqualTo("23505");
     b.attempt("delete from t");
     b.run("commit");
-    Replays.Verdict verdict =
+    HostileReplays.Verdict verdict =
         production
             .finish("it")
             .replay(0, "", store -> alter(store, "update t set k = 4, v = 40 where k = 1"));
@@ -367,7 +367,7 @@ class StampsTest {
   /**
    * The replay is consistent, and with weaker stamps it is not: so the history does hold its trap.
    */
-  private static void assertNeeds(Replays replays, Function<Request, List<Touch>> weaker) {
+  private static void assertNeeds(HostileReplays replays, Function<Request, List<Touch>> weaker) {
     replays.assertConsistent();
     replays.restamp(weaker);
     assertThat(

@@ -34,6 +34,7 @@ import reprise.pgwire.WireClient;
 import reprise.runtime.Address;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
+import reprise.runtime.Node;
 import tools.jackson.databind.JsonNode;
 
 /** Unmodified clients against a real cluster. What they do is captured, and must replay exactly. */
@@ -155,6 +156,52 @@ class StoreClientsIT {
       assertThat(cluster.json("capture", "stop", "many").get("sessions").asInt()).isEqualTo(6000);
     }
     replay("many");
+  }
+
+  @Test
+  void aCancelledUpdateAndTenThousandShortSessions(@TempDir Path folder) {
+    Address address = cluster.node(FIRST).data();
+    String password = cluster.cluster().password();
+    cluster.psql(FIRST, "create table visits (k int primary key, v int)").expect(0);
+    cluster.json("capture", "start", "short");
+    try (var hosts = new TestHosts()) {
+      Env env = hosts.loop(folder);
+      List<Integer> numbers = IntStream.range(0, 10_000).boxed().toList();
+      TestHosts.on(
+          env,
+          () ->
+              Futures.forEach(
+                  numbers,
+                  50,
+                  number ->
+                      WireClient.connect(env, address, password)
+                          .thenCompose(client -> ProtocolTest.visit(client, "visits", number))));
+      WireClient slow = TestHosts.on(env, () -> WireClient.connect(env, address, password));
+      TestHosts.on(env, () -> slow.query("begin; select 1"));
+      List<String> stores =
+          cluster.cluster().nodes(Node.Role.STORE, Node.Side.PRODUCTION).stream()
+              .map(Node::name)
+              .toList();
+      stores.forEach(cluster::pause);
+      WireClient.Reply reply =
+          TestHosts.on(
+              env,
+              () -> {
+                CompletableFuture<WireClient.Reply> update =
+                    slow.query("update visits set v = 1; commit");
+                return Futures.repeat(
+                        () ->
+                            WireClient.cancel(env, address, slow.cancelRequest())
+                                .thenApply(_ -> !update.isDone()))
+                    .thenCompose(_ -> update);
+              });
+      stores.forEach(cluster::resume);
+      assertThat(reply.sqlState()).isEqualTo("57014");
+    }
+    assertThat(cluster.psql(SECOND, "select count(*), sum(v) from visits").expect(0).out())
+        .isEqualTo("5000|0\n");
+    cluster.json("capture", "stop", "short");
+    replay("short");
   }
 
   private static JsonNode replay(String capture) {

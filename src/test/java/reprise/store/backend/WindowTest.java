@@ -36,7 +36,7 @@ class WindowTest {
   @Test
   void anEmptyCaptureReplays() {
     production.start("it");
-    Replays replays = production.finish("it");
+    HostileReplays replays = production.finish("it");
     assertThat(replays.requests).isEmpty();
     replays.assertConsistent(2);
   }
@@ -56,7 +56,7 @@ class WindowTest {
         .singleElement()
         .asString()
         .matches("12\\|.*\\+0[12]");
-    Replays replays = production.finish("it");
+    HostileReplays replays = production.finish("it");
     assertThat(replays.outline()).isEqualTo("[READ] [COMMIT] [READ] [READ]");
     replays.assertConsistent();
   }
@@ -70,7 +70,7 @@ class WindowTest {
     b.run("update t set v = 1 where k = 1");
     assertThat(a.attempt("commit").sqlState()).isEqualTo("40001");
     c.run("rollback");
-    Replays replays = production.finish("it");
+    HostileReplays replays = production.finish("it");
     assertThat(replays.outline()).isEqualTo("[WRITE COMMIT]");
     replays.assertConsistent();
   }
@@ -86,7 +86,7 @@ class WindowTest {
     a.run("commit");
     assertThat(b.attempt("commit").sqlState()).isEqualTo("40001");
     assertThat(b.run("select count(*) from wide")).containsExactly("6");
-    Replays replays = production.finish("it");
+    HostileReplays replays = production.finish("it");
     assertThat(replays.outline()).isEqualTo("[WRITE [AUXILIARY AUXILIARY COMMIT] COMMIT] [READ]");
     replays.assertConsistent();
   }
@@ -95,10 +95,10 @@ class WindowTest {
   void aTransactionOpenAtTheStopEndsInARollbackAndCommitsIntoTheNextCapture() {
     production.start("first");
     a.run("begin; update t set v = 0 where k = 1");
-    Replays first = production.finish("first");
+    HostileReplays first = production.finish("first");
     production.start("second");
     a.run("update t set v = 0 where k = 2; commit");
-    Replays second = production.finish("second");
+    HostileReplays second = production.finish("second");
     assertThat(first.outline()).isEqualTo("[WRITE ROLLBACK]");
     assertThat(second.outline()).isEqualTo("[COMMIT]");
     first.assertConsistent();
@@ -114,11 +114,11 @@ class WindowTest {
     CompletableFuture<WireClient.Reply> late = b.wire.query("update t set v = 0 where k = 2");
     production.settle();
     CompletableFuture<Manifest> stopped = production.beginStop("it");
-    sim.runFor(Duration.ofSeconds(5));
+    sim.runFor(Duration.ofSeconds(50));
     assertThat(stopped).isNotDone();
     answer.complete(Done.DONE);
     call.complete(Done.DONE);
-    var replays = new Replays(production, sim.await(stopped));
+    var replays = production.replays(sim.await(stopped));
     assertThat(sim.await(late).tags()).containsExactly("UPDATE 1");
     assertThat(replays.requests)
         .extracting(Request::kind)
@@ -196,7 +196,7 @@ class WindowTest {
     production.machine(1).kill();
 
     Duration before = sim.elapsed();
-    Replays replays = production.finish("it");
+    HostileReplays replays = production.finish("it");
     assertThat(sim.elapsed().minus(before)).isLessThan(Duration.ofSeconds(5));
     assertThat(replays.requests.stream().map(Request::session).distinct()).hasSize(2);
     replays.assertConsistent();
@@ -234,7 +234,7 @@ class WindowTest {
     production.start("it");
     b.run("update t set v = 0");
     b.run("select v from t");
-    Replays replays = production.finish("it");
+    HostileReplays replays = production.finish("it");
     assertThat(replays.outline()).isEqualTo("[WRITE COMMIT] [READ]");
     replays.assertConsistent(2);
   }
@@ -256,7 +256,7 @@ class WindowTest {
     }
     production.start("it");
     a.run("select count(*) from empty");
-    Replays replays = production.finish("it");
+    HostileReplays replays = production.finish("it");
     assertThat(replays.capture.opening().baseParts()).isGreaterThan(1);
     assertThat(replays.capture.opening().digests().tables()).containsOnlyKeys("t", "wide");
     replays.assertConsistent(1);

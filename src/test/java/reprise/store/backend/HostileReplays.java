@@ -17,23 +17,30 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import reprise.capture.Captures;
 import reprise.capture.Manifest;
 import reprise.model.Outcome;
 import reprise.model.Request;
 import reprise.model.Touch;
+import reprise.plan.Plan;
+import reprise.plan.Plans;
 import reprise.plan.Step;
 import reprise.replay.ReplayBackend;
 import reprise.replay.TestDatabase;
+import reprise.runtime.Env;
 import reprise.runtime.Progress;
 import reprise.sim.Simulation;
 import reprise.store.kv.MemoryStore;
 
 /** Replays one capture on fresh in-memory stores, in orders that only the graph restrains. */
-final class Replays {
+final class HostileReplays {
   final Manifest capture;
   final List<Request> requests = new ArrayList<>();
 
-  private final Production production;
+  private final Simulation sim;
+  private final Env env;
+  private final Captures captures;
 
   /** For each request, the indexes of those that it must follow. */
   private List<int[]> predecessors;
@@ -44,12 +51,13 @@ final class Replays {
     }
   }
 
-  Replays(Production production, Manifest capture) {
+  HostileReplays(Simulation sim, Env env, Captures captures, Manifest capture) {
     assertThat(capture.gaps()).isEmpty();
-    this.production = production;
+    this.sim = sim;
+    this.env = env;
+    this.captures = captures;
     this.capture = capture;
-    production.sim.await(
-        production.captures.read(capture, (_, batch) -> completedFuture(requests.addAll(batch))));
+    sim.await(captures.read(capture, (_, batch) -> completedFuture(requests.addAll(batch))));
     checkOrder();
   }
 
@@ -72,7 +80,7 @@ final class Replays {
   void assertConsistent(int orders) {
     for (int order = 0; order < orders; order++) {
       assertThat(replay(order, "", _ -> {}))
-          .as("%s, order %d", production.sim, order)
+          .as("%s, order %d", sim, order)
           .isEqualTo(new Verdict(List.of(), List.of()));
     }
   }
@@ -84,15 +92,42 @@ final class Replays {
             requests.stream().map(request -> request.withTouches(stamp.apply(request))).toList());
   }
 
+  /** Orders the requests by a plan's edges in place of the all-pairs rule. */
+  void follow(Plans plans, Plan plan) {
+    var sources = new HashMap<Long, List<Long>>();
+    sim.await(
+        plans.edges(
+            plan, (from, to) -> sources.computeIfAbsent(to, _ -> new ArrayList<>()).add(from)));
+    predecessors =
+        LongStream.rangeClosed(1, requests.size())
+            .mapToObj(id -> throughJoins(sources, id))
+            .toList();
+  }
+
+  private int[] throughJoins(Map<Long, List<Long>> sources, long id) {
+    var reached = new HashSet<Long>();
+    for (var next = new ArrayDeque<>(List.of(id)); !next.isEmpty(); ) {
+      for (long source : sources.getOrDefault(next.remove(), List.of())) {
+        if (reached.add(source) && source > requests.size()) {
+          next.add(source);
+        }
+      }
+    }
+    return reached.stream()
+        .filter(source -> source <= requests.size())
+        .mapToInt(source -> (int) (source - 1))
+        .toArray();
+  }
+
   /** {@code change} alters the test store between restore and replay. */
   Verdict replay(long order, String fault, Consumer<MemoryStore> change) {
-    Simulation sim = production.sim;
+
     var store = new MemoryStore("test");
-    var database = new TestStore(production.env, store, production.captures);
+    var database = new TestStore(env, store, captures);
     sim.await(
         database.restore(capture, Progress.NONE).thenCompose(_ -> database.checkReady(capture)));
     change.accept(store);
-    var backend = new StoreReplay(store, Clock.of(production.env));
+    var backend = new StoreReplay(store, Clock.of(env));
     var random = new Random(order);
     String attempt = sim.await(database.beginAttempt(capture, "run", true, fault));
     List<String> mismatches = run(backend.join(attempt), random);
@@ -139,7 +174,7 @@ final class Replays {
               request.call(),
               request.outcome(),
               request.check());
-      Outcome actual = production.sim.await(sessions.get(session).execute(index + 1, work));
+      Outcome actual = sim.await(sessions.get(session).execute(index + 1, work));
       if (!actual.sameResultAs(request.outcome())) {
         mismatches.add(
             "%d %s: %s/%d, not %s/%d"
@@ -210,9 +245,7 @@ final class Replays {
     assertThat(requests.stream().map(Request::key).distinct().count()).isEqualTo(requests.size());
     var open = new HashSet<Long>();
     for (Request request : requests) {
-      assertThat(open.add(request.session()))
-          .as("%s: %s", production.sim, request)
-          .isEqualTo(request.opens());
+      assertThat(open.add(request.session())).as("%s: %s", sim, request).isEqualTo(request.opens());
       if (request.closes()) {
         open.remove(request.session());
       }

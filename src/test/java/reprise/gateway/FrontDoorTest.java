@@ -1,0 +1,100 @@
+package reprise.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import reprise.model.Done;
+import reprise.pgwire.Startup;
+import reprise.pgwire.WireClient;
+import reprise.runtime.Cluster;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+import reprise.runtime.Link;
+import reprise.runtime.Network;
+import reprise.runtime.Node;
+import reprise.runtime.RpcServer;
+import reprise.runtime.Shape;
+import reprise.sim.SimCluster;
+import reprise.sim.Simulation;
+
+class FrontDoorTest implements FrontDoor.Service {
+  private final Simulation sim = new Simulation(1);
+  private final Cluster cluster = new SimCluster(sim, Shape.DEFAULT).cluster();
+  private final Node node = cluster.nodes(Node.Role.GATEWAY).getFirst();
+  private final List<FrontDoor.Client> admitted = new ArrayList<>();
+  private final Env gateway = sim.client(node.host());
+  private final Env client = sim.client("client");
+  private final FrontDoor door =
+      new FrontDoor(gateway, Incarnation.begin(gateway, cluster, node), this, 10);
+
+  @Test
+  void aClientOnAnotherMachineMustUseTls() {
+    sim.await(
+        gateway
+            .network()
+            .listen(node.data(), Network.Trust.FOREIGN, link -> door.accept(remote(link))));
+    WireClient refused = sim.await(WireClient.connect(client, node.data(), ""));
+    assertThat(refused.greeting().error().orElseThrow().message()).contains("must use TLS");
+    assertThat(admitted).isEmpty();
+  }
+
+  @Test
+  void aSilentConnectionIsClosed() {
+    sim.await(door.open(node, new RpcServer(gateway)));
+    WireClient silent = sim.await(WireClient.open(client, node.data(), ""));
+    sim.runFor(Duration.ofSeconds(59));
+    assertThat(silent.isClosed()).isFalse();
+    sim.runUntil(silent::isClosed, Duration.ofSeconds(2));
+  }
+
+  @Test
+  void gatewaysAndTheirLivesShareNoSessionIdOrTieBreak() {
+    var sessions = new ArrayList<Long>();
+    var tieBreaks = new ArrayList<Long>();
+    for (Node each : cluster.nodes(Node.Role.GATEWAY, Node.Side.TEST)) {
+      Env env = sim.client(each.host());
+      for (int life = 0; life < 256; life++) {
+        Incarnation incarnation = Incarnation.begin(env, cluster, each);
+        assertThat(Incarnation.gatewayOf(incarnation.name())).isEqualTo(each.name());
+        sessions.addAll(List.of(incarnation.session(1), incarnation.session(2)));
+        List<Long> made =
+            Stream.of(0L, 900L, 900L, 5L, Long.MAX_VALUE, 7L)
+                .map(new TieBreaks(incarnation)::next)
+                .toList();
+        assertThat(made).isSorted().allMatch(tieBreak -> tieBreak > 0);
+        tieBreaks.addAll(made);
+      }
+    }
+    assertThat(sessions).doesNotHaveDuplicates();
+    assertThat(tieBreaks).doesNotHaveDuplicates();
+  }
+
+  @Override
+  public void admit(FrontDoor.Client arrived) {
+    admitted.add(arrived);
+  }
+
+  @Override
+  public void cancel(Startup.Cancel request) {}
+
+  @Override
+  public CompletableFuture<Done> retire() {
+    return Futures.done();
+  }
+
+  /** The simulator's links all claim to be loopback. */
+  private static Link remote(Link link) {
+    return (Link)
+        Proxy.newProxyInstance(
+            Link.class.getClassLoader(),
+            new Class<?>[] {Link.class},
+            (_, method, arguments) ->
+                method.getName().equals("isLoopback") ? false : method.invoke(link, arguments));
+  }
+}
