@@ -1,6 +1,7 @@
 package reprise.report;
 
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import java.util.List;
 import reprise.model.Hashes;
 import reprise.model.Touch;
 import reprise.plan.Trace;
@@ -8,38 +9,55 @@ import reprise.plan.Trace;
 /**
  * Tells first causes from knock-on effects, given a run's mismatches in request order. A mismatch
  * follows from an earlier one in its own transaction, in the transaction whose commit it read from,
- * or on the same row.
+ * or on the same data.
  */
 final class Causes {
-  /** Beyond this many transactions or rows, those longest without a mismatch are forgotten. */
+  /** Beyond this many entries in a map, those longest without a mismatch are forgotten. */
   private static final int REMEMBERED = 1 << 20;
+
+  /** A range of up to this many keys is searched for rows that were wrong. */
+  private static final int SHORT_RANGE = 64;
 
   private static final long NONE = 0;
 
   private final Long2LongLinkedOpenHashMap byTransaction = new Long2LongLinkedOpenHashMap();
-  private final Long2LongLinkedOpenHashMap byRow = new Long2LongLinkedOpenHashMap();
+  private final Long2LongLinkedOpenHashMap bySource = new Long2LongLinkedOpenHashMap();
+  private final Long2LongLinkedOpenHashMap byKeys = new Long2LongLinkedOpenHashMap();
 
   /** Returns the ID of the mismatch's first cause: its own, if nothing earlier explains it. */
   long add(Trace mismatch) {
-    long[] rows =
-        mismatch.request().reads().stream()
-            .filter(touch -> touch.low() == touch.high())
-            .mapToLong(Causes::rowId)
-            .toArray();
+    // Whole tables, and their definitions at the start of the line, are read by unrelated work.
+    List<Touch> keyed =
+        mismatch.request().reads().stream().filter(read -> read.low() != Long.MIN_VALUE).toList();
+    boolean hasSource = !keyed.isEmpty() && !mismatch.fromBase();
     long cause = earlier(mismatch.id(), byTransaction.get(mismatch.transaction()));
     cause = earlier(cause, byTransaction.get(mismatch.sourceTransaction()));
-    for (long row : rows) {
-      cause = earlier(cause, byRow.get(row));
+    cause = earlier(cause, hasSource ? bySource.get(mismatch.sourceTransaction()) : NONE);
+    for (Touch read : keyed) {
+      cause = earlierOnKeys(cause, read);
     }
     remember(byTransaction, mismatch.transaction(), cause);
-    if (rows.length == 1) { // Of several rows, it is not known which was wrong.
-      remember(byRow, rows[0], cause);
+    if (hasSource) {
+      remember(bySource, mismatch.sourceTransaction(), cause);
+    }
+    if (keyed.size() == 1) { // Of several, it is not known which was wrong.
+      Touch read = keyed.getFirst();
+      remember(byKeys, id(Hashes.of(read.table()), read.low(), read.high()), cause);
     }
     return cause;
   }
 
-  private static long rowId(Touch row) {
-    return Hashes.of(Hashes.of(row.table()), row.low());
+  private long earlierOnKeys(long cause, Touch read) {
+    long table = Hashes.of(read.table());
+    long span = read.high() - read.low();
+    for (long i = 0; span > 0 && span < SHORT_RANGE && i <= span; i++) {
+      cause = earlier(cause, byKeys.get(id(table, read.low() + i, read.low() + i)));
+    }
+    return earlier(cause, byKeys.get(id(table, read.low(), read.high())));
+  }
+
+  private static long id(long table, long low, long high) {
+    return Hashes.of(table, Hashes.of(low, high));
   }
 
   private static long earlier(long cause, long other) {

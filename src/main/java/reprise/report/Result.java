@@ -21,7 +21,7 @@ public record Result(
   /** The row count or the error, in a few words. */
   public String summary() {
     if (sqlState == null) {
-      return Words.count(rowCount, "row", "rows");
+      return rowCount == 0 ? "success, no rows" : Words.count(rowCount, "row", "rows");
     }
     return Words.visible("error " + sqlState + (message == null ? "" : ": " + message));
   }

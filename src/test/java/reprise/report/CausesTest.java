@@ -28,7 +28,17 @@ class CausesTest {
   void aRowThatWasWrongStaysExplained() {
     add(10, 10, 5, row(1));
     assertThat(add(20, 20, 15, row(1))).isEqualTo(10);
-    assertThat(add(30, 30, 15, Touch.row(Touch.Mode.READ, "other", 1))).isEqualTo(30);
+    assertThat(add(30, 30, 25, Touch.row(Touch.Mode.READ, "other", 1))).isEqualTo(30);
+    assertThat(add(40, 40, 35, new Touch(Touch.Mode.READ, "t", 0, 9)))
+        .as("a range over it")
+        .isEqualTo(10);
+    assertThat(add(50, 50, 45, row(2))).as("its neighbour").isEqualTo(50);
+  }
+
+  @Test
+  void readersOfOneBadCommitShareACause() {
+    add(10, 10, 5, row(1));
+    assertThat(add(20, 20, 5, row(2))).isEqualTo(10);
   }
 
   @Test
@@ -59,7 +69,7 @@ class CausesTest {
             0,
             new Call(Statement.plain("SELECT"), List.of(), new byte[0]),
             List.of(),
-            List.of(read),
+            List.of(Touch.row(Touch.Mode.READ, read.table(), Long.MIN_VALUE), read),
             new OutcomeBuilder().succeeded(1, 0),
             Request.Check.EXACT);
     return causes.add(new Trace(id, request, List.of(), source == 0, transaction, source));

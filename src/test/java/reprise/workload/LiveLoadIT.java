@@ -1,0 +1,49 @@
+package reprise.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import reprise.harness.LocalCluster;
+import reprise.host.PostgresServer;
+import reprise.host.deploy.PostgresUrl;
+import reprise.runtime.Progress;
+import tools.jackson.databind.JsonNode;
+
+class LiveLoadIT {
+  @Test
+  void aCapturedLoadOnTheStoreReplaysConsistently() {
+    try (var cluster = LocalCluster.up()) {
+      String load =
+          "load --workload hot-table --sessions 40 --tables 4 --rows 300 --rate 2000 --url %s --url %s"
+              .formatted(cluster.url("production-gateway-1"), cluster.url("production-gateway-2"));
+      cluster.json((load + " --init --seconds 0").split(" ", -1));
+      cluster.json("capture", "start", "c");
+      JsonNode measured = cluster.json((load + " --seconds 2").split(" ", -1));
+      JsonNode capture = cluster.json("capture", "stop", "c");
+      assertThat(capture.get("requests").asLong())
+          .isPositive()
+          .isEqualTo(measured.get("requests").asLong());
+      assertThat(cluster.json("replay", "c", "--speed", "max").get("verdict").asString())
+          .isEqualTo("consistent");
+    }
+  }
+
+  @Test
+  void runsOnPostgresAndNeverReplacesATable() throws Exception {
+    try (var postgres = PostgresServer.start();
+        var connection = postgres.connect()) {
+      var url = PostgresUrl.parse(postgres.url(), "the URL").withPassword(postgres.password());
+      var workload = new Workload(Mix.SESSION_CHURN, 10, 3, 260, 500, 1);
+      var load = new LiveLoad(workload, List.of(url), Progress.NONE);
+      load.initialise();
+      var count = connection.createStatement().executeQuery("SELECT count(*) FROM t002");
+      assertThat(count.next()).isTrue();
+      assertThat(count.getLong(1)).isEqualTo(260);
+      assertThat(load.run(Duration.ofSeconds(1)).requests()).isBetween(1L, 900L);
+      assertThatThrownBy(load::initialise).hasMessageContaining("already exists");
+    }
+  }
+}
