@@ -39,3 +39,11 @@ mechanism, a new *attempt*, and costs repeating about a second of work.
 Marks were first a page and an offset. A join node shares its position with the request that it holds back, so a mark could fall
 between two steps of one position, and a dependency on the first would never be met after a restart. Marks now fall only where the
 position rises.
+
+## Bugs that the simulator found
+
+- **A power loss took plan pages with it,** since they are not synced, and the run ended as inconclusive. The coordinator now builds
+  the plan again in mid-run and checks that its digest is the same, while the agents keep asking.
+- **The newer of two `--resume` commands could lose** (8 of 200 seeds). An older command that was slow to claim its term claimed it
+  later, and the newer one failed. A coordinator that has been taken over now waits for its successor's result, and takes the run
+  back if no successor shows up for two minutes.

@@ -19,7 +19,6 @@ import reprise.capture.Manifest;
 import reprise.model.Failure;
 import reprise.plan.Plan;
 import reprise.plan.Planning;
-import reprise.plan.Plans;
 import reprise.replay.coordinator.Replays;
 import reprise.report.Reports;
 import reprise.run.Counts;
@@ -147,7 +146,7 @@ final class ReplayCommand extends ClusterCommand {
     Env env = context.env();
     Vault vault = Vaults.connect(env, context.cluster());
     var runs = new Runs(env, vault);
-    Replays replays = ReplayCommands.replays(context, runs);
+    Replays replays = ReplayCommands.replays(context, vault);
     var reports = new Reports(env, context.cluster(), vault);
     return new Captures(env, vault)
         .requireComplete(name)
@@ -158,7 +157,9 @@ final class ReplayCommand extends ClusterCommand {
               CompletableFuture<RunInfo> chosen =
                   resume
                       ? replays.resumable(capture).thenApply(this::checkSameOptions)
-                      : plan(context, vault, capture).thenApply(plan -> newRun(env, runs, plan));
+                      : Planning.findOrBuild(
+                              env, context.cluster(), vault, capture, context.progress())
+                          .thenApply(plan -> newRun(env, runs, plan));
               return chosen.thenCompose(
                   info -> {
                     context.onInterrupt(replays::interrupt);
@@ -233,24 +234,6 @@ final class ReplayCommand extends ClusterCommand {
     for (CaptureSource.Caveat caveat : requireNonNull(capture.closing()).caveats()) {
       LOG.warn("up to {} requests may be undecidable: {}", caveat.requests(), caveat.reason());
     }
-  }
-
-  private static CompletableFuture<Plan> plan(Context context, Vault vault, Manifest capture) {
-    return new Plans(context.env(), vault)
-        .find(capture)
-        .thenCompose(
-            found ->
-                found
-                    .map(CompletableFuture::completedFuture)
-                    .orElseGet(
-                        () ->
-                            Planning.build(
-                                context.env(),
-                                context.cluster(),
-                                vault,
-                                capture,
-                                Planning.Options.DEFAULT,
-                                context.progress())));
   }
 
   private RunInfo newRun(Env env, Runs runs, Plan plan) {

@@ -38,11 +38,11 @@ final class ReplayCommands {
 
   private ReplayCommands() {}
 
-  static Replays replays(ClusterCommand.Context context, Runs runs) {
+  static Replays replays(ClusterCommand.Context context, Vault vault) {
     return new Replays(
         context.env(),
         context.cluster(),
-        runs,
+        vault,
         Roles.testDatabase(context.env(), context.cluster()),
         context.progress());
   }
@@ -89,7 +89,7 @@ final class ReplayCommands {
       long start = env.nanoTime();
       return new Captures(env, vault)
           .requireComplete(name)
-          .thenCompose(replays(context, new Runs(env, vault))::restore)
+          .thenCompose(replays(context, vault)::restore)
           .thenApply(
               _ -> {
                 double seconds = Duration.ofNanos(env.nanoTime() - start).toMillis() / 1000.0;

@@ -1,12 +1,14 @@
 package reprise.run;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import reprise.model.Codec;
 import reprise.model.Done;
 import reprise.model.Failure;
+import reprise.runtime.Futures;
 
 /** One coordinator's hold on a run: the only writer of its checkpoints, timings and result. */
 public final class RunLog {
@@ -41,17 +43,16 @@ public final class RunLog {
     return term;
   }
 
-  /** Refused if a later coordinator has claimed the run. */
-  public CompletableFuture<Done> checkCurrent() {
+  /** False once a later coordinator has claimed the run. */
+  public CompletableFuture<Boolean> isCurrent() {
     return folder
         .lastKey(RunFolder.TERMS)
-        .thenApply(
-            last -> {
-              if (RunFolder.termOf(last.orElseThrow()) != term) {
-                throw takenOver(folder.run());
-              }
-              return Done.DONE;
-            });
+        .thenApply(last -> last.map(RunFolder::termOf).orElse(term) == term);
+  }
+
+  public CompletableFuture<Done> checkCurrent() {
+    return isCurrent()
+        .thenCompose(current -> current ? Futures.done() : failedFuture(takenOver(folder.run())));
   }
 
   public static Failure takenOver(String run) {

@@ -84,7 +84,8 @@ public final class Agent {
             .toList();
     judged += news.stream().mapToLong(lane -> lane.counts().requests()).sum();
     boolean cutOff = leased.values().stream().anyMatch(LaneFeed::isCutOff);
-    return new Poll.Answer(news, shapes.takeUnsent(), cutOff);
+    boolean planLost = leased.values().stream().anyMatch(LaneFeed::isPageLost);
+    return new Poll.Answer(news, shapes.takeUnsent(), cutOff, planLost);
   }
 
   private LaneFeed take(Poll poll, Poll.Lease lease) {

@@ -24,7 +24,7 @@ final class LaneFeed {
   private static final int MIN_PAGES_AHEAD = 3;
   private static final int MAX_PAGES_AHEAD = 64;
   private static final int MIN_BYTES_AHEAD = 32 << 10;
-  private static final Duration FETCH_PAUSE = Duration.ofMillis(100);
+  private static final Duration FETCH_PAUSE = Duration.ofMillis(500);
 
   final String attempt;
 
@@ -43,6 +43,7 @@ final class LaneFeed {
   private @Nullable Failure failure;
   private boolean fetching;
   private boolean vaultAway;
+  private boolean pageLost;
   private boolean gatewayAway;
   private boolean closed;
 
@@ -84,6 +85,10 @@ final class LaneFeed {
 
   boolean isCutOff() {
     return vaultAway || gatewayAway || closed;
+  }
+
+  boolean isPageLost() {
+    return pageLost;
   }
 
   void missedGateway() {
@@ -165,13 +170,14 @@ final class LaneFeed {
 
   private Done fetched(Page page, @Nullable Throwable error) {
     fetching = false;
-    vaultAway = error != null;
+    vaultAway = error != null && Failure.is(Failure.Kind.UNREACHABLE, error);
+    pageLost = error != null && Failure.is(Failure.Kind.REFUSED, error);
     if (error == null) {
       pages.add(page);
       moveOn();
       onPage.run();
       fetch();
-    } else if (Failure.is(Failure.Kind.UNREACHABLE, error)) {
+    } else if (vaultAway || pageLost) {
       env.schedule(FETCH_PAUSE, this::fetch);
     } else {
       failure = Failure.failed(Failure.describe(error));

@@ -17,7 +17,6 @@ import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.replay.protocol.Poll;
 import reprise.run.RunInfo;
-import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Node;
@@ -36,6 +35,7 @@ final class AgentPool {
   private final Env env;
   private final RunInfo info;
   private final Ledger ledger;
+  private final PlanRepair repair;
   private final Map<Integer, String> gatewayOfLane;
   private final String attempt;
   private final List<Member> members;
@@ -68,14 +68,14 @@ final class AgentPool {
     }
   }
 
-  AgentPool(
-      Env env, Cluster cluster, RunInfo info, Ledger ledger, Map<Integer, String> gatewayOfLane) {
-    this.env = env;
-    this.info = info;
+  AgentPool(Job job, Ledger ledger, PlanRepair repair) {
+    env = job.env();
+    info = job.info();
+    this.repair = repair;
     this.ledger = ledger;
-    this.gatewayOfLane = gatewayOfLane;
+    gatewayOfLane = job.gatewayOfLane(ledger);
     attempt = ledger.standing().attempt();
-    members = cluster.nodes(Node.Role.AGENT).stream().map(Member::new).toList();
+    members = job.cluster().nodes(Node.Role.AGENT).stream().map(Member::new).toList();
     yetToAnswer = members.size();
     unheld.addAll(gatewayOfLane.keySet());
     members.forEach(this::poll);
@@ -157,6 +157,15 @@ final class AgentPool {
       if (ledger.isFinished(lane)) {
         member.epochs.remove(lane);
       }
+    }
+    if (answer.planLost()) {
+      repair
+          .rebuild()
+          .exceptionally(
+              error -> {
+                failed.complete(Failure.describe(error));
+                return Done.DONE;
+              });
     }
     if (answer.cutOff()) {
       member.restSeconds = Math.clamp(member.restSeconds * 2L, 1, LONGEST_REST_SECONDS);

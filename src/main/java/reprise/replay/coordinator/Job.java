@@ -14,6 +14,7 @@ import reprise.run.RunLog;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Progress;
+import reprise.vault.Vault;
 
 /**
  * What one command works with while it drives a run.
@@ -24,6 +25,7 @@ import reprise.runtime.Progress;
 record Job(
     Env env,
     Cluster cluster,
+    Vault vault,
     TestDatabase database,
     TestGateways gateways,
     Manifest capture,

@@ -1,12 +1,16 @@
 package reprise.replay.coordinator;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import reprise.capture.Manifest;
 import reprise.model.Done;
 import reprise.model.Failure;
@@ -16,6 +20,7 @@ import reprise.replay.protocol.GateControl.Holding;
 import reprise.run.Checkpoint;
 import reprise.run.Mark;
 import reprise.run.RunInfo;
+import reprise.run.RunLog;
 import reprise.run.RunResult;
 import reprise.run.Runs;
 import reprise.run.Timings;
@@ -23,21 +28,26 @@ import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Progress;
+import reprise.vault.Vault;
 
 /** Starts and resumes replays. The command that calls it is the run's coordinator. */
 public final class Replays {
+  private static final Logger LOG = LoggerFactory.getLogger(Replays.class);
+
   private final Env env;
   private final Cluster cluster;
+  private final Vault vault;
   private final Runs runs;
   private final TestDatabase database;
   private final TestGateways gateways;
   private final Progress progress;
   private final CompletableFuture<Done> interrupted = new CompletableFuture<>();
 
-  public Replays(Env env, Cluster cluster, Runs runs, TestDatabase database, Progress progress) {
+  public Replays(Env env, Cluster cluster, Vault vault, TestDatabase database, Progress progress) {
     this.env = env;
     this.cluster = cluster;
-    this.runs = runs;
+    this.vault = vault;
+    runs = new Runs(env, vault);
     this.database = database;
     this.progress = progress;
     gateways = new TestGateways(env, cluster);
@@ -58,7 +68,7 @@ public final class Replays {
     return clearTestSide(capture)
         .thenCompose(_ -> runs.create(info))
         .thenCompose(_ -> claim(capture, info, until))
-        .thenCompose(this::begin);
+        .thenCompose(job -> unlessTakenOver(job, begin(job)));
   }
 
   /** The capture's latest run. Bad input unless it is unfinished. */
@@ -97,19 +107,7 @@ public final class Replays {
   public CompletableFuture<RunResult> resume(Manifest capture, RunInfo info, long until) {
     return refuseIfRunning(info.run())
         .thenCompose(_ -> claim(capture, info, until))
-        .thenCompose(
-            job ->
-                gateways
-                    .askAll(GateControl.FENCE, job.claim())
-                    .thenCompose(
-                        holdings ->
-                            job.log()
-                                .recover()
-                                .thenCompose(
-                                    last ->
-                                        last.isEmpty()
-                                            ? gateways.clear().thenCompose(_ -> begin(job))
-                                            : takeUp(job, last.get(), holdings))));
+        .thenCompose(job -> unlessTakenOver(job, takeOver(job)));
   }
 
   /** Refused unless the capture holds requests that can be run. */
@@ -133,6 +131,7 @@ public final class Replays {
                 new Job(
                     env,
                     cluster,
+                    vault,
                     database,
                     gateways,
                     capture,
@@ -155,12 +154,71 @@ public final class Replays {
         .exceptionallyCompose(
             error ->
                 Failure.is(Failure.Kind.REFUSED, error) || Failure.is(Failure.Kind.BAD_INPUT, error)
-                    ? runs.delete(job.info().run()).thenCompose(_ -> failedFuture(error))
+                    ? job.log()
+                        .checkCurrent()
+                        .thenCompose(_ -> runs.delete(job.info().run()))
+                        .thenCompose(_ -> failedFuture(error))
                     : failedFuture(error))
         .thenCompose(
             attempt ->
                 new Coordinator(job, Ledger.origin(job.info().plan()), Timings.none())
                     .startIn(attempt));
+  }
+
+  private CompletableFuture<RunResult> takeOver(Job job) {
+    return gateways
+        .askAll(GateControl.FENCE, job.claim())
+        .thenCompose(
+            holdings ->
+                job.log()
+                    .recover()
+                    .thenCompose(
+                        last ->
+                            last.isEmpty()
+                                ? gateways.clear().thenCompose(_ -> begin(job))
+                                : takeUp(job, last.get(), holdings)));
+  }
+
+  private CompletableFuture<RunResult> unlessTakenOver(Job job, CompletableFuture<RunResult> work) {
+    return work.exceptionallyCompose(
+        error ->
+            job.log()
+                .isCurrent()
+                .thenCompose(
+                    current -> {
+                      if (current) {
+                        return failedFuture(error);
+                      }
+                      LOG.warn(
+                          "another command has taken over run {}: waiting for its result",
+                          job.info().run());
+                      return follow(job, env.nanoTime());
+                    }));
+  }
+
+  /** Waits for a successor's result, and takes the run back if the successor is not seen. */
+  private CompletableFuture<RunResult> follow(Job job, long seenNanos) {
+    if (interrupted.isDone()) {
+      return failedFuture(RunLog.takenOver(job.info().run()));
+    }
+    return Futures.sleep(env, Duration.ofSeconds(1))
+        .thenCompose(_ -> runs.result(job.info().run()))
+        .thenCompose(
+            result ->
+                result.isPresent()
+                    ? completedFuture(result.get())
+                    : gateways
+                        .running()
+                        .thenCompose(
+                            running -> {
+                              long now = env.nanoTime();
+                              if (running.isPresent()) {
+                                return follow(job, now);
+                              }
+                              return now - seenNanos < Job.PATIENCE.toNanos()
+                                  ? follow(job, seenNanos)
+                                  : resume(job.capture(), job.info(), job.until());
+                            }));
   }
 
   private CompletableFuture<RunResult> takeUp(

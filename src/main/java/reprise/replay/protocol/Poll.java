@@ -83,8 +83,9 @@ public record Poll(
               (answer, out) ->
                   out.list(answer.lanes, NEWS)
                       .list(answer.shapes, Codec.STRING)
-                      .bool(answer.cutOff),
-              in -> new Answer(in.list(NEWS), in.list(Codec.STRING), in.bool())));
+                      .bool(answer.cutOff)
+                      .bool(answer.planLost),
+              in -> new Answer(in.list(NEWS), in.list(Codec.STRING), in.bool(), in.bool())));
 
   /** One lane, and where the coordinator knows it to be. */
   public record Lease(int lane, long epoch, String gateway, Mark mark) {}
@@ -93,8 +94,10 @@ public record Poll(
    * @param lanes one for each lease, in order
    * @param shapes statement texts that the latencies mention for the first time
    * @param cutOff true if the agent cannot reach a gateway or the recorders
+   * @param planLost true if a page that it needs is gone, until the plan is built again
    */
-  public record Answer(List<LaneNews> lanes, List<String> shapes, boolean cutOff) {}
+  public record Answer(
+      List<LaneNews> lanes, List<String> shapes, boolean cutOff, boolean planLost) {}
 
   /**
    * A lane's new mark, and all that was judged between the old one and it.

@@ -1,0 +1,183 @@
+package reprise.replay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import reprise.replay.protocol.GateControl.Wish;
+import reprise.run.RunResult;
+import reprise.run.RunResult.Verdict;
+import reprise.sim.Machine;
+import reprise.sim.Simulation;
+
+class ReplayTest {
+  private static final long ALL = Long.MAX_VALUE;
+  private static final double FLAT_OUT = 0;
+
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("seeds", 40));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void keepsOrderAndReportsEachMismatchOnceWhateverFails(long seed) {
+    var replay = new SimulatedReplay(seed, 6000, true);
+    replay.start(seed % 2 == 0 ? FLAT_OUT : 1, false, ALL);
+    replay.runUntilStarted(1);
+    List<Machine> nodes =
+        Stream.of(replay.agents, replay.gateways, replay.recorders).flatMap(List::stream).toList();
+    torment(replay, nodes);
+    replay.awaitExactVerdict();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void runsNothingTwiceWhenOnlyAgentsAndCoordinatorsFail(long seed) {
+    var replay = new SimulatedReplay(seed, 6000, false);
+    replay.start(seed % 2 == 0 ? FLAT_OUT : 1, false, ALL);
+    replay.runUntilStarted(1);
+    torment(replay, replay.agents);
+    assertThat(replay.awaitExactVerdict().attempts()).isEqualTo(1);
+  }
+
+  @Test
+  void aPausedAgentStallsNobodyForTwoSeconds() {
+    var replay = new SimulatedReplay(1, 20_000, false);
+    replay.start(FLAT_OUT, false, ALL);
+    replay.runUntilStarted(100);
+    replay.agents.getFirst().pause();
+    RunResult result = replay.awaitExactVerdict();
+    assertThat(result.takeovers()).isEqualTo(1);
+    assertThat(result.longestStallMs()).isLessThan(2000);
+  }
+
+  @Test
+  void keepsTheCapturedPace() {
+    var replay = new SimulatedReplay(2, 1000, false);
+    replay.start(0.01, false, ALL);
+    replay.awaitExactVerdict();
+    Duration first = replay.database.starts.get(1L);
+    replay.database.starts.forEach(
+        (id, start) ->
+            assertThat(start.minus(first))
+                .isCloseTo(Duration.ofMillis((id - 1) * 100), Duration.ofMillis(10)));
+  }
+
+  @Test
+  void skipsIdleTime() {
+    var replay = new SimulatedReplay(3, 100, false);
+    replay.start(0.0001, true, ALL);
+    assertThat(replay.awaitExactVerdict().seconds()).isLessThan(replay.history.size());
+  }
+
+  @Test
+  void stopsAtAGivenRequestAndResumes() {
+    var replay = new SimulatedReplay(4, 3000, false);
+    replay.start(FLAT_OUT, false, 1000);
+    RunResult stopped = replay.await();
+    assertThat(stopped.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(stopped.counts().requests()).isEqualTo(1000);
+    assertThat(replay.database.starts).hasSize(1000);
+    replay.resume();
+    replay.awaitExactVerdict();
+  }
+
+  @Test
+  void anInterruptedRunResumes() {
+    var replay = new SimulatedReplay(5, 3000, false);
+    replay.start(1, false, ALL);
+    replay.runUntilStarted(500);
+    replay.replays.interrupt();
+    assertThat(replay.await().reason()).contains("interrupted");
+    replay.resume();
+    replay.awaitExactVerdict();
+  }
+
+  @Test
+  void pausesAndGoesOn() {
+    var replay = new SimulatedReplay(6, 3000, false);
+    replay.start(1, false, ALL);
+    replay.runUntilStarted(500);
+    replay.sim.await(replay.steering.wish(Wish.PAUSE));
+    replay.sim.runFor(Duration.ofMillis(500));
+    int started = replay.database.starts.size();
+    replay.sim.runFor(Duration.ofSeconds(30));
+    assertThat(replay.database.starts).hasSize(started);
+    assertThat(replay.sim.await(replay.steering.wish(Wish.RESUME)).paused()).isTrue();
+    assertThat(replay.awaitExactVerdict().longestStallMs()).isLessThan(2000);
+  }
+
+  @Test
+  void aLostGatewayIsInconclusiveWhereSessionsCannotBeRebuilt() {
+    var replay = new SimulatedReplay(7, 3000, false);
+    replay.start(1, false, ALL);
+    replay.runUntilStarted(500);
+    replay.gateways.getFirst().restart();
+    RunResult result = replay.await();
+    assertThat(result.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(result.reason()).contains("test-gateway-1");
+  }
+
+  @Test
+  void aForeignWriteIsInconclusive() {
+    var replay = new SimulatedReplay(8, 500, false);
+    replay.database.foreignWrites = 1;
+    replay.start(FLAT_OUT, false, ALL);
+    assertThat(replay.await().verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+  }
+
+  /** Overlapping faults on the nodes and the coordinator, while the run lasts; then heals all. */
+  private static void torment(SimulatedReplay replay, List<Machine> nodes) {
+    Simulation sim = replay.sim;
+    RandomGenerator random = sim.random();
+    for (int fault = 0;
+        fault < 12
+            && !replay.outcome.isDone()
+            && replay.database.starts.size() < replay.history.size();
+        fault++) {
+      Machine node = nodes.get(random.nextInt(nodes.size()));
+      Duration length = Duration.ofMillis(random.nextInt(5000));
+      switch (random.nextInt(7)) {
+        case 0 -> replaceCoordinator(replay, length);
+        case 1 -> {
+          node.losePower();
+          sim.after(length, node::start);
+        }
+        case 2 -> {
+          node.kill();
+          sim.after(length, node::start);
+        }
+        case 3 -> {
+          node.pause();
+          sim.after(length, node::resume);
+        }
+        case 4 -> {
+          sim.network().cutOneWay(node, sim.machines().get(random.nextInt(sim.machines().size())));
+          sim.after(length, () -> sim.network().heal(node));
+        }
+        case 5 -> sim.network().resetLinks(node);
+        default -> node.jumpClock(Duration.ofSeconds(random.nextInt(-5000, 5000)));
+      }
+      sim.runFor(Duration.ofMillis(random.nextInt(1200)));
+    }
+    sim.healAll();
+  }
+
+  /** The old one dies, or wakes later and finds a successor. */
+  private static void replaceCoordinator(SimulatedReplay replay, Duration pause) {
+    Machine old = replay.coordinator;
+    if (replay.sim.random().nextBoolean()) {
+      old.kill();
+    } else {
+      old.pause();
+      replay.sim.after(pause, old::resume);
+    }
+    replay.resume();
+  }
+}

@@ -1,0 +1,155 @@
+package reprise.replay;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import reprise.capture.CaptureSource;
+import reprise.capture.Captures;
+import reprise.capture.Manifest;
+import reprise.capture.StreamWriter;
+import reprise.model.Request;
+import reprise.model.TableDigests;
+import reprise.plan.Plan;
+import reprise.plan.Planning;
+import reprise.replay.coordinator.Replays;
+import reprise.replay.coordinator.TestGateways;
+import reprise.replay.gate.Gate;
+import reprise.run.Finding;
+import reprise.run.RunInfo;
+import reprise.run.RunResult;
+import reprise.run.Runs;
+import reprise.runtime.Cluster;
+import reprise.runtime.Env;
+import reprise.runtime.Node;
+import reprise.runtime.Node.Role;
+import reprise.runtime.Progress;
+import reprise.runtime.RpcServer;
+import reprise.runtime.Shape;
+import reprise.sim.Machine;
+import reprise.sim.SimCluster;
+import reprise.sim.Simulation;
+import reprise.vault.Vault;
+import reprise.vault.Vaults;
+
+/** A planned random history, and the real recorders, agents and gates to replay it with. */
+final class SimulatedReplay {
+  final Simulation sim;
+  final List<Request> history;
+  final StrictDatabase database;
+  final List<Machine> agents;
+  final List<Machine> gateways = new ArrayList<>();
+  final List<Machine> recorders;
+  final TestGateways steering;
+
+  /** The latest coordinator's machine and outcome. */
+  Machine coordinator;
+
+  Replays replays;
+  CompletableFuture<RunResult> outcome;
+
+  private final Cluster cluster;
+  private final Runs runs;
+  private final Manifest capture;
+  private final Plan plan;
+
+  SimulatedReplay(long seed, int requests, boolean canRepeat) {
+    sim = new Simulation(seed);
+    var nodes =
+        new SimCluster(
+            sim, new Shape(2 + sim.random().nextInt(2), 3, 1, 2 + sim.random().nextInt(4)));
+    cluster = nodes.cluster();
+    history = RandomHistory.of(sim.random(), 3 + sim.random().nextInt(60), requests);
+    database = new StrictDatabase(sim, history, canRepeat);
+    recorders = nodes.boot(Role.RECORDER);
+    nodes.boot(Role.PLANNER);
+    agents = nodes.boot(Role.AGENT);
+    for (Node node : cluster.nodes(Role.GATEWAY, Node.Side.TEST)) {
+      gateways.add(
+          sim.machine(
+              node.host(),
+              env -> {
+                var control = new RpcServer(env);
+                Gate.start(env, cluster, control, database.backend(env));
+                return control.listen(node.control());
+              }));
+    }
+    Env user = sim.client("user");
+    Vault vault = Vaults.connect(user, cluster);
+    runs = new Runs(user, vault);
+    steering = new TestGateways(user, cluster);
+    capture =
+        sim.await(
+            new Captures(user, vault)
+                .create(
+                    "history",
+                    folder -> write(new StreamWriter(user, vault, folder, "stream")),
+                    Progress.NONE));
+    var options = new Planning.Options(0, 1 + sim.random().nextInt(12), Plan.Granularity.ROW);
+    plan = sim.await(Planning.build(user, cluster, vault, capture, options, Progress.NONE));
+  }
+
+  void start(double speed, boolean skipIdle, long until) {
+    var info =
+        new RunInfo("run", "history", plan, Instant.EPOCH, true, speed, skipIdle, false, "", 0);
+    newCoordinator();
+    outcome = replays.start(capture, info, until);
+  }
+
+  void resume() {
+    Replays resuming = newCoordinator();
+    outcome =
+        resuming
+            .resumable(capture)
+            .thenCompose(info -> resuming.resume(capture, info, Long.MAX_VALUE));
+  }
+
+  void runUntilStarted(int requests) {
+    sim.runUntil(() -> database.starts.size() >= requests, Duration.ofMinutes(1));
+  }
+
+  RunResult await() {
+    return sim.await(outcome, Duration.ofMinutes(10));
+  }
+
+  /** Checks that every request was counted once, and each wrong answer reported once. */
+  RunResult awaitExactVerdict() {
+    RunResult result = await();
+    assertThat(result.verdict()).as(result.reason()).isEqualTo(RunResult.Verdict.REGRESSIONS);
+    assertThat(result.counts().requests()).isEqualTo(history.size());
+    List<Long> wrong =
+        LongStream.rangeClosed(1, history.size())
+            .filter(StrictDatabase::answersWrongly)
+            .boxed()
+            .toList();
+    var found = new ArrayList<Finding>();
+    sim.await(runs.findings("run", batch -> completedFuture(found.addAll(batch))));
+    assertThat(found).extracting(Finding::request).isEqualTo(wrong);
+    assertThat(result.counts().mismatches()).isEqualTo(wrong.size());
+    assertThat(sim.await(runs.result("run"))).contains(result);
+    return result;
+  }
+
+  private Replays newCoordinator() {
+    String host = "coordinator-" + sim.machines().size();
+    Env env = sim.client(host);
+    coordinator = sim.machine(host);
+    replays = new Replays(env, cluster, Vaults.connect(env, cluster), database, Progress.NONE);
+    return replays;
+  }
+
+  private CompletableFuture<Captures.Written> write(StreamWriter stream) {
+    var opening = new CaptureSource.Opening("store", "production", 0, 0, TableDigests.NONE);
+    var closing =
+        new CaptureSource.Closing(List.of("stream"), 0, TableDigests.NONE, List.of(), List.of());
+    return stream
+        .appendAll(history)
+        .thenCompose(_ -> stream.seal())
+        .thenApply(_ -> new Captures.Written(opening, closing));
+  }
+}

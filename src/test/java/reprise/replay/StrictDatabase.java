@@ -1,0 +1,154 @@
+package reprise.replay;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import reprise.capture.Manifest;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.model.Outcome;
+import reprise.model.Request;
+import reprise.model.TableDigests;
+import reprise.plan.Step;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+import reprise.runtime.Progress;
+import reprise.sim.Simulation;
+
+/**
+ * A test database that fails the test when a request starts before one that it conflicts with has
+ * finished, or runs twice in one attempt. It answers some requests wrongly on purpose.
+ */
+final class StrictDatabase implements TestDatabase {
+  /** The simulated time at which each request last started, by ID. */
+  final Map<Long, Duration> starts = new TreeMap<>();
+
+  private final Simulation sim;
+  private final List<Request> history;
+  private final boolean canRepeat;
+  private final BitSet finished = new BitSet();
+  private final BitSet startedInAttempt = new BitSet();
+  private int attempt;
+  private long forgottenBelow;
+  long foreignWrites;
+
+  StrictDatabase(Simulation sim, List<Request> history, boolean canRepeat) {
+    this.sim = sim;
+    this.history = history;
+    this.canRepeat = canRepeat;
+  }
+
+  static boolean answersWrongly(long id) {
+    return id % 97 == 0;
+  }
+
+  ReplayBackend backend(Env env) {
+    return name ->
+        new ReplayBackend.Sessions() {
+          @Override
+          public ReplayBackend.Session open(long session) {
+            return new Session(env, Integer.parseInt(name));
+          }
+
+          @Override
+          public void close() {}
+        };
+  }
+
+  private final class Session implements ReplayBackend.Session {
+    private final Env env;
+    private final int itsAttempt;
+    private boolean inTransaction;
+
+    Session(Env env, int itsAttempt) {
+      this.env = env;
+      this.itsAttempt = itsAttempt;
+    }
+
+    @Override
+    public CompletableFuture<Outcome> execute(long id, Step.Work work) {
+      if (itsAttempt != attempt) {
+        return failedFuture(Failure.refused("the attempt is over"));
+      }
+      assertThat(work.opens()).as("request %d opens a transaction", id).isNotEqualTo(inTransaction);
+      inTransaction = !work.closes();
+      checkStart((int) id);
+      return Futures.sleep(env, Duration.ofNanos(sim.random().nextInt(8_000_000)))
+          .thenApply(
+              _ -> {
+                finished.set((int) id);
+                return RandomHistory.outcome(answersWrongly(id) ? -id : id);
+              });
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  private void checkStart(int id) {
+    assertThat(startedInAttempt.get(id)).as("request %d ran twice", id).isFalse();
+    assertThat((long) id)
+        .as("a forgotten request was repeated")
+        .isGreaterThanOrEqualTo(forgottenBelow);
+    startedInAttempt.set(id);
+    starts.put((long) id, sim.elapsed());
+    Request request = history.get(id - 1);
+    for (int earlier = finished.nextClearBit(1);
+        earlier < id;
+        earlier = finished.nextClearBit(earlier + 1)) {
+      Request other = history.get(earlier - 1);
+      if (other.session() == request.session()
+          || other.touches().stream()
+              .anyMatch(touch -> request.touches().stream().anyMatch(touch::conflictsWith))) {
+        throw new AssertionError("request " + id + " started before " + earlier + " had finished");
+      }
+    }
+  }
+
+  @Override
+  public CompletableFuture<Done> restore(Manifest capture, Progress progress) {
+    assertThat(starts).as("requests that ran before a restore").isEmpty();
+    return Futures.done();
+  }
+
+  @Override
+  public CompletableFuture<Done> checkReady(Manifest capture) {
+    return Futures.done();
+  }
+
+  @Override
+  public CompletableFuture<String> beginAttempt(
+      Manifest capture, String run, boolean first, String fault) {
+    if (!first && !canRepeat) {
+      return failedFuture(Failure.failed("its sessions are lost"));
+    }
+    startedInAttempt.clear();
+    return completedFuture(String.valueOf(++attempt));
+  }
+
+  @Override
+  public boolean canRepeat() {
+    return canRepeat;
+  }
+
+  @Override
+  public CompletableFuture<Done> forgetBelow(String name, long position) {
+    if (Integer.parseInt(name) == attempt) {
+      forgottenBelow = Math.max(forgottenBelow, position);
+    }
+    return Futures.done();
+  }
+
+  @Override
+  public CompletableFuture<FinalState> finish(Manifest capture, String run, String name) {
+    assertThat(finished.cardinality()).isEqualTo(history.size());
+    return completedFuture(new FinalState(TableDigests.NONE, foreignWrites));
+  }
+}
