@@ -25,6 +25,7 @@ import reprise.capture.Catalog.Opened;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.model.Request;
+import reprise.model.TableDigests;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Progress;
@@ -265,7 +266,7 @@ public final class Captures {
         .thenCompose(folder::decide);
   }
 
-  private static CompletableFuture<Closing> closing(
+  private CompletableFuture<Closing> closing(
       Opened capture, CaptureSource source, Progress progress) {
     CaptureFolder folder = capture.folder();
     progress.update("stopping the gateways' recording", 0, 0, "");
@@ -273,10 +274,32 @@ public final class Captures {
         .closing()
         .thenCompose(
             decided ->
-                decided.isPresent()
-                    ? completedFuture(decided.get())
-                    : source.stop(folder.path, capture.opening()))
+                decided.isPresent() ? completedFuture(decided.get()) : stopSource(capture, source))
         .thenCompose(folder::decide);
+  }
+
+  /**
+   * A source that no longer knows the capture, as after it was rebuilt, leaves a gap. It is asked
+   * twice, because a racing stop can make it refuse once.
+   */
+  private CompletableFuture<Closing> stopSource(Opened capture, CaptureSource source) {
+    Supplier<CompletableFuture<Closing>> stop =
+        () -> source.stop(capture.folder().path, capture.opening());
+    return Refusals.recover(
+        stop.get(),
+        _ ->
+            Refusals.recover(
+                stop.get(),
+                why -> {
+                  long now = env.wallMicros();
+                  Gap gap =
+                      Gap.spanning(
+                          List.of(
+                              Layout.instant(capture.opening().wallMicros()), Layout.instant(now)),
+                          "production could not close the capture: " + why);
+                  return completedFuture(
+                      new Closing(List.of(), now, TableDigests.NONE, List.of(gap), List.of()));
+                }));
   }
 
   /** A capture whose own records are damaged can be deleted too. */

@@ -4,17 +4,24 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import reprise.model.Failure;
 
-/** The vault refuses when a folder is deleted, or no good copy of a blob is left. */
+/** Carries on after a refusal, as the vault's for a deleted folder or a blob with no good copy. */
 final class Refusals {
   private Refusals() {}
 
   static <T> CompletableFuture<T> orElse(CompletableFuture<T> work, T ifRefused) {
+    return recover(work, _ -> completedFuture(ifRefused));
+  }
+
+  /** {@code instead} gets the refusal's message. */
+  static <T> CompletableFuture<T> recover(
+      CompletableFuture<T> work, Function<String, CompletableFuture<T>> instead) {
     return work.exceptionallyCompose(
         error ->
             Failure.is(Failure.Kind.REFUSED, error)
-                ? completedFuture(ifRefused)
+                ? instead.apply(Failure.describe(error))
                 : failedFuture(error));
   }
 }

@@ -5,10 +5,12 @@ import static reprise.vault.Protocol.RECORDERS;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -156,6 +158,7 @@ final class RecorderVault implements Vault {
   /** The union of the recorders' listings. */
   private <Q> CompletableFuture<Listing> list(Method<Q, Listing> method, Q request) {
     return gather(
+            new HashSet<>(),
             LIST_SILENCE,
             remote -> remote.call(method, request),
             listings -> listings.stream().filter(Listing::current).count() >= QUORUM)
@@ -173,6 +176,7 @@ final class RecorderVault implements Vault {
 
   @Override
   public CompletableFuture<List<Copies>> verify(String folder, List<String> keys) {
+    var late = new HashSet<Remote>();
     Copies[] results = new Copies[keys.size()];
     List<Integer> starts =
         IntStream.iterate(0, at -> at < keys.size(), at -> at + CHECKED_KEYS).boxed().toList();
@@ -180,14 +184,18 @@ final class RecorderVault implements Vault {
             starts,
             MESSAGES_UNDER_WAY,
             start ->
-                check(folder, keys.subList(start, Math.min(keys.size(), start + CHECKED_KEYS)))
+                check(
+                        folder,
+                        keys.subList(start, Math.min(keys.size(), start + CHECKED_KEYS)),
+                        late)
                     .thenAccept(some -> System.arraycopy(some, 0, results, start, some.length)))
         .thenApply(_ -> List.of(results));
   }
 
-  private CompletableFuture<Copies[]> check(String folder, List<String> keys) {
+  private CompletableFuture<Copies[]> check(String folder, List<String> keys, Set<Remote> late) {
     var check = new Protocol.Check(folder, keys);
     return gather(
+            late,
             CHECK_SILENCE,
             remote -> remote.call(Protocol.CHECK, check, CHECK_TIMEOUT),
             answers ->
@@ -220,26 +228,30 @@ final class RecorderVault implements Vault {
         (int) copies.stream().filter(copy -> copy.holding() == Holding.REPAIRED).count());
   }
 
-  /** Hears every healthy recorder, and the others too if that is not enough. */
+  /**
+   * Hears every recorder that answers in time. Those that do not are added to {@code late}, and are
+   * then asked only if the others are not enough.
+   */
   private <R> CompletableFuture<List<R>> gather(
-      Duration silence, Function<Remote, CompletableFuture<R>> ask, Predicate<List<R>> enough) {
+      Set<Remote> late,
+      Duration silence,
+      Function<Remote, CompletableFuture<R>> ask,
+      Predicate<List<R>> enough) {
     return patiently(
         () -> {
-          long now = env.nanoTime();
-          int healthy = (int) remotes.stream().filter(remote -> remote.isHealthy(now)).count();
+          int wanted = Math.max(QUORUM, RECORDERS - late.size());
           return Round.run(
-                  Remote.inTurn(remotes, 0),
+                  remotes.stream().sorted(Comparator.comparing(late::contains)).toList(),
                   silence,
                   ask,
-                  answers ->
-                      Math.max(
-                          Math.max(healthy, QUORUM) - answers.size(), enough.test(answers) ? 0 : 1),
+                  answers -> Math.max(wanted - answers.size(), enough.test(answers) ? 0 : 1),
                   enough)
               .thenApply(
                   round -> {
                     if (!enough.test(round.answers())) {
                       throw round.tooFew();
                     }
+                    remotes.stream().filter(remote -> !round.heardFrom(remote)).forEach(late::add);
                     return round.answers();
                   });
         });

@@ -63,7 +63,7 @@ final class Remote {
     return order;
   }
 
-  boolean isHealthy(long now) {
+  private boolean isHealthy(long now) {
     return down == null && now - avoidUntil >= 0;
   }
 
@@ -97,11 +97,14 @@ final class Remote {
       return;
     }
     long heard = lastHeard;
+    long start = env.nanoTime();
     Env.Timer timer =
         env.schedule(
             silence,
             () -> {
-              if (lastHeard != heard && turns > 1) {
+              // After a stall of this loop, the answer may be waiting in the socket.
+              boolean stalled = env.nanoTime() - start > silence.toNanos() * 5 / 4;
+              if ((lastHeard != heard || stalled) && turns > 1) {
                 watch(call, silence, turns - 1, overdue);
               } else {
                 suspect();

@@ -129,8 +129,7 @@ final class Standing {
     }
     saving = true;
     var saved = new Saved(new TreeMap<>(marks), store.census());
-    Futures.done()
-        .thenCompose(_ -> write(saved))
+    write(saved)
         .whenComplete(
             (_, error) -> {
               saving = false;
@@ -145,9 +144,19 @@ final class Standing {
   private CompletableFuture<?> write(Saved saved) {
     var out = new ByteWriter();
     Records.write(out, body -> SAVED.writer().accept(saved, body));
-    Disk.File draft = env.disk().open(DRAFT);
-    return Futures.all(List.of(draft.truncate(0), draft.write(0, out.toArray()), draft.sync()))
-        .whenComplete((_, _) -> draft.close())
-        .thenRun(() -> env.disk().rename(DRAFT, FILE));
+    Disk disk = env.disk();
+    // Making and renaming a file waits for the file system's journal, which bulk writes hold up.
+    return env.offload(() -> disk.open(DRAFT))
+        .thenCompose(
+            draft ->
+                Futures.all(List.of(draft.truncate(0), draft.write(0, out.toArray()), draft.sync()))
+                    .whenComplete((_, _) -> draft.close()))
+        .thenCompose(
+            done ->
+                env.offload(
+                    () -> {
+                      disk.rename(DRAFT, FILE);
+                      return done;
+                    }));
   }
 }

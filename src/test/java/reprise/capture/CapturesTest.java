@@ -173,6 +173,15 @@ class CapturesTest {
   }
 
   @Test
+  void aCaptureThatProductionHasForgottenStopsWithAGap() {
+    sim.await(command().start("a"));
+    production.forget();
+    assertThat(sim.await(command().stop("a")).gaps())
+        .anyMatch(gap -> gap.cause().contains("no such window"));
+    sim.await(command().start("b"));
+  }
+
+  @Test
   void aPartWithNoGoodCopyIsNamed() {
     sim.await(command().start("a"));
     sim.runFor(Duration.ofSeconds(3));

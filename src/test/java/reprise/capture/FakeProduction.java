@@ -94,6 +94,11 @@ final class FakeProduction {
     }
   }
 
+  void forget() {
+    window = null;
+    roster.clear();
+  }
+
   static Request request(long time, long session) {
     List<Touch> stamp = List.of(Touch.row(Touch.Mode.READ, "t", time % 100));
     return new Request(
@@ -132,6 +137,9 @@ final class FakeProduction {
 
       @Override
       public CompletableFuture<Closing> stop(String folder, Opening opening) {
+        if (!roster.containsKey(folder)) {
+          return failedFuture(Failure.refused("no such window"));
+        }
         return abandon(folder)
             .thenApply(
                 _ ->

@@ -13,10 +13,12 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.JsonRecyclerPools;
 
 /** Parses one line strictly, and says what is wrong with it. */
 final class LineParser {
-  private static final JsonFactory JSON = new JsonFactory();
+  private static final JsonFactory JSON =
+      JsonFactory.builder().recyclerPool(JsonRecyclerPools.threadLocalPool()).build();
   private static final List<String> FIELDS =
       List.of("ts", "session", "type", "objects", "touches", "kind");
   private static final int REQUIRED_FIELDS = 4;
