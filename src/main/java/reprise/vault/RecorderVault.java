@@ -58,12 +58,12 @@ final class RecorderVault implements Vault {
   @Override
   public CompletableFuture<Done> put(String folder, String key, byte[] bytes) {
     var put = new Put(folder, true, List.of(new Blob(key, bytes)));
-    return patiently(() -> QuorumWrite.run(remotes, Protocol.PUT, put, bytes.length));
+    return patiently(new QuorumWrite<>(remotes, Protocol.PUT, put, bytes.length)::attempt);
   }
 
   @Override
   public CompletableFuture<Done> delete(String folder) {
-    return patiently(() -> QuorumWrite.run(remotes, Protocol.DELETE, folder, 0));
+    return patiently(new QuorumWrite<>(remotes, Protocol.DELETE, folder, 0)::attempt);
   }
 
   /** A blob goes to its home recorder and the next, which is where {@link #get} looks first. */
