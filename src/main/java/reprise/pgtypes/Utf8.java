@@ -42,6 +42,13 @@ public final class Utf8 {
     return text.length;
   }
 
+  /** Adds trailing spaces. */
+  public static byte[] pad(int spaces, byte[] text) {
+    byte[] padded = Arrays.copyOf(text, text.length + spaces);
+    Arrays.fill(padded, text.length, padded.length, (byte) ' ');
+    return padded;
+  }
+
   /** The length without trailing spaces. */
   public static int trimmedLength(byte[] text) {
     int length = text.length;

@@ -1,6 +1,5 @@
 package reprise.store.backend;
 
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;

@@ -20,7 +20,7 @@ import reprise.store.sql.table.Keys;
 
 /** An ORDER BY clause. Rows that tie stay in key order. */
 final class Ordering {
-  private static final long MAX_SORT_BYTES = 512L << 20;
+  private static final long MAX_SORT_BYTES = 384L << 20;
 
   private final List<Expr> keys = new ArrayList<>();
   private final List<Comparator<@Nullable Object>> orders = new ArrayList<>();
@@ -111,7 +111,7 @@ final class Ordering {
         sortAndTrim();
       }
       if (bytes > MAX_SORT_BYTES) {
-        throw new SqlError(SqlError.LIMIT_EXCEEDED, "ORDER BY can sort at most 512 MiB of rows");
+        throw new SqlError(SqlError.LIMIT_EXCEEDED, "ORDER BY can sort at most 384 MiB of rows");
       }
     }
 

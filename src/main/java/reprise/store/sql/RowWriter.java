@@ -94,6 +94,7 @@ final class RowWriter {
     if (rows.isEmpty()) {
       return Futures.done();
     }
+    long now = execution.frame.inputs.nowMicros();
     return execution
         .frame
         .inputs
@@ -101,7 +102,7 @@ final class RowWriter {
         .thenApply(
             first -> {
               for (int i = 0; i < rows.size(); i++) {
-                write(Keys.ofRowId(first + i), rows.get(i));
+                write(Keys.ofRowId(first + i, now), rows.get(i));
               }
               return Done.DONE;
             });

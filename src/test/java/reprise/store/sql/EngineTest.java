@@ -157,6 +157,26 @@ class EngineTest {
   }
 
   @Test
+  void aRowIdThatIsHandedOutAgainReplacesNoRow() {
+    store.rows("create table log (line text)");
+    store.rows("insert into log values ('restored')");
+    var afterRestore =
+        new StoreSession(store.storage) {
+          @Override
+          public long nowMicros() {
+            return super.nowMicros() + 1;
+          }
+
+          @Override
+          public CompletableFuture<Long> nextValues(String sequence, int count) {
+            return CompletableFuture.completedFuture(1L);
+          }
+        };
+    afterRestore.rows("insert into log values ('new')");
+    assertThat(store.rows("select * from log")).containsExactly("restored", "new");
+  }
+
+  @Test
   void eachSnapshotHasItsOwnSchema() {
     load(1);
     store.begin();

@@ -147,11 +147,6 @@ final class Casts {
       }
       return Arrays.copyOf(text, length);
     }
-    if (missing == 0 || target.type() == PgType.VARCHAR) {
-      return text;
-    }
-    byte[] padded = Arrays.copyOf(text, text.length + missing);
-    Arrays.fill(padded, text.length, padded.length, (byte) ' ');
-    return padded;
+    return target.type() == PgType.VARCHAR ? text : Utf8.pad(missing, text);
   }
 }

@@ -34,8 +34,12 @@ public final class Keys {
     return out.toArray();
   }
 
-  public static byte[] ofRowId(long id) {
-    return extend(new byte[0], PgType.INT8, id);
+  /**
+   * The key of a row in a table that has none. A restore does not bring counters back, so the time
+   * keeps a later row from replacing one that was restored.
+   */
+  public static byte[] ofRowId(long id, long nowMicros) {
+    return new ByteWriter(16).int64(id ^ Long.MIN_VALUE).int64(nowMicros).toArray();
   }
 
   public static byte[] extend(byte[] prefix, PgType type, Object value) {

@@ -8,10 +8,11 @@ import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
 import reprise.pgtypes.PgType;
 import reprise.pgtypes.SqlError;
+import reprise.pgtypes.Utf8;
 
 /**
  * A table's definition, and the stored form of its rows: for each column, whether it has a value
- * and then the value.
+ * and then the value. The padding of char(n) is stored as a count.
  *
  * @param key the primary key's columns. If there are none, a row's key is a hidden row ID.
  */
@@ -88,7 +89,9 @@ public record Table(String name, List<Column> columns, List<Integer> key) implem
 
   public byte[] encode(@Nullable Object[] row) {
     var out = new ByteWriter();
-    for (Object value : row) {
+    for (int i = 0; i < row.length; i++) {
+      Object value = row[i];
+      PgType type = type(i);
       out.bool(value != null);
       switch (value) {
         case null -> {}
@@ -96,6 +99,10 @@ public record Table(String name, List<Column> columns, List<Integer> key) implem
         case Boolean truth -> out.bool(truth);
         case BigDecimal number ->
             out.varint(number.scale()).bytes(number.unscaledValue().toByteArray());
+        case byte[] padded when type == PgType.BPCHAR -> {
+          int spaces = Math.min(padded.length - Utf8.trimmedLength(padded), 0xFF);
+          out.int8(spaces).varint(padded.length - spaces).raw(padded, 0, padded.length - spaces);
+        }
         default -> out.bytes((byte[]) value);
       }
       if (out.size() > MAX_ROW_BYTES) {
@@ -115,7 +122,8 @@ public record Table(String name, List<Column> columns, List<Integer> key) implem
               case BOOL -> in.bool();
               case INT2, INT4, INT8, TIMESTAMP, TIMESTAMPTZ -> in.signed();
               case NUMERIC -> numeric(in.smallVarint(), in.bytes());
-              case BPCHAR, VARCHAR, TEXT, BYTEA, UNKNOWN -> in.bytes();
+              case BPCHAR -> Utf8.pad(in.int8(), in.bytes());
+              case VARCHAR, TEXT, BYTEA, UNKNOWN -> in.bytes();
             };
       }
     }

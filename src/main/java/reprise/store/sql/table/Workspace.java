@@ -16,7 +16,7 @@ public final class Workspace {
   /** Beyond this many rows of one table, a stamp names the whole table. */
   public static final int MAX_ROW_TOUCHES = 4096;
 
-  private static final long MAX_BUFFERED_BYTES = 2L << 30;
+  private static final long MAX_BUFFERED_BYTES = 1L << 30;
 
   final Storage storage;
   final Snapshot snapshot;
@@ -80,7 +80,7 @@ public final class Workspace {
   void account(long bytes) {
     bufferedBytes += bytes;
     if (bufferedBytes > MAX_BUFFERED_BYTES) {
-      throw new SqlError(SqlError.LIMIT_EXCEEDED, "a transaction can change at most 2 GiB of rows");
+      throw new SqlError(SqlError.LIMIT_EXCEEDED, "a transaction can change at most 1 GiB of rows");
     }
   }
 }
