@@ -56,7 +56,10 @@ public record Template(Statement statement, List<byte @Nullable []> arguments) {
         case NUMBER, STRING -> {
           int start = hasSign(tokens, i) ? previous.start() : token.start();
           boolean position = afterBy && startsItem(tokens.get(previous.is("-") ? i - 2 : i - 1));
-          if (!fixed && !position && standsApart(sql, start, token.end())) {
+          if (!fixed
+              && !position
+              && !typeDependsOnSign(token)
+              && standsApart(sql, start, token.end())) {
             arguments.add(sql.substring(start, token.end()).getBytes(UTF_8));
             text.append(sql, copied, start).append('$').append(arguments.size());
             copied = token.end();
@@ -93,6 +96,12 @@ public record Template(Statement statement, List<byte @Nullable []> arguments) {
 
   private static Template whole(String sql) {
     return new Template(Statement.plain(sql), List.of());
+  }
+
+  /** These are of a narrower type when negative, and signs may reach them through parentheses. */
+  private static boolean typeDependsOnSign(Token number) {
+    return number.sql().startsWith("2147483648", number.start())
+        || number.sql().startsWith("9223372036854775808", number.start());
   }
 
   private static boolean startsItem(Token before) {

@@ -20,6 +20,7 @@ select 1 as aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaébbbb
 select 1::text, '1'::int, cast('1.5' as numeric(3,0)), int '7', timestamp with time zone '2020-01-01 00:00+02', 'abc'::char, true::int, 2::bool
 select 1234::numeric(3,-1), 0.001234::numeric(2,4), 'a'::pg_catalog.text, -1::int2
 select now() = current_timestamp, current_timestamp(0) is not null, pg_catalog.now() isnull
+select - (-2147483648), - (2147483648), - (-9223372036854775808)
 select 1x
 select E'\u12'
 select E'\xff'
