@@ -22,6 +22,10 @@ import reprise.store.kv.PlantedFault;
 final class DemoCommand extends BaseCommand {
   private static final String CAPTURE = "demo";
   private static final String REPORTS = "reports";
+
+  /** The nodes live for seconds, which is too short for the optimising compiler to pay. */
+  private static final String BRIEF_LIFE = "--java-options=-XX:TieredStopAtLevel=1";
+
   private static final int WARM_UP_TRANSACTIONS = 200;
   private static final int CAPTURED_TRANSACTIONS = 5000;
 
@@ -61,7 +65,7 @@ final class DemoCommand extends BaseCommand {
     ClusterFolder folder = temporaryFolder();
     try (var ports = FreePorts.claim()) {
       announce("Starting a cluster in " + folder.path());
-      var up = new ArrayList<>(List.of("up", "--base-port", "" + ports.first()));
+      var up = new ArrayList<>(List.of("up", "--base-port", "" + ports.first(), BRIEF_LIFE));
       up.addAll(List.of(servers));
       run(folder, up.toArray(String[]::new));
       capture(folder);

@@ -1,6 +1,7 @@
 package reprise.cli;
 
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 import reprise.host.deploy.Deployment;
 import reprise.host.deploy.Exec;
@@ -11,11 +12,14 @@ final class NodeCommand extends BaseCommand {
   @Parameters(paramLabel = "NAME", description = "The node's name in cluster.toml.")
   private String name;
 
+  @Mixin private JavaOptions java;
+
   /** The role decides the heap and the collector, so this JVM makes way for one that has them. */
   @Override
   Reply reply() {
     Deployment deployment = clusterFolder().load();
     var processes = new NodeProcesses(deployment.folder(), deployment.settings());
-    throw Exec.replaceProcess(processes.command(NodeMain.class, deployment.settings().entry(name)));
+    throw Exec.replaceProcess(
+        processes.command(NodeMain.class, deployment.settings().entry(name), java.flags()));
   }
 }

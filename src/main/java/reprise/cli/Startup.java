@@ -30,10 +30,12 @@ final class Startup {
 
   private final NodeProcesses processes;
   private final List<NodeSettings> entries;
+  private final List<String> jvmFlags;
   private final CompletableFuture<Done> finished = new CompletableFuture<>();
   private int serving;
 
-  Startup(Deployment deployment) {
+  Startup(Deployment deployment, List<String> jvmFlags) {
+    this.jvmFlags = jvmFlags;
     processes = new NodeProcesses(deployment.folder(), deployment.settings());
     entries =
         deployment.settings().entries().stream()
@@ -95,7 +97,7 @@ final class Startup {
           .progress()
           .update("starting nodes", serving, entries.size(), "waiting for " + node.name());
       if (launched == null && processes.pid(node).isEmpty()) {
-        launched = processes.launch(NodeMain.class, entry);
+        launched = processes.launch(NodeMain.class, entry, jvmFlags);
       }
       requireHope();
       return client

@@ -1,5 +1,6 @@
 package reprise.cli;
 
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import reprise.host.PidLock;
 import reprise.host.deploy.ClusterFolder;
@@ -38,7 +40,7 @@ final class UpCommand extends BaseCommand {
   @Option(
       names = "--shards",
       paramLabel = "N",
-      description = "Store nodes on each side. Default: 3.")
+      description = "Store nodes on each side: 3 or more. Default: 3.")
   private @Nullable Integer shards;
 
   @Option(
@@ -62,16 +64,26 @@ final class UpCommand extends BaseCommand {
       description = "The same for the test store, with REPRISE_TEST_PASSWORD.")
   private @Nullable String test;
 
+  @Mixin private JavaOptions java;
+
   @Override
   Reply reply() {
     var layout = new Layout(gateways, shards, planners, agents, basePort, servers());
     ClusterFolder folder = clusterFolder();
+    layout
+        .servers()
+        .forEach(
+            (side, url) -> {
+              if (!folder.hasSettings() || !url.password().isEmpty()) {
+                requireLogin(side, url);
+              }
+            });
     try (var _ =
         PidLock.acquire(folder.changeLock(), LOCK_PATIENCE, "another `reprise up` is under way")) {
       layout.applyTo(folder);
       Deployment deployment = folder.load();
       deployment.writePasswordFile();
-      var startup = new Startup(deployment);
+      var startup = new Startup(deployment, java.flags());
       return CommandLoop.run(
           deployment,
           context ->
@@ -80,6 +92,20 @@ final class UpCommand extends BaseCommand {
                   .thenCompose(_ -> StatusCommand.survey(context.env(), deployment))
                   .thenApply(lines -> summary(deployment, lines)));
     }
+  }
+
+  /** Keeps a mistyped URL or password out of the cluster's files. */
+  private static void requireLogin(Node.Side side, PostgresUrl url) {
+    try {
+      url.connect().close();
+    } catch (SQLException error) {
+      throw Failure.badInput(
+          "cannot log in to %s, given as %s: %s".formatted(url, flag(side), error.getMessage()));
+    }
+  }
+
+  private static String flag(Node.Side side) {
+    return "--" + side.name().toLowerCase(Locale.ROOT);
   }
 
   private static Reply summary(Deployment deployment, List<StatusCommand.Line> lines) {
@@ -103,7 +129,7 @@ final class UpCommand extends BaseCommand {
   }
 
   private static PostgresUrl server(Node.Side side, String text) {
-    PostgresUrl url = PostgresUrl.parse(text, "--" + side.name().toLowerCase(Locale.ROOT));
+    PostgresUrl url = PostgresUrl.parse(text, flag(side));
     return url.password().isEmpty()
         ? url.withPassword(Main.environment("REPRISE_" + side + "_PASSWORD", ""))
         : url;

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** How many nodes of each role a cluster has. Gateways and shards are counted for one side. */
 public record Shape(int gateways, int shards, int planners, int agents) {
   public static final int RECORDERS = 3;
+  public static final int LEAST_SHARDS = 3;
   public static final Shape DEFAULT = new Shape(2, 3, 2, 2);
 
   /**

@@ -28,7 +28,7 @@ class NodesIT {
 
   @Test
   void nodesAreStartedShownRepairedDrainedAndStopped() throws IOException, SQLException {
-    try (var cluster = LocalCluster.up("--shards", "1", "--planners", "1", "--agents", "1")) {
+    try (var cluster = LocalCluster.up("--planners", "1", "--agents", "1")) {
       JsonNode status = cluster.json("status");
       JsonNode recorder = nodes(status).get("recorder-1");
       assertThat(recorder.get("role").asString()).isEqualTo("recorder");
@@ -78,8 +78,7 @@ class NodesIT {
   /** 127.0.0.2 stands in for another machine: it is not among the names that spare a link TLS. */
   @Test
   void aClusterBeyondLoopbackRunsOnTls() throws IOException {
-    try (var cluster =
-        LocalCluster.up("--gateways", "1", "--shards", "1", "--planners", "1", "--agents", "1")) {
+    try (var cluster = LocalCluster.up("--gateways", "1", "--planners", "1", "--agents", "1")) {
       cluster.run("down").expect(0);
       Path settings = cluster.folder().resolve("cluster.toml");
       Files.writeString(settings, Files.readString(settings).replace("127.0.0.1", "127.0.0.2"));

@@ -27,6 +27,7 @@ class UsageIT {
           up --agnets 3                            | --agnets
           up --agents many                         | is not an int
           up --agents 0                            | --agents must be from 1
+          up --shards 2                            | --shards must be from 3
           up --base-port 65530                     | choose a lower --base-port
           up --production postgresql://u:hunter2@db/x | give both
           up postgresql://u:hunter2@db/x           | Unmatched argument
@@ -61,6 +62,15 @@ class UsageIT {
           .contains("port " + port + " is in use");
     }
     assertThat(cluster.folder().resolve("cluster.toml")).doesNotExist();
+  }
+
+  @Test
+  void aServerThatIsNotThereLeavesNoSettingsBehind() {
+    String url = "postgresql://app:hunter2@127.0.0.1:" + cluster.basePort() + "/orders";
+    assertThat(cluster.run("up", "--production", url, "--test", url).expect(2).err())
+        .contains("cannot log in", "--production")
+        .doesNotContain("hunter2");
+    assertThat(cluster.folder()).isEmptyDirectory();
   }
 
   @Test

@@ -25,11 +25,11 @@ public record Layout(
   private static final int DEFAULT_BASE_PORT = 7400;
 
   public Layout {
-    requireWithin("--gateways", gateways, 64);
-    requireWithin("--shards", shards, 64);
-    requireWithin("--planners", planners, 256);
-    requireWithin("--agents", agents, 1024);
-    requireWithin("--base-port", basePort, NodeSettings.LAST_PORT);
+    requireWithin("--gateways", gateways, 1, 64);
+    requireWithin("--shards", shards, Shape.LEAST_SHARDS, 64);
+    requireWithin("--planners", planners, 1, 256);
+    requireWithin("--agents", agents, 1, 1024);
+    requireWithin("--base-port", basePort, 1, NodeSettings.LAST_PORT);
     if (shards != null && !servers.isEmpty()) {
       throw Failure.badInput("--shards counts store nodes, and PostgreSQL takes their place");
     }
@@ -147,9 +147,9 @@ public record Layout(
         .findFirst();
   }
 
-  private static void requireWithin(String flag, @Nullable Integer value, int most) {
-    if (value != null && (value < 1 || value > most)) {
-      throw Failure.badInput(flag + " must be from 1 to " + most + ", not " + value);
+  private static void requireWithin(String flag, @Nullable Integer value, int least, int most) {
+    if (value != null && (value < least || value > most)) {
+      throw Failure.badInput(flag + " must be from " + least + " to " + most + ", not " + value);
     }
   }
 }

@@ -6,6 +6,7 @@ import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.NetworkInterface;
 import java.nio.file.Files;
@@ -42,7 +43,7 @@ public record NodeProcesses(ClusterFolder folder, Settings settings) {
   }
 
   /** The command line of a node's JVM. It holds no secret. */
-  public List<String> command(Class<?> main, NodeSettings entry) {
+  public List<String> command(Class<?> main, NodeSettings entry, List<String> moreFlags) {
     var sizing = Sizing.ofThisMachine(settings, entry.node());
     var command = new ArrayList<String>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
@@ -51,8 +52,13 @@ public record NodeProcesses(ClusterFolder folder, Settings settings) {
     command.add("-XX:-UsePerfData");
     command.add("-XX:ErrorFile=" + folder.logFile(entry.node()) + ".jvm-error");
     command.add("--enable-native-access=ALL-UNNAMED");
-    String extra = System.getenv().getOrDefault("REPRISE_NODE_JAVA_OPTIONS", "");
-    Arrays.stream(extra.split("\\s+")).filter(option -> !option.isEmpty()).forEach(command::add);
+    command.addAll(moreFlags);
+    // The launcher's class cache halves a start, but ZGC cannot use it.
+    if (!command.contains(Sizing.LOW_PAUSE_COLLECTOR)) {
+      ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+          .filter(flag -> flag.startsWith("-XX:AOTCache=") || flag.startsWith("-Xlog:aot"))
+          .forEach(command::add);
+    }
     command.addAll(List.of("-cp", classPath(), main.getName()));
     command.addAll(
         List.of(folder.path().toString(), entry.node().name(), "" + sizing.pollMicros(entry)));
@@ -60,13 +66,13 @@ public record NodeProcesses(ClusterFolder folder, Settings settings) {
   }
 
   /** Starts a node in the background, with its output going to its log. */
-  public Process launch(Class<?> main, NodeSettings entry) {
+  public Process launch(Class<?> main, NodeSettings entry, List<String> moreFlags) {
     Path log = folder.logFile(entry.node());
     if (!Files.exists(log)) {
       PrivateFiles.write(log, "");
     }
     var command = new ArrayList<>(List.of(DETACH));
-    command.addAll(command(main, entry));
+    command.addAll(command(main, entry, moreFlags));
     try {
       return new ProcessBuilder(command)
           .directory(folder.path().toFile())

@@ -111,8 +111,11 @@ public record Settings(List<NodeSettings> entries, Map<Node.Side, PostgresUrl> s
       if (count(Node.Role.GATEWAY, side) == 0) {
         throw table.problem("the " + name + " side has no gateway");
       }
-      if (servers.isEmpty() == (count(Node.Role.STORE, side) == 0)) {
-        throw table.problem("the " + name + " side needs either store nodes or a PostgreSQL URL");
+      int shards = count(Node.Role.STORE, side);
+      if (servers.isEmpty() ? shards < Shape.LEAST_SHARDS : shards > 0) {
+        throw table.problem(
+            "the %s side needs either %d or more store nodes, or a PostgreSQL URL"
+                .formatted(name, Shape.LEAST_SHARDS));
       }
     }
   }

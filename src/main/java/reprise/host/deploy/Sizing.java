@@ -12,6 +12,11 @@ import reprise.runtime.Node;
  * @param neighbours every node on the machine
  */
 public record Sizing(List<Node> neighbours, int cores, long memoryMib) {
+  static final String LOW_PAUSE_COLLECTOR = "-XX:+UseZGC";
+
+  /** From this many cores on, a collector has room to run beside the nodes. */
+  private static final int CONCURRENT_CORES = 8;
+
   /** Heaps may take this share of the machine. The rest is for the JVMs and the page cache. */
   private static final double HEAP_SHARE = 0.75;
 
@@ -54,7 +59,8 @@ public record Sizing(List<Node> neighbours, int cores, long memoryMib) {
     flags.add("-Xms32m");
     flags.addAll(
         switch (role) {
-          case GATEWAY, STORE -> hasSpareCores() ? lowPause() : throughput(role);
+          case GATEWAY, STORE ->
+              cores >= CONCURRENT_CORES || hasSpareCores() ? lowPause() : throughput(role);
           case RECORDER, PLANNER -> throughput(role);
           case AGENT -> count(role) < MANY_AGENTS ? throughput(role) : frugal();
         });
@@ -91,7 +97,7 @@ public record Sizing(List<Node> neighbours, int cores, long memoryMib) {
   }
 
   private static List<String> lowPause() {
-    return List.of("-XX:+UseZGC", "-XX:ZUncommitDelay=60");
+    return List.of(LOW_PAUSE_COLLECTOR, "-XX:ZUncommitDelay=60");
   }
 
   private List<String> throughput(Node.Role role) {
