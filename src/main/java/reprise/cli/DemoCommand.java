@@ -55,7 +55,7 @@ final class DemoCommand extends BaseCommand {
       return onCluster();
     }
     announce("Starting two PostgreSQL servers");
-    try (var production = PostgresServer.start("wal_level = logical");
+    try (var production = PostgresServer.start();
         var test = PostgresServer.start()) {
       return onCluster("--production", production.url(), "--test", test.url());
     }
