@@ -1,13 +1,24 @@
 package reprise.postgres;
 
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import reprise.capture.CaptureSource;
+import reprise.gateway.FrontDoor;
+import reprise.gateway.Incarnation;
+import reprise.postgres.proxy.Proxy;
+import reprise.postgres.replay.Attempt;
+import reprise.postgres.replay.Restored;
+import reprise.postgres.replay.TestServer;
+import reprise.postgres.server.Database;
+import reprise.postgres.server.ServerUrl;
+import reprise.postgres.source.Production;
 import reprise.replay.ReplayBackend;
 import reprise.replay.TestDatabase;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Node;
 import reprise.runtime.RpcServer;
+import reprise.vault.Vaults;
 
 /** The parts that put Reprise in front of PostgreSQL. */
 public final class PostgresBackend {
@@ -16,14 +27,40 @@ public final class PostgresBackend {
   /** Serves SQL clients on a gateway of either side, and returns what a test gateway replays on. */
   public static CompletableFuture<ReplayBackend> startGateway(
       Env env, Cluster cluster, Node node, RpcServer control) {
-    throw new UnsupportedOperationException("not built yet");
+    Node.Side side = Objects.requireNonNull(node.side());
+    ServerUrl url = ServerUrl.of(cluster, side);
+    Incarnation incarnation = Incarnation.begin(env, cluster, node);
+    boolean production = side == Node.Side.PRODUCTION;
+    var proxy =
+        new Proxy(
+            env,
+            url,
+            incarnation,
+            Vaults.connect(env, cluster),
+            () ->
+                production
+                    ? CompletableFuture.completedFuture(url.database())
+                    : env.offload(() -> testDatabaseName(url)));
+    if (production) {
+      proxy.answer(control);
+    }
+    return new FrontDoor(env, incarnation, proxy, FrontDoor.MAX_SESSIONS)
+        .open(node, control)
+        .thenApply(_ -> Attempt.backend(env, url));
   }
 
   public static CaptureSource captureSource(Env env, Cluster cluster) {
-    throw new UnsupportedOperationException("not built yet");
+    return new Production(env, cluster, Vaults.connect(env, cluster));
   }
 
   public static TestDatabase testDatabase(Env env, Cluster cluster) {
-    throw new UnsupportedOperationException("not built yet");
+    return new TestServer(env, cluster, Vaults.connect(env, cluster));
+  }
+
+  /** A test gateway's clients reach the latest restore, where they can change it for a replay. */
+  private static String testDatabaseName(ServerUrl url) {
+    try (var server = new Database(url)) {
+      return Restored.newest(server).orElse(url.database());
+    }
   }
 }

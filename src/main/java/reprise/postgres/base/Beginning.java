@@ -1,0 +1,28 @@
+package reprise.postgres.base;
+
+import java.util.List;
+import reprise.capture.Captures;
+import reprise.model.Codec;
+import reprise.model.Failure;
+import reprise.postgres.server.OffLoop;
+import reprise.vault.Vault;
+
+/**
+ * How a capture began. It is the first part of the base, and the dump makes up the rest.
+ *
+ * @param roster the incarnation of each gateway that began to record
+ */
+public record Beginning(int version, Moment moment, Shell shell, List<String> roster) {
+  public static final String BACKEND = "postgres";
+  public static final int VERSION = 1;
+  public static final Codec<Beginning> CODEC = Codec.json(Beginning.class);
+
+  public static Beginning read(OffLoop loop, Vault vault, String folder) {
+    Beginning beginning = CODEC.decode(loop.require(vault, folder, Captures.baseKey(0)));
+    if (beginning.version != VERSION) {
+      throw Failure.refused(
+          "the capture is in format " + beginning.version + ", from another release");
+    }
+    return beginning;
+  }
+}

@@ -1,0 +1,21 @@
+package reprise.postgres.base;
+
+import java.util.List;
+import reprise.model.Codec;
+import reprise.postgres.server.OffLoop;
+import reprise.vault.Vault;
+
+/**
+ * What a capture's sessions ask of a test server.
+ *
+ * @param connections the most that were open at once
+ * @param users those who logged in, other than the user of production's URL
+ */
+public record Needs(int connections, List<String> users) {
+  public static final String KEY = "postgres/needs";
+  public static final Codec<Needs> CODEC = Codec.json(Needs.class);
+
+  public static Needs read(OffLoop loop, Vault vault, String folder) {
+    return CODEC.decode(loop.require(vault, folder, KEY));
+  }
+}

@@ -1,0 +1,128 @@
+package reprise.postgres.base;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.ObjIntConsumer;
+import reprise.model.Failure;
+import reprise.postgres.server.Database;
+import reprise.postgres.server.ServerUrl;
+
+/**
+ * What a dump leaves out of a database, and the copying of the dump itself.
+ *
+ * @param options its encoding and locale, as CREATE DATABASE takes them
+ * @param user who dumped it
+ * @param roles the other roles that own or may use something in it
+ * @param settings its own defaults, as ALTER DATABASE takes them
+ */
+public record Shell(String options, String user, List<String> roles, List<List<String>> settings) {
+  private static final int PART_BYTES = 4 << 20;
+
+  public static Shell of(Database database) {
+    return new Shell(
+        database.text(
+            """
+            SELECT format('ENCODING %L LC_COLLATE %L LC_CTYPE %L', pg_encoding_to_char(encoding),
+                datcollate, datctype)
+              || CASE row ->> 'datlocprovider'
+                WHEN 'i' THEN format(' LOCALE_PROVIDER icu ICU_LOCALE %L',
+                  coalesce(row ->> 'datlocale', row ->> 'daticulocale'))
+                WHEN 'b' THEN format(' LOCALE_PROVIDER builtin BUILTIN_LOCALE %L',
+                  row ->> 'datlocale')
+                ELSE '' END
+            FROM pg_database d, to_jsonb(d) AS row WHERE datname = current_database()
+            """),
+        database.url().user(),
+        database.column(
+            """
+            SELECT DISTINCT rolname FROM pg_shdepend JOIN pg_roles r ON r.oid = refobjid
+              JOIN pg_database d ON d.oid = dbid
+            WHERE datname = current_database() AND refclassid = 'pg_authid'::regclass
+              AND rolname <> session_user
+            """),
+        database.rows(
+            """
+            SELECT split_part(setting, '=', 1), substring(setting FROM '=(.*)')
+            FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase,
+              unnest(setconfig) AS setting
+            WHERE datname = current_database() AND setrole = 0
+            """));
+  }
+
+  /** Dumps the database as of an exported snapshot, and returns how many parts that took. */
+  public static int dump(ServerUrl url, String snapshot, ObjIntConsumer<byte[]> parts) {
+    List<String> command =
+        List.of(
+            "pg_dump",
+            "--format=custom",
+            "--compress=1",
+            "--no-password",
+            "--no-publications",
+            "--no-subscriptions",
+            "--exclude-schema=reprise",
+            "--snapshot=" + snapshot);
+    try (var dump = new Program(url, command);
+        InputStream in = dump.process.getInputStream()) {
+      int count = 0;
+      for (byte[] part = in.readNBytes(PART_BYTES);
+          part.length > 0;
+          part = in.readNBytes(PART_BYTES)) {
+        parts.accept(part, count++);
+      }
+      dump.await();
+      return count;
+    } catch (IOException error) {
+      throw Failure.failed("could not read from pg_dump: " + error.getMessage());
+    }
+  }
+
+  /** Makes a new database from the dump's parts. If that fails, the database is dropped again. */
+  public void restore(Database server, String name, int count, IntFunction<byte[]> parts) {
+    String quoted = Database.quote(name);
+    server.execute("CREATE DATABASE %s TEMPLATE template0 %s".formatted(quoted, options));
+    try {
+      load(server, name, count, parts);
+      try (var database = new Database(server.url().withDatabase(name))) {
+        database.execute("VACUUM (ANALYZE)");
+        for (List<String> setting : settings) {
+          database.rows("SELECT set_config(?, ?, false)", setting.get(0), setting.get(1));
+          database.execute(
+              "ALTER DATABASE %s SET %s FROM CURRENT"
+                  .formatted(quoted, Database.quote(setting.get(0))));
+        }
+      }
+    } catch (Failure failure) {
+      server.execute("DROP DATABASE " + quoted + " WITH (FORCE)");
+      throw failure;
+    }
+  }
+
+  private void load(Database server, String name, int count, IntFunction<byte[]> parts) {
+    var command =
+        new ArrayList<>(
+            List.of(
+                "pg_restore",
+                "--exit-on-error",
+                "--no-password",
+                "--no-tablespaces",
+                "--dbname=" + name));
+    if (server.rows("SELECT FROM pg_roles WHERE rolname = ?", user).isEmpty()) {
+      command.addAll(List.of("--no-owner", "--no-privileges"));
+    }
+    try (var restore = new Program(server.url().withDatabase(name), command)) {
+      try (OutputStream out = restore.process.getOutputStream()) {
+        for (int part = 0; part < count; part++) {
+          out.write(parts.apply(part));
+        }
+      } catch (IOException endedEarly) {
+        restore.await();
+        throw Failure.failed("could not write to pg_restore: " + endedEarly.getMessage());
+      }
+      restore.await();
+    }
+  }
+}

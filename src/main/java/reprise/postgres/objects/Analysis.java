@@ -1,0 +1,305 @@
+package reprise.postgres.objects;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import reprise.postgres.text.Repeatable;
+import reprise.postgres.text.Tokens;
+import reprise.postgres.text.Verb;
+
+/**
+ * Works out one statement's {@link Effects} from its tokens. It needs no grammar: every name that
+ * could be a table or a routine counts as one, and a clause narrows an access to rows only if it
+ * has a known, simple form.
+ */
+final class Analysis {
+  private static final Set<String> BEFORE_TABLE = Tokens.words("from join into update table copy");
+  private static final Set<String> BEFORE_KNOWN_TABLE = Tokens.words(", ( using");
+  private static final Set<String> CHANGES = Tokens.words("insert update delete merge");
+  private static final Set<String> CODE =
+      Tokens.words(
+          "view function procedure trigger rule policy sequence extension serial bigserial"
+              + " smallserial identity nextval rename aggregate operator");
+  private static final Set<String> SCHEMA_WORDS =
+      Tokens.words("create alter drop truncate refresh");
+  private static final Set<String> KEEPS_ROWS =
+      Tokens.words("lock vacuum analyze analyse cluster reindex comment");
+  private static final Set<String> CUTS = Tokens.words("limit offset");
+
+  private final Schema schema;
+  private final Effects effects = new Effects();
+  private final Writes writes;
+  private final Builtins builtins;
+  private final Set<String> visited = new HashSet<>();
+
+  /**
+   * Where a statement runs.
+   *
+   * @param nested true for code in the catalog or in a DO block
+   * @param locking true if a FOR UPDATE outside it applies to its tables
+   * @param triggeredBy the table whose trigger it is in
+   */
+  private record Scope(boolean nested, boolean locking, @Nullable Table triggeredBy) {}
+
+  Analysis(Schema schema) {
+    this.schema = schema;
+    writes = new Writes(this, effects, schema);
+    builtins = new Builtins(effects, schema);
+  }
+
+  Effects of(Tokens sql) {
+    effects.verb = Verb.of(sql);
+    effects.command = sql;
+    switch (effects.verb) {
+      case QUERY, DATA, COPY -> {
+        if (sql.is(0, "explain") && !sql.hasAny(Set.of("analyze", "analyse"))) {
+          effects.doubts.add(Doubt.SERVER_STATE);
+        } else if (!sql.is(0, "prepare")) {
+          statement(sql, new Scope(false, false, null));
+        }
+      }
+      case SCHEMA, MAINTENANCE, LOCK -> schemaChange(sql);
+      case SAVEPOINT -> effects.maySubcommit = true;
+      case SESSION -> builtins.sessionCommand(sql);
+      default -> {}
+    }
+    effects.indirect |=
+        !(sql.isAny(0, CHANGES) || sql.is(0, "select")) || sql.is(0, "merge") || effects.opaque;
+    return effects;
+  }
+
+  void routine(String name, @Nullable Table triggeredBy) {
+    List<Catalog.Routine> routines = schema.routines(name);
+    for (int i = 0; i < routines.size(); i++) {
+      Catalog.Routine routine = routines.get(i);
+      boolean isVolatile = routine.volatility().equals("v");
+      if (routine.isReadable()) {
+        int before = effects.accesses.size();
+        String key = name + " " + i + (triggeredBy == null ? "" : " " + triggeredBy.name);
+        code(key, routine.body(), triggeredBy);
+        boolean accesses = effects.accesses.size() > before;
+        effects.manySnapshots |= isVolatile && (accesses || effects.opaque);
+        effects.indirect |= isVolatile && accesses && triggeredBy == null;
+      } else if (builtins.makesValues(name)) {
+        effects.doubts.add(Doubt.VOLATILE);
+      } else if (!routine.volatility().equals("i")) {
+        effects.opaque = true;
+        effects.doubts.add(Doubt.VOLATILE);
+      }
+    }
+  }
+
+  /** Takes in code from the catalog, once for each key. */
+  void code(String key, String text, @Nullable Table triggeredBy) {
+    scan(key, text, new Scope(true, false, triggeredBy));
+  }
+
+  /** Takes in a column's default. What it makes up is that column's, and no other's. */
+  void fill(Table table, Catalog.Column column) {
+    Effects made = new Analysis(schema).of(Tokens.of("SELECT " + column.fill()));
+    String sequence = Writes.sequenceOf(column.fill());
+    if (!sequence.isEmpty() || made.doubts.contains(Doubt.VOLATILE)) {
+      effects.generated.add(new Effects.Generated(table, column.name(), sequence));
+    }
+    if (sequence.isEmpty()) {
+      effects.generated.addAll(made.generated);
+    }
+    effects.accesses.addAll(made.accesses);
+    effects.readsClock |= made.readsClock;
+    effects.opaque |= made.opaque;
+  }
+
+  private void scan(String key, String text, Scope scope) {
+    if (text.isEmpty() || !visited.add(key + scope.locking)) {
+      return;
+    }
+    Tokens body = Tokens.of(text);
+    boolean handles = body.has("exception", "when");
+    effects.maySubcommit |= handles;
+    effects.loose |= handles;
+    for (int from = 0, to = 0; from < body.size(); from = ++to) {
+      while (to < body.size() && !body.is(to, ";")) {
+        to++;
+      }
+      Tokens sql = body.slice(from, to);
+      boolean changesSchema = sql.hasAny(SCHEMA_WORDS) && !sql.is(0, "create", "or", "replace");
+      effects.opaque |= sql.has("execute") || sql.has("lock") || changesSchema;
+      effects.changesSession |= sql.is(0, "set");
+      statement(sql, scope);
+    }
+  }
+
+  private void statement(Tokens sql, Scope scope) {
+    boolean locking = scope.locking || sql.locksRows();
+    var lone = new ArrayList<Mention>();
+    for (int i = 0; i < sql.size(); i++) {
+      String name = sql.name(i);
+      if (Repeatable.isBody(sql, i)) {
+        effects.manySnapshots = true;
+        code("block " + i, sql.string(i), null);
+      }
+      builtins.token(sql, i);
+      int lead = lead(sql, i);
+      boolean call = sql.is(i + 1, "(") && !sql.is(lead, "into") && !sql.is(lead, "copy");
+      if (name.isEmpty() || sql.is(i + 1, ".") || sql.is(i, "only") || sql.is(i, "lateral")) {
+        continue;
+      }
+      if (call) {
+        routine(name, null);
+      } else if (isTable(sql, i, lead)) {
+        var mention = new Mention(schema.table(name), sql, i, scope.nested, scope.triggeredBy);
+        lone.add(mention);
+        access(mention, sql, lead, scope, locking);
+      }
+    }
+    if (sql.hasAny(CUTS) || sql.has("fetch", "first") || sql.has("fetch", "next")) {
+      cut(sql, lone, scope);
+    }
+    if (sql.has("sum", "(") || sql.has("avg", "(")) {
+      boolean floats =
+          lone.stream().anyMatch(m -> (m.table.mentioned(sql) & m.table.floatMask()) != 0);
+      if (floats) {
+        effects.doubts.add(Doubt.ARBITRARY);
+      }
+    }
+  }
+
+  private boolean isTable(Tokens sql, int index, int lead) {
+    if (sql.is(lead, "update")) {
+      return !sql.isAny(lead - 1, Set.of("for", "do", "key", "then"))
+          || (sql.is(lead - 1, "then") && !sql.is(index, "set"));
+    }
+    if (sql.is(lead, "into")) {
+      return sql.isAny(lead - 1, CHANGES);
+    }
+    return (sql.isAny(lead, BEFORE_TABLE) && !sql.is(index, "stdin"))
+        || (sql.isAny(lead, BEFORE_KNOWN_TABLE) && schema.hasTable(sql.name(index)));
+  }
+
+  /** The index of the word that introduces a name, past its schema and ONLY. */
+  private static int lead(Tokens sql, int index) {
+    int lead = index - 1;
+    while (sql.is(lead, ".")) {
+      lead -= 2;
+    }
+    return sql.is(lead, "only") ? lead - 1 : lead;
+  }
+
+  private void access(Mention mention, Tokens sql, int lead, Scope scope, boolean locking) {
+    Table table = mention.table;
+    boolean own = !scope.nested && lead <= 1;
+    if (sql.is(lead - 1, "merge")) {
+      writes.any(table);
+    } else if (sql.is(lead, "into") || (sql.is(lead, "copy") && sql.has("from", "stdin"))) {
+      effects.fixedOrder |= own && (sql.is(0, "copy") || !readsTables(sql.from(lead + 2)));
+      writes.insert(mention, sql, own);
+    } else if (sql.is(lead, "update")) {
+      Tokens conditions = mention.updateConditions();
+      Rows rows = mention.selected(conditions);
+      long exposed = exposed(mention, conditions, rows, own);
+      writes.update(table, rows, mention.columnsUsed(), exposed, mention.columnsAssigned(), own);
+      if (mention.assignsDefault()) {
+        writes.fills(table);
+      }
+    } else if (sql.is(lead - 1, "delete")) {
+      Rows rows = mention.selected(mention.rest());
+      long exposed = exposed(mention, mention.rest(), rows, own);
+      writes.delete(table, rows, mention.columnsUsed(), exposed, own);
+    } else {
+      read(mention, sql, lead, scope, locking);
+    }
+    for (Catalog.Relation part : table.parts) {
+      scan("access " + part.oid(), part.onAccess(), new Scope(true, locking, null));
+      if (part.kind().equals("f")) {
+        effects.doubts.add(Doubt.SERVER_STATE);
+      }
+    }
+  }
+
+  private void read(Mention mention, Tokens sql, int lead, Scope scope, boolean locking) {
+    boolean alone = sql.is(lead, "from") && mention.standsAlone();
+    Rows rows = alone ? mention.selected(mention.rest()) : Rows.ANY;
+    long uses = mention.columnsUsed();
+    boolean outermost = sql.find(0, Set.of("from")) == lead && sql.locksRows();
+    boolean own = !scope.nested && sql.is(0, "select") && alone && outermost;
+    boolean lockedAlone = alone && outermost && mention.rest().locksRows();
+    effects.accesses.add(
+        new Effects.Access(
+            mention.table,
+            locking ? Effects.Mode.LOCK : Effects.Mode.READ,
+            rows,
+            uses,
+            lockedAlone ? exposed(mention, mention.rest(), rows, own) : uses,
+            0,
+            own));
+  }
+
+  /** A locked row is read in its latest version, so only the choice of rows is open to change. */
+  private static long exposed(Mention mention, Tokens conditions, Rows rows, boolean own) {
+    long columns = mention.table.mentioned(conditions);
+    boolean there =
+        !own
+            && rows instanceof Rows.Keys(var keys)
+            && keys.getFirst().getFirst() instanceof Rows.Unknown(boolean exists)
+            && exists;
+    return there ? columns & ~mention.table.keyMask() : columns | Table.EXISTENCE;
+  }
+
+  private boolean readsTables(Tokens sql) {
+    return IntStream.range(0, sql.size())
+        .anyMatch(
+            i -> sql.isAny(lead(sql, i), Set.of("from", "join")) && schema.hasTable(sql.name(i)));
+  }
+
+  /** A LIMIT picks the same rows again only under a total order. */
+  private void cut(Tokens sql, List<Mention> mentions, Scope scope) {
+    if (mentions.size() == 1) {
+      Mention only = mentions.getFirst();
+      boolean oneRow =
+          only.selected(only.rest()) instanceof Rows.Keys(var keys) && keys.size() == 1;
+      if (oneRow || only.isTotallyOrdered()) {
+        return;
+      }
+    }
+    boolean outermost = sql.find(0, Set.of("limit", "offset", "fetch")) < sql.size();
+    if (!scope.nested && effects.verb == Verb.QUERY && outermost && !sql.has("order", "by")) {
+      effects.anyRows = true;
+    } else if (!mentions.isEmpty()) {
+      effects.doubts.add(Doubt.ARBITRARY);
+    }
+  }
+
+  private void schemaChange(Tokens sql) {
+    effects.makesTemporary = sql.hasAny(Set.of("temp", "temporary"));
+    effects.exclusive = !effects.makesTemporary;
+    effects.hidesXid = effects.verb != Verb.SCHEMA;
+    if (sql.isAny(0, KEEPS_ROWS) || sql.isAny(1, Set.of("index"))) {
+      return;
+    }
+    if (sql.hasAny(CODE) && !sql.is(0, "truncate") && !sql.is(0, "drop")) {
+      effects.doubts.add(Doubt.SCHEMA_CHANGE);
+    }
+    effects.opaque |= sql.has("cascade") || sql.is(0, "refresh");
+    for (int i = 0; i < sql.size(); i++) {
+      builtins.token(sql, i);
+      if (schema.hasTable(sql.name(i)) || sql.is(lead(sql, i), "table")) {
+        Table table = schema.table(sql.name(i));
+        boolean source = sql.isAny(lead(sql, i), Set.of("from", "join", ",")) && sql.has("select");
+        effects.accesses.add(
+            source
+                ? new Effects.Access(
+                    table, Effects.Mode.READ, Rows.ANY, Table.ALL, Table.ALL, 0, false)
+                : new Effects.Access(table, Effects.Mode.DELETE, Rows.ANY, 0, 0, Table.ALL, false));
+        if (sql.is(0, "truncate")) {
+          writes.follow(table, Catalog.Trigger.TRUNCATE);
+        }
+      }
+    }
+    if (effects.doubts.contains(Doubt.VOLATILE)) {
+      effects.doubts.add(Doubt.SCHEMA_CHANGE);
+    }
+  }
+}

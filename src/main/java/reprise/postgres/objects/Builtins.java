@@ -1,0 +1,127 @@
+package reprise.postgres.objects;
+
+import java.util.Set;
+import java.util.regex.Pattern;
+import reprise.postgres.text.Repeatable;
+import reprise.postgres.text.Tokens;
+import reprise.sqltext.Token;
+
+/** What PostgreSQL's own functions and keywords mean for a replay. */
+final class Builtins {
+  /** Volatile, but with results that a replay repeats. */
+  private static final Set<String> HARMLESS =
+      Tokens.words(
+          "currval lastval setval pg_sleep pg_sleep_for pg_typeof pg_size_pretty pg_notify");
+
+  private static final Set<String> UNRECORDED = Tokens.words("statement_timestamp age");
+  private static final Set<String> SERVER_STATE =
+      Tokens.words(
+          "version current_database inet_client_addr inet_client_port inet_server_addr"
+              + " inet_server_port txid_current txid_current_if_assigned txid_current_snapshot"
+              + " to_regclass");
+  private static final Set<String> SERVER_NAMES =
+      Tokens.words("information_schema current_catalog xmin xmax cmin cmax ctid tableoid oid");
+  private static final Set<String> GATHERS =
+      Tokens.words(
+          "string_agg array_agg json_agg jsonb_agg json_object_agg xmlagg json_arrayagg"
+              + " json_objectagg any_value array");
+  private static final Set<String> BY_POSITION =
+      Tokens.words("row_number ntile lag lead first_value last_value nth_value");
+  private static final Set<String> RUNS_QUERIES =
+      Tokens.words("query_to_xml table_to_xml schema_to_xml database_to_xml ts_stat");
+  private static final Pattern EXTENSION_VALUES =
+      Pattern.compile("uuid_generate_v.*|gen_random_.*|gen_salt|pgp_.*_encrypt.*");
+
+  private final Effects effects;
+  private final Schema schema;
+
+  Builtins(Effects effects, Schema schema) {
+    this.effects = effects;
+    this.schema = schema;
+  }
+
+  /** Whether a string, cast to a time, means something else on another day. */
+  static boolean isRelativeTime(String text) {
+    return text.length() <= 11 && text.matches("(?i)'?(now|today|tomorrow|yesterday)'?");
+  }
+
+  /** Whether an extension's function is known to make up values, and to touch no table. */
+  boolean makesValues(String routine) {
+    return EXTENSION_VALUES.matcher(routine).matches();
+  }
+
+  void sessionCommand(Tokens sql) {
+    effects.hidesXid |= sql.isAny(0, Set.of("notify", "discard"));
+    effects.advisoryLocks |= sql.is(0, "discard", "all");
+    if (sql.isAny(0, Set.of("fetch", "move"))) {
+      effects.doubts.add(Doubt.CURSOR);
+    } else if (sql.is(0, "show")) {
+      effects.doubts.add(Doubt.SERVER_STATE);
+    }
+  }
+
+  void token(Tokens sql, int index) {
+    String name = sql.name(index);
+    boolean call = sql.is(index + 1, "(");
+    effects.readsClock |= Repeatable.readsClock(sql, index);
+    effects.hidesXid |= name.equals("pg_notify") || sql.is(index, "notify");
+    effects.changesSession |= name.equals("set_config");
+    if (call && schema.routines(name).isEmpty()) {
+      call(sql, index, name);
+    } else if (isServerName(name) || (index == 0 && sql.is(0, "explain"))) {
+      effects.doubts.add(Doubt.SERVER_STATE);
+    } else if (sql.is(index, "skip", "locked")) {
+      effects.doubts.add(Doubt.SKIPS_LOCKED);
+      effects.loose = true;
+    } else if (sql.is(index, "tablesample") || isRelativeTime(sql.string(index))) {
+      effects.doubts.add(Doubt.VOLATILE);
+    } else if (sql.is(index, "current", "of")) {
+      effects.doubts.add(Doubt.ARBITRARY);
+    }
+  }
+
+  private boolean isServerName(String name) {
+    return (SERVER_NAMES.contains(name) && !schema.hasColumn(name))
+        || (name.startsWith("pg_")
+            && !name.equals("pg_catalog")
+            && !schema.hasTable(name)
+            && schema.routines(name).isEmpty())
+        || !schema.sequences(name).isEmpty();
+  }
+
+  private void call(Tokens sql, int index, String name) {
+    Tokens arguments = sql.inside(index + 1);
+    if (name.equals("nextval")) {
+      int literal = arguments.is(0, "(") ? 1 : 0;
+      effects.generated.add(new Effects.Generated(null, "", arguments.sequenceAt(literal)));
+    } else if (name.contains("advisory")) {
+      effects.advisoryLocks = true;
+      effects.loose = true;
+      if (name.startsWith("pg_try")) {
+        effects.doubts.add(Doubt.SKIPS_LOCKED);
+      }
+    } else if (HARMLESS.contains(name) || name.equals("set_config")) {
+      effects.changesSession |= name.equals("setval");
+    } else if (RUNS_QUERIES.contains(name) || name.startsWith("lo_")) {
+      effects.opaque = true;
+      effects.doubts.add(Doubt.SERVER_STATE);
+    } else if (SERVER_STATE.contains(name)
+        || name.startsWith("pg_")
+        || isServerSetting(name, arguments)) {
+      effects.doubts.add(Doubt.SERVER_STATE);
+    } else if (schema.volatileBuiltins.contains(name) || UNRECORDED.contains(name)) {
+      effects.doubts.add(Doubt.VOLATILE);
+    } else if (BY_POSITION.contains(name) || (GATHERS.contains(name) && !arguments.has("order"))) {
+      effects.doubts.add(Doubt.ARBITRARY);
+    } else if (name.equals("on") && sql.is(index - 1, "distinct")) {
+      effects.doubts.add(Doubt.ARBITRARY);
+    }
+  }
+
+  /** A setting's name may be an argument, and most built-in settings describe the server. */
+  private static boolean isServerSetting(String function, Tokens arguments) {
+    return function.equals("current_setting")
+        && arguments.is(0, Token.Kind.STRING)
+        && !arguments.string(0).contains(".");
+  }
+}

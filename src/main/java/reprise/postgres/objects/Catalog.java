@@ -1,0 +1,104 @@
+package reprise.postgres.objects;
+
+import java.util.List;
+import java.util.stream.Stream;
+import reprise.model.Json;
+import reprise.postgres.server.Database;
+
+/**
+ * What a database's catalog says about which statement touches what.
+ *
+ * @param user who read it
+ */
+public record Catalog(
+    String user,
+    List<Relation> relations,
+    List<Routine> routines,
+    List<Sequence> sequences,
+    List<Setting> settings,
+    List<String> volatileBuiltins) {
+
+  /**
+   * A table or a view.
+   *
+   * @param kind as in {@code pg_class}
+   * @param ancestors the tables that it is a partition or heir of, the topmost first
+   * @param key its primary key, if that is checked at once and covers all its rows
+   * @param uniques the definitions of its other unique and exclusion indexes
+   * @param onAccess the SQL that any access runs: a view's query, or policies
+   * @param defers true if a constraint on it may be checked at commit
+   */
+  public record Relation(
+      long oid,
+      String name,
+      String qualified,
+      String kind,
+      List<String> ancestors,
+      List<Column> columns,
+      List<String> key,
+      List<String> uniques,
+      List<ForeignKey> foreignKeys,
+      List<Trigger> triggers,
+      String onAccess,
+      String checks,
+      boolean defers,
+      boolean hasRules) {}
+
+  /**
+   * @param deterministic false if its collation counts different strings as equal
+   * @param fill its default or generating expression, or empty
+   * @param derived true if it is computed from other columns
+   */
+  public record Column(
+      String name, int number, long type, boolean deterministic, String fill, boolean derived) {}
+
+  /** {@code acts} is true if a change to the parent changes its children. */
+  public record ForeignKey(
+      String parent, List<String> columns, List<String> parentColumns, boolean acts) {}
+
+  /** {@code type} holds the bits of {@code pg_trigger.tgtype}. */
+  public record Trigger(String routine, int type, String definition) {
+    static final int ROW = 1;
+    static final int BEFORE = 2;
+    static final int INSERT = 4;
+    static final int DELETE = 8;
+    static final int UPDATE = 16;
+    static final int TRUNCATE = 32;
+
+    boolean is(int bits) {
+      return (type & bits) == bits;
+    }
+  }
+
+  public record Routine(String name, String language, String volatility, String body) {
+    boolean isReadable() {
+      return language.equals("sql") || language.equals("plpgsql");
+    }
+  }
+
+  /** {@code cached} is true if each session takes its values in batches. */
+  public record Sequence(long oid, String name, String qualified, long increment, boolean cached) {}
+
+  /** A default from ALTER ROLE, or from ALTER DATABASE if the role is empty. */
+  public record Setting(String role, String name, String value) {}
+
+  public static Catalog read(Database database) {
+    String json = database.text(Database.script(Catalog.class, "catalog.sql"));
+    return Json.MAPPER.readValue(json, Catalog.class);
+  }
+
+  /** Everything that either catalog has, for a window in which the schema may have changed. */
+  public Catalog union(Catalog later) {
+    return new Catalog(
+        user,
+        union(relations, later.relations),
+        union(routines, later.routines),
+        union(sequences, later.sequences),
+        settings,
+        volatileBuiltins);
+  }
+
+  private static <T> List<T> union(List<T> first, List<T> second) {
+    return Stream.concat(first.stream(), second.stream()).distinct().toList();
+  }
+}

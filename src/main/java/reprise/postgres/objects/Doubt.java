@@ -1,0 +1,26 @@
+package reprise.postgres.objects;
+
+/** Why a request may not be repeatable. */
+public enum Doubt {
+  VOLATILE("calls a function whose result is not recorded, such as random() or clock_timestamp()"),
+  SERVER_STATE("reads the catalog, or the state of the server or of its session"),
+  ARBITRARY(
+      "leaves the choice or order of rows to the database, as LIMIT with no total order does"),
+  SKIPS_LOCKED("skips or tests locks that other sessions hold"),
+  GENERATED("stores a generated value that could not be recorded"),
+  RACED("ran while another session changed what it depends on"),
+  RACED_WRITE("wrote while another session changed rows that it had read and not locked"),
+  CURSOR("fetches from a cursor, or only a part of its result"),
+  HIDDEN_STATE("belongs to a session with a temporary table, cursor or lock from before the start"),
+  SCHEMA_CHANGE("creates code or a sequence, whose effects the catalog does not show"),
+  UNREPLAYED("reaches outside the database or waits for all sessions, and is not replayed"),
+  DEFERRED("depends on a constraint that is checked at commit"),
+  INHERITED("depends on rows that an undecidable write may have changed");
+
+  /** Completes the sentence "The request ...". */
+  public final String reason;
+
+  Doubt(String reason) {
+    this.reason = reason;
+  }
+}

@@ -1,0 +1,126 @@
+package reprise.postgres.objects;
+
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import reprise.postgres.text.Tokens;
+import reprise.postgres.text.Verb;
+
+/** All that a statement's text may do, followed through views, triggers, keys and routines. */
+public final class Effects {
+  /** How a table is accessed. */
+  enum Mode {
+    READ,
+    /** A foreign key's check, which locks only against changes to the key. */
+    SHARE,
+    LOCK,
+    INSERT,
+    UPDATE,
+    DELETE
+  }
+
+  /**
+   * One access to a table.
+   *
+   * @param uses the columns whose values matter to the statement
+   * @param exposed those that it reads with no lock, so that they may change while it runs
+   * @param changes those that it writes
+   * @param own true for the statement's own target, whose rows its row count counts
+   */
+  record Access(
+      Table table, Mode mode, Rows rows, long uses, long exposed, long changes, boolean own) {}
+
+  /**
+   * A value that the database makes up.
+   *
+   * @param table null if the statement's own code asks for it
+   * @param sequence empty if it comes from elsewhere
+   */
+  record Generated(@Nullable Table table, String column, String sequence) {}
+
+  final List<Access> accesses = new ArrayList<>();
+  final Set<Generated> generated = new LinkedHashSet<>();
+  final Set<Doubt> doubts = EnumSet.noneOf(Doubt.class);
+  Verb verb = Verb.QUERY;
+  Tokens command = new Tokens(List.of());
+
+  /** It runs code that cannot be read, and so may touch anything. */
+  boolean opaque;
+
+  boolean readsClock;
+
+  /** It calls volatile code, each statement of which takes a snapshot of its own. */
+  boolean manySnapshots;
+
+  /** It may have an effect though its row count is 0. */
+  boolean indirect;
+
+  /** It may wait for a lock and then not keep it. */
+  boolean loose;
+
+  /** Its own INSERT skips the rows that are there already. */
+  boolean skipsConflicts;
+
+  boolean advisoryLocks;
+  boolean defers;
+  boolean maySubcommit;
+  boolean hidesXid;
+
+  /** It takes table locks that keep readers out. */
+  boolean exclusive;
+
+  boolean makesTemporary;
+  boolean changesSession;
+
+  /** Only the number of its rows is defined. */
+  boolean anyRows;
+
+  /** It handles its rows in the order of its text or its input. */
+  boolean fixedOrder;
+
+  public Verb verb() {
+    return verb;
+  }
+
+  /** The statement's own tokens. */
+  public Tokens command() {
+    return command;
+  }
+
+  public boolean readsClock() {
+    return readsClock;
+  }
+
+  /** Whether it may open subtransactions, whose IDs no probe shows. */
+  public boolean maySubcommit() {
+    return maySubcommit || opaque;
+  }
+
+  /** Whether its transaction may get an ID after the last probe. */
+  public boolean hidesXid() {
+    return hidesXid;
+  }
+
+  public boolean isExclusive() {
+    return exclusive;
+  }
+
+  public boolean makesTemporary() {
+    return makesTemporary;
+  }
+
+  public boolean defers() {
+    return defers;
+  }
+
+  public boolean takesAdvisoryLocks() {
+    return advisoryLocks;
+  }
+
+  public boolean anyRows() {
+    return anyRows;
+  }
+}

@@ -1,0 +1,179 @@
+package reprise.postgres.objects;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import reprise.model.Touch;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.text.Verb;
+
+/** What one execution of a statement touched: its {@link Effects}, given its arguments. */
+public final class Footprint {
+  private static final Touch ADVISORY = Touch.row(Touch.Mode.WRITE, "#advisory locks", 0);
+  private static final Touch EVERYTHING = Touch.wholeTable(Touch.Mode.WRITE, Touch.EVERY_TABLE);
+  private static final Pattern SERVER_SETTING =
+      Pattern.compile("(?i)'?(server_version.*|transaction_.*|port|data_directory)'?");
+
+  /** Some columns of some rows. */
+  public record Cells(Touch rows, long columns) {
+    public boolean isChangedBy(Cells change) {
+      return (columns & change.columns) != 0 && rows.conflictsWith(change.rows);
+    }
+  }
+
+  /** All that it depends on, the locks that it needs included. */
+  public final List<Touch> reads = new ArrayList<>(2);
+
+  /** The part of that which it may have to wait for. */
+  public final List<Touch> needs = new ArrayList<>(2);
+
+  /** The stamp of whatever ends its transaction, or frees its locks. */
+  public final List<Touch> releases = new ArrayList<>(2);
+
+  /** The values that matter to it. */
+  public final List<Cells> uses = new ArrayList<>(2);
+
+  /** The values that it read with no lock. */
+  public final List<Cells> exposed = new ArrayList<>(2);
+
+  public final List<Cells> changes = new ArrayList<>(2);
+  public final Set<Doubt> doubts = EnumSet.noneOf(Doubt.class);
+  public final Effects effects;
+  public final Values values;
+
+  private final Exchange call;
+  private boolean allKeysHit;
+
+  public Footprint(Schema schema, Effects effects, Exchange call) {
+    this.effects = effects;
+    this.call = call;
+    values = new Values(schema, effects, call);
+    doubts.addAll(effects.doubts);
+    noteArguments();
+    effects.accesses.forEach(this::add);
+    if (effects.advisoryLocks) {
+      lock(ADVISORY);
+    }
+    if (effects.opaque) {
+      lock(EVERYTHING);
+      uses.add(new Cells(EVERYTHING.asRead(), Table.ALL));
+      exposed.add(new Cells(EVERYTHING.asRead(), Table.ALL));
+      changes.add(new Cells(EVERYTHING, Table.ALL));
+    }
+    if (effects.exclusive) {
+      lock(EVERYTHING);
+    }
+  }
+
+  /** What a session frees as it ends, if it took advisory locks. */
+  public static Touch advisoryLocks() {
+    return ADVISORY;
+  }
+
+  /** Whether it left nothing behind, so that it can be run more than once. */
+  public boolean hadNoEffect() {
+    if (call.outcome.failed()) {
+      return true;
+    }
+    boolean stateful =
+        effects.changesSession || effects.advisoryLocks || !effects.generated.isEmpty();
+    if (releases.isEmpty()) {
+      return effects.verb == Verb.QUERY && !stateful;
+    }
+    return call.outcome.rowCount() == 0
+        && !effects.indirect
+        && !effects.advisoryLocks
+        && effects.accesses.stream().anyMatch(Effects.Access::own);
+  }
+
+  /** Whether it may have waited for a lock that it did not keep. */
+  public boolean isLoose() {
+    return !needs.isEmpty()
+        && (effects.loose || hadNoEffect() || (effects.skipsConflicts && !allKeysHit));
+  }
+
+  /** Whether the snapshot that it ran under is known exactly, even under READ COMMITTED. */
+  public boolean isPinned() {
+    return call.is(Exchange.Flag.PINNED) && !effects.manySnapshots && !effects.opaque;
+  }
+
+  private void noteArguments() {
+    for (byte[] argument : call.arguments) {
+      if (argument != null && argument.length < 32 && argument.length > 2 && argument[1] >= 'A') {
+        String text = new String(argument, ISO_8859_1);
+        if (Builtins.isRelativeTime(text)) {
+          doubts.add(Doubt.VOLATILE);
+        } else if (SERVER_SETTING.matcher(text).matches()) {
+          doubts.add(Doubt.SERVER_STATE);
+        }
+      }
+    }
+  }
+
+  private void add(Effects.Access access) {
+    Table table = access.table();
+    Effects.Mode mode = access.mode();
+    List<Touch> rows = values.rows(table, access.rows());
+    boolean keysHit =
+        access.own()
+            && !call.outcome.failed()
+            && access.rows() instanceof Rows.Keys(var keys)
+            && keys.size() == call.outcome.rowCount();
+    allKeysHit |= keysHit;
+    boolean blind = mode == Effects.Mode.INSERT && !table.hasPrimaryKey() && !table.parts.isEmpty();
+    for (Touch read : rows) {
+      Touch write =
+          read.low() == read.high()
+              ? Touch.row(Touch.Mode.WRITE, table.name, read.low())
+              : Touch.wholeTable(Touch.Mode.AMEND, table.name);
+      uses.add(new Cells(read, access.uses()));
+      if (access.exposed() != 0 && !keysHit) {
+        exposed.add(new Cells(read, access.exposed()));
+      }
+      if (access.changes() != 0) {
+        changes.add(new Cells(write, access.changes()));
+      }
+      if (mode == Effects.Mode.READ) {
+        reads.add(read);
+      } else if (!blind) {
+        need(read);
+      }
+      if (mode != Effects.Mode.READ && mode != Effects.Mode.SHARE) {
+        releases.add(write);
+      }
+    }
+    addSideLocks(access);
+  }
+
+  /** Locks that no row's own key stands for. */
+  private void addSideLocks(Effects.Access access) {
+    Table table = access.table();
+    Touch shared = Touch.wholeTable(Touch.Mode.AMEND, table.name + "#key checks");
+    switch (access.mode()) {
+      case SHARE -> releases.add(shared);
+      case LOCK, UPDATE, DELETE -> {
+        if (table.isLinked()) {
+          need(shared.asRead());
+        }
+      }
+      case READ, INSERT -> {}
+    }
+    if ((access.changes() & table.uniqueMask()) != 0) {
+      lock(Touch.wholeTable(Touch.Mode.AMEND, table.name + "#unique values"));
+    }
+  }
+
+  private void need(Touch read) {
+    reads.add(read);
+    needs.add(read);
+  }
+
+  private void lock(Touch write) {
+    need(write.asRead());
+    releases.add(write);
+  }
+}

@@ -1,0 +1,116 @@
+package reprise.postgres.objects;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.math.BigInteger;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import reprise.model.Hashes;
+import reprise.model.Statement;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.text.Tokens;
+
+/**
+ * Gives a key column's value one number, however it was written. Where two spellings might be equal
+ * and get different numbers, there is no number.
+ */
+final class KeyValues {
+  /** The families of types whose values can be compared without the server. */
+  enum Family {
+    INTEGER,
+    TEXT,
+    UUID;
+
+    boolean has(long type) {
+      return switch (this) {
+        case INTEGER -> type == 20 || type == 21 || type == 23;
+        case TEXT -> type == 25 || type == 1042 || type == 1043;
+        case UUID -> type == 2950;
+      };
+    }
+
+    /** The casts that leave a value of this family as it is. */
+    Set<String> casts() {
+      return Tokens.words(
+          switch (this) {
+            case INTEGER -> "int int2 int4 int8 integer smallint bigint";
+            case TEXT -> "text varchar";
+            case UUID -> "uuid";
+          });
+    }
+
+    static Optional<Family> of(Catalog.Column column) {
+      for (Family family : values()) {
+        if (column.deterministic() && family.has(column.type())) {
+          return Optional.of(family);
+        }
+      }
+      return Optional.empty();
+    }
+  }
+
+  private KeyValues() {}
+
+  static boolean canPlace(Catalog.Column column) {
+    return Family.of(column).isPresent();
+  }
+
+  static OptionalLong ofArgument(Family family, Exchange call, int index) {
+    byte[] value = index >= 0 && index < call.arguments.size() ? call.arguments.get(index) : null;
+    Statement statement = call.statement;
+    if (value == null) {
+      return OptionalLong.empty();
+    }
+    if (statement.inline()) {
+      return ofLiteral(family, new String(value, UTF_8));
+    }
+    long type =
+        index < statement.parameterTypes().size() ? statement.parameterTypes().get(index) : 0;
+    List<Integer> formats = statement.parameterFormats();
+    if ((type != 0 && !family.has(type)) || (formats.size() > 1 && index >= formats.size())) {
+      return OptionalLong.empty();
+    }
+    if (family == Family.TEXT || !Statement.isBinary(formats, index)) {
+      return ofText(family, new String(value, ISO_8859_1));
+    }
+    if (family == Family.UUID) {
+      return ofText(family, HexFormat.of().formatHex(value));
+    }
+    return value.length == 0 || value.length > Long.BYTES
+        ? OptionalLong.empty()
+        : OptionalLong.of(new BigInteger(value).longValue());
+  }
+
+  static OptionalLong ofLiteral(Family family, String source) {
+    if (source.endsWith("'") && source.indexOf('\\') < 0) {
+      return ofText(family, Tokens.of(source).string(0));
+    }
+    return family == Family.INTEGER ? ofText(family, source) : OptionalLong.empty();
+  }
+
+  /** Text beyond ASCII depends on the client's encoding, so its first other character ends it. */
+  static OptionalLong ofText(Family family, String text) {
+    return switch (family) {
+      case INTEGER -> integer(text.strip());
+      case TEXT -> {
+        int ascii = (int) text.chars().takeWhile(c -> c < 0x80).count();
+        yield OptionalLong.of(Hashes.of(text.substring(0, ascii).stripTrailing()));
+      }
+      case UUID ->
+          OptionalLong.of(Hashes.of(text.replaceAll("[-{}]", "").toLowerCase(Locale.ROOT)));
+    };
+  }
+
+  private static OptionalLong integer(String text) {
+    try {
+      return OptionalLong.of(Long.parseLong(text));
+    } catch (NumberFormatException notPlain) {
+      return OptionalLong.empty();
+    }
+  }
+}

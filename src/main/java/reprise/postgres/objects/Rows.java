@@ -1,0 +1,31 @@
+package reprise.postgres.objects;
+
+import java.util.List;
+
+/** Which rows of a table an access can reach, as far as the text tells. */
+sealed interface Rows {
+  Rows ANY = new Any();
+
+  record Any() implements Rows {}
+
+  /** Rows by their whole primary keys. */
+  record Keys(List<List<Value>> keys) implements Rows {}
+
+  /** The rows whose first key column lies between two values. */
+  record Range(Value low, Value high) implements Rows {}
+
+  /** A value in a statement. */
+  sealed interface Value {
+    Value UNKNOWN = new Unknown(false);
+  }
+
+  record Parameter(int index) implements Value {}
+
+  record Literal(String source) implements Value {}
+
+  /** The next value of a sequence. */
+  record Drawn(String sequence) implements Value {}
+
+  /** One value that only the server knew. {@code exists} if a foreign key vouches for its row. */
+  record Unknown(boolean exists) implements Value {}
+}

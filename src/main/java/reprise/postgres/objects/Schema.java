@@ -1,0 +1,136 @@
+package reprise.postgres.objects;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import reprise.postgres.raw.Hints;
+import reprise.postgres.server.Database;
+import reprise.postgres.text.Tokens;
+
+/** A catalog, indexed by the names that statements use, and the effects of statements under it. */
+public final class Schema {
+  private static final int MAX_CACHED = 20_000;
+  private static final Pattern READ_SETTING =
+      Pattern.compile("(?i)current_setting\\s*\\(\\s*'(\\w+\\.[\\w.]+)'");
+
+  final Set<String> volatileBuiltins;
+  private final Catalog catalog;
+  private final Map<String, Table> tables = new LinkedHashMap<>();
+  private final Map<String, List<Catalog.Routine>> routines;
+  private final Map<String, List<Catalog.Sequence>> sequences;
+  private final Map<String, Effects> cache = new HashMap<>();
+
+  public Schema(Catalog catalog) {
+    this.catalog = catalog;
+    volatileBuiltins = Set.copyOf(catalog.volatileBuiltins());
+    routines = catalog.routines().stream().collect(Collectors.groupingBy(Catalog.Routine::name));
+    sequences = catalog.sequences().stream().collect(Collectors.groupingBy(Catalog.Sequence::name));
+    var roots = new HashMap<String, String>();
+    for (Catalog.Relation relation : catalog.relations()) {
+      for (String ancestor : relation.ancestors()) {
+        String own = rootOf(relation.name(), roots);
+        if (!own.equals(rootOf(ancestor, roots))) {
+          roots.put(own, rootOf(ancestor, roots));
+        }
+      }
+    }
+    for (Catalog.Relation relation : catalog.relations()) {
+      Table table = tables.computeIfAbsent(rootOf(relation.name(), roots), Table::new);
+      table.add(relation);
+      tables.put(relation.name(), table);
+    }
+    for (Table child : new LinkedHashSet<>(tables.values())) {
+      for (Catalog.ForeignKey key : child.all(Catalog.Relation::foreignKeys)) {
+        table(key.parent()).children.add(new Table.Child(child, key));
+      }
+    }
+  }
+
+  public Catalog catalog() {
+    return catalog;
+  }
+
+  public Effects effects(String text) {
+    if (cache.size() > MAX_CACHED) {
+      cache.clear();
+    }
+    return cache.computeIfAbsent(text, _ -> new Analysis(this).of(Tokens.of(text)));
+  }
+
+  /** A name that the catalog lacks, as of a temporary table, is an object with no key. */
+  public Table table(String name) {
+    Table known = tables.get(name);
+    return known != null ? known : new Table(name);
+  }
+
+  /**
+   * Whether an expression makes up a value, other than from a sequence or the transaction's clock.
+   */
+  public boolean isVolatile(String expression) {
+    return effects("SELECT " + expression).doubts.contains(Doubt.VOLATILE);
+  }
+
+  public Hints hints() {
+    var drawn = new TreeMap<String, List<Long>>();
+    BiConsumer<String, String> note =
+        (name, sql) ->
+            drawn.merge(
+                name,
+                effects(sql).generated.stream()
+                    .flatMap(value -> sequences(value.sequence()).stream())
+                    .filter(sequence -> !sequence.cached())
+                    .map(Catalog.Sequence::oid)
+                    .toList(),
+                (first, more) -> Stream.concat(first.stream(), more.stream()).distinct().toList());
+    for (String name : tables.keySet()) {
+      note.accept(name, "MERGE INTO " + Database.quote(name));
+    }
+    for (String name : routines.keySet()) {
+      note.accept(name, "SELECT " + Database.quote(name) + "()");
+    }
+    for (String name : sequences.keySet()) {
+      note.accept(name, "SELECT nextval(" + Database.literal(Database.quote(name)) + ")");
+    }
+    drawn.values().removeIf(List::isEmpty);
+    return new Hints(drawn, settingsRead());
+  }
+
+  boolean hasTable(String name) {
+    return tables.containsKey(name);
+  }
+
+  boolean hasColumn(String name) {
+    return tables.values().stream().anyMatch(table -> table.hasColumn(name));
+  }
+
+  List<Catalog.Routine> routines(String name) {
+    return routines.getOrDefault(name, List.of());
+  }
+
+  List<Catalog.Sequence> sequences(String name) {
+    return sequences.getOrDefault(name, List.of());
+  }
+
+  private List<String> settingsRead() {
+    return Stream.of(
+            catalog.routines().stream().map(Catalog.Routine::body),
+            catalog.relations().stream().map(Catalog.Relation::onAccess))
+        .flatMap(code -> code)
+        .flatMap(code -> READ_SETTING.matcher(code).results().map(match -> match.group(1)))
+        .distinct()
+        .toList();
+  }
+
+  private static String rootOf(String name, Map<String, String> roots) {
+    String parent = roots.get(name);
+    return parent == null ? name : rootOf(parent, roots);
+  }
+}

@@ -1,0 +1,199 @@
+package reprise.postgres.objects;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import reprise.postgres.text.Tokens;
+
+/** Follows a write to a table into its defaults, checks, triggers and foreign keys. */
+final class Writes {
+  private static final Set<String> BEFORE_ASSIGNMENT = Tokens.words("; begin then else loop");
+
+  private final Analysis analysis;
+  private final Effects effects;
+  private final Schema schema;
+  private final Set<String> cascaded = new HashSet<>();
+
+  Writes(Analysis analysis, Effects effects, Schema schema) {
+    this.analysis = analysis;
+    this.effects = effects;
+    this.schema = schema;
+  }
+
+  /** The sequence that a default is just the next value of, or empty. */
+  static String sequenceOf(String fill) {
+    Tokens sql = Tokens.of(fill);
+    return sql.is(0, "nextval", "(") && sql.inside(1).size() == sql.size() - 3
+        ? sql.sequenceAt(2)
+        : "";
+  }
+
+  void insert(Mention target, Tokens sql, boolean own) {
+    Table table = target.table;
+    long assigned = assignedByTriggers(table, Catalog.Trigger.INSERT);
+    boolean upsert = sql.has("do", "update");
+    boolean skips = sql.has("do", "nothing");
+    Rows rows = (assigned & table.keyMask()) == 0 ? target.insertedKeys() : Rows.ANY;
+    long uses = Table.EXISTENCE | target.columnsReturned() | usedByTriggers(table);
+    effects.loose |= skips && !own;
+    effects.skipsConflicts |= skips && own;
+    long exposed = skips ? Table.EXISTENCE | table.uniqueMask() : 0;
+    add(table, Effects.Mode.INSERT, rows, uses, exposed, Table.ALL, own);
+    for (Catalog.Column column : table.all(Catalog.Relation::columns)) {
+      if (!column.fill().isEmpty() && (column.derived() || target.mayOmit(column))) {
+        analysis.fill(table, column);
+      }
+    }
+    for (Catalog.ForeignKey key : table.all(Catalog.Relation::foreignKeys)) {
+      Table parent = schema.table(key.parent());
+      boolean byKey =
+          (assigned & table.mask(key.columns())) == 0
+              && parent.key().size() == 1
+              && key.parentColumns().equals(List.of(parent.key().getFirst().name()));
+      share(parent, byKey ? target.inserted(key.columns(), parent.key()) : Rows.ANY);
+    }
+    follow(table, Catalog.Trigger.INSERT);
+    if (upsert) {
+      Tokens set = sql.from(sql.find(0, Set.of("do")));
+      long changed = set.size() == 0 ? Table.ALL : table.mentioned(set);
+      update(table, table.uniqueMask() == 0 ? rows : Rows.ANY, Table.ALL, 0, changed, false);
+    }
+  }
+
+  void update(Table table, Rows rows, long uses, long exposed, long assigned, boolean own) {
+    long changes =
+        assigned
+            | assignedByTriggers(table, Catalog.Trigger.UPDATE)
+            | table.maskWhere(Catalog.Column::derived);
+    boolean moves = (changes & table.keyMask()) != 0;
+    add(
+        table,
+        Effects.Mode.UPDATE,
+        moves ? Rows.ANY : rows,
+        uses | usedByTriggers(table),
+        exposed,
+        moves ? Table.ALL : changes,
+        own && !moves);
+    // A row that its own transaction wrote is checked again even if its key stays.
+    table
+        .all(Catalog.Relation::foreignKeys)
+        .forEach(k -> share(schema.table(k.parent()), Rows.ANY));
+    for (Table.Child child : table.children) {
+      if ((changes & table.mask(child.key().parentColumns())) != 0) {
+        cascade(child);
+      }
+    }
+    follow(table, Catalog.Trigger.UPDATE);
+  }
+
+  void delete(Table table, Rows rows, long uses, long exposed, boolean own) {
+    add(table, Effects.Mode.DELETE, rows, uses | usedByTriggers(table), exposed, Table.ALL, own);
+    table.children.forEach(this::cascade);
+    follow(table, Catalog.Trigger.DELETE);
+  }
+
+  /** Any kind of write to any row, as by MERGE or through a view. */
+  void any(Table table) {
+    if (!cascaded.add("any " + table.name)) {
+      return;
+    }
+    effects.indirect = true;
+    update(table, Rows.ANY, Table.ALL, Table.ALL, Table.ALL, false);
+    delete(table, Rows.ANY, Table.ALL, Table.ALL, false);
+    add(table, Effects.Mode.INSERT, Rows.ANY, Table.ALL, 0, Table.ALL, false);
+    fills(table);
+    follow(table, Catalog.Trigger.INSERT);
+  }
+
+  void fills(Table table) {
+    table.all(Catalog.Relation::columns).stream()
+        .filter(column -> !column.fill().isEmpty())
+        .forEach(column -> analysis.fill(table, column));
+  }
+
+  /** What runs on a kind of write. */
+  void follow(Table table, int event) {
+    for (Catalog.Relation part : table.parts) {
+      effects.defers |= part.defers();
+      effects.opaque |= part.hasRules();
+      analysis.code("checks " + part.oid(), part.checks(), null);
+      for (Catalog.Trigger trigger : part.triggers()) {
+        if (trigger.is(event)) {
+          effects.indirect |= !trigger.is(Catalog.Trigger.ROW);
+          effects.defers |= trigger.definition().contains(" DEFERRABLE");
+          analysis.routine(trigger.routine(), table);
+        }
+      }
+      if (part.kind().equals("v")) {
+        Tokens query = Tokens.of(part.onAccess());
+        IntStream.range(0, query.size())
+            .filter(i -> schema.hasTable(query.name(i)))
+            .forEach(i -> any(schema.table(query.name(i))));
+      }
+    }
+  }
+
+  private void cascade(Table.Child child) {
+    Table table = child.table();
+    if (!child.key().acts()) {
+      share(table, Rows.ANY);
+    } else if (cascaded.add(table.name + child.key())) {
+      update(table, Rows.ANY, Table.EXISTENCE, 0, table.mask(child.key().columns()), false);
+      delete(table, Rows.ANY, Table.EXISTENCE, 0, false);
+    }
+  }
+
+  private void share(Table table, Rows rows) {
+    add(table, Effects.Mode.SHARE, rows, Table.EXISTENCE, 0, 0, false);
+  }
+
+  private void add(
+      Table table,
+      Effects.Mode mode,
+      Rows rows,
+      long uses,
+      long exposed,
+      long changes,
+      boolean own) {
+    effects.accesses.add(new Effects.Access(table, mode, rows, uses, exposed, changes, own));
+  }
+
+  private long usedByTriggers(Table table) {
+    long used = 0;
+    for (Tokens body : triggerBodies(table, 0)) {
+      used |= table.mentioned(body);
+      for (int i = 0; i < body.size(); i++) {
+        boolean row = body.isAny(i, Set.of("new", "old")) && !body.is(i - 1, "return");
+        used |= row && (!body.is(i + 1, ".") || body.is(i + 2, "*")) ? Table.ALL : 0;
+      }
+    }
+    return used;
+  }
+
+  private long assignedByTriggers(Table table, int event) {
+    long assigned = 0;
+    for (Tokens body : triggerBodies(table, event | Catalog.Trigger.BEFORE | Catalog.Trigger.ROW)) {
+      for (int i = 0; i < body.size(); i++) {
+        if (body.is(i, "into")) {
+          Tokens targets = body.slice(i, body.find(i, Set.of("from", ";", "values", "select")));
+          assigned |=
+              !targets.has("new") ? 0 : targets.has(".") ? table.mentioned(targets) : Table.ALL;
+        } else if (body.is(i, "new") && body.isAny(i - 1, BEFORE_ASSIGNMENT)) {
+          assigned |= body.is(i + 1, ".") ? table.mask(List.of(body.name(i + 2))) : Table.ALL;
+        } else if (body.is(i, "return") && !body.isAny(i + 1, Set.of("new", "null", "old", ";"))) {
+          assigned = Table.ALL;
+        }
+      }
+    }
+    return assigned;
+  }
+
+  private List<Tokens> triggerBodies(Table table, int type) {
+    return table.all(Catalog.Relation::triggers).stream()
+        .filter(trigger -> trigger.is(type))
+        .flatMap(trigger -> schema.routines(trigger.routine()).stream())
+        .map(routine -> Tokens.of(routine.body()))
+        .toList();
+  }
+}

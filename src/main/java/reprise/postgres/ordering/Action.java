@@ -1,0 +1,125 @@
+package reprise.postgres.ordering;
+
+import java.util.regex.Pattern;
+import reprise.model.Request;
+import reprise.postgres.objects.Footprint;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.replay.Directions;
+import reprise.postgres.text.Verb;
+
+/** One captured statement, and what other sessions did while it ran. */
+final class Action {
+  static final String CONFLICT = "40001";
+
+  /**
+   * Errors that came from outside the data, or from the state of a connection that a replay keeps
+   * differently: a lost link, a deadlock, a cancel or timeout, a lack of resources, a server fault,
+   * a misplaced command, an unknown statement or cursor, a generated column given a value.
+   */
+  private static final Pattern OUTSIDE =
+      Pattern.compile("(08|53|57|58|XX|26|34|2D).*|40P01|55P03|25(?!P02).*|42P0[35]|428C9");
+
+  final Transaction transaction;
+  final Exchange call;
+  final Footprint footprint;
+  final Verb verb;
+
+  /** Whether its transaction had failed before it, so that it could do nothing. */
+  boolean tooLate;
+
+  /** Whether its rows were fetched in several goes, or some time after it was bound. */
+  boolean spread;
+
+  /** What its failure rolls back to. */
+  String savepoint = Directions.GUARD;
+
+  /** Whether a lock that it needs was freed while it ran. */
+  boolean waited;
+
+  /** Whether a commit changed what it read with no lock, before it ended. */
+  boolean overtaken;
+
+  /** Whether such a commit was visible before it ended. */
+  boolean raced;
+
+  int tries;
+
+  Action(Transaction transaction, Exchange call, Footprint footprint, Verb verb) {
+    this.transaction = transaction;
+    this.call = call;
+    this.footprint = footprint;
+    this.verb = verb;
+  }
+
+  Request.Kind kind() {
+    return switch (verb) {
+      case QUERY, DATA, COPY ->
+          footprint.changes.isEmpty() ? Request.Kind.READ : Request.Kind.WRITE;
+      case SESSION -> Request.Kind.READ;
+      case SCHEMA, MAINTENANCE, UNREPLAYED, LOCK -> Request.Kind.WRITE;
+      default -> Request.Kind.AUXILIARY;
+    };
+  }
+
+  boolean isCommittedWrite() {
+    return kind() == Request.Kind.WRITE && !verb.commitsUnseen();
+  }
+
+  boolean failed() {
+    return call.outcome.failed();
+  }
+
+  /** Whether replay makes it fail without running it. */
+  boolean isForced() {
+    return failed()
+        && !tooLate
+        && (call.is(Exchange.Flag.ABANDONED)
+            || kind() == Request.Kind.AUXILIARY
+            || verb.commitsUnseen()
+            || OUTSIDE.matcher(call.outcome.sqlState()).matches()
+            || isSerializationHazard());
+  }
+
+  /** Whether it carries its transaction's one snapshot. */
+  boolean takesSnapshot() {
+    return transaction.oneSnapshot && call.before != null;
+  }
+
+  /** Whether what it reads may be from any moment while it ran. */
+  boolean floats() {
+    return !transaction.oneSnapshot && !footprint.isPinned();
+  }
+
+  /** Whether it can be run in each state that it may have seen, and undone. */
+  boolean mayBeTried() {
+    return footprint.hadNoEffect() && !isForced() && !tooLate;
+  }
+
+  /** The step that runs it in the given way. */
+  Step step(Directions.Action how) {
+    var directions = new Directions(how);
+    if (call.is(Exchange.Flag.FOREIGN_TEXT)) {
+      directions.flags.add(Directions.Flag.FOREIGN_TEXT);
+    }
+    if (call.is(Exchange.Flag.PREPARED)) {
+      directions.flags.add(Directions.Flag.PREPARED);
+    }
+    directions.now = footprint.effects.readsClock() ? call.now : 0;
+    directions.rowLimit = call.is(Exchange.Flag.SUSPENDED) ? (int) call.outcome.rowCount() : 0;
+    directions.given = footprint.values.given;
+    directions.sortColumns = call.sortColumns;
+    directions.copyData = call.copyData;
+    var step = new Step(transaction.client, transaction, call.start, directions);
+    step.statement = call.statement;
+    step.arguments = call.arguments;
+    step.outcome = call.outcome;
+    step.reads = footprint.reads;
+    return step;
+  }
+
+  /** SERIALIZABLE's own failures depend on timing. A lost race for a row does not. */
+  private boolean isSerializationHazard() {
+    return call.outcome.sqlState().equals(CONFLICT)
+        && (call.is(Exchange.Flag.SERIALIZABLE) || footprint.needs.isEmpty());
+  }
+}

@@ -1,0 +1,153 @@
+package reprise.postgres.ordering;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import reprise.model.Statement;
+import reprise.postgres.objects.Effects;
+import reprise.postgres.objects.Footprint;
+import reprise.postgres.objects.Schema;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.replay.Directions;
+import reprise.postgres.replay.SessionSetup;
+import reprise.postgres.text.Tokens;
+import reprise.postgres.text.Verb;
+
+/** Gathers a session's raw records into a whole transaction, and works out what each touched. */
+final class Assembler {
+  /** A replay waits for other sessions, and has a lock timeout of its own. */
+  private static final Set<String> OWN_SETTINGS = Set.copyOf(SessionSetup.OWN_SETTINGS.keySet());
+
+  private static final Statement NO_STATEMENT = Statement.plain("");
+
+  private final Schema schema;
+  private final Client client;
+  private final Transaction transaction;
+  private final ArrayDeque<String> savepoints = new ArrayDeque<>();
+  private boolean aborted;
+
+  private Assembler(Schema schema, Client client) {
+    this.schema = schema;
+    this.client = client;
+    transaction = new Transaction(client);
+  }
+
+  /** Takes the client's pending records. If the last does not end them, they were rolled back. */
+  static Transaction assemble(Schema schema, Client client) {
+    var assembler = new Assembler(schema, client);
+    Transaction transaction = assembler.transaction;
+    List<Exchange> records = client.pending;
+    Exchange last = records.getLast();
+    transaction.committed = last.is(Exchange.Flag.COMMITS);
+    transaction.commitFailed = last.is(Exchange.Flag.COMMIT_FAILED);
+    transaction.closing = transaction.committed ? last.closing : last.start;
+    transaction.block = records.size() > 1;
+    for (Exchange record : records) {
+      transaction.xid = Math.max(transaction.xid, record.xid);
+      transaction.oneSnapshot |= record.is(Exchange.Flag.ONE_SNAPSHOT);
+    }
+    for (int i = 0; i < records.size(); i++) {
+      if (records.get(i).type == Exchange.Type.STATEMENT) {
+        assembler.add(records.get(i), assembler.takeMoreRows(records, i));
+      }
+    }
+    records.clear();
+    return transaction;
+  }
+
+  /** Gives a statement the outcome of all its fetches. Returns whether there were more. */
+  private boolean takeMoreRows(List<Exchange> records, int index) {
+    Exchange first = records.get(index);
+    boolean more = false;
+    for (int i = index + 1; i < records.size() && first.is(Exchange.Flag.SUSPENDED); i++) {
+      Exchange later = records.get(i);
+      if (later.type == Exchange.Type.MORE_ROWS && later.number == first.number) {
+        first.outcome = later.outcome;
+        first.set(Exchange.Flag.SUSPENDED, later.is(Exchange.Flag.SUSPENDED));
+        more = true;
+      }
+    }
+    return more;
+  }
+
+  private void add(Exchange call, boolean fetchedLater) {
+    Effects effects =
+        schema.effects(call.is(Exchange.Flag.UNREPLAYED) ? "" : call.statement.text());
+    Verb verb = call.is(Exchange.Flag.UNREPLAYED) ? Verb.UNREPLAYED : effects.verb();
+    boolean failed = call.outcome.failed();
+    if (verb.endsTransaction() && (!failed || call.is(Exchange.Flag.ROLLS_BACK))) {
+      transaction.end = call;
+      transaction.block = true;
+      transaction.commitFailed = failed && verb == Verb.COMMIT;
+      return;
+    }
+    Exchange subject = call;
+    Tokens sql = effects.command();
+    if (sql.is(0, "execute")) {
+      effects = schema.effects(client.prepared.getOrDefault(sql.name(1), ""));
+      subject = withoutArguments(call);
+    }
+    if (!failed && !keep(call, verb, sql)) {
+      return;
+    }
+    if (call.is(Exchange.Flag.BOUND_EARLY) && !transaction.oneSnapshot) {
+      call.before = null;
+      call.set(Exchange.Flag.PINNED, false);
+    }
+    if (transaction.doubtful && transaction.oneSnapshot) {
+      call.before = null;
+    }
+    var action = new Action(transaction, call, new Footprint(schema, effects, subject), verb);
+    action.tooLate = aborted && failed;
+    action.spread = fetchedLater || call.is(Exchange.Flag.BOUND_EARLY);
+    action.savepoint = Objects.requireNonNullElse(savepoints.peek(), Directions.GUARD);
+    transaction.doomed |= failed && savepoints.isEmpty() && !action.isForced();
+    transaction.block |=
+        !action.footprint.releases.isEmpty() && !verb.commitsUnseen() && verb != Verb.SESSION;
+    transaction.block |= failed && verb.isProbed();
+    transaction.actions.add(action);
+    client.advisoryLocks |= effects.takesAdvisoryLocks();
+    client.temporaryTables |= effects.makesTemporary();
+    aborted = failed;
+  }
+
+  /** Notes what a successful command did to the session. Returns whether replay needs it. */
+  private boolean keep(Exchange call, Verb verb, Tokens sql) {
+    String name = sql.name(sql.size() - (sql.is(sql.size() - 1, ";") ? 2 : 1));
+    switch (verb) {
+      case SAVEPOINT -> savepoints.push(name);
+      case RELEASE, ROLLBACK_TO -> {
+        while (!savepoints.isEmpty() && !savepoints.pop().equals(name)) {
+          // Savepoints that were set after the named one go with it.
+        }
+        if (verb == Verb.ROLLBACK_TO) {
+          savepoints.push(name);
+        }
+      }
+      case BEGIN -> {
+        transaction.doubtful |= sql.has("transaction", "snapshot");
+        if (call.before == null) {
+          return false;
+        }
+        call.statement = NO_STATEMENT;
+      }
+      default -> {}
+    }
+    if (sql.is(0, "prepare")) {
+      client.prepare(call.statement.text());
+    }
+    if (sql.is(0, "deallocate") && !name.equals("all")) {
+      return client.prepared.remove(name) != null;
+    }
+    return !(sql.is(0, "set") && sql.hasAny(OWN_SETTINGS));
+  }
+
+  /** The arguments of EXECUTE may be any expressions, so its keys stay unknown. */
+  private static Exchange withoutArguments(Exchange call) {
+    var bare = new Exchange(call.type, call.session);
+    bare.outcome = call.outcome;
+    bare.draws = call.draws;
+    return bare;
+  }
+}

@@ -1,0 +1,148 @@
+package reprise.postgres.ordering;
+
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import reprise.capture.CaptureSource;
+import reprise.model.Request;
+import reprise.model.Statement;
+import reprise.model.Touch;
+import reprise.postgres.objects.Doubt;
+import reprise.postgres.objects.Footprint;
+import reprise.postgres.objects.Schema;
+import reprise.postgres.objects.Table;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.text.Verb;
+
+/**
+ * Decides, in order, which requests may not be repeatable. A write that may come out differently
+ * taints what it changes, and whatever later depends on that is in doubt too.
+ */
+final class Doubts {
+  /** After these a write may lock other rows or fail, which upsets its whole transaction. */
+  private static final Set<Doubt> UPSETTING =
+      EnumSet.complementOf(EnumSet.of(Doubt.VOLATILE, Doubt.GENERATED, Doubt.SERVER_STATE));
+
+  private static final class Tally {
+    final String example;
+    final Set<String> tables = new TreeSet<>();
+    long requests;
+
+    Tally(String example) {
+      this.example = example;
+    }
+  }
+
+  private final Schema schema;
+  private final Map<String, Long> taintedColumns = new HashMap<>();
+  private final Map<Doubt, Tally> tallies = new EnumMap<>(Doubt.class);
+
+  Doubts(Schema schema) {
+    this.schema = schema;
+  }
+
+  /** Why the statement may not give production's result, leaving races aside. */
+  Set<Doubt> of(Action action) {
+    Footprint footprint = action.footprint;
+    Set<Doubt> doubts = EnumSet.noneOf(Doubt.class);
+    doubts.addAll(footprint.doubts);
+    if (action.verb == Verb.UNREPLAYED) {
+      doubts.add(Doubt.UNREPLAYED);
+    }
+    if (footprint.values.isUnknownInCode()) {
+      doubts.add(Doubt.GENERATED);
+    }
+    boolean partial = action.call.is(Exchange.Flag.SUSPENDED) && footprint.changes.isEmpty();
+    if (partial || (action.spread && (action.floats() || !footprint.needs.isEmpty()))) {
+      doubts.add(Doubt.CURSOR);
+    }
+    if (action.transaction.client.hiddenState) {
+      doubts.add(Doubt.HIDDEN_STATE);
+    }
+    if (action.transaction.doubtful || isTainted(footprint.uses)) {
+      doubts.add(Doubt.INHERITED);
+    }
+    return doubts;
+  }
+
+  /** Counts a request under the first of its doubts, and gives its check. */
+  Request.Check judge(Set<Doubt> doubts, Statement statement) {
+    if (doubts.isEmpty()) {
+      return Request.Check.EXACT;
+    }
+    tally(doubts.iterator().next(), statement).requests++;
+    return Request.Check.UNDECIDABLE;
+  }
+
+  /** Follows the consequences of a statement that replay runs for real. */
+  void spread(Action action, Set<Doubt> doubts) {
+    Footprint footprint = action.footprint;
+    Statement statement = action.call.statement;
+    for (Footprint.Cells cells : footprint.values.unknown) {
+      taint(cells.rows().table(), cells.columns(), Doubt.GENERATED, statement);
+    }
+    if (doubts.isEmpty() || action.failed()) {
+      return;
+    }
+    Doubt cause = doubts.iterator().next();
+    boolean skipsChange =
+        doubts.contains(Doubt.UNREPLAYED) && statement.text().matches("copy.*|.* (index|unique)");
+    if (doubts.contains(Doubt.SCHEMA_CHANGE) || skipsChange) {
+      taint(Touch.EVERY_TABLE, Table.ALL, cause, statement);
+    }
+    footprint.changes.forEach(
+        cells -> taint(cells.rows().table(), cells.columns(), cause, statement));
+    if (!footprint.releases.isEmpty() && !Collections.disjoint(doubts, UPSETTING)) {
+      action.transaction.doubtful = true;
+      for (Touch locked : action.transaction.held.toList()) {
+        taint(locked.table(), Table.ALL, cause, statement);
+      }
+    }
+  }
+
+  List<CaptureSource.Caveat> caveats() {
+    return tallies.entrySet().stream()
+        .map(
+            entry ->
+                new CaptureSource.Caveat(
+                    entry.getKey().reason,
+                    entry.getValue().example,
+                    entry.getValue().requests,
+                    List.copyOf(entry.getValue().tables)))
+        .toList();
+  }
+
+  private boolean isTainted(List<Footprint.Cells> uses) {
+    if (taintedColumns.isEmpty()) {
+      return false;
+    }
+    for (Footprint.Cells cells : uses) {
+      String table = cells.rows().table();
+      if (table.equals(Touch.EVERY_TABLE)
+          || (taintedColumns.getOrDefault(table, 0L) & cells.columns()) != 0) {
+        return true;
+      }
+    }
+    return taintedColumns.containsKey(Touch.EVERY_TABLE);
+  }
+
+  private void taint(String table, long columns, Doubt cause, Statement statement) {
+    long before = taintedColumns.getOrDefault(table, 0L);
+    taintedColumns.put(table, before | columns);
+    if (before == 0) {
+      List<String> names = schema.table(table).qualifiedNames();
+      tally(cause, statement)
+          .tables
+          .addAll(table.equals(Touch.EVERY_TABLE) ? List.of(table) : names);
+    }
+  }
+
+  private Tally tally(Doubt doubt, Statement statement) {
+    return tallies.computeIfAbsent(doubt, _ -> new Tally(statement.text()));
+  }
+}

@@ -1,0 +1,225 @@
+package reprise.postgres.ordering;
+
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import reprise.capture.CaptureSource;
+import reprise.model.Request;
+import reprise.model.Statement;
+import reprise.model.Touch;
+import reprise.postgres.objects.Catalog;
+import reprise.postgres.objects.Footprint;
+import reprise.postgres.objects.Schema;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.raw.SessionState;
+import reprise.postgres.raw.Snapshot;
+import reprise.postgres.replay.Directions;
+import reprise.postgres.text.Verb;
+
+/**
+ * The ordering pass: takes the gateways' raw records, and gives out the capture's requests in key
+ * order. It holds only what overlaps the oldest open transaction.
+ */
+public final class Ordering {
+  private static final long CONNECT_AHEAD_MICROS = 100_000;
+
+  /** How long a server process may take to drop its temporary tables as it exits. */
+  private static final long EXIT_MICROS = 1_000_000;
+
+  /**
+   * What the pass found besides the order.
+   *
+   * @param connections the most sessions that were connected at once
+   * @param users those who logged in, other than the user of production's URL
+   */
+  public record Summary(
+      List<CaptureSource.Caveat> caveats, int connections, Set<String> users, Ledger ledger) {}
+
+  private final Schema schema;
+  private final Snapshot last;
+  private final Ledger ledger;
+  private final Timeline timeline;
+  private final Output output;
+  private final Doubts doubts;
+  private final Stamper stamper;
+  private final Map<Long, Client> clients = new LinkedHashMap<>();
+  private final Set<Client> connected = new LinkedHashSet<>();
+  private final ArrayDeque<Integer> freeConnections = new ArrayDeque<>();
+  private final Set<String> users = new TreeSet<>();
+  private int connections;
+
+  /** The snapshots are the capture's two ends, each with a clock from before it was taken. */
+  public Ordering(Schema schema, Snapshot first, Snapshot last, Consumer<Request> requests) {
+    this.schema = schema;
+    this.last = last;
+    ledger = new Ledger(first);
+    timeline = new Timeline(first, last, ledger::observe);
+    output = new Output(first.clock(), requests);
+    doubts = new Doubts(schema);
+    stamper = new Stamper(output, doubts, ledger);
+  }
+
+  /** Takes a gateway's next record. */
+  public void add(Exchange record) {
+    if (record.type == Exchange.Type.HELLO) {
+      hello(record);
+      return;
+    }
+    Client client = Objects.requireNonNull(clients.get(record.session));
+    if (record.type == Exchange.Type.GOODBYE) {
+      schedulePending(client);
+      clients.remove(client.id);
+      timeline.at(client.line, record.start, () -> disconnect(client, record.start));
+    } else {
+      client.pending.add(record);
+      if (record.is(Exchange.Flag.COMMITS) || record.is(Exchange.Flag.ROLLS_BACK)) {
+        schedulePending(client);
+      }
+    }
+  }
+
+  /** Says that every transaction which began before this time, on any gateway, has been added. */
+  public void advance(long horizon) {
+    timeline.advance(horizon);
+  }
+
+  /** Ends the order at the last snapshot. What was open then is rolled back. */
+  public Summary finish() {
+    clients.values().forEach(this::schedulePending);
+    timeline.advance(Long.MAX_VALUE);
+    stamper.dropRunning();
+    for (Client client : List.copyOf(connected)) {
+      if (client.open != null) {
+        stamper.abandon(client.open, last.clock());
+      }
+      disconnect(client, last.clock());
+    }
+    return new Summary(doubts.caveats(), connections, users, ledger);
+  }
+
+  private void hello(Exchange record) {
+    SessionState state =
+        SessionState.CODEC.decode(Objects.requireNonNull(record.arguments.getFirst()));
+    var client = new Client(record.session, state);
+    client.temporaryTables = state.hidden();
+    clients.put(client.id, client);
+    if (!state.user().isEmpty()) {
+      users.add(state.user());
+    }
+    timeline.at(client.line, record.start, () -> connect(client, state, record.start));
+  }
+
+  private void schedulePending(Client client) {
+    if (client.pending.isEmpty()) {
+      return;
+    }
+    Transaction transaction = Assembler.assemble(schema, client);
+    if (transaction.actions.isEmpty() && transaction.end == null) {
+      return;
+    }
+    if (runsAtItsCommit(transaction)) {
+      Action write = transaction.actions.getFirst();
+      transaction.block = false;
+      timeline.observe(Objects.requireNonNull(write.call.before));
+      timeline.atCommit(
+          client.line, transaction.xid, transaction.closing, () -> stamper.runAndCommit(write));
+      return;
+    }
+    for (Action action : transaction.actions) {
+      schedule(action);
+    }
+    Runnable close = () -> stamper.close(transaction);
+    if (transaction.committed && transaction.xid != 0) {
+      timeline.atCommit(client.line, transaction.xid, transaction.closing, close);
+    } else {
+      timeline.at(client.line, transaction.closing, close);
+    }
+  }
+
+  private void schedule(Action action) {
+    Exchange call = action.call;
+    Timeline.Line line = action.transaction.client.line;
+    boolean instant =
+        action.footprint.needs.isEmpty()
+            && !action.failed()
+            && ((action.footprint.isPinned() && !action.transaction.oneSnapshot)
+                || !action.verb.isProbed());
+    Runnable begin =
+        () -> {
+          stamper.begin(action);
+          if (instant) {
+            stamper.end(action);
+          }
+        };
+    if (call.before != null) {
+      timeline.atSnapshot(line, call.before, call.start, begin);
+    } else {
+      timeline.at(line, call.start, begin);
+    }
+    if (!instant) {
+      timeline.at(line, call.end, () -> stamper.end(action));
+    }
+  }
+
+  private static boolean runsAtItsCommit(Transaction transaction) {
+    if (transaction.end != null || transaction.actions.size() != 1 || !transaction.committed) {
+      return false;
+    }
+    Action only = transaction.actions.getFirst();
+    return transaction.xid != 0
+        && only.verb == Verb.DATA
+        && only.kind() == Request.Kind.WRITE
+        && only.call.before != null
+        && only.footprint.exposed.isEmpty()
+        && !only.footprint.isLoose()
+        && !only.footprint.effects.defers();
+  }
+
+  /** Connections are objects too, so a replay never has more of them open than production had. */
+  private void connect(Client client, SessionState state, long time) {
+    client.connection = freeConnections.isEmpty() ? connections++ : freeConnections.removeFirst();
+    connected.add(client);
+    var startup = new TreeMap<String, String>();
+    for (Catalog.Setting setting : schema.catalog().settings()) {
+      if (setting.role().equals(state.user().isEmpty() ? schema.catalog().user() : state.user())) {
+        startup.put(setting.name(), setting.value());
+      }
+    }
+    startup.putAll(state.startup());
+    var settings = new LinkedHashMap<>(state.settings());
+    settings.remove("session_authorization", schema.catalog().user());
+    var whole = new SessionState(state.user(), startup, settings, state.prepared(), state.hidden());
+    Step step =
+        connectionStep(client, time - CONNECT_AHEAD_MICROS, Directions.Action.CONNECT, List.of());
+    step.arguments = List.of(SessionState.CODEC.encode(whole));
+    output.add(step);
+  }
+
+  private void disconnect(Client client, long time) {
+    List<Touch> locks = client.advisoryLocks ? List.of(Footprint.advisoryLocks()) : List.of();
+    output.add(connectionStep(client, time, Directions.Action.DISCONNECT, locks));
+    stamper.freedAtExit(client, locks);
+    connected.remove(client);
+    freeConnections.addLast(client.connection);
+    if (client.temporaryTables) {
+      ledger.claim(ledger.lowestNext(), time + EXIT_MICROS, false);
+    }
+  }
+
+  private static Step connectionStep(
+      Client client, long time, Directions.Action how, List<Touch> more) {
+    var step = new Step(client, null, time, new Directions(how));
+    step.statement = Statement.plain(how.name().toLowerCase(Locale.ROOT));
+    Touch connection = Touch.row(Touch.Mode.WRITE, "#connections", client.connection);
+    step.touches = Touches.of(List.of(connection), more);
+    return step;
+  }
+}

@@ -1,0 +1,330 @@
+package reprise.postgres.ordering;
+
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import reprise.model.Outcome;
+import reprise.model.Request;
+import reprise.model.Statement;
+import reprise.model.Touch;
+import reprise.postgres.objects.Doubt;
+import reprise.postgres.objects.Effects;
+import reprise.postgres.objects.Footprint;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.raw.Snapshot;
+import reprise.postgres.replay.Directions;
+import reprise.postgres.text.Verb;
+
+/**
+ * Turns events, in their order, into stamped steps that never wait for a lock in a replay.
+ *
+ * <p>A statement sits where it began, unless a lock that it needs was freed while it ran: then it
+ * sits where it ended. A failure frees its transaction's locks where the statement began. A
+ * statement with no effect that others got in the way of is tried after each of them.
+ */
+final class Stamper {
+  private static final int MAX_TRIES = 16;
+
+  private final Output output;
+  private final Doubts doubts;
+  private final Ledger ledger;
+
+  /** The statements that have begun and not ended, each with the place where it began. */
+  private final Map<Action, Output.Place> running = new LinkedHashMap<>();
+
+  Stamper(Output output, Doubts doubts, Ledger ledger) {
+    this.output = output;
+    this.doubts = doubts;
+    this.ledger = ledger;
+  }
+
+  void begin(Action action) {
+    Transaction transaction = open(action.transaction);
+    running.put(action, output.reserve());
+    if (action.tooLate) {
+      return;
+    }
+    transaction.held.addAll(action.footprint.releases);
+    if (freesLocks(action)) {
+      release(transaction, freed(action), List.of());
+    }
+  }
+
+  void end(Action action) {
+    Output.Place start = Objects.requireNonNull(running.remove(action));
+    Footprint footprint = action.footprint;
+    if (action.isForced()) {
+      start.fill(forced(action));
+    } else if (action.mayBeTried() && wasDisturbed(action)) {
+      endTries(action, start);
+    } else if (!action.tooLate && (action.waited || footprint.effects.isExclusive())) {
+      action.transaction.block |= action.takesSnapshot();
+      Step step = run(action, action.overtaken);
+      start.fill(action.takesSnapshot() ? opening(action, idle(action)) : null);
+      output.add(step);
+    } else {
+      start.fill(opening(action, run(action, action.raced)));
+    }
+    if (!footprint.hadNoEffect()) {
+      action.transaction.changes.addAll(footprint.changes);
+    }
+  }
+
+  /** An autocommit write that holds a lock on all it read can run where it committed. */
+  void runAndCommit(Action action) {
+    Transaction transaction = open(action.transaction);
+    transaction.held.addAll(action.footprint.releases);
+    transaction.changes.addAll(action.footprint.changes);
+    Step write = run(action, false);
+    write.touches = Touches.of(action.footprint.reads, action.footprint.releases);
+    output.add(write);
+    close(transaction);
+  }
+
+  void close(Transaction transaction) {
+    open(transaction).client.open = null;
+    List<Touch> held = transaction.held.toList();
+    if (transaction.block || transaction.endCounts()) {
+      Step step = ending(transaction);
+      step.touches = held;
+      output.add(step);
+    }
+    release(transaction, held, transaction.committed ? transaction.changes : List.of());
+    account(transaction);
+  }
+
+  /** Lets statements that are running know of locks freed by a session's end. */
+  void freedAtExit(Client client, List<Touch> locks) {
+    release(new Transaction(client), locks, List.of());
+  }
+
+  /** Drops the statements that had not ended when the capture did. */
+  void dropRunning() {
+    running.forEach(
+        (action, start) -> {
+          action.transaction.block = true;
+          start.fill(
+              action.failed() && !action.tooLate ? forced(action) : opening(action, idle(action)));
+        });
+    running.clear();
+  }
+
+  /** Rolls back a transaction that was open when the capture ended. */
+  void abandon(Transaction transaction, long time) {
+    var step =
+        new Step(
+            transaction.client, transaction, time, new Directions(Directions.Action.ROLL_BACK));
+    step.statement = Statement.ROLLBACK;
+    step.closes = transaction.opened && !transaction.closed;
+    step.kind = step.closes ? Request.Kind.ROLLBACK : Request.Kind.AUXILIARY;
+    step.touches = transaction.held.toList();
+    output.add(step);
+  }
+
+  private Transaction open(Transaction transaction) {
+    if (transaction.client.open != transaction) {
+      transaction.client.open = transaction;
+      transaction.lowestXid = ledger.lowestNext();
+    }
+    return transaction;
+  }
+
+  private static boolean freesLocks(Action action) {
+    return !action.tooLate
+        && (action.failed() || action.verb == Verb.ROLLBACK_TO || action.footprint.isLoose());
+  }
+
+  private static List<Touch> freed(Action action) {
+    boolean all = action.failed() || action.verb == Verb.ROLLBACK_TO;
+    return all ? action.transaction.held.toList() : action.footprint.releases;
+  }
+
+  private static boolean wasDisturbed(Action action) {
+    boolean snapshotDecides =
+        action.transaction.oneSnapshot && action.footprint.needs.isEmpty() && !action.failed();
+    return !snapshotDecides
+        && (action.waited || action.raced || action.footprint.effects.isExclusive());
+  }
+
+  private void release(Transaction source, List<Touch> locks, List<Footprint.Cells> changes) {
+    if (locks.isEmpty()) {
+      return;
+    }
+    for (Action other : running.keySet()) {
+      if (other.transaction.client == source.client || other.tooLate) {
+        continue;
+      }
+      List<Touch> needs = other.footprint.needs;
+      boolean waited = Touches.conflict(needs.isEmpty() ? Step.SCHEMA : needs, locks);
+      boolean overtaken = other.floats() && overlap(other.footprint.exposed, changes);
+      Snapshot after = other.call.after;
+      boolean raced = overtaken && (after == null || after.sees(source.xid));
+      other.waited |= waited;
+      other.overtaken |= overtaken;
+      other.raced |= raced;
+      boolean worthTrying = (waited || raced) && other.mayBeTried() && wasDisturbed(other);
+      if (worthTrying && !lostOneRow(other) && other.tries++ < MAX_TRIES) {
+        output.add(attempt(other, Directions.Action.TRY));
+      }
+    }
+  }
+
+  private static boolean overlap(List<Footprint.Cells> reads, List<Footprint.Cells> changes) {
+    for (Footprint.Cells read : reads) {
+      for (Footprint.Cells change : changes) {
+        if (read.isChangedBy(change)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Once a row's newer version is committed, a write under the old snapshot always fails. */
+  private static boolean lostOneRow(Action action) {
+    List<Touch> needs = action.footprint.needs;
+    return action.call.outcome.sqlState().equals(Action.CONFLICT)
+        && needs.size() == 1
+        && needs.getFirst().low() == needs.getFirst().high();
+  }
+
+  private void endTries(Action action, Output.Place start) {
+    action.transaction.block = true;
+    Step first = lostOneRow(action) ? idle(action) : attempt(action, Directions.Action.TRY);
+    if (action.failed()) {
+      first.directions.rollBackTo = action.savepoint;
+    }
+    Step last = counted(action, attempt(action, Directions.Action.LAST_TRY));
+    Set<Doubt> reasons = doubts.of(action);
+    if (!lostOneRow(action)) {
+      reasons.add(Doubt.RACED);
+    }
+    last.check = doubts.judge(reasons, action.call.statement);
+    start.fill(opening(action, first));
+    output.add(last);
+  }
+
+  private Step attempt(Action action, Directions.Action how) {
+    Step step = action.step(how);
+    step.touches = Touches.of(action.footprint.reads, action.footprint.releases);
+    return step;
+  }
+
+  private Step idle(Action action) {
+    return new Step(
+        action.transaction.client,
+        action.transaction,
+        action.call.start,
+        new Directions(Directions.Action.NOTHING));
+  }
+
+  private Step forced(Action action) {
+    Step step = counted(action, action.step(Directions.Action.FAIL));
+    step.check = Request.Check.INTERRUPTED;
+    return opening(action, step);
+  }
+
+  /** The step that runs a statement once. One that is in doubt and had no effect is undone. */
+  private Step run(Action action, boolean raced) {
+    Footprint footprint = action.footprint;
+    Set<Doubt> reasons = doubts.of(action);
+    if (raced
+        || (action.waited && footprint.isLoose() && !footprint.effects.takesAdvisoryLocks())) {
+      reasons.add(footprint.releases.isEmpty() ? Doubt.RACED : Doubt.RACED_WRITE);
+    }
+    boolean undone = !reasons.isEmpty() && action.mayBeTried() && action.transaction.block;
+    Directions.Action how = undone ? Directions.Action.LAST_TRY : Directions.Action.RUN;
+    Step step =
+        counted(action, action.step(action.verb == Verb.UNREPLAYED ? Directions.Action.SKIP : how));
+    if (step.kind != Request.Kind.AUXILIARY) {
+      step.check = doubts.judge(reasons, action.call.statement);
+    }
+    if (step.check == Request.Check.EXACT && footprint.effects.anyRows()) {
+      step.check = Request.Check.ROW_COUNT;
+    }
+    if (!undone) {
+      doubts.spread(action, reasons);
+    }
+    boolean ownStamp = footprint.isLoose() || footprint.effects.isExclusive();
+    boolean covered = action.transaction.oneSnapshot && footprint.needs.isEmpty();
+    if (!action.tooLate && !covered) {
+      step.touches = Touches.of(footprint.reads, ownStamp ? footprint.releases : List.of());
+    }
+    return step;
+  }
+
+  private static Step counted(Action action, Step step) {
+    Transaction transaction = action.transaction;
+    step.kind = action.kind();
+    step.closes =
+        step.kind != Request.Kind.AUXILIARY
+            && transaction.actions.getLast() == action
+            && !transaction.endCounts();
+    return step;
+  }
+
+  /** Adds what belongs where a statement began: the snapshot, and the locks that it freed. */
+  private static Step opening(Action action, Step step) {
+    if (action.takesSnapshot()) {
+      step.touches = Touches.of(step.touches, action.transaction.footprint());
+      if (step.directions.action != Directions.Action.RUN
+          || action.failed()
+          || !action.verb.isProbed()) {
+        step.directions.flags.add(Directions.Flag.TAKE_SNAPSHOT);
+      }
+    }
+    if (freesLocks(action)) {
+      step.touches = Touches.of(step.touches, freed(action));
+    }
+    return step;
+  }
+
+  private Step ending(Transaction transaction) {
+    Exchange end = transaction.end;
+    Outcome outcome = end == null ? Exchange.NOTHING : end.outcome;
+    boolean checks = outcome.sqlState().startsWith("23") || outcome.sqlState().startsWith("P0");
+    Directions.Action how =
+        !transaction.block
+            ? Directions.Action.NOTHING
+            : transaction.committed
+                ? Directions.Action.COMMIT
+                : checks ? Directions.Action.CHECK_AND_ROLL_BACK : Directions.Action.ROLL_BACK;
+    var step = new Step(transaction.client, transaction, transaction.closing, new Directions(how));
+    boolean commit = transaction.committed || transaction.commitFailed;
+    step.statement = commit ? Statement.COMMIT : Statement.ROLLBACK;
+    step.outcome = outcome;
+    if (!transaction.endCounts()) {
+      return step;
+    }
+    step.kind = commit ? Request.Kind.COMMIT : Request.Kind.ROLLBACK;
+    step.closes = true;
+    if (transaction.commitFailed && !checks) {
+      step.check = Request.Check.INTERRUPTED;
+    } else if (commit && transaction.any(Effects::defers)) {
+      step.check = doubts.judge(EnumSet.of(Doubt.DEFERRED), step.statement);
+    } else if (commit && transaction.doubtful) {
+      step.check = doubts.judge(EnumSet.of(Doubt.INHERITED), step.statement);
+    }
+    return step;
+  }
+
+  private void account(Transaction transaction) {
+    List<Action> actions = transaction.actions;
+    long until = actions.isEmpty() ? 0 : actions.getLast().call.end;
+    until = Math.max(until, transaction.end == null ? transaction.closing : transaction.end.end);
+    boolean unseen = actions.stream().anyMatch(action -> action.verb.commitsUnseen());
+    if (transaction.committed && transaction.xid != 0) {
+      ledger.explain(transaction.xid);
+      if (transaction.any(Effects::maySubcommit)) {
+        ledger.claim(transaction.xid, 0, true);
+      }
+    } else if (unseen
+        || (transaction.committed
+            && (transaction.any(Effects::hidesXid) || actions.stream().anyMatch(Action::failed)))) {
+      ledger.claim(transaction.lowestXid, until + Ledger.SLACK_MICROS, false);
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package reprise.postgres.ordering;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import reprise.model.Failure;
+import reprise.postgres.raw.Snapshot;
+
+/**
+ * Fires all sessions' events in one order that production could have had.
+ *
+ * <p>Snapshots and commits form a chain: snapshots by how many transactions they saw end, and each
+ * commit just before the first snapshot that sees it. Other events go between them by the server's
+ * clock. An event that frees locks has a time before it truly happened, and one that took locks a
+ * time after, so a waiter always follows what it waited for.
+ */
+final class Timeline {
+  private static final Comparator<Event> BY_TIME =
+      Comparator.<Event>comparingLong(event -> event.time).thenComparingLong(event -> event.serial);
+
+  /** One session's events, which keep their order. */
+  static final class Line {
+    private final ArrayDeque<Event> events = new ArrayDeque<>();
+    private long latest;
+  }
+
+  private record Event(Line line, long time, long serial, boolean chained, Runnable fire) {}
+
+  private record Sighting(Snapshot snapshot, Event event) {}
+
+  private final Consumer<Snapshot> observer;
+  private final PriorityQueue<Event> timed = new PriorityQueue<>(BY_TIME);
+  private final PriorityQueue<Sighting> snapshots =
+      new PriorityQueue<>(
+          Comparator.<Sighting>comparingLong(sighting -> sighting.snapshot.finished())
+              .thenComparing(Sighting::event, BY_TIME));
+  private final TreeMap<Long, Event> commits = new TreeMap<>();
+  private Snapshot current;
+  private long serial;
+  private boolean ended;
+
+  /** Nothing fires after the last snapshot, whose clock must be from before it was taken. */
+  Timeline(Snapshot first, Snapshot last, Consumer<Snapshot> observer) {
+    this.observer = observer;
+    current = first;
+    var unbounded = new Snapshot(last.xmax(), last.running(), Long.MAX_VALUE - 1);
+    atSnapshot(new Line(), unbounded, last.clock(), () -> ended = true);
+  }
+
+  void at(Line line, long time, Runnable fire) {
+    Event event = add(line, time, false, fire);
+    if (line.events.size() == 1) {
+      timed.add(event);
+    }
+  }
+
+  void atSnapshot(Line line, Snapshot snapshot, long time, Runnable fire) {
+    snapshots.add(new Sighting(snapshot, add(line, time, true, fire)));
+  }
+
+  /** A snapshot that nothing runs under still tells which commits came first. */
+  void observe(Snapshot snapshot) {
+    atSnapshot(new Line(), snapshot, 0, () -> {});
+  }
+
+  void atCommit(Line line, long xid, long time, Runnable fire) {
+    if (current.sees(xid)) {
+      throw disorder();
+    }
+    commits.put(xid, add(line, time, true, fire));
+  }
+
+  /** Fires what is settled, given that every transaction begun before the horizon was added. */
+  void advance(long horizon) {
+    while (!ended && !snapshots.isEmpty() && snapshots.element().snapshot.clock() < horizon) {
+      Sighting next = snapshots.remove();
+      if (next.snapshot.finished() < current.finished()) {
+        throw disorder();
+      }
+      if (next.snapshot.finished() > current.finished()) {
+        commitsSeenBy(next.snapshot).forEach(this::fireChained);
+      }
+      current = next.snapshot;
+      fireChained(next.event);
+      observer.accept(current);
+    }
+  }
+
+  private List<Event> commitsSeenBy(Snapshot snapshot) {
+    var seen = new ArrayList<Event>();
+    commits
+        .headMap(snapshot.xmax())
+        .entrySet()
+        .removeIf(commit -> snapshot.sees(commit.getKey()) && seen.add(commit.getValue()));
+    seen.sort(BY_TIME);
+    return seen;
+  }
+
+  private Event add(Line line, long time, boolean chained, Runnable fire) {
+    line.latest = Math.max(line.latest, time);
+    var event = new Event(line, line.latest, ++serial, chained, fire);
+    line.events.addLast(event);
+    return event;
+  }
+
+  private void fireChained(Event event) {
+    while (!timed.isEmpty() && BY_TIME.compare(timed.element(), event) < 0) {
+      fire(timed.remove());
+    }
+    if (event.line.events.getFirst().serial != event.serial) {
+      throw disorder();
+    }
+    fire(event);
+  }
+
+  private void fire(Event event) {
+    event.line.events.removeFirst();
+    Event next = event.line.events.peekFirst();
+    if (next != null && !next.chained) {
+      timed.add(next);
+    }
+    event.fire.run();
+  }
+
+  private static Failure disorder() {
+    return Failure.refused("the server's snapshots and its clock contradict each other");
+  }
+}

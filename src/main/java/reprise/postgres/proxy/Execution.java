@@ -1,0 +1,366 @@
+package reprise.postgres.proxy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import reprise.model.ByteWriter;
+import reprise.model.Outcome;
+import reprise.model.OutcomeBuilder;
+import reprise.model.Statement;
+import reprise.pgwire.Backend;
+import reprise.pgwire.Fields;
+import reprise.pgwire.Frame;
+import reprise.pgwire.Frontend;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.raw.Snapshot;
+import reprise.postgres.server.Pipe;
+import reprise.postgres.server.ResultDigest;
+import reprise.postgres.text.Verb;
+import reprise.sqltext.Template;
+import reprise.sqltext.Token;
+
+/**
+ * One recorded statement, from its Bind to its last reply.
+ *
+ * <p>Under READ COMMITTED a query takes its snapshot somewhere inside Bind. If the probes on both
+ * sides of the Bind agree, that is the snapshot. If not, the query is bound again.
+ */
+final class Execution {
+  private static final int MAX_BINDS = 20;
+  private static final int LEAST_BINDS = 3;
+  private static final long MAX_BINDING_MICROS = 20_000;
+  private static final int MAX_COPY_BYTES = 64 << 20;
+
+  private final Tap tap;
+  private final Pipe pipe;
+  private final Prepared prepared;
+  private final Shapes.Shape shape;
+  private Exchange exchange;
+  private long startedNanos;
+  private List<Integer> parameterFormats = List.of();
+  private List<Integer> resultFormats = List.of();
+  private @Nullable ResultDigest digest;
+  private @Nullable ByteWriter copied;
+  private boolean described;
+  private boolean executed;
+  private long boundAfter;
+  private int binds;
+  private long bindingMicros;
+
+  Execution(Tap tap, Prepared prepared) {
+    this.tap = tap;
+    this.prepared = prepared;
+    pipe = tap.pipe;
+    shape = tap.recording.shapes.of(prepared.shapeText());
+    exchange = tap.newExchange(Exchange.Type.STATEMENT);
+    startedNanos = tap.recording.env.nanoTime();
+  }
+
+  Verb verb() {
+    return shape.verb();
+  }
+
+  boolean isOf(Prepared statement) {
+    return prepared == statement;
+  }
+
+  /** Whether a simple query can go to the server as it is, with no probe. */
+  boolean needsNoProbe() {
+    boolean strayParameter =
+        prepared.template != null
+            && !prepared.template.statement().inline()
+            && shape.tokens().isAny(0, Shapes.ROW_STATEMENTS)
+            && shape.tokens().list().stream().anyMatch(t -> t.kind() == Token.Kind.PARAMETER);
+    return !isProbed() || strayParameter;
+  }
+
+  /** Under REPEATABLE READ, Parse alone takes the transaction's snapshot. */
+  void parse(Piece piece, SessionMemory.Parsing parsing) {
+    boolean takesSnapshot = verb() == Verb.QUERY || shape.tokens().isAny(0, Shapes.ROW_STATEMENTS);
+    if (isProbed() && takesSnapshot && tap.transaction.needsFirstProbe()) {
+      probe(piece, _ -> {});
+    }
+    pipe.send(piece.frame(), parsing.then(relay(piece, _ -> {})));
+  }
+
+  void bind(Piece piece, Frontend.Bind bind) {
+    exchange.arguments = bind.arguments();
+    parameterFormats = bind.parameterFormats();
+    resultFormats = bind.resultFormats();
+    boundAfter = tap.statements();
+    if (isProbed() && !tap.transaction.hasOneSnapshot() && verb() == Verb.QUERY) {
+      tap.binding = this;
+      pin(piece, piece.frame().copy(), bind.portal());
+      return;
+    }
+    if (isProbed() && !tap.transaction.hasOneSnapshot()) {
+      probeBefore(piece);
+    }
+    pipe.send(piece.frame(), relay(piece, _ -> {}));
+  }
+
+  void describe(Piece piece) {
+    described = true;
+    pipe.send(piece.frame(), relay(piece, prepared::describe));
+  }
+
+  void execute(Piece piece, String portal) {
+    tap.running = this;
+    if (executed) {
+      long number = exchange.number;
+      exchange = tap.newExchange(Exchange.Type.MORE_ROWS);
+      exchange.number = number;
+      startedNanos = tap.recording.env.nanoTime();
+    } else {
+      exchange.set(Exchange.Flag.BOUND_EARLY, boundAfter != tap.statements());
+      if (prepared.columns == null && !described && verb().isProbed()) {
+        describe(new Piece(new Frontend.Describe(true, portal), Piece.Audience.PROXY));
+      }
+    }
+    executed = true;
+    var lastValues = new long[isProbed() ? shape.sequences().size() : 0];
+    for (int i = 0; i < lastValues.length; i++) {
+      int index = i;
+      tap.probes.beforeDraw(shape.sequences().get(i), failed(piece), v -> lastValues[index] = v);
+    }
+    boolean probed = isProbed();
+    pipe.send(piece.frame(), results(piece, probed, lastValues));
+    if (verb() == Verb.COPY) {
+      pipe.flush();
+    } else if (probed) {
+      probeAfter(piece, lastValues);
+    }
+  }
+
+  /** Sends a simple query as it is. */
+  void query(Piece piece) {
+    tap.running = this;
+    pipe.send(piece.frame(), results(piece, false, new long[0]));
+  }
+
+  /** Takes what the client sends during COPY FROM. */
+  void copy(Frame frame) {
+    if (frame.type() == 'f' || frame.type() == 'X') {
+      exchange.set(Exchange.Flag.ABANDONED, true);
+    } else if (frame.type() == 'd' && copied != null) {
+      copied.raw(frame.bytes(), frame.bodyOffset(), frame.bodyLength());
+      if (copied.size() > MAX_COPY_BYTES) {
+        copied = null;
+        tap.recording.gap("a COPY FROM was over the limit of " + (MAX_COPY_BYTES >> 20) + " MiB");
+      }
+    }
+  }
+
+  /** The server went away before it had answered. */
+  void lose() {
+    exchange.set(Exchange.Flag.ABANDONED, true);
+    finish(OutcomeBuilder.failed("08006", "the connection was lost", micros()));
+  }
+
+  /**
+   * Passes a request's replies to the client, and lets {@code seen} look at those without error.
+   */
+  Pipe.Listener relay(Piece piece, Consumer<Frame> seen) {
+    return new Pipe.Listener() {
+      @Override
+      public void reply(Frame frame) {
+        if (frame.type() == 'E') {
+          fail(piece, frame);
+        } else {
+          seen.accept(frame);
+          tap.show(piece, frame);
+        }
+      }
+
+      @Override
+      public void skipped() {
+        tap.release(Execution.this);
+      }
+    };
+  }
+
+  private boolean isProbed() {
+    return verb().isProbed() && !tap.transaction.isAborted();
+  }
+
+  private void pin(Piece piece, Frame bind, String portal) {
+    probeBefore(piece);
+    var again = new Piece(bind, Piece.Audience.PROXY, piece.offset(), piece.last());
+    pipe.send(bind, relay(binds++ == 0 ? piece : again, _ -> {}));
+    probe(
+        piece,
+        reading -> {
+          Snapshot before = exchange.before;
+          Snapshot bound = reading.snapshot();
+          boolean pinned = before == null || before.finished() == bound.finished();
+          bindingMicros += before == null ? 0 : bound.clock() - before.clock();
+          if (pinned
+              || binds == MAX_BINDS
+              || (binds >= LEAST_BINDS && bindingMicros > MAX_BINDING_MICROS)) {
+            exchange.set(Exchange.Flag.PINNED, pinned);
+            tap.binding = null;
+          } else {
+            var close = new Piece(new Frontend.Close(true, portal), Piece.Audience.PROXY);
+            pipe.send(close.frame(), relay(close, _ -> {}));
+            pin(piece, bind, portal);
+          }
+        });
+    pipe.flush();
+  }
+
+  private void probeBefore(Piece piece) {
+    long start = tap.recording.now();
+    probe(
+        piece,
+        reading -> {
+          if (reading.readCommitted()) {
+            exchange.start = start;
+            exchange.before = reading.snapshot();
+          }
+        });
+  }
+
+  private void probeAfter(Piece piece, long[] lastValues) {
+    var draws = new ArrayList<Exchange.Draw>();
+    for (int i = 0; i < lastValues.length; i++) {
+      int index = i;
+      tap.probes.afterDraw(
+          shape.sequences().get(i), () -> lastValues[index], failed(piece), draws::add);
+    }
+    probe(
+        piece,
+        reading -> {
+          exchange.draws = draws;
+          exchange.after = reading.readCommitted() ? reading.snapshot() : null;
+          exchange.end = reading.snapshot().clock();
+          succeed(piece);
+        });
+  }
+
+  private void probe(Piece piece, Consumer<Probes.Reading> found) {
+    long start = tap.transaction.probing(tap.recording.now());
+    tap.probes.snapshot(
+        failed(piece),
+        reading -> {
+          if (!tap.transaction.note(reading, start)) {
+            tap.recording.gap("a procedure committed inside its call, where no probe can see");
+          }
+          found.accept(reading);
+        });
+  }
+
+  private Pipe.Listener results(Piece piece, boolean probed, long[] lastValues) {
+    return new Pipe.Listener() {
+      @Override
+      public void reply(Frame frame) {
+        switch (frame.type()) {
+          case 'E' -> fail(piece, frame);
+          case 'Z' -> tap.ready(piece, frame);
+          case 'C', 'I', 's' -> completed(piece, frame, probed, lastValues);
+          case 'T' -> {
+            prepared.describe(frame);
+            tap.show(piece, frame);
+          }
+          default -> {
+            copied = frame.type() == 'G' ? new ByteWriter() : copied;
+            digest().add(frame);
+            tap.show(piece, frame);
+          }
+        }
+      }
+
+      @Override
+      public void skipped() {
+        tap.release(Execution.this);
+      }
+    };
+  }
+
+  /** The tag waits for the last probe, so that the client never gets both it and an error. */
+  private void completed(Piece piece, Frame frame, boolean probed, long[] lastValues) {
+    digest().add(frame);
+    exchange.set(Exchange.Flag.SUSPENDED, frame.type() == 's');
+    if (frame.type() == 'C') {
+      tap.tagged(verb(), Fields.string(frame.body()), exchange);
+    }
+    if (piece.shows(frame)) {
+      tap.holdTag(frame);
+    }
+    if (!probed) {
+      succeed(piece);
+    } else if (verb() == Verb.COPY) {
+      probeAfter(piece, lastValues);
+      pipe.flush();
+    }
+  }
+
+  private void succeed(Piece piece) {
+    if (!piece.last() && piece.audience() != Piece.Audience.PROXY_THEN_READY) {
+      tap.showTag();
+    }
+    finish(digest().outcome(micros()));
+  }
+
+  private Consumer<Frame> failed(Piece piece) {
+    return error -> fail(piece, error);
+  }
+
+  private void fail(Piece piece, Frame error) {
+    tap.showError(piece.placed(error));
+    if (exchange.type == Exchange.Type.MORE_ROWS) {
+      exchange.type = Exchange.Type.STATEMENT;
+      exchange.set(Exchange.Flag.ABANDONED, true);
+    }
+    finish(ResultDigest.failure(error, micros()));
+  }
+
+  private void finish(Outcome outcome) {
+    List<Backend.Column> columns = prepared.columnsOrNone();
+    Template template = prepared.template;
+    boolean inline = template != null && template.statement().inline();
+    exchange.statement =
+        new Statement(
+            verb() == Verb.UNREPLAYED
+                ? shape.tokens().slice(0, 2).canonical()
+                : prepared.shapeText(),
+            inline,
+            prepared.parameterTypes,
+            parameterFormats,
+            resultFormats,
+            columns.stream().map(Backend.Column::type).toList());
+    exchange.arguments = template == null ? exchange.arguments : template.arguments();
+    if (verb() == Verb.UNREPLAYED) {
+      // Such text may hold a password, so only its first words are kept.
+      exchange.set(Exchange.Flag.UNREPLAYED, true);
+      exchange.outcome =
+          outcome.failed() ? OutcomeBuilder.failed(outcome.sqlState(), "", micros()) : outcome;
+    } else {
+      exchange.outcome = outcome;
+    }
+    exchange.set(Exchange.Flag.FOREIGN_TEXT, prepared.sql.foreign());
+    exchange.set(Exchange.Flag.PREPARED, prepared.named);
+    exchange.sortColumns = prepared.sortColumns(shape.tokens());
+    if (verb() == Verb.DATA) {
+      exchange.origins =
+          columns.stream().map(c -> new Exchange.Origin(c.table(), c.attribute())).toList();
+    }
+    if (copied != null && !exchange.is(Exchange.Flag.ABANDONED)) {
+      exchange.copyData = copied.toArray();
+    }
+    copied = null;
+    tap.release(this);
+    tap.finished(exchange);
+  }
+
+  private ResultDigest digest() {
+    if (digest == null) {
+      digest = new ResultDigest(prepared.sortColumns(shape.tokens()));
+    }
+    return digest;
+  }
+
+  private long micros() {
+    return (tap.recording.env.nanoTime() - startedNanos) / 1000;
+  }
+}

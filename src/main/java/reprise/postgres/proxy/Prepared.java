@@ -1,0 +1,56 @@
+package reprise.postgres.proxy;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import reprise.pgwire.Backend;
+import reprise.pgwire.Frame;
+import reprise.postgres.text.SortColumns;
+import reprise.postgres.text.Sql;
+import reprise.postgres.text.Tokens;
+import reprise.sqltext.Template;
+
+/** A statement that a client has parsed. */
+final class Prepared {
+  final Sql sql;
+  final List<Integer> parameterTypes;
+  final boolean named;
+
+  /** The result's columns, once the server has described them. */
+  @Nullable List<Backend.Column> columns;
+
+  /** For a simple query, the text's literals. */
+  @Nullable Template template;
+
+  private @Nullable List<Integer> sortColumns;
+
+  Prepared(Sql sql, List<Integer> parameterTypes, boolean named) {
+    this.sql = sql;
+    this.parameterTypes = parameterTypes;
+    this.named = named;
+  }
+
+  /** The text that all executions share. */
+  String shapeText() {
+    return template == null ? sql.text() : template.statement().text();
+  }
+
+  /** Takes a RowDescription or a NoData, and ignores other messages. */
+  void describe(Frame frame) {
+    if (frame.type() == 'T' || frame.type() == 'n') {
+      columns =
+          Backend.parse(frame) instanceof Backend.RowDescription row ? row.columns() : List.of();
+      sortColumns = null;
+    }
+  }
+
+  List<Backend.Column> columnsOrNone() {
+    return columns == null ? List.of() : columns;
+  }
+
+  List<Integer> sortColumns(Tokens tokens) {
+    if (sortColumns == null) {
+      sortColumns = SortColumns.of(tokens, columnsOrNone());
+    }
+    return sortColumns;
+  }
+}

@@ -1,0 +1,222 @@
+package reprise.postgres.proxy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import reprise.model.ByteReader;
+import reprise.model.Json;
+import reprise.pgwire.Fields;
+import reprise.pgwire.Frame;
+import reprise.pgwire.Frontend;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.raw.Snapshot;
+import reprise.postgres.server.Pipe;
+
+/** The queries that the proxy slips between a client's own, and whose replies it keeps. */
+final class Probes {
+  /** PostgreSQL counts time from the year 2000. */
+  private static final long EPOCH_MICROS = 946_684_800_000_000L;
+
+  private static final String PORTAL = "reprise_probe";
+  private static final Frontend EXECUTE = new Frontend.Execute(PORTAL, 0);
+  private static final Frontend CLOSE = new Frontend.Close(true, PORTAL);
+  private static final List<Integer> BINARY = List.of(1);
+
+  /**
+   * A session's count of a sequence's block reads goes up by one with each {@code nextval}. That
+   * tells how many values a statement drew, and whether {@code currval} can be asked without error.
+   */
+  private enum Query {
+    SNAPSHOT(
+        """
+        SELECT pg_catalog.pg_current_snapshot(), pg_catalog.pg_current_xact_id_if_assigned(),
+          pg_catalog.clock_timestamp(), pg_catalog.now(),
+          pg_catalog.current_setting('transaction_isolation')
+        """),
+    BEFORE_DRAW(
+        """
+        SELECT CASE WHEN pg_catalog.has_sequence_privilege($1::pg_catalog.oid, 'SELECT, USAGE')
+            THEN pg_catalog.pg_sequence_last_value($1) END,
+          pg_catalog.set_config('reprise.reads' || $1::text,
+            pg_catalog.pg_stat_get_xact_blocks_fetched($1)::text, true)
+        """),
+    AFTER_DRAW(
+        """
+        SELECT n, CASE WHEN n > 0 AND pg_catalog.has_sequence_privilege(s, 'SELECT, USAGE')
+            THEN pg_catalog.currval(s) END
+        FROM (SELECT s, pg_catalog.pg_stat_get_xact_blocks_fetched(s) - nullif(
+            pg_catalog.current_setting('reprise.reads' || s::text, true), '')::bigint AS n
+          FROM (SELECT $1::pg_catalog.oid AS s) AS given) AS drawn
+        """),
+    STATE(
+        """
+        SELECT pg_catalog.convert_to(pg_catalog.json_build_object(
+          'settings', (SELECT coalesce(pg_catalog.json_object_agg(name, value), '{}') FROM (
+            SELECT name, pg_catalog.current_setting(name, true) AS value FROM (
+              SELECT name FROM pg_catalog.pg_settings
+                WHERE source = 'session' AND name NOT LIKE 'transaction%'
+              UNION ALL SELECT pg_catalog.unnest(pg_catalog.string_to_array($1, ','))) AS names
+            ) AS known WHERE value IS NOT NULL),
+          'prepared', ARRAY(SELECT DISTINCT statement FROM pg_catalog.pg_prepared_statements
+            WHERE from_sql),
+          'hidden', EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable)
+            OR EXISTS (SELECT FROM pg_catalog.pg_locks
+              WHERE locktype = 'advisory' AND pid = pg_catalog.pg_backend_pid())
+            OR pg_catalog.pg_my_temp_schema() <> 0 AND EXISTS (SELECT FROM pg_catalog.pg_class
+              WHERE relnamespace = pg_catalog.pg_my_temp_schema()))::text, 'UTF8')
+        """);
+
+    final String text;
+
+    Query(String text) {
+      this.text = text;
+    }
+  }
+
+  /** What a snapshot probe found. {@code xid} is 0 if the transaction has none. */
+  record Reading(Snapshot snapshot, long xid, long now, String isolation) {
+    boolean readCommitted() {
+      return isolation.startsWith("read ");
+    }
+  }
+
+  /** The part of a {@link SessionState} that only the server knows. */
+  record Held(Map<String, String> settings, List<String> prepared, boolean hidden) {}
+
+  private final Pipe pipe;
+  private final Recording recording;
+  private final Set<Query> prepared = EnumSet.noneOf(Query.class);
+
+  Probes(Pipe pipe, Recording recording) {
+    this.pipe = pipe;
+    this.recording = recording;
+  }
+
+  /** After the client has deallocated the session's statements. */
+  void forget() {
+    prepared.clear();
+  }
+
+  void snapshot(Consumer<Frame> failed, Consumer<Reading> found) {
+    long asked = recording.env.nanoTime();
+    ask(
+        Query.SNAPSHOT,
+        List.of(),
+        failed,
+        row -> {
+          long xid = number(row.get(1), 0);
+          long clock = number(row.get(2), 0) + EPOCH_MICROS;
+          if (!recording.clock.observe(clock, asked, recording.env.nanoTime())) {
+            recording.gap("the server's clock was set back, which hides the order of lock waits");
+          }
+          found.accept(
+              new Reading(
+                  snapshot(new ByteReader(Objects.requireNonNull(row.get(0))), xid, clock),
+                  xid,
+                  number(row.get(3), 0) + EPOCH_MICROS,
+                  new String(Objects.requireNonNull(row.get(4)), UTF_8)));
+        });
+  }
+
+  void beforeDraw(long sequence, Consumer<Frame> failed, LongConsumer lastValue) {
+    ask(
+        Query.BEFORE_DRAW,
+        List.of(Long.toString(sequence)),
+        failed,
+        row -> lastValue.accept(number(row.getFirst(), Long.MIN_VALUE)));
+  }
+
+  void afterDraw(
+      long sequence, LongSupplier before, Consumer<Frame> failed, Consumer<Exchange.Draw> found) {
+    ask(
+        Query.AFTER_DRAW,
+        List.of(Long.toString(sequence)),
+        failed,
+        row -> {
+          long count = number(row.get(0), -1);
+          long known = count > 0 && row.get(1) == null ? -1 : count;
+          found.accept(
+              new Exchange.Draw(sequence, before.getAsLong(), known, number(row.get(1), 0)));
+        });
+  }
+
+  void state(List<String> settings, Consumer<Frame> failed, Consumer<Held> found) {
+    ask(
+        Query.STATE,
+        List.of(String.join(",", settings)),
+        failed,
+        row -> found.accept(Json.MAPPER.readValue(row.getFirst(), Held.class)));
+  }
+
+  /** The row is passed on once the whole probe has succeeded. */
+  private void ask(
+      Query query,
+      List<String> arguments,
+      Consumer<Frame> failed,
+      Consumer<List<byte @Nullable []>> found) {
+    String name = "reprise_" + query.ordinal();
+    var row = new ArrayList<byte @Nullable []>();
+    Pipe.Listener listener =
+        frame -> {
+          if (frame.type() == 'D') {
+            row.addAll(Fields.values(frame.body()));
+          } else if (frame.type() == 'E') {
+            prepared.clear();
+            failed.accept(frame);
+          } else if (frame.type() == '3' && !row.isEmpty()) {
+            found.accept(row);
+          }
+        };
+    if (prepared.add(query)) {
+      pipe.send(new Frontend.Close(false, name), listener);
+      pipe.send(
+          new Frontend.Parse(name, query.text, List.of()),
+          new Pipe.Listener() {
+            @Override
+            public void reply(Frame frame) {
+              listener.reply(frame);
+            }
+
+            @Override
+            public void skipped() {
+              prepared.remove(query);
+            }
+          });
+    }
+    var values = new ArrayList<byte @Nullable []>();
+    arguments.forEach(argument -> values.add(argument.getBytes(UTF_8)));
+    pipe.send(new Frontend.Bind(PORTAL, name, List.of(), values, BINARY), listener);
+    pipe.send(EXECUTE, listener);
+    pipe.send(CLOSE, listener);
+  }
+
+  /** A snapshot leaves out its own transaction, which has not ended either. */
+  private static Snapshot snapshot(ByteReader in, long own, long clock) {
+    int count = in.int32();
+    in.int64();
+    long xmax = in.int64();
+    var running = new LongArrayList(count + 1);
+    for (int i = 0; i < count; i++) {
+      running.add(in.int64());
+    }
+    if (own != 0 && own < xmax && !running.contains(own)) {
+      running.add(own);
+      running.sort(null);
+    }
+    return new Snapshot(xmax, running.toLongArray(), clock);
+  }
+
+  private static long number(byte @Nullable [] value, long ifNull) {
+    return value == null ? ifNull : new ByteReader(value).int64();
+  }
+}

@@ -1,0 +1,242 @@
+package reprise.postgres.proxy;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+import reprise.gateway.FrontDoor;
+import reprise.model.Failure;
+import reprise.pgwire.Backend;
+import reprise.pgwire.Fields;
+import reprise.pgwire.Frame;
+import reprise.pgwire.Frontend;
+import reprise.pgwire.Startup;
+import reprise.pgwire.Wire;
+import reprise.postgres.raw.SessionState;
+import reprise.postgres.server.Pipe;
+
+/** One client and its own server connection. Messages pass as they are, unless a tap records. */
+final class Session {
+  private static final int MAX_WAITING_BYTES = 64 << 10;
+  private static final Frame TERMINATE = Piece.frameOf(Frontend.Signal.TERMINATE);
+
+  private final Proxy proxy;
+  private final FrontDoor.Client client;
+  private final Wire server;
+  private final Pipe pipe;
+  private final Pipe.Listener toClient;
+  private final SessionMemory memory = new SessionMemory();
+  private final ArrayDeque<Frame> waiting = new ArrayDeque<>();
+  private final @Nullable SessionState login;
+  private @Nullable Tap tap;
+  private int waitingBytes;
+  private int process;
+  private boolean started;
+  private boolean used;
+  private boolean clientGone;
+
+  /** {@code login} is null for a session that is never recorded, as one on another database. */
+  Session(Proxy proxy, FrontDoor.Client client, Wire server, @Nullable SessionState login) {
+    this.proxy = proxy;
+    this.client = client;
+    this.server = server;
+    this.login = login;
+    toClient = client.wire()::forward;
+    pipe = new Pipe(server, toClient);
+  }
+
+  void start(Startup.Hello hello) {
+    client.wire().handTo(new FromClient());
+    server.handTo(new FromServer());
+    server.send(hello);
+    client.wire().resume();
+  }
+
+  /** Whether it keeps a capture from starting. */
+  boolean isBusy() {
+    return login != null && !pipe.isIdle();
+  }
+
+  /** Passes on what may go now. */
+  void advance() {
+    try {
+      while (admits(waiting.isEmpty() ? 0 : waiting.getFirst().type())) {
+        waitingBytes -= waiting.getFirst().length();
+        send(waiting.removeFirst());
+      }
+    } catch (Failure malformed) {
+      refuse(Failure.describe(malformed));
+    }
+    if (waitingBytes > MAX_WAITING_BYTES || !server.writable()) {
+      client.wire().pause();
+    } else {
+      client.wire().resume();
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "the session of user %s with server process %d (%s)"
+        .formatted(
+            client.parameters().get("user"),
+            process,
+            client.parameters().getOrDefault("application_name", "no application name"));
+  }
+
+  /** Whether a message of this type may go to the server now. 0 stands for none. */
+  private boolean admits(char type) {
+    if (tap != null && tap.recording != proxy.recording() && tap.isQuiet()) {
+      dropTap();
+    }
+    if (tap != null) {
+      return tap.isReadyFor(type) && type != 0;
+    }
+    if (login == null || !started || type == 0 || type == 'X') {
+      return type != 0;
+    }
+    Recording recording = proxy.recording();
+    if (recording != null) {
+      tap = new Tap(recording, pipe, client.wire(), client.session(), memory);
+      tap.greet(login, used);
+      return tap.isReadyFor(type);
+    }
+    return !proxy.isHolding()
+        || pipe.isCopyingIn()
+        || "dcf".indexOf(type) >= 0
+        || !(pipe.isIdle() || pipe.awaitsReady());
+  }
+
+  private void send(Frame frame) {
+    if (!started || login == null) {
+      server.forward(frame);
+      return;
+    }
+    used = true;
+    if (tap != null) {
+      tap.take(frame);
+      return;
+    }
+    Pipe.Listener listener = toClient;
+    if (frame.type() == 'P') {
+      listener = memory.parsing(frame).then(toClient);
+    } else if (frame.type() == 'C') {
+      listener = memory.closing((Frontend.Close) Frontend.parse(frame), toClient);
+    } else if (frame.type() == 'Q') {
+      memory.noteSettings(Fields.string(frame.body()));
+    }
+    pipe.send(frame, listener);
+  }
+
+  /**
+   * The client and the server authenticate each other through the proxy. Channel binding is offered
+   * only to a client that has a channel to bind.
+   */
+  private void handshake(Frame frame) {
+    switch (Backend.parse(frame)) {
+      case Backend.Authentication offer
+          when offer.code() == Backend.Authentication.SASL && !client.encrypted() -> {
+        String plain = new String(offer.data(), US_ASCII).replace("SCRAM-SHA-256-PLUS\0", "");
+        client.wire().send(new Backend.Authentication(offer.code(), plain.getBytes(US_ASCII)));
+        return;
+      }
+      case Backend.KeyData key -> process = key.process();
+      case Backend.Ready _ -> {
+        started = true;
+        client.wire().limit(Wire.MAX_MESSAGE_BYTES);
+      }
+      default -> {}
+    }
+    client.wire().forward(frame);
+  }
+
+  private void dropTap() {
+    if (tap != null) {
+      tap.leave();
+      tap = null;
+    }
+  }
+
+  private void enqueue(Frame frame) {
+    waiting.addLast(frame.copy());
+    waitingBytes += frame.length();
+  }
+
+  private void refuse(String why) {
+    client.wire().send(Backend.Report.fatal("08P01", why));
+    waiting.clear();
+    server.close();
+  }
+
+  private final class FromClient implements Wire.Handler {
+    /** Before the login only its own messages pass, so that nothing runs unseen. */
+    @Override
+    public void message(Frame frame) {
+      if (!started && frame.type() != 'p' && frame.type() != 'X') {
+        throw Failure.badInput("a request came before the login had ended");
+      }
+      if (waiting.isEmpty() && admits(frame.type())) {
+        send(frame);
+      } else {
+        enqueue(frame);
+      }
+      advance();
+    }
+
+    @Override
+    public void violated(String why) {
+      client.wire().send(Backend.Report.fatal("08P01", why));
+    }
+
+    @Override
+    public void drained() {
+      server.resume();
+    }
+
+    /** What the client had sent still runs, as it would without the proxy. */
+    @Override
+    public void closed() {
+      clientGone = true;
+      enqueue(TERMINATE);
+      advance();
+      server.resume();
+    }
+  }
+
+  private final class FromServer implements Wire.Handler {
+    @Override
+    public void message(Frame frame) {
+      memory.observe(frame);
+      if (started) {
+        pipe.received(frame);
+      } else {
+        handshake(frame);
+      }
+      if (frame.type() != 'D') {
+        advance();
+      }
+      if (!clientGone && !client.wire().writable()) {
+        server.pause();
+      }
+    }
+
+    @Override
+    public void violated(String why) {
+      client.wire().send(Backend.Report.fatal("08P01", "from the server: " + why));
+    }
+
+    @Override
+    public void drained() {
+      advance();
+    }
+
+    @Override
+    public void closed() {
+      dropTap();
+      started = false;
+      waiting.clear();
+      client.wire().close();
+      proxy.ended(Session.this);
+      client.ended().run();
+    }
+  }
+}

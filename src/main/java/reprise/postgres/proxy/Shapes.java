@@ -1,0 +1,73 @@
+package reprise.postgres.proxy;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import reprise.postgres.raw.Hints;
+import reprise.postgres.text.Repeatable;
+import reprise.postgres.text.Tokens;
+import reprise.postgres.text.Verb;
+
+/** Reads each statement text once, and keeps a bounded number of the results. */
+final class Shapes {
+  /** The first words of statements that the server analyses as it parses them. */
+  static final Set<String> ROW_STATEMENTS =
+      Tokens.words("select values table with insert update delete merge declare explain (");
+
+  private static final int MAX_CACHED_CHARS = 8 << 20;
+  private static final Set<String> MAY_DRAW =
+      Tokens.words("insert update delete merge copy call do execute nextval");
+
+  /** These touch a sequence without drawing from it, after which {@code currval} would fail. */
+  private static final Set<String> PEEK = Tokens.words("setval last_value pg_sequence_last_value");
+
+  /**
+   * What the proxy needs to know of a statement.
+   *
+   * @param sequences those to probe around it
+   */
+  record Shape(Tokens tokens, Verb verb, List<Long> sequences) {}
+
+  private final Hints hints;
+  private final Map<String, Shape> cache = new HashMap<>();
+  private long cachedChars;
+
+  Shapes(Hints hints) {
+    this.hints = hints;
+  }
+
+  Shape of(String text) {
+    Shape shape = cache.get(text);
+    if (shape == null) {
+      Tokens tokens = Tokens.of(text);
+      Verb verb = Verb.of(tokens);
+      boolean draws = verb.isProbed() && verb != Verb.SCHEMA && !tokens.hasAny(PEEK);
+      shape = new Shape(tokens, verb, draws ? sequences(tokens) : List.of());
+      cachedChars += text.length() * 16L;
+      if (cachedChars > MAX_CACHED_CHARS) {
+        cache.clear();
+        cachedChars = 0;
+      }
+      cache.put(text, shape);
+    }
+    return shape;
+  }
+
+  /** Every sequence that a name in the text could lead to. Too many cost only time. */
+  private List<Long> sequences(Tokens sql) {
+    var found = new TreeSet<Long>();
+    boolean writes = sql.hasAny(MAY_DRAW);
+    for (int i = 0; i < sql.size(); i++) {
+      if (Repeatable.isBody(sql, i) && !Tokens.of(sql.string(i)).hasAny(PEEK)) {
+        found.addAll(sequences(Tokens.of(sql.string(i))));
+      }
+      String name = sql.is(i, "nextval", "(") ? sql.sequenceAt(i + 2) : sql.name(i);
+      if (writes || sql.is(i + 1, "(")) {
+        found.addAll(hints.sequences().getOrDefault(name, List.of()));
+      }
+    }
+    return List.copyOf(found);
+  }
+}

@@ -1,0 +1,393 @@
+package reprise.postgres.proxy;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import reprise.pgwire.Backend;
+import reprise.pgwire.Frame;
+import reprise.pgwire.Frontend;
+import reprise.pgwire.Wire;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.raw.SessionState;
+import reprise.postgres.server.Pipe;
+import reprise.postgres.text.Sql;
+import reprise.postgres.text.Verb;
+import reprise.sqltext.Template;
+
+/**
+ * Records one session. It lets one statement through at a time, so that it always knows the state
+ * of the transaction that it sends a probe into.
+ */
+final class Tap {
+  private static final Prepared UNKNOWN_TEXT = new Prepared(new Sql("", false), List.of(), false);
+  private static final Pipe.Listener UNHEARD = _ -> {};
+
+  final Recording recording;
+  final Pipe pipe;
+  final Probes probes;
+  OpenTransaction transaction = new OpenTransaction();
+
+  /** The query whose snapshot is being pinned. */
+  @Nullable Execution binding;
+
+  /** The statement whose replies are due. */
+  @Nullable Execution running;
+
+  private final Wire client;
+  private final long session;
+  private final SessionMemory memory;
+  private final ArrayDeque<Piece> restated = new ArrayDeque<>();
+  private final Map<String, Execution> portals = new HashMap<>();
+  private @Nullable Execution parsed;
+  private @Nullable Frame heldTag;
+
+  /** The last statement, kept until it is known whether its transaction ended with it. */
+  private @Nullable Exchange last;
+
+  private long statements;
+  private long busySince = Long.MAX_VALUE;
+  private long syncedAt;
+  private boolean flushed;
+
+  Tap(Recording recording, Pipe pipe, Wire client, long session, SessionMemory memory) {
+    this.recording = recording;
+    this.pipe = pipe;
+    this.client = client;
+    this.session = session;
+    this.memory = memory;
+    probes = new Probes(pipe, recording);
+    recording.join(this);
+  }
+
+  /** Records how the session stands. One that has been {@code used} is asked first. */
+  void greet(SessionState login, boolean used) {
+    Exchange hello = newExchange(Exchange.Type.HELLO);
+    Consumer<SessionState> record =
+        state -> {
+          hello.arguments = List.of(SessionState.CODEC.encode(state));
+          recording.append(hello);
+        };
+    if (!used) {
+      record.accept(login);
+      return;
+    }
+    var names = new ArrayList<>(List.of("session_authorization", "role"));
+    names.addAll(memory.customSettings);
+    names.addAll(recording.hints.settings());
+    probes.state(
+        names,
+        _ ->
+            recording.gap("the settings of a session that was open at the start could not be read"),
+        held ->
+            record.accept(
+                new SessionState(
+                    login.user(),
+                    login.startup(),
+                    held.settings(),
+                    held.prepared(),
+                    held.hidden())));
+    pipe.send(Frontend.Signal.SYNC, UNHEARD);
+  }
+
+  /** Sends what is left of a restated query. Returns whether a client's message may go next. */
+  boolean isReadyFor(char type) {
+    while (!restated.isEmpty() && mayTake(restated.getFirst().frame().type())) {
+      take(restated.removeFirst());
+    }
+    return pipe.isCopyingIn() || (restated.isEmpty() && type != 0 && mayTake(type));
+  }
+
+  /** Whether nothing is under way, so that the session can go on without its tap. */
+  boolean isQuiet() {
+    return restated.isEmpty() && pipe.isSettled();
+  }
+
+  void take(Frame frame) {
+    if (pipe.isCopyingIn() && running != null) {
+      running.copy(frame);
+      pipe.send(frame, UNHEARD);
+    } else {
+      take(new Piece(frame, Piece.Audience.CLIENT));
+    }
+  }
+
+  /** The session has ended, or goes on unrecorded. */
+  void leave() {
+    Execution unanswered = running != null ? running : binding;
+    if (unanswered != null) {
+      unanswered.lose();
+    }
+    appendLast();
+    recording.append(newExchange(Exchange.Type.GOODBYE));
+    recording.leave(this);
+  }
+
+  /** No later than the start of all that this session has yet to record of open transactions. */
+  long busySince() {
+    return busySince;
+  }
+
+  long statements() {
+    return statements;
+  }
+
+  Exchange newExchange(Exchange.Type type) {
+    var exchange = new Exchange(type, session);
+    exchange.start = recording.now();
+    busySince = Math.min(busySince, exchange.start);
+    return exchange;
+  }
+
+  void show(Piece piece, Frame frame) {
+    if (piece.shows(frame)) {
+      client.forward(frame);
+    }
+  }
+
+  void showError(Frame error) {
+    heldTag = null;
+    client.forward(error);
+  }
+
+  void holdTag(Frame tag) {
+    heldTag = tag.copy();
+  }
+
+  void showTag() {
+    if (heldTag != null) {
+      client.forward(heldTag);
+      heldTag = null;
+    }
+  }
+
+  void release(Execution execution) {
+    binding = binding == execution ? null : binding;
+    running = running == execution ? null : running;
+  }
+
+  /** Learns from a command's tag what it did to the session. */
+  void tagged(Verb verb, String tag, Exchange exchange) {
+    if (verb.endsTransaction()) {
+      exchange.set(tag.equals("COMMIT") ? Exchange.Flag.COMMITS : Exchange.Flag.ROLLS_BACK, true);
+    } else if (verb == Verb.ROLLBACK_TO) {
+      transaction.setAborted(false);
+    } else if (verb == Verb.TWO_PHASE) {
+      recording.gap("a client used two-phase commit, which cannot be recorded");
+    } else if (tag.equals("DEALLOCATE ALL") || tag.equals("DISCARD ALL")) {
+      probes.forget();
+    }
+  }
+
+  void finished(Exchange exchange) {
+    appendLast();
+    if (exchange.type == Exchange.Type.STATEMENT) {
+      exchange.number = ++statements;
+    }
+    exchange.end = exchange.end == 0 ? recording.now() : exchange.end;
+    transaction.describe(exchange);
+    last = exchange;
+    if (exchange.is(Exchange.Flag.COMMITS) || exchange.is(Exchange.Flag.ROLLS_BACK)) {
+      exchange.closing = exchange.start;
+      endTransaction();
+    }
+  }
+
+  /** Takes the reply to a Sync or a Query. A transaction with no BEGIN ends there. */
+  void ready(Piece piece, Frame frame) {
+    if (frame.type() == 'E') {
+      showError(frame);
+      if (last != null) {
+        last.set(Exchange.Flag.COMMIT_FAILED, true);
+      }
+      return;
+    }
+    if (piece.shows(frame)) {
+      showTag();
+      client.forward(frame);
+    }
+    if (frame.type() != 'Z') {
+      return;
+    }
+    if (pipe.status() != 'I') {
+      transaction.setAborted(pipe.status() == 'E');
+      appendLast();
+      return;
+    }
+    if (last != null) {
+      boolean failed = last.outcome.failed() || last.is(Exchange.Flag.COMMIT_FAILED);
+      last.set(failed ? Exchange.Flag.ROLLS_BACK : Exchange.Flag.COMMITS, true);
+      last.closing = Math.max(last.end, syncedAt);
+    }
+    endTransaction();
+    busySince = Long.MAX_VALUE;
+  }
+
+  private boolean mayTake(char type) {
+    if (binding != null || pipe.awaitsReady() || pipe.isCopyingIn()) {
+      return false;
+    }
+    if (running == null || (running.verb() != Verb.COPY && (type == 'S' || type == 'H'))) {
+      return true;
+    }
+    if (!flushed && running.verb() != Verb.COPY) {
+      flushed = true;
+      pipe.flush();
+    }
+    return false;
+  }
+
+  private void take(Piece piece) {
+    Frame frame = piece.frame();
+    Execution justParsed = parsed;
+    parsed = null;
+    flushed = false;
+    switch (pipe.isSkipping() && frame.type() != 'S' ? 0 : frame.type()) {
+      case 'Q' -> query(piece);
+      case 'P' -> parse(piece);
+      case 'B' -> bind(piece, (Frontend.Bind) Frontend.parse(frame), justParsed);
+      case 'D' -> {
+        describe(piece, (Frontend.Describe) Frontend.parse(frame));
+        parsed = justParsed;
+      }
+      case 'E' -> execute(piece, ((Frontend.Execute) Frontend.parse(frame)).portal());
+      case 'C' -> close(piece, (Frontend.Close) Frontend.parse(frame));
+      case 'S' -> {
+        syncedAt = recording.now();
+        pipe.send(frame, reply -> ready(piece, reply));
+      }
+      case 'F' -> passUnrecorded(piece, "a client made a fast-path call, as for a large object");
+      default -> pipe.send(frame, UNHEARD);
+    }
+  }
+
+  private void query(Piece piece) {
+    Sql sql = Sql.read(piece.frame().body());
+    var query = new SimpleQuery(sql);
+    if (!memory.plainStrings && sql.text().contains("\\") && !query.isSingle()) {
+      passUnrecorded(piece, "a query could not be split: its strings are not standard");
+      return;
+    }
+    if (query.isSingle()) {
+      var prepared = new Prepared(sql, List.of(), false);
+      prepared.template = Template.of(sql.text());
+      var execution = new Execution(this, prepared);
+      if (execution.needsNoProbe()) {
+        memory.noteSettings(sql.text());
+        execution.query(piece);
+        return;
+      }
+    }
+    if (query.commitsEarly() && pipe.isIdle()) {
+      checkSyntax(piece, sql, query);
+    } else {
+      restate(query);
+    }
+  }
+
+  /** Parse checks the syntax of a whole text before it objects to there being several commands. */
+  private void checkSyntax(Piece piece, Sql sql, SimpleQuery query) {
+    var malformed = new boolean[1];
+    pipe.send(
+        sql.parse("", List.of()),
+        reply -> {
+          malformed[0] =
+              Backend.parse(reply) instanceof Backend.Report error
+                  && !"exec_parse_message".equals(error.fields().get('R'));
+          if (malformed[0]) {
+            showError(reply);
+          }
+        });
+    pipe.send(
+        Frontend.Signal.SYNC,
+        reply -> {
+          if (malformed[0]) {
+            ready(piece, reply);
+          } else {
+            restate(query);
+          }
+        });
+  }
+
+  private void restate(SimpleQuery query) {
+    restated.addAll(query.pieces(pipe.isIdle()));
+  }
+
+  private void parse(Piece piece) {
+    SessionMemory.Parsing parsing = memory.parsing(piece.frame());
+    if (piece.audience() == Piece.Audience.SIMPLE) {
+      parsing.prepared.template = Template.of(parsing.prepared.sql.text());
+    }
+    parsed = new Execution(this, parsing.prepared);
+    parsed.parse(piece, parsing);
+  }
+
+  private void bind(Piece piece, Frontend.Bind bind, @Nullable Execution justParsed) {
+    Prepared prepared = memory.statement(bind.statement());
+    if (prepared == null) {
+      portals.remove(bind.portal());
+      passUnknown(piece, "a client bound a statement that it had made with PREPARE");
+      return;
+    }
+    Execution execution =
+        justParsed != null && justParsed.isOf(prepared)
+            ? justParsed
+            : new Execution(this, prepared);
+    portals.put(bind.portal(), execution);
+    execution.bind(piece, bind);
+  }
+
+  private void describe(Piece piece, Frontend.Describe describe) {
+    Execution portal = describe.portal() ? portals.get(describe.name()) : null;
+    if (portal != null) {
+      portal.describe(piece);
+    } else {
+      pipe.send(piece.frame(), new Execution(this, UNKNOWN_TEXT).relay(piece, _ -> {}));
+    }
+  }
+
+  private void execute(Piece piece, String name) {
+    Execution portal = portals.get(name);
+    if (portal == null) {
+      passUnknown(piece, "a client executed a cursor that it had made with DECLARE");
+    } else {
+      portal.execute(piece, name);
+    }
+  }
+
+  private void close(Piece piece, Frontend.Close close) {
+    if (close.portal()) {
+      portals.remove(close.name());
+    }
+    var stray = new Execution(this, UNKNOWN_TEXT);
+    pipe.send(piece.frame(), memory.closing(close, stray.relay(piece, _ -> {})));
+  }
+
+  /** For a request that most likely fails. If it does not, something has gone unrecorded. */
+  private void passUnknown(Piece piece, String cause) {
+    var stray = new Execution(this, UNKNOWN_TEXT);
+    pipe.send(piece.frame(), stray.relay(piece, _ -> recording.gap(cause)));
+  }
+
+  private void passUnrecorded(Piece piece, String cause) {
+    recording.gap(cause);
+    probes.forget();
+    pipe.send(piece.frame(), reply -> ready(piece, reply));
+  }
+
+  private void endTransaction() {
+    appendLast();
+    transaction = new OpenTransaction();
+    portals.clear();
+  }
+
+  private void appendLast() {
+    if (last != null) {
+      recording.append(last);
+      last = null;
+    }
+  }
+}

@@ -1,0 +1,199 @@
+package reprise.postgres.raw;
+
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import reprise.model.ByteReader;
+import reprise.model.ByteWriter;
+import reprise.model.Call;
+import reprise.model.Codec;
+import reprise.model.OrderKey;
+import reprise.model.Outcome;
+import reprise.model.Request;
+import reprise.model.Statement;
+
+/**
+ * One record of a gateway's raw stream: mostly a statement, with what probes found around it. The
+ * proxy fills it in as replies arrive. Times are on the server's clock, in microseconds since 1970.
+ */
+public final class Exchange {
+  /** The outcome of what returns no rows and takes no time. */
+  public static final Outcome NOTHING = new Outcome("", 0, 0, new byte[0], 0);
+
+  /** A result column's index. */
+  public static final Codec<Integer> COLUMN =
+      new Codec<>((index, out) -> out.varint(index), ByteReader::smallVarint);
+
+  /** What a record stands for. */
+  public enum Type {
+    /** A session's first record. Its one argument is a {@link SessionState}. */
+    HELLO,
+    STATEMENT,
+    /** Further rows of an earlier statement, whose outcome it replaces. */
+    MORE_ROWS,
+    GOODBYE
+  }
+
+  /** Facts about a statement. */
+  public enum Flag {
+    /** Its text is not UTF-8. */
+    FOREIGN_TEXT,
+    /** The client prepared it under a name. */
+    PREPARED,
+    /** It ran under REPEATABLE READ or SERIALIZABLE. */
+    ONE_SNAPSHOT,
+    SERIALIZABLE,
+    /** Bind is proven to have taken the snapshot {@code before}. */
+    PINNED,
+    /** Other statements ran between its Bind and its Execute, so its snapshot has no place. */
+    BOUND_EARLY,
+    /** The client did not fetch all its rows. */
+    SUSPENDED,
+    /** The client gave up its COPY, or lost its connection. */
+    ABANDONED,
+    /** Its text was left out, and it is never replayed. */
+    UNREPLAYED,
+    /** Its transaction committed with it. */
+    COMMITS,
+    /** Its transaction was rolled back with it. */
+    ROLLS_BACK,
+    /** Its transaction failed at the commit that followed it. */
+    COMMIT_FAILED
+  }
+
+  /**
+   * What a statement took from a sequence.
+   *
+   * @param before the sequence's last value before the statement, if any
+   * @param count how many values it took, or -1 if that is unknown
+   * @param last the last of them
+   */
+  public record Draw(long sequence, long before, long count, long last) {
+    static final Codec<Draw> CODEC =
+        new Codec<>(
+            (it, out) -> out.varint(it.sequence).signed(it.before).signed(it.count).signed(it.last),
+            in -> new Draw(in.varint(), in.signed(), in.signed(), in.signed()));
+  }
+
+  /** The table column that a result's column shows. */
+  public record Origin(int table, int attribute) {
+    static final Codec<Origin> CODEC =
+        new Codec<>(
+            (it, out) -> out.int32(it.table).int16(it.attribute),
+            in -> new Origin(in.int32(), in.int16()));
+  }
+
+  public Type type;
+  public long session;
+  public final Set<Flag> flags = EnumSet.noneOf(Flag.class);
+  public Statement statement = Statement.plain("");
+  public List<byte @Nullable []> arguments = List.of();
+  public Outcome outcome = NOTHING;
+
+  /** Counts the session's statements. More rows have the number of their statement. */
+  public long number;
+
+  /** No later than when the server began it. */
+  public long start;
+
+  /** After it had taken all its locks, and no later than the session's next start. */
+  public long end;
+
+  /** No later than when the server began to end the transaction, if that ends here. */
+  public long closing;
+
+  /** Every transaction of this stream that began before this time is in earlier records. */
+  public long horizon;
+
+  /** The transaction's ID, or 0 if it had none yet. */
+  public long xid;
+
+  /** What {@code now()} gave, or 0 without a probe. */
+  public long now;
+
+  /** Under READ COMMITTED, just before the statement. Otherwise the transaction's, given once. */
+  public @Nullable Snapshot before;
+
+  public @Nullable Snapshot after;
+  public List<Integer> sortColumns = List.of();
+  public List<Origin> origins = List.of();
+  public List<Draw> draws = List.of();
+  public byte[] copyData = NOTHING.sample();
+
+  public Exchange(Type type, long session) {
+    this.type = type;
+    this.session = session;
+  }
+
+  public boolean is(Flag flag) {
+    return flags.contains(flag);
+  }
+
+  public void set(Flag flag, boolean on) {
+    if (on) {
+      flags.add(flag);
+    } else {
+      flags.remove(flag);
+    }
+  }
+
+  /** Raw streams share the capture's block format, with the record's place as its key. */
+  public Request toRequest(long place) {
+    var out = new ByteWriter().int8(type.ordinal());
+    int bits = 0;
+    for (Flag flag : flags) {
+      bits |= 1 << flag.ordinal();
+    }
+    out.varint(bits).varint(number).signed(end - start).signed(closing == 0 ? 0 : closing - start);
+    out.signed(horizon - start).varint(xid).varint(now);
+    for (Snapshot snapshot : Arrays.asList(before, after)) {
+      out.bool(snapshot != null);
+      if (snapshot != null) {
+        snapshot.writeTo(out, start);
+      }
+    }
+    out.list(sortColumns, COLUMN).list(origins, Origin.CODEC).list(draws, Draw.CODEC);
+    var call = new Call(statement, arguments, out.bytes(copyData).toArray());
+    return new Request(
+        new OrderKey(place, 0),
+        session,
+        Request.Kind.AUXILIARY,
+        false,
+        false,
+        start,
+        call,
+        List.of(),
+        List.of(),
+        outcome,
+        Request.Check.EXACT);
+  }
+
+  public static Exchange of(Request request) {
+    var in = new ByteReader(request.call().context());
+    var exchange = new Exchange(Type.values()[in.int8()], request.session());
+    long bits = in.varint();
+    for (Flag flag : Flag.values()) {
+      exchange.set(flag, (bits >> flag.ordinal() & 1) != 0);
+    }
+    long start = request.startMicros();
+    exchange.statement = request.call().statement();
+    exchange.arguments = request.call().arguments();
+    exchange.outcome = request.outcome();
+    exchange.start = start;
+    exchange.number = in.varint();
+    exchange.end = start + in.signed();
+    exchange.closing = start + in.signed();
+    exchange.horizon = start + in.signed();
+    exchange.xid = in.varint();
+    exchange.now = in.varint();
+    exchange.before = in.bool() ? Snapshot.read(in, start) : null;
+    exchange.after = in.bool() ? Snapshot.read(in, start) : null;
+    exchange.sortColumns = in.list(COLUMN);
+    exchange.origins = in.list(Origin.CODEC);
+    exchange.draws = in.list(Draw.CODEC);
+    exchange.copyData = in.bytes();
+    return exchange;
+  }
+}

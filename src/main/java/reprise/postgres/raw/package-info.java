@@ -1,0 +1,5 @@
+/** What gateways record, before it is put in order. */
+@NullMarked
+package reprise.postgres.raw;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,90 @@
+package reprise.postgres.replay;
+
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import reprise.model.Json;
+import reprise.model.Statement;
+import reprise.pgwire.Wire;
+import reprise.postgres.raw.SessionState;
+import reprise.postgres.server.ServerUrl;
+import reprise.postgres.text.Repeatable;
+import reprise.postgres.text.Tokens;
+import reprise.replay.ReplayBackend;
+import reprise.runtime.Env;
+
+/** A test gateway's sessions in one run. */
+public final class Attempt implements ReplayBackend.Sessions {
+  private static final int MAX_SHAPES = 20_000;
+
+  /**
+   * What gateways join a run with.
+   *
+   * @param settings those of the replay's own settings that the server has
+   */
+  record Ticket(String database, String run, List<String> settings) {
+    static Ticket parse(String attempt) {
+      return Json.MAPPER.readValue(attempt, Ticket.class);
+    }
+  }
+
+  /** A captured statement as replay sends it. */
+  record Shape(Statement statement, boolean copiesIn) {}
+
+  private final Env env;
+  private final Login login;
+  private final Ticket ticket;
+  private final Set<ReplaySession> sessions = new LinkedHashSet<>();
+  private final Map<String, Shape> shapes = new HashMap<>();
+
+  private Attempt(Env env, Login login, Ticket ticket) {
+    this.env = env;
+    this.login = login;
+    this.ticket = ticket;
+  }
+
+  public static ReplayBackend backend(Env env, ServerUrl url) {
+    var login = new Login(env, url);
+    return attempt -> new Attempt(env, login, Ticket.parse(attempt));
+  }
+
+  @Override
+  public ReplayBackend.Session open(long session) {
+    var opened = new ReplaySession(this, env);
+    sessions.add(opened);
+    return opened;
+  }
+
+  @Override
+  public void close() {
+    List.copyOf(sessions).forEach(ReplaySession::close);
+  }
+
+  void closed(ReplaySession session) {
+    sessions.remove(session);
+  }
+
+  CompletableFuture<Wire> logIn(SessionState state) {
+    return login.open(ticket.database, SessionSetup.startup(state, ticket.run, ticket.settings));
+  }
+
+  Shape shapeOf(Statement captured) {
+    Shape shape = shapes.get(captured.text());
+    if (shape == null || shape.statement.inline() != captured.inline()) {
+      Tokens sql = Tokens.of(captured.text());
+      String text = Repeatable.rewrite(captured.text());
+      shape =
+          new Shape(
+              new Statement(text, captured.inline(), List.of(), List.of(), List.of(), List.of()),
+              sql.is(0, "copy") && sql.has("from", "stdin"));
+      if (shapes.size() == MAX_SHAPES) {
+        shapes.clear();
+      }
+      shapes.put(captured.text(), shape);
+    }
+    return shape;
+  }
+}

@@ -1,0 +1,176 @@
+package reprise.postgres.replay;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Call;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.model.Statement;
+import reprise.pgwire.Backend;
+import reprise.pgwire.Frame;
+import reprise.pgwire.Frontend;
+import reprise.pgwire.Wire;
+import reprise.postgres.server.Pipe;
+import reprise.postgres.text.Sql;
+
+/** A replayed session's connection: sends batches, and keeps the statements that they prepared. */
+final class Connection implements Wire.Handler {
+  private static final int MAX_PREPARED = 512;
+  private static final int COPY_PIECE_BYTES = 256 << 10;
+  private static final Frontend EXECUTE = new Frontend.Execute("", 0);
+
+  private record Parsed(Sql sql, List<Integer> types) {}
+
+  private final Wire wire;
+  private final Pipe pipe;
+  private final LinkedHashMap<Parsed, String> prepared = new LinkedHashMap<>(16, 0.75f, true);
+  private final CompletableFuture<Done> closed = new CompletableFuture<>();
+  private @Nullable CompletableFuture<Done> ready;
+  private String lastWords = "it closed the connection";
+  private long names;
+
+  Connection(Wire wire) {
+    this.wire = wire;
+    pipe = new Pipe(wire, this::noteFatal);
+    wire.handTo(this);
+  }
+
+  /** Sends one of the replay's own statements. */
+  void send(String text, List<String> arguments, Pipe.Listener listener) {
+    var values = new ArrayList<byte @Nullable []>();
+    arguments.forEach(argument -> values.add(argument.getBytes(UTF_8)));
+    String name = parse(new Sql(text, false), List.of(), !arguments.isEmpty(), listener);
+    pipe.send(new Frontend.Bind("", name, List.of(), values, List.of()), listener);
+    pipe.send(EXECUTE, listener);
+  }
+
+  /** Sends a captured statement, under a name if its client had given it one. */
+  void send(Sql sql, Call call, Directions directions, Pipe.Listener listener) {
+    Statement statement = call.statement();
+    boolean keep = directions.is(Directions.Flag.PREPARED);
+    String name = parse(sql, statement.parameterTypes(), keep, listener);
+    List<byte @Nullable []> arguments = statement.inline() ? List.of() : call.arguments();
+    pipe.send(
+        new Frontend.Bind(
+            "", name, statement.parameterFormats(), arguments, statement.resultFormats()),
+        listener);
+    pipe.send(new Frontend.Execute("", directions.rowLimit), listener);
+  }
+
+  /** Follows a COPY FROM. A server that has refused the statement ignores its data. */
+  void sendCopy(byte[] data) {
+    for (int from = 0; from < data.length; from += COPY_PIECE_BYTES) {
+      wire.send('d', data, from, Math.min(COPY_PIECE_BYTES, data.length - from));
+    }
+    pipe.send(Frontend.Signal.COPY_DONE, _ -> {});
+  }
+
+  /** Ends what an error would skip. The listener gets the error of an implicit commit. */
+  void sync(Pipe.Listener listener) {
+    pipe.send(Frontend.Signal.SYNC, listener);
+  }
+
+  /** Ends a batch, and completes once all of it has been answered. */
+  CompletableFuture<Done> finish(Pipe.Listener listener) {
+    if (closed.isDone()) {
+      return CompletableFuture.failedFuture(lost());
+    }
+    var answered = new CompletableFuture<Done>();
+    ready = answered;
+    sync(listener);
+    return answered;
+  }
+
+  /** After a statement that has deallocated all others. */
+  void forgetPrepared() {
+    prepared.clear();
+  }
+
+  /** Completes once the server has let go of the connection. */
+  CompletableFuture<Done> terminate() {
+    wire.send(Frontend.Signal.TERMINATE);
+    return closed;
+  }
+
+  void close() {
+    wire.close();
+  }
+
+  @Override
+  public void message(Frame frame) {
+    noteFatal(frame);
+    pipe.received(frame);
+    CompletableFuture<Done> answered = ready;
+    if (answered != null && frame.type() == 'Z' && !pipe.awaitsReady()) {
+      ready = null;
+      answered.complete(Done.DONE);
+    }
+  }
+
+  @Override
+  public void violated(String why) {
+    lastWords = why;
+  }
+
+  @Override
+  public void closed() {
+    closed.complete(Done.DONE);
+    if (ready != null) {
+      ready.completeExceptionally(lost());
+    }
+  }
+
+  private void noteFatal(Frame frame) {
+    if (frame.type() == 'E'
+        && Backend.parse(frame) instanceof Backend.Report report
+        && !"ERROR".equals(report.fields().get('V'))) {
+      lastWords = report.message();
+    }
+  }
+
+  private Failure lost() {
+    return Failure.failed(
+        "a session on the test server was lost ("
+            + lastWords
+            + "), and its snapshot and locks with it");
+  }
+
+  private String parse(Sql sql, List<Integer> types, boolean keep, Pipe.Listener listener) {
+    if (!keep) {
+      pipe.send(sql.parse("", types), listener);
+      return "";
+    }
+    var key = new Parsed(sql, types);
+    String known = prepared.get(key);
+    if (known != null) {
+      return known;
+    }
+    if (prepared.size() == MAX_PREPARED) {
+      pipe.send(new Frontend.Close(false, prepared.pollFirstEntry().getValue()), listener);
+    }
+    String name = "reprise_" + ++names;
+    prepared.put(key, name);
+    pipe.send(
+        sql.parse(name, types),
+        new Pipe.Listener() {
+          @Override
+          public void reply(Frame frame) {
+            if (frame.type() == 'E') {
+              skipped();
+            }
+            listener.reply(frame);
+          }
+
+          @Override
+          public void skipped() {
+            prepared.remove(key);
+          }
+        });
+    return name;
+  }
+}

@@ -1,0 +1,262 @@
+package reprise.postgres.replay;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Call;
+import reprise.model.Failure;
+import reprise.model.Outcome;
+import reprise.model.OutcomeBuilder;
+import reprise.pgwire.Fields;
+import reprise.pgwire.Frame;
+import reprise.plan.Step;
+import reprise.postgres.objects.Values;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.raw.SessionState;
+import reprise.postgres.server.Database;
+import reprise.postgres.server.Pipe;
+import reprise.postgres.server.ResultDigest;
+import reprise.postgres.text.Sql;
+import reprise.replay.ReplayBackend;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+import reprise.sqltext.Template;
+
+/** Runs one captured session's steps on its own connection, each in one round trip. */
+final class ReplaySession implements ReplayBackend.Session {
+  private static final Duration CONNECT_PATIENCE = Duration.ofSeconds(30);
+  private static final Pipe.Listener UNHEARD = _ -> {};
+  private static final String SET_CLOCK = "SELECT pg_catalog.set_config('reprise.now', $1, true)";
+  private static final String GIVE =
+      "SELECT pg_catalog.set_config(reprise.slot(pg_catalog.to_regclass($1), $2), $3, true)"
+          + " WHERE pg_catalog.to_regclass($1) IS NOT NULL";
+  private static final String BRIEFLY = "SET LOCAL lock_timeout = 2";
+  private static final String FAIL = "SELECT 'this statement failed in production'::int";
+
+  private final Attempt attempt;
+  private final Env env;
+  private @Nullable Connection connection;
+  private @Nullable SessionState state;
+
+  /** The try of the current statement that gave production's result. */
+  private @Nullable Outcome matched;
+
+  private boolean closed;
+
+  ReplaySession(Attempt attempt, Env env) {
+    this.attempt = attempt;
+    this.env = env;
+  }
+
+  @Override
+  public CompletableFuture<Outcome> execute(long position, Step.Work work) {
+    Directions directions = Directions.decode(work.call().context());
+    if (directions.action == Directions.Action.CONNECT) {
+      byte[] encoded = Objects.requireNonNull(work.call().arguments().getFirst());
+      return connect(SessionState.CODEC.decode(encoded));
+    }
+    Connection link = connection;
+    if (link == null) {
+      return CompletableFuture.failedFuture(
+          Failure.failed(
+              "a session's connection to the test server is gone, and its state with it"));
+    }
+    if (directions.action == Directions.Action.DISCONNECT) {
+      return link.terminate().thenApply(_ -> Exchange.NOTHING);
+    }
+    if (directions.action == Directions.Action.NOTHING
+        && directions.flags.isEmpty()
+        && directions.rollBackTo.isEmpty()) {
+      return CompletableFuture.completedFuture(Exchange.NOTHING);
+    }
+    var result = new Result(directions.sortColumns);
+    open(link, directions, result);
+    act(link, work, directions, result);
+    if (!directions.rollBackTo.isEmpty()) {
+      link.send("ROLLBACK TO " + Database.quote(directions.rollBackTo), List.of(), UNHEARD);
+    }
+    return link.finish(result::noteError)
+        .thenCompose(_ -> conclude(link, work, directions, result));
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    attempt.closed(this);
+    if (connection != null) {
+      connection.close();
+    }
+  }
+
+  private CompletableFuture<Outcome> connect(SessionState captured) {
+    state = captured;
+    return Futures.retry(
+            env, CONNECT_PATIENCE, () -> attempt.logIn(captured).thenApply(Connection::new))
+        .thenCompose(
+            link -> {
+              connection = link;
+              if (closed) {
+                link.close();
+              }
+              return setUp(link, SessionSetup.statements(captured));
+            });
+  }
+
+  private CompletableFuture<Outcome> setUp(Connection link, List<String> statements) {
+    if (statements.isEmpty()) {
+      return CompletableFuture.completedFuture(Exchange.NOTHING);
+    }
+    var result = new Result(List.of());
+    statements.forEach(text -> link.send(text, List.of(), result::noteError));
+    return link.finish(result::noteError)
+        .thenApply(
+            _ -> {
+              if (result.error != null) {
+                throw Failure.failed(
+                    "a session's user or settings could not be taken on: "
+                        + new String(result.error.sample(), UTF_8));
+              }
+              return Exchange.NOTHING;
+            });
+  }
+
+  private static void open(Connection link, Directions directions, Result result) {
+    if (directions.is(Directions.Flag.BEGIN_READ_COMMITTED)) {
+      link.send("BEGIN ISOLATION LEVEL READ COMMITTED", List.of(), result::noteError);
+    } else if (directions.is(Directions.Flag.BEGIN_REPEATABLE_READ)) {
+      link.send("BEGIN ISOLATION LEVEL REPEATABLE READ", List.of(), result::noteError);
+    }
+    if (directions.is(Directions.Flag.GUARD)) {
+      link.send("SAVEPOINT " + Directions.GUARD, List.of(), result::noteError);
+    }
+    if (directions.is(Directions.Flag.TAKE_SNAPSHOT)) {
+      link.send("SELECT", List.of(), result::noteError);
+    }
+  }
+
+  /**
+   * What failed in production ends up failed here too, so that it holds no more locks than then.
+   */
+  private void act(Connection link, Step.Work work, Directions directions, Result result) {
+    switch (directions.action) {
+      case RUN -> run(link, work.call(), directions, result);
+      case TRY, LAST_TRY -> {
+        if (matched == null) {
+          link.send("SAVEPOINT reprise_try", List.of(), result::noteError);
+          link.send(BRIEFLY, List.of(), result::noteError);
+          run(link, work.call(), directions, result);
+          link.sync(UNHEARD);
+          link.send("ROLLBACK TO reprise_try", List.of(), UNHEARD);
+          link.send("RELEASE reprise_try", List.of(), UNHEARD);
+        }
+      }
+      case COMMIT -> link.send("COMMIT", List.of(), result::noteCommit);
+      case ROLL_BACK -> link.send("ROLLBACK", List.of(), result);
+      case CHECK_AND_ROLL_BACK -> {
+        link.send(BRIEFLY, List.of(), result::noteError);
+        link.send("SET CONSTRAINTS ALL IMMEDIATE", List.of(), result);
+        link.sync(UNHEARD);
+        link.send("ROLLBACK", List.of(), UNHEARD);
+      }
+      case FAIL, NOTHING, SKIP, CONNECT, DISCONNECT -> {}
+    }
+    boolean concludes =
+        switch (directions.action) {
+          case RUN, LAST_TRY, FAIL -> true;
+          default -> false;
+        };
+    if (concludes && work.expected().failed()) {
+      link.send(FAIL, List.of(), directions.action == Directions.Action.FAIL ? result : UNHEARD);
+    }
+  }
+
+  private void run(Connection link, Call call, Directions directions, Result result) {
+    if (directions.now != 0) {
+      String now = Instant.EPOCH.plus(directions.now, ChronoUnit.MICROS).toString();
+      link.send(SET_CLOCK, List.of(now), result::noteError);
+    }
+    for (Values.Given given : directions.given) {
+      String values = String.join("\u001F", given.values());
+      link.send(GIVE, List.of(given.relation(), given.column(), values), result::noteError);
+    }
+    Attempt.Shape shape = attempt.shapeOf(call.statement());
+    var sql =
+        new Sql(
+            Template.splice(shape.statement(), call.arguments()),
+            directions.is(Directions.Flag.FOREIGN_TEXT));
+    link.send(sql, call, directions, result);
+    if (shape.copiesIn()) {
+      link.sendCopy(directions.copyData);
+    }
+  }
+
+  private CompletableFuture<Outcome> conclude(
+      Connection link, Step.Work work, Directions directions, Result result) {
+    Outcome outcome = result.outcome();
+    switch (directions.action) {
+      case TRY, LAST_TRY -> {
+        outcome = matched != null ? matched : outcome;
+        boolean more = directions.action == Directions.Action.TRY;
+        matched = more && outcome.sameResultAs(work.expected()) ? outcome : null;
+      }
+      case SKIP -> outcome = OutcomeBuilder.failed("0A000", "this statement is not replayed", 0);
+      default -> {}
+    }
+    if (result.tag.equals("DEALLOCATE ALL") || result.tag.equals("DISCARD ALL")) {
+      link.forgetPrepared();
+      if (result.tag.equals("DISCARD ALL") && state != null) {
+        Outcome discarded = outcome;
+        return setUp(link, SessionSetup.login(state)).thenApply(_ -> discarded);
+      }
+    }
+    return CompletableFuture.completedFuture(outcome);
+  }
+
+  /** Gathers a step's outcome. The first error counts, also one from what the replay sent ahead. */
+  private final class Result implements Pipe.Listener {
+    private final ResultDigest digest;
+    private final long started = env.nanoTime();
+    private @Nullable Outcome error;
+    private String tag = "";
+
+    Result(List<Integer> sortColumns) {
+      digest = new ResultDigest(sortColumns);
+    }
+
+    @Override
+    public void reply(Frame frame) {
+      noteError(frame);
+      digest.add(frame);
+      if (frame.type() == 'C') {
+        tag = Fields.string(frame.body());
+      }
+    }
+
+    void noteError(Frame frame) {
+      if (frame.type() == 'E' && error == null) {
+        error = ResultDigest.failure(frame, micros());
+      }
+    }
+
+    void noteCommit(Frame frame) {
+      reply(frame);
+      if (tag.equals("ROLLBACK") && error == null) {
+        error = OutcomeBuilder.failed("25P02", "an earlier statement had failed", micros());
+      }
+    }
+
+    Outcome outcome() {
+      return error != null ? error : digest.outcome(micros());
+    }
+
+    private long micros() {
+      return (env.nanoTime() - started) / 1000;
+    }
+  }
+}

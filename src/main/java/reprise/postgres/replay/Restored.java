@@ -1,0 +1,51 @@
+package reprise.postgres.replay;
+
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.Locale;
+import java.util.Optional;
+import reprise.postgres.server.Database;
+
+/**
+ * The databases that restores have made on a test server. A comment marks one as complete, and the
+ * newest complete one is the test database.
+ */
+public final class Restored {
+  private static final String MARK = "Restored by Reprise from capture ";
+  private static final int MAX_NAME_CHARS = 30;
+  private static final DateTimeFormatter TIME =
+      DateTimeFormatter.ofPattern("yyyyMMdd_HHmmss_SSS").withZone(ZoneOffset.UTC);
+
+  private Restored() {}
+
+  /** The test database, if there has been a restore. */
+  public static Optional<String> newest(Database server) {
+    return server
+        .column(
+            """
+            SELECT datname FROM pg_database
+            WHERE starts_with(shobj_description(oid, 'pg_database'), ?)
+            ORDER BY right(datname, 19) DESC LIMIT 1
+            """,
+            MARK)
+        .stream()
+        .findFirst();
+  }
+
+  /** The name ends in the server's time, so that the newest sorts last. */
+  static String newName(Database server, String capture) {
+    String plain = capture.toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9]", "_");
+    long millis = server.number("SELECT (extract(epoch FROM clock_timestamp()) * 1000)::bigint");
+    return "reprise_%s_%s"
+        .formatted(
+            plain.substring(0, Math.min(plain.length(), MAX_NAME_CHARS)),
+            TIME.format(Instant.ofEpochMilli(millis)));
+  }
+
+  static void markComplete(Database server, String database, String capture) {
+    server.execute(
+        "COMMENT ON DATABASE %s IS %s"
+            .formatted(Database.quote(database), Database.literal(MARK + capture)));
+  }
+}

@@ -1,0 +1,147 @@
+package reprise.postgres.replay;
+
+import reprise.postgres.objects.Catalog;
+import reprise.postgres.objects.Schema;
+import reprise.postgres.server.Database;
+import reprise.postgres.text.Repeatable;
+
+/**
+ * Makes a restored database's own code take clocks and generated values from the replay. It runs
+ * just before a replay, so that it covers what the user changed after the restore.
+ */
+final class StandIns {
+  private static final String OURS =
+      "nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'reprise')";
+
+  private final Database database;
+
+  private StandIns(Database database) {
+    this.database = database;
+  }
+
+  static void install(Database database) {
+    var standIns = new StandIns(database);
+    database.execute("BEGIN; SET LOCAL check_function_bodies = off");
+    database.execute(Database.script(StandIns.class, "stand-ins.sql"));
+    standIns.identities();
+    standIns.defaults();
+    standIns.code();
+    standIns.policiesAndChecks();
+    standIns.guards();
+    database.execute("TRUNCATE reprise.foreign_writes; COMMIT");
+  }
+
+  /** An identity cannot be told what to give, so it becomes a default on a sequence like it. */
+  private void identities() {
+    database
+        .column(
+            """
+            SELECT format('ALTER TABLE %1$s ALTER %2$I DROP IDENTITY;'
+                ' CREATE SEQUENCE %3$s AS %4$s INCREMENT %5$s MINVALUE %6$s MAXVALUE %7$s START %8$s;'
+                ' ALTER SEQUENCE %3$s OWNER TO %10$s; ALTER SEQUENCE %3$s OWNED BY %1$s.%2$I;'
+                ' SELECT setval(%3$L, %9$s, %11$L);'
+                ' ALTER TABLE %1$s ALTER %2$I SET DEFAULT nextval(%3$L)',
+              attrelid::regclass, attname, seqrelid::regclass, seqtypid::regtype, seqincrement,
+              seqmin, seqmax, seqstart, coalesce(pg_sequence_last_value(seqrelid), seqstart),
+              relowner::regrole, pg_sequence_last_value(seqrelid) IS NOT NULL)
+            FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
+              JOIN pg_sequence
+                ON seqrelid = pg_get_serial_sequence(attrelid::regclass::text, attname)::regclass
+            WHERE attidentity <> '' AND NOT attisdropped AND NOT relispartition
+            """)
+        .forEach(database::execute);
+  }
+
+  private void defaults() {
+    var schema = new Schema(Catalog.read(database));
+    for (Catalog.Relation table : schema.catalog().relations()) {
+      for (Catalog.Column column : table.columns()) {
+        String fill = Repeatable.rewrite(column.fill());
+        if (schema.isVolatile(column.fill()) && !fill.contains("reprise.take")) {
+          String type =
+              database.text(
+                  "SELECT format_type(atttypid, NULL) FROM pg_attribute WHERE attrelid = ? AND"
+                      + " attnum = ?",
+                  table.oid(),
+                  column.number());
+          fill =
+              "coalesce(reprise.take(%s, %s)::%s, (%s)::%s)"
+                  .formatted(
+                      Database.literal(table.qualified()),
+                      Database.literal(column.name()),
+                      type.equals("character") ? "bpchar" : type,
+                      fill,
+                      type.equals("character") ? "bpchar" : type);
+        }
+        if (!column.derived() && !fill.equals(column.fill())) {
+          database.execute(
+              "ALTER TABLE ONLY %s ALTER %s SET DEFAULT %s"
+                  .formatted(table.qualified(), Database.quote(column.name()), fill));
+        }
+      }
+    }
+  }
+
+  private void code() {
+    rewrite(
+        """
+        SELECT pg_get_functiondef(p.oid)
+        FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
+          JOIN pg_language l ON l.oid = prolang
+        WHERE lanname IN ('sql', 'plpgsql') AND prokind IN ('f', 'p') AND
+        """
+            + OURS);
+    rewrite(
+        """
+        SELECT format('CREATE OR REPLACE VIEW %s %s AS %s', c.oid::regclass,
+          'WITH (' || array_to_string(reloptions, ',') || ')', pg_get_viewdef(c.oid))
+        FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'v' AND
+        """
+            + OURS);
+  }
+
+  private void policiesAndChecks() {
+    rewrite(
+        """
+        SELECT format('ALTER POLICY %I ON %s %s %s', polname, polrelid::regclass,
+          'USING (' || pg_get_expr(polqual, polrelid) || ')',
+          'WITH CHECK (' || pg_get_expr(polwithcheck, polrelid) || ')')
+        FROM pg_policy
+        """);
+    rewrite(
+        """
+        SELECT format('ALTER TABLE %1$s DROP CONSTRAINT %2$I, ADD CONSTRAINT %2$I %3$s NOT VALID',
+          conrelid::regclass, conname, pg_get_constraintdef(k.oid))
+        FROM pg_constraint k JOIN pg_namespace n ON n.oid = connamespace
+        WHERE contype = 'c' AND conrelid <> 0 AND coninhcount = 0 AND
+        """
+            + OURS);
+  }
+
+  /** Notes any write from a session that is not the replay's. */
+  private void guards() {
+    database
+        .column(
+            """
+            SELECT format('CREATE TRIGGER reprise_guard'
+              ' BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %s'
+              ' WHEN (current_setting(''reprise.run'', true) IS NULL)'
+              ' EXECUTE FUNCTION reprise.note_foreign_write()', c.oid::regclass)
+            FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+            WHERE relkind IN ('r', 'p') AND NOT EXISTS
+              (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = 'reprise_guard') AND
+            """
+                + OURS)
+        .forEach(database::execute);
+  }
+
+  /** Runs those of a query's definitions that need a stand-in. */
+  private void rewrite(String query) {
+    for (String definition : database.column(query)) {
+      String rewritten = Repeatable.rewrite(definition);
+      if (!rewritten.equals(definition)) {
+        database.execute(rewritten);
+      }
+    }
+  }
+}

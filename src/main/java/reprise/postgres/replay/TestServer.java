@@ -1,0 +1,195 @@
+package reprise.postgres.replay;
+
+import java.util.List;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reprise.capture.Captures;
+import reprise.capture.Manifest;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.model.Json;
+import reprise.postgres.base.Beginning;
+import reprise.postgres.base.Digests;
+import reprise.postgres.base.Needs;
+import reprise.postgres.server.Database;
+import reprise.postgres.server.OffLoop;
+import reprise.postgres.server.ServerUrl;
+import reprise.replay.TestDatabase;
+import reprise.runtime.Cluster;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+import reprise.runtime.Node;
+import reprise.runtime.Progress;
+import reprise.vault.Vault;
+
+/** The test server, as the coordinator sees it. Each restore makes a new database there. */
+public final class TestServer implements TestDatabase {
+  private static final Logger LOG = LoggerFactory.getLogger(TestServer.class);
+
+  private final Env env;
+  private final OffLoop loop;
+  private final ServerUrl url;
+  private final ServerUrl production;
+  private final Vault vault;
+
+  public TestServer(Env env, Cluster cluster, Vault vault) {
+    this.env = env;
+    this.vault = vault;
+    loop = new OffLoop(env);
+    url = ServerUrl.of(cluster, Node.Side.TEST);
+    production = ServerUrl.of(cluster, Node.Side.PRODUCTION);
+  }
+
+  @Override
+  public CompletableFuture<Done> restore(Manifest capture, Progress progress) {
+    return onServer(
+        server -> {
+          Beginning beginning = accept(server, capture);
+          String name = Restored.newName(server, capture.name());
+          var captures = new Captures(env, vault);
+          int parts = capture.opening().baseParts();
+          beginning
+              .shell()
+              .restore(
+                  server,
+                  name,
+                  parts - 1,
+                  part -> {
+                    env.execute(() -> progress.update("restoring", part, parts, "into " + name));
+                    return loop.call(() -> captures.readBase(capture, part + 1));
+                  });
+          Restored.markComplete(server, name, capture.name());
+          LOG.warn("restored {} into the new database {}", capture.name(), url.withDatabase(name));
+          return Done.DONE;
+        });
+  }
+
+  @Override
+  public CompletableFuture<Done> checkReady(Manifest capture) {
+    return onServer(
+        server -> {
+          accept(server, capture);
+          try (var database = new Database(url.withDatabase(newest(server)))) {
+            List<String> differing = Digests.of(database).differences(capture.opening().digests());
+            if (!differing.isEmpty()) {
+              throw Failure.refused(
+                  "the rows of %s are not the capture's base, in %s: restore it first"
+                      .formatted(database.url(), String.join(", ", differing)));
+            }
+          }
+          return Done.DONE;
+        });
+  }
+
+  @Override
+  public CompletableFuture<String> beginAttempt(
+      Manifest capture, String run, boolean first, String fault) {
+    if (!fault.isEmpty()) {
+      return CompletableFuture.failedFuture(
+          Failure.badInput("--inject plants faults in the store only, not in PostgreSQL"));
+    }
+    if (!first) {
+      return CompletableFuture.failedFuture(
+          Failure.failed(
+              "a test gateway or the test server was lost, and PostgreSQL cannot give sessions"
+                  + " their snapshots back: replay again"));
+    }
+    return onServer(
+        server -> {
+          String name = newest(server);
+          try (var database = new Database(url.withDatabase(name))) {
+            StandIns.install(database);
+          }
+          List<String> settings =
+              server.column("SELECT name FROM pg_settings").stream()
+                  .filter(SessionSetup.OWN_SETTINGS::containsKey)
+                  .toList();
+          return Json.MAPPER.writeValueAsString(new Attempt.Ticket(name, run, settings));
+        });
+  }
+
+  @Override
+  public boolean canRepeat() {
+    return false;
+  }
+
+  @Override
+  public CompletableFuture<Done> forgetBelow(String attempt, long position) {
+    return Futures.done();
+  }
+
+  @Override
+  public CompletableFuture<FinalState> finish(Manifest capture, String run, String attempt) {
+    return env.offload(
+        () -> {
+          try (var database =
+              new Database(url.withDatabase(Attempt.Ticket.parse(attempt).database()))) {
+            return new FinalState(
+                Digests.of(database),
+                database.number("SELECT count(DISTINCT xmin::text) FROM reprise.foreign_writes"));
+          }
+        });
+  }
+
+  private <T> CompletableFuture<T> onServer(Function<Database, T> work) {
+    return env.offload(
+        () -> {
+          try (var server = new Database(url)) {
+            return work.apply(server);
+          }
+        });
+  }
+
+  private static String newest(Database server) {
+    return Restored.newest(server)
+        .orElseThrow(() -> Failure.refused("nothing has been restored on " + server.url()));
+  }
+
+  /** Refuses a capture that this server cannot, or must not, take. */
+  private Beginning accept(Database server, Manifest capture) {
+    if (!capture.opening().backend().equals(Beginning.BACKEND)) {
+      throw Failure.refused(capture.name() + " was not captured from PostgreSQL");
+    }
+    if (url.address().equals(production.address()) || isProduction(server, capture)) {
+      throw Failure.refused("the test URL leads to production's own server: " + url);
+    }
+    Needs needs = Needs.read(loop, vault, capture.folder());
+    long allowed = server.number("SELECT current_setting('max_connections')::int");
+    if (allowed < needs.connections()) {
+      throw Failure.refused(
+          "the capture has %d sessions at once, and the test server's max_connections is %d"
+              .formatted(needs.connections(), allowed));
+    }
+    Beginning beginning = Beginning.read(loop, vault, capture.folder());
+    var missing = new TreeSet<>(needs.users());
+    missing.addAll(beginning.shell().roles());
+    server.column("SELECT rolname FROM pg_roles").forEach(missing::remove);
+    if (!missing.isEmpty()) {
+      throw Failure.refused(
+          "the test server lacks the roles %s: pg_dumpall --roles-only copies them"
+              .formatted(String.join(", ", missing)));
+    }
+    if (!needs.users().isEmpty() && !server.text("SHOW is_superuser").equals("on")) {
+      throw Failure.refused("only a superuser can replay the sessions of " + needs.users());
+    }
+    return beginning;
+  }
+
+  /**
+   * A physical copy shares its source's identifier, but not its start time. Production may have
+   * been restarted since the capture, so a match on the first alone is put to production itself.
+   */
+  private boolean isProduction(Database server, Manifest capture) {
+    String identity = server.serverIdentity();
+    String captured = capture.opening().database();
+    if (!identity.startsWith(captured.substring(0, captured.indexOf('/') + 1))) {
+      return false;
+    }
+    try (var live = new Database(production)) {
+      return identity.equals(captured) || identity.equals(live.serverIdentity());
+    }
+  }
+}

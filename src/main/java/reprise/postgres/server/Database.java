@@ -1,0 +1,136 @@
+package reprise.postgres.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.URLEncoder;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import reprise.model.Failure;
+
+/** A blocking connection for control work, off the loop. The server's errors become failures. */
+public final class Database implements AutoCloseable {
+  /**
+   * Makes values print the same on every server, and keeps users' settings from ending the work.
+   */
+  private static final String SETTINGS =
+      """
+      SET search_path = pg_catalog; SET TimeZone = UTC; SET IntervalStyle = postgres;
+      SET extra_float_digits = 3; SET bytea_output = hex; SET lc_monetary = 'C';
+      SET row_security = off; SET statement_timeout = 0; SET lock_timeout = '60s';
+      SET idle_in_transaction_session_timeout = 0; SET jit = off
+      """;
+
+  private final ServerUrl url;
+  private final Connection connection;
+
+  public Database(ServerUrl url) {
+    this.url = url;
+    String host = url.address().host();
+    String target =
+        "jdbc:postgresql://%s:%d/%s"
+            .formatted(
+                host.contains(":") ? "[" + host + "]" : host,
+                url.address().port(),
+                URLEncoder.encode(url.database(), UTF_8));
+    try {
+      connection = DriverManager.getConnection(target, url.driverProperties());
+    } catch (SQLException error) {
+      throw failure(error);
+    }
+    execute(SETTINGS);
+  }
+
+  /** A name as SQL needs it. */
+  public static String quote(String name) {
+    return '"' + name.replace("\"", "\"\"") + '"';
+  }
+
+  public static String literal(String value) {
+    return "E'" + value.replace("\\", "\\\\").replace("'", "''") + "'";
+  }
+
+  /** A script that is kept beside a class. */
+  public static String script(Class<?> owner, String name) {
+    try (InputStream in = Objects.requireNonNull(owner.getResourceAsStream(name), name)) {
+      return new String(in.readAllBytes(), UTF_8);
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+  }
+
+  public ServerUrl url() {
+    return url;
+  }
+
+  public void execute(String sql) {
+    try (var statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      statement.execute(sql);
+    } catch (SQLException error) {
+      throw failure(error);
+    }
+  }
+
+  /** Every row as text, with NULL as the empty string. */
+  public List<List<String>> rows(String sql, Object... arguments) {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      for (int i = 0; i < arguments.length; i++) {
+        statement.setObject(i + 1, arguments[i]);
+      }
+      var rows = new ArrayList<List<String>>();
+      try (ResultSet result = statement.executeQuery()) {
+        while (result.next()) {
+          var row = new ArrayList<String>();
+          for (int i = 1; i <= result.getMetaData().getColumnCount(); i++) {
+            row.add(Objects.requireNonNullElse(result.getString(i), ""));
+          }
+          rows.add(row);
+        }
+      }
+      return rows;
+    } catch (SQLException error) {
+      throw failure(error);
+    }
+  }
+
+  public List<String> column(String sql, Object... arguments) {
+    return rows(sql, arguments).stream().map(List::getFirst).toList();
+  }
+
+  public String text(String sql, Object... arguments) {
+    return column(sql, arguments).getFirst();
+  }
+
+  public long number(String sql, Object... arguments) {
+    return Long.parseLong(text(sql, arguments));
+  }
+
+  /** Tells this running server from any other, even from a copy of its files. */
+  public String serverIdentity() {
+    return text(
+        "SELECT system_identifier || '/' || extract(epoch FROM pg_postmaster_start_time())"
+            + " FROM pg_control_system()");
+  }
+
+  @Override
+  public void close() {
+    try {
+      connection.close();
+    } catch (SQLException error) {
+      throw failure(error);
+    }
+  }
+
+  private Failure failure(SQLException error) {
+    return Failure.failed(url + ": " + error.getMessage());
+  }
+}

@@ -1,0 +1,115 @@
+package reprise.postgres.server;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.TrustManager;
+import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.ssl.NonValidatingFactory;
+import reprise.model.Failure;
+import reprise.pgwire.Frame;
+import reprise.pgwire.Wire;
+import reprise.runtime.Env;
+import reprise.runtime.Link;
+import reprise.runtime.Network;
+
+/** Opens connections to a server on the loop, as far as the start-up packet. */
+public final class Dialer {
+  private final Env env;
+  private final ServerUrl url;
+  private final @Nullable SSLContext tls;
+
+  public Dialer(Env env, ServerUrl url) {
+    this.env = env;
+    this.url = url;
+    tls = url.usesTls() ? context(url) : null;
+  }
+
+  /** The caller must {@link Wire#handTo} its own handler as soon as the future completes. */
+  public CompletableFuture<Wire> dial() {
+    return env.network().connect(url.address(), Network.Trust.FOREIGN).thenCompose(this::secure);
+  }
+
+  private CompletableFuture<Wire> secure(Link link) {
+    var ready = new CompletableFuture<Wire>();
+    var wire = new Wire(link, new Early(ready));
+    wire.limit(Pipe.MAX_MESSAGE_BYTES);
+    wire.start();
+    if (tls == null) {
+      ready.complete(wire);
+      return ready;
+    }
+    SSLEngine engine = tls.createSSLEngine(url.address().host(), url.address().port());
+    engine.setUseClientMode(true);
+    if (url.sslMode().equals("verify-full")) {
+      SSLParameters parameters = engine.getSSLParameters();
+      parameters.setEndpointIdentificationAlgorithm("HTTPS");
+      engine.setSSLParameters(parameters);
+    }
+    wire.requestTls(
+        agreed -> {
+          if (!agreed) {
+            throw Failure.failed("the server has no TLS: set sslmode=disable to do without");
+          }
+          wire.startTls(engine);
+          ready.complete(wire);
+        });
+    return ready;
+  }
+
+  /** With {@code require}, as in libpq, traffic is encrypted and the server is not identified. */
+  private static SSLContext context(ServerUrl url) {
+    try {
+      TrustManager[] trust = null;
+      if (url.sslMode().equals("require")) {
+        trust = new TrustManager[] {new NonValidatingFactory.NonValidatingTM()};
+      } else if (!url.rootCertificate().isEmpty()) {
+        trust = trusting(Path.of(url.rootCertificate()));
+      }
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, trust, null);
+      return context;
+    } catch (IOException | GeneralSecurityException error) {
+      throw Failure.badInput("cannot use sslrootcert " + url.rootCertificate() + ": " + error);
+    }
+  }
+
+  private static TrustManager[] trusting(Path file) throws IOException, GeneralSecurityException {
+    KeyStore roots = KeyStore.getInstance(KeyStore.getDefaultType());
+    roots.load(null, null);
+    try (InputStream in = Files.newInputStream(file)) {
+      for (var root : CertificateFactory.getInstance("X.509").generateCertificates(in)) {
+        roots.setCertificateEntry("root" + roots.size(), root);
+      }
+    }
+    var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    factory.init(roots);
+    return factory.getTrustManagers();
+  }
+
+  private record Early(CompletableFuture<Wire> ready) implements Wire.Handler {
+    @Override
+    public void message(Frame frame) {
+      throw Failure.failed("the server spoke before it was asked");
+    }
+
+    @Override
+    public void violated(String why) {
+      ready.completeExceptionally(Failure.failed(why));
+    }
+
+    @Override
+    public void closed() {
+      ready.completeExceptionally(Failure.unreachable("the server closed the connection"));
+    }
+  }
+}

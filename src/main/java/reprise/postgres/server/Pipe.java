@@ -1,0 +1,180 @@
+package reprise.postgres.server;
+
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import reprise.pgwire.Frame;
+import reprise.pgwire.Frontend;
+import reprise.pgwire.Wire;
+
+/**
+ * A started connection to a server, which passes each reply to whoever sent its request. It follows
+ * the server's rules: after an error, requests are skipped up to the next Sync, and a Sync during
+ * COPY FROM is ignored.
+ */
+public final class Pipe {
+  /** PostgreSQL's own limit. */
+  public static final int MAX_MESSAGE_BYTES = 1 << 30;
+
+  /** Takes the replies to one request, its error included. */
+  public interface Listener {
+    void reply(Frame frame);
+
+    /** The server will not answer, because an earlier request failed. */
+    default void skipped() {}
+  }
+
+  private record Awaited(char type, Listener listener) {
+    boolean endsInReady() {
+      return type == 'S' || type == 'Q' || type == 'F';
+    }
+
+    boolean endsCopy() {
+      return type == 'c' || type == 'f';
+    }
+
+    boolean endsWith(char reply) {
+      return endsInReady() ? reply == 'Z' : "123TnCsIE".indexOf(reply) >= 0;
+    }
+  }
+
+  private final Wire wire;
+  private final Listener unasked;
+  private final ArrayDeque<Awaited> awaited = new ArrayDeque<>();
+  private int readiesDue;
+  private boolean unsynced;
+  private boolean skipping;
+  private boolean copyingIn;
+  private char status = 'I';
+
+  /** {@code unasked} gets notices, notifications and whatever else no request waits for. */
+  public Pipe(Wire wire, Listener unasked) {
+    this.wire = wire;
+    this.unasked = unasked;
+  }
+
+  public void send(Frontend message, Listener listener) {
+    wire.send(message);
+    sent(message.type(), listener);
+  }
+
+  public void send(Frame frame, Listener listener) {
+    wire.forward(frame);
+    sent(frame.type(), listener);
+  }
+
+  public void flush() {
+    wire.send(Frontend.Signal.FLUSH);
+  }
+
+  /** Takes a message from the server. */
+  public void received(Frame frame) {
+    char type = frame.type();
+    while (!awaited.isEmpty() && awaited.getFirst().endsCopy()) {
+      awaited.removeFirst();
+    }
+    Awaited first = awaited.peekFirst();
+    if (type == 'Z') {
+      status = (char) frame.body().int8();
+    }
+    if (first == null || "NAS".indexOf(type) >= 0 || (type == 'Z' && !first.endsInReady())) {
+      skipping &= type != 'Z';
+      unasked.reply(frame);
+      return;
+    }
+    if (first.endsWith(type)) {
+      awaited.removeFirst();
+      readiesDue -= first.endsInReady() ? 1 : 0;
+    }
+    if (type == 'G') {
+      beginCopy();
+    } else if (type == 'E') {
+      copyingIn = false;
+      skipping |= !first.endsInReady() && readiesDue == 0;
+    }
+    int doomed = type == 'E' && !first.endsInReady() ? untilSync() : 0;
+    first.listener.reply(frame);
+    for (int i = 0; i < doomed; i++) {
+      Awaited next = awaited.removeFirst();
+      readiesDue -= next.endsInReady() ? 1 : 0;
+      next.listener.skipped();
+    }
+  }
+
+  /** I, T or E, as of the last ReadyForQuery. */
+  public char status() {
+    return status;
+  }
+
+  /** Whether no transaction is open, and nothing is under way that could open one. */
+  public boolean isIdle() {
+    return status == 'I' && isSettled();
+  }
+
+  /** Whether every request so far was followed by a Sync, and that was answered. */
+  public boolean isSettled() {
+    return !unsynced && readiesDue == 0;
+  }
+
+  public boolean awaitsReady() {
+    return readiesDue > 0;
+  }
+
+  public boolean isSkipping() {
+    return skipping;
+  }
+
+  public boolean isCopyingIn() {
+    return copyingIn;
+  }
+
+  private void sent(char type, Listener listener) {
+    var request = new Awaited(type, listener);
+    if ("HdX".indexOf(type) >= 0 || (copyingIn && type == 'S')) {
+      return;
+    }
+    if (request.endsCopy()) {
+      if (!copyingIn && !awaited.isEmpty()) {
+        awaited.addLast(request);
+      }
+      copyingIn = false;
+    } else if (skipping && type != 'S') {
+      listener.skipped();
+    } else {
+      skipping = false;
+      unsynced = !request.endsInReady();
+      readiesDue += unsynced ? 0 : 1;
+      awaited.addLast(request);
+    }
+  }
+
+  private int untilSync() {
+    int count = 0;
+    for (Awaited request : awaited) {
+      if (request.type == 'S') {
+        return count;
+      }
+      count++;
+    }
+    skipping = true;
+    return count;
+  }
+
+  /** Forgets the Syncs that were sent ahead of the COPY's end. */
+  private void beginCopy() {
+    Iterator<Awaited> later = awaited.iterator();
+    boolean extended = !later.next().endsInReady();
+    while (later.hasNext()) {
+      Awaited request = later.next();
+      if (request.endsCopy()) {
+        later.remove();
+        return;
+      }
+      if (request.type == 'S') {
+        later.remove();
+        readiesDue--;
+        unsynced |= extended;
+      }
+    }
+    copyingIn = true;
+  }
+}

@@ -1,0 +1,93 @@
+package reprise.postgres.source;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import reprise.model.Failure;
+import reprise.postgres.proxy.Control;
+import reprise.postgres.server.OffLoop;
+import reprise.runtime.Cluster;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+import reprise.runtime.Method;
+import reprise.runtime.Node;
+import reprise.runtime.RpcClient;
+
+/** Production's gateways, from off the loop. The cluster's file lists all that can serve. */
+final class Gateways {
+  private static final Duration ANSWER = Control.HOLD_LIMIT.multipliedBy(2);
+  private static final Duration SEAL = Duration.ofSeconds(60);
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+  private final OffLoop loop;
+  private final Map<String, RpcClient> clients = new LinkedHashMap<>();
+
+  Gateways(Env env, Cluster cluster) {
+    loop = new OffLoop(env);
+    for (Node node : cluster.nodes(Node.Role.GATEWAY, Node.Side.PRODUCTION)) {
+      clients.put(node.name(), new RpcClient(env, node.control()));
+    }
+  }
+
+  /** Returns each gateway's incarnation once none has a transaction open. */
+  List<String> hold(String folder) {
+    return all(Control.HOLD, folder);
+  }
+
+  void record(Control.Start start) {
+    all(Control.RECORD, start);
+  }
+
+  /** Tells those that can be reached. A hold ends by itself. */
+  void abandon(String folder) {
+    each(client -> client.call(Control.ABANDON, folder, ANSWER));
+  }
+
+  /** Returns the incarnation that answers for each gateway. One that does not answer is missing. */
+  Map<String, String> stop(String folder) {
+    return each(
+        client ->
+            Futures.retry(loop.env(), PATIENCE, () -> client.call(Control.STOP, folder, SEAL)));
+  }
+
+  Set<String> names() {
+    return clients.keySet();
+  }
+
+  private <Q, R> List<R> all(Method<Q, R> method, Q request) {
+    var answers = new LinkedHashMap<String, CompletableFuture<R>>();
+    clients.forEach(
+        (name, client) ->
+            answers.put(name, loop.start(() -> client.call(method, request, ANSWER))));
+    var all = new ArrayList<R>();
+    answers.forEach(
+        (name, answer) -> {
+          try {
+            all.add(OffLoop.await(answer));
+          } catch (Failure failure) {
+            throw new Failure(failure.kind, name + ": " + failure.getMessage());
+          }
+        });
+    return all;
+  }
+
+  private <R> Map<String, R> each(Function<RpcClient, CompletableFuture<R>> call) {
+    var answers = new LinkedHashMap<String, CompletableFuture<Optional<R>>>();
+    clients.forEach(
+        (name, client) ->
+            answers.put(
+                name,
+                loop.start(
+                    () -> call.apply(client).handle((reply, _) -> Optional.ofNullable(reply)))));
+    var answered = new LinkedHashMap<String, R>();
+    answers.forEach(
+        (name, answer) -> OffLoop.await(answer).ifPresent(reply -> answered.put(name, reply)));
+    return answered;
+  }
+}

@@ -1,0 +1,68 @@
+package reprise.postgres.source;
+
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import reprise.capture.block.Block;
+import reprise.model.Failure;
+import reprise.postgres.ordering.Ordering;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.server.OffLoop;
+import reprise.vault.Vault;
+
+/** A gateway's sealed raw stream, read one block ahead. */
+final class RawStream {
+  private final OffLoop loop;
+  private final Vault vault;
+  private final String folder;
+  private final Iterator<String> keys;
+  private @Nullable CompletableFuture<List<Exchange>> next;
+  private long horizon;
+
+  RawStream(OffLoop loop, Vault vault, String folder, List<String> blocks) {
+    this.loop = loop;
+    this.vault = vault;
+    this.folder = folder;
+    keys = blocks.iterator();
+    fetch();
+  }
+
+  /** Always reads on from the stream that is furthest behind. */
+  static void merge(List<RawStream> streams, Ordering ordering) {
+    var behind = new PriorityQueue<RawStream>(Comparator.comparingLong(stream -> stream.horizon));
+    behind.addAll(streams);
+    while (!behind.isEmpty()) {
+      RawStream stream = behind.remove();
+      CompletableFuture<List<Exchange>> block = stream.next;
+      if (block != null) {
+        ordering.advance(stream.horizon);
+        stream.fetch();
+        for (Exchange record : OffLoop.await(block)) {
+          ordering.add(record);
+          stream.horizon = record.horizon;
+        }
+        behind.add(stream);
+      }
+    }
+  }
+
+  private void fetch() {
+    if (!keys.hasNext()) {
+      next = null;
+      return;
+    }
+    String key = keys.next();
+    next =
+        loop.start(() -> vault.get(folder, key))
+            .thenApplyAsync(
+                blob ->
+                    Block.decode(
+                            blob.orElseThrow(() -> Failure.refused("no copy is left of " + key)))
+                        .stream()
+                        .map(Exchange::of)
+                        .toList());
+  }
+}

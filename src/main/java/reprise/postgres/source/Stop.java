@@ -1,0 +1,190 @@
+package reprise.postgres.source;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import reprise.capture.CaptureSource;
+import reprise.capture.Gap;
+import reprise.capture.SealedStream;
+import reprise.capture.StreamWriter;
+import reprise.gateway.Incarnation;
+import reprise.model.Codec;
+import reprise.model.Failure;
+import reprise.model.Request;
+import reprise.model.TableDigests;
+import reprise.postgres.base.Beginning;
+import reprise.postgres.base.Digests;
+import reprise.postgres.base.Moment;
+import reprise.postgres.base.Needs;
+import reprise.postgres.objects.Catalog;
+import reprise.postgres.objects.Schema;
+import reprise.postgres.ordering.Ordering;
+import reprise.postgres.proxy.Control;
+import reprise.postgres.raw.Snapshot;
+import reprise.postgres.server.Database;
+import reprise.postgres.server.OffLoop;
+import reprise.postgres.server.ServerUrl;
+import reprise.runtime.Env;
+import reprise.vault.Vault;
+
+/**
+ * Ends a capture: takes its last snapshot, has the gateways seal their raw streams, and puts those
+ * in order as the capture's one stream. Each stage saves its result, so a stop may be repeated.
+ */
+final class Stop {
+  private static final String ENDING = "postgres/ending";
+  private static final String CLOSING = "postgres/closing";
+  private static final int BATCH = 4096;
+
+  /**
+   * The database as the capture left it, and the incarnation that then answered for each gateway.
+   */
+  record Ending(Moment moment, String server, TableDigests digests, Map<String, String> gateways) {}
+
+  private final OffLoop loop;
+  private final ServerUrl url;
+  private final Vault vault;
+  private final Gateways gateways;
+  private final String folder;
+  private final CaptureSource.Opening opening;
+  private final List<Gap> gaps = new ArrayList<>();
+
+  Stop(
+      OffLoop loop,
+      ServerUrl url,
+      Vault vault,
+      Gateways gateways,
+      String folder,
+      CaptureSource.Opening opening) {
+    this.loop = loop;
+    this.url = url;
+    this.vault = vault;
+    this.gateways = gateways;
+    this.folder = folder;
+    this.opening = opening;
+  }
+
+  CaptureSource.Closing run() {
+    CaptureSource.Closing closing =
+        once(CLOSING, Codec.json(CaptureSource.Closing.class), this::close);
+    loop.call(() -> vault.delete(Control.rawFolder(folder)));
+    return closing;
+  }
+
+  private CaptureSource.Closing close() {
+    Beginning beginning = Beginning.read(loop, vault, folder);
+    Ending ending = once(ENDING, Codec.json(Ending.class), this::end);
+    long end = ending.moment.snapshot().clock();
+    Consumer<String> gap =
+        cause -> gaps.add(new Gap(instant(opening.wallMicros()), instant(end), cause));
+    if (!ending.server.equals(opening.database())) {
+      gap.accept("PostgreSQL was restarted or replaced, so some commits may not be recorded");
+    }
+    List<RawStream> streams = sealedStreams(beginning.roster(), ending, gap);
+    if (gaps.isEmpty()) {
+      try {
+        return order(beginning, ending, streams, gap);
+      } catch (Failure failure) {
+        if (failure.kind != Failure.Kind.REFUSED) {
+          throw failure;
+        }
+        gap.accept(Failure.describe(failure));
+      }
+    }
+    return new CaptureSource.Closing(List.of(), end, ending.digests, gaps, List.of());
+  }
+
+  /** The gateways stop right after the snapshot, so that the digests cost production no probes. */
+  private Ending end() {
+    try (var database = new Database(url)) {
+      Snapshot snapshot = Moment.freeze(database);
+      Map<String, String> answered = gateways.stop(folder);
+      var moment = new Moment(snapshot, Catalog.read(database), Moment.analyses(url));
+      return new Ending(moment, database.serverIdentity(), Digests.of(database), answered);
+    }
+  }
+
+  private List<RawStream> sealedStreams(List<String> roster, Ending ending, Consumer<String> gap) {
+    var streams = new ArrayList<RawStream>();
+    String raw = Control.rawFolder(folder);
+    var joined = new TreeSet<>(gateways.names());
+    for (String incarnation : roster) {
+      String name = Incarnation.gatewayOf(incarnation);
+      joined.remove(name);
+      Optional<SealedStream> sealed = loop.call(() -> SealedStream.read(vault, raw, incarnation));
+      if (sealed.isEmpty()) {
+        gap.accept(name + " never sealed its stream: it was stopped, restarted or cut off");
+      } else if (!ending.gateways.getOrDefault(name, incarnation).equals(incarnation)) {
+        gap.accept(name + " was started again after it was drained, and did not record");
+      } else {
+        gaps.addAll(sealed.get().gaps());
+        streams.add(new RawStream(loop, vault, raw, sealed.get().blocks()));
+      }
+    }
+    joined.forEach(name -> gap.accept(name + " joined during the capture, and did not record"));
+    return streams;
+  }
+
+  private CaptureSource.Closing order(
+      Beginning beginning, Ending ending, List<RawStream> streams, Consumer<String> gap) {
+    Env env = loop.env();
+    var schema = new Schema(beginning.moment().catalog().union(ending.moment.catalog()));
+    StreamWriter writer = new StreamWriter(env, vault, folder, "ordered");
+    var batch = new ArrayList<Request>();
+    Runnable flush =
+        () -> {
+          List<Request> full = List.copyOf(batch);
+          batch.clear();
+          loop.call(() -> writer.appendAll(full));
+        };
+    var ordering =
+        new Ordering(
+            schema,
+            beginning.moment().snapshot(),
+            ending.moment.snapshot(),
+            request -> {
+              batch.add(request);
+              if (batch.size() == BATCH) {
+                flush.run();
+              }
+            });
+    RawStream.merge(streams, ordering);
+    Ordering.Summary summary = ordering.finish();
+    flush.run();
+    loop.call(writer::seal);
+    long bypassed =
+        Bypass.count(url, summary.ledger())
+            - (ending.moment.analyses() - beginning.moment().analyses());
+    if (bypassed > 0) {
+      gap.accept(bypassed + " transactions wrote to the server without passing a gateway");
+    }
+    var needs = new Needs(summary.connections(), List.copyOf(summary.users()));
+    loop.put(vault, folder, Needs.KEY, Needs.CODEC.encode(needs));
+    return new CaptureSource.Closing(
+        List.of("ordered"),
+        ending.moment.snapshot().clock(),
+        ending.digests,
+        gaps,
+        summary.caveats());
+  }
+
+  private <T> T once(String key, Codec<T> codec, Supplier<T> work) {
+    Optional<byte[]> saved = loop.call(() -> vault.get(folder, key));
+    if (saved.isPresent()) {
+      return codec.decode(saved.get());
+    }
+    T result = work.get();
+    loop.put(vault, folder, key, codec.encode(result));
+    return result;
+  }
+
+  private static Instant instant(long micros) {
+    return Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
+  }
+}

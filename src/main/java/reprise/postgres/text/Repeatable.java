@@ -1,0 +1,70 @@
+package reprise.postgres.text;
+
+import java.util.Map;
+import java.util.Set;
+import reprise.sqltext.Token;
+
+/**
+ * Points SQL at the test database's stand-ins for the transaction's clock and for {@code nextval},
+ * which give back what production got.
+ */
+public final class Repeatable {
+  private static final Map<String, String> KEYWORD_TYPES =
+      Map.of(
+          "current_timestamp", "timestamptz",
+          "localtimestamp", "timestamp",
+          "current_date", "date",
+          "current_time", "timetz",
+          "localtime", "time");
+  private static final Set<String> CLOCKS = Set.of("now", "transaction_timestamp");
+  private static final Set<String> BEFORE_NAME = Set.of(".", "as");
+
+  private Repeatable() {}
+
+  /** Whether the token at the index reads the transaction's start time. */
+  public static boolean readsClock(Tokens sql, int index) {
+    return sql.isAny(index, KEYWORD_TYPES.keySet())
+        ? !sql.isAny(index - 1, BEFORE_NAME)
+        : CLOCKS.contains(sql.name(index)) && sql.is(index + 1, "(", ")");
+  }
+
+  /** Whether the token at the index is the code of a DO block or of a new routine. */
+  public static boolean isBody(Tokens sql, int index) {
+    return sql.is(index, Token.Kind.STRING)
+        && (sql.is(0, "do") || (sql.is(0, "create") && sql.is(index - 1, "as")));
+  }
+
+  /** Gives back the same text if there is nothing to change, as after an earlier rewrite. */
+  public static String rewrite(String text) {
+    Tokens sql = Tokens.of(text);
+    var out = new StringBuilder();
+    int copied = 0;
+    for (int i = 0; i < sql.size(); i++) {
+      Token token = sql.get(i);
+      int first = i;
+      int last = i;
+      String replacement;
+      if (isBody(sql, i)) {
+        String body = rewrite(sql.string(i));
+        replacement = body.equals(sql.string(i)) ? null : "$reprise$" + body + "$reprise$";
+      } else if (readsClock(sql, i) && KEYWORD_TYPES.containsKey(token.name())) {
+        boolean precision = sql.is(i + 1, "(") && sql.is(i + 3, ")");
+        last += precision ? 3 : 0;
+        replacement =
+            "CAST(reprise.now() AS %s%s)"
+                .formatted(KEYWORD_TYPES.get(token.name()), sql.slice(i + 1, last + 1).canonical());
+      } else if (readsClock(sql, i) || sql.is(i, "nextval", "(")) {
+        first -= sql.is(i - 2, "pg_catalog", ".") ? 2 : 0;
+        String function = token.is("nextval") ? "reprise.nextval" : "reprise.now";
+        replacement = sql.is(first - 1, ".") ? null : function;
+      } else {
+        replacement = null;
+      }
+      if (replacement != null && sql.get(first).start() >= copied) {
+        out.append(text, copied, sql.get(first).start()).append(replacement);
+        copied = sql.get(last).end();
+      }
+    }
+    return copied == 0 ? text : out.append(text, copied, text.length()).toString();
+  }
+}

@@ -1,0 +1,147 @@
+package reprise.postgres.text;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import reprise.sqltext.Lexer;
+import reprise.sqltext.StringLiterals;
+import reprise.sqltext.Token;
+
+/** A run of tokens, with the searches that reading SQL by its shape needs. Any index is safe. */
+public record Tokens(List<Token> list) {
+  public static Tokens of(String sql) {
+    return new Tokens(Lexer.tokens(sql));
+  }
+
+  /** A set from words with spaces between them. */
+  public static Set<String> words(String words) {
+    return Set.of(words.split(" "));
+  }
+
+  public int size() {
+    return list.size();
+  }
+
+  public Token get(int index) {
+    return list.get(index);
+  }
+
+  public boolean is(int index, Token.Kind kind) {
+    return index >= 0 && index < size() && get(index).kind() == kind;
+  }
+
+  /** Whether these keywords or symbols start at the index. */
+  public boolean is(int index, String... words) {
+    for (int i = 0; i < words.length; i++) {
+      if (index < 0 || index + i >= size() || !get(index + i).is(words[i])) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  public boolean isAny(int index, Set<String> words) {
+    return (is(index, Token.Kind.WORD) || is(index, Token.Kind.SYMBOL))
+        && words.contains(get(index).name());
+  }
+
+  /** The keyword or name at the index, or empty if it is neither. */
+  public String name(int index) {
+    return index >= 0 && index < size() && get(index).isName() ? get(index).name() : "";
+  }
+
+  /** Whether the words occur in a row, at any depth. */
+  public boolean has(String... words) {
+    for (int i = 0; i < size(); i++) {
+      if (is(i, words)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public boolean hasAny(Set<String> words) {
+    for (int i = 0; i < size(); i++) {
+      if (isAny(i, words)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public Tokens slice(int from, int to) {
+    int end = Math.clamp(to, 0, size());
+    return new Tokens(list.subList(Math.clamp(from, 0, end), end));
+  }
+
+  public Tokens from(int from) {
+    return slice(from, size());
+  }
+
+  /**
+   * The first of the words from an index on, outside brackets and CASE. If there is none, the end
+   * of the brackets that the index is in, or of the tokens.
+   */
+  public int find(int from, Set<String> words) {
+    int depth = 0;
+    for (int i = from; i < size(); i++) {
+      if (depth == 0 && isAny(i, words)) {
+        return i;
+      }
+      Token token = get(i);
+      depth += token.is("(") || token.is("[") || token.is("case") ? 1 : 0;
+      depth -= token.is(")") || token.is("]") || token.is("end") ? 1 : 0;
+      if (depth < 0) {
+        return i;
+      }
+    }
+    return size();
+  }
+
+  /** What the bracket at the index encloses. */
+  public Tokens inside(int open) {
+    return slice(open + 1, find(open + 1, Set.of()));
+  }
+
+  /** The parts between a separator, outside brackets. */
+  public List<Tokens> split(String separator) {
+    var parts = new ArrayList<Tokens>();
+    for (int from = 0; from < size(); ) {
+      int end = find(from, Set.of(separator));
+      parts.add(slice(from, end));
+      from = end + 1;
+    }
+    return parts;
+  }
+
+  /** Whether there is a FOR UPDATE or FOR SHARE, of any strength. */
+  public boolean locksRows() {
+    return has("for", "update")
+        || has("for", "share")
+        || has("for", "no", "key")
+        || has("for", "key");
+  }
+
+  /** The value of the string at the index, or empty if there is none. */
+  public String string(int index) {
+    return is(index, Token.Kind.STRING)
+        ? StringLiterals.value(get(index).text()).map(v -> new String(v, UTF_8)).orElse("")
+        : "";
+  }
+
+  /** The name, without its schema, in the string at the index. Empty if there is none. */
+  public String sequenceAt(int index) {
+    Tokens name = of(string(index));
+    return name.name(name.size() - 1);
+  }
+
+  /** The tokens in a form that ignores case and spacing. */
+  public String canonical() {
+    return list.stream()
+        .map(token -> token.isName() ? token.name() : token.text())
+        .collect(Collectors.joining(" "));
+  }
+}

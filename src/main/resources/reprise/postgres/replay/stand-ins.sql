@@ -1,0 +1,58 @@
+-- What a test database needs to give back production's clock and generated values. A replayed
+-- step passes them in settings that last for its transaction. Outside a replay, each function
+-- acts like the one that it stands in for.
+CREATE SCHEMA IF NOT EXISTS reprise;
+CREATE SEQUENCE IF NOT EXISTS reprise.spare;
+CREATE TABLE IF NOT EXISTS reprise.foreign_writes (at timestamptz);
+GRANT USAGE ON SCHEMA reprise TO PUBLIC;
+
+CREATE OR REPLACE FUNCTION reprise.now() RETURNS timestamptz LANGUAGE sql STABLE PARALLEL SAFE AS $$
+  SELECT coalesce(nullif(pg_catalog.current_setting('reprise.now', true), '')::timestamptz,
+    pg_catalog.now())
+$$;
+
+CREATE OR REPLACE FUNCTION reprise.slot(relation regclass, col text) RETURNS text
+LANGUAGE sql IMMUTABLE AS $$
+  SELECT 'reprise.given' || relation::oid::text || '_' || pg_catalog.encode(col::bytea, 'hex')
+$$;
+
+-- Takes the next of the values that were given, which are separated by chr(31).
+CREATE OR REPLACE FUNCTION reprise.take(relation regclass, col text) RETURNS text
+LANGUAGE plpgsql AS $$
+DECLARE
+  given text := nullif(pg_catalog.current_setting(reprise.slot(relation, col), true), '');
+  head text := pg_catalog.split_part(given, pg_catalog.chr(31), 1);
+BEGIN
+  given := pg_catalog.set_config(reprise.slot(relation, col),
+    coalesce(pg_catalog.substr(given, pg_catalog.length(head) + 2), ''), true);
+  RETURN head;
+END $$;
+
+-- Calls the real nextval too, so that currval and lastval work. A replayed statement whose values
+-- are not known gets spare ones from the far end, which no captured row has.
+CREATE OR REPLACE FUNCTION reprise.nextval(seq regclass) RETURNS bigint
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog AS $$
+DECLARE
+  value bigint := reprise.take(seq, '')::bigint;
+  fresh bigint := nextval(seq);
+  ignored text;
+BEGIN
+  IF coalesce(current_setting('reprise.run', true), '') = '' THEN
+    RETURN fresh;
+  ELSIF value IS NULL THEN
+    RETURN (SELECT CASE WHEN seqincrement > 0 THEN least(seqmax, 2147483647) - nextval('reprise.spare') % 10000
+      ELSE greatest(seqmin, -2147483648) + nextval('reprise.spare') % 10000 END
+      FROM pg_sequence WHERE seqrelid = seq);
+  ELSIF current_setting(reprise.slot(seq, '')) = '' THEN
+    ignored := set_config(reprise.slot(seq, ''),
+      (SELECT value::numeric + seqincrement FROM pg_sequence WHERE seqrelid = seq)::text, true);
+  END IF;
+  RETURN setval(seq, value);
+END $$;
+
+CREATE OR REPLACE FUNCTION reprise.note_foreign_write() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog AS $$
+BEGIN
+  INSERT INTO reprise.foreign_writes VALUES (clock_timestamp());
+  RETURN NULL;
+END $$;

@@ -1,0 +1,161 @@
+package reprise.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import reprise.harness.LocalCluster;
+import reprise.harness.Ran;
+import reprise.host.PostgresServer;
+import tools.jackson.databind.JsonNode;
+
+/** Two PostgreSQL servers with a cluster in front, for tests that capture and replay. */
+final class Rig implements AutoCloseable {
+  static final String GATEWAY = "production-gateway-1";
+  static final String OTHER_GATEWAY = "production-gateway-2";
+  static final String TEST_GATEWAY = "test-gateway-1";
+  private static final String[] SETTINGS = {"fsync = off", "deadlock_timeout = 50ms"};
+
+  /** Work for a client to do. */
+  interface Work {
+    void run() throws Exception;
+  }
+
+  /** The work of one of several clients. */
+  interface Client {
+    void run(Connection connection, int number) throws Exception;
+  }
+
+  final PostgresServer production;
+  final PostgresServer test;
+  final LocalCluster cluster;
+  private int captures;
+
+  /** The test server is the newer version if there is one, so that each replay is an upgrade. */
+  Rig(boolean upgrade) {
+    String newer = System.getenv("REPRISE_NEWER_POSTGRES");
+    Path testBin = upgrade && newer != null ? Path.of(newer) : PostgresServer.installedBin();
+    production = PostgresServer.start(SETTINGS);
+    test = PostgresServer.start(testBin, SETTINGS);
+    cluster = LocalCluster.up("--production", production.url(), "--test", test.url());
+  }
+
+  /** Empties production, and runs a script there. */
+  void reset(String script) throws SQLException {
+    try (Connection direct = production.connect()) {
+      execute(direct, "DROP SCHEMA public CASCADE; CREATE SCHEMA public;" + script);
+    }
+  }
+
+  String start() {
+    String name = "c" + ++captures;
+    cluster.run("capture", "start", name).expect(0);
+    return name;
+  }
+
+  /** Records the work as a complete capture, and returns its name. */
+  String capture(Work work) throws Exception {
+    String name = start();
+    try {
+      work.run();
+    } catch (Exception | AssertionError failure) {
+      cluster.run("capture", "stop", name);
+      throw failure;
+    }
+    cluster.run("capture", "stop", name).expect(0);
+    return name;
+  }
+
+  Ran replay(String capture, String... flags) {
+    var arguments = new ArrayList<>(List.of("replay", capture, "--speed", "max", "--json"));
+    arguments.addAll(List.of(flags));
+    return cluster.run(arguments.toArray(String[]::new));
+  }
+
+  /** Replays, and expects every request to match. */
+  JsonNode expectConsistent(String capture) {
+    return expectConsistent(replay(capture));
+  }
+
+  JsonNode expectConsistent(Ran replay) {
+    assertThat(replay.out()).as(replay.err()).isNotEmpty();
+    JsonNode result = replay.json();
+    if (replay.exitCode() != 0) {
+      String mismatches = cluster.run("mismatches", result.get("run").asString()).out();
+      throw new AssertionError(
+          replay.out()
+              + replay.err()
+              + mismatches.substring(0, Math.min(mismatches.length(), 6000)));
+    }
+    System.out.println(result.toString().replaceAll("\\s+", " "));
+    assertThat(result.get("verdict").asString()).isEqualTo("consistent");
+    assertThat(result.get("mismatches").asLong()).isZero();
+    assertThat(result.get("final_state").asString()).isEqualTo("equal");
+    return result;
+  }
+
+  /** Runs clients side by side, spread over both gateways. */
+  void clients(int count, Client client) throws Exception {
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      var running = new ArrayList<Future<?>>();
+      for (int i = 0; i < count; i++) {
+        int number = i;
+        running.add(
+            threads.submit(
+                () -> {
+                  try (Connection connection =
+                      cluster.connect(number % 2 == 0 ? GATEWAY : OTHER_GATEWAY)) {
+                    client.run(connection, number);
+                  }
+                  return number;
+                }));
+      }
+      for (Future<?> each : running) {
+        each.get();
+      }
+    }
+  }
+
+  Connection connect() throws SQLException {
+    return cluster.connect(GATEWAY);
+  }
+
+  static void execute(Connection connection, String sql) throws SQLException {
+    try (var statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  /** Runs a prepared statement, and returns the first column of its rows, if it has any. */
+  static List<Object> run(Connection connection, String sql, Object... arguments)
+      throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      for (int i = 0; i < arguments.length; i++) {
+        statement.setObject(i + 1, arguments[i]);
+      }
+      var column = new ArrayList<Object>();
+      if (statement.execute()) {
+        try (ResultSet rows = statement.getResultSet()) {
+          while (rows.next()) {
+            column.add(rows.getObject(1));
+          }
+        }
+      }
+      return column;
+    }
+  }
+
+  @Override
+  public void close() {
+    cluster.close();
+    production.close();
+    test.close();
+  }
+}
