@@ -92,10 +92,9 @@ final class LiveTransaction {
   void refuse(Kind kind, Statement statement, List<byte @Nullable []> arguments, SqlError why) {
     if (!interrupt(why) && !open.aborted() && (kind != Kind.AUXILIARY || stamper != null)) {
       new Running<Result>(kind, statement, arguments, null, null).fail(why, Check.INTERRUPTED);
-    } else if (!placed) {
-      // With no request to show why it is aborted, a replay would run its later statements.
-      placed = true;
     }
+    // If no request shows why it is aborted, its later ones stay out too: a replay would run them.
+    placed = true;
     open.abort();
   }
 

@@ -23,11 +23,6 @@ final class Prepared {
         new Statement(text, false, description.parameterTypes(), List.of(), List.of(), List.of());
   }
 
-  /** The rows that it returns. Those of COPY TO are not described. */
-  List<ResultColumn> columns() {
-    return parsed.kind() == Parsed.Kind.COPY_OUT ? List.of() : description.columns();
-  }
-
   int size() {
     return latest.text().length();
   }

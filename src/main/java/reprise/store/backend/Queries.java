@@ -130,7 +130,11 @@ final class Queries {
     }
     var portal =
         new Portal(
-            connection, prepared.parsed, prepared.bind(bind), bind.arguments(), prepared.columns());
+            connection,
+            prepared.parsed,
+            prepared.bind(bind),
+            bind.arguments(),
+            prepared.description.columns());
     return drop(portals.put(name, portal)).thenRun(() -> wire.send(Backend.Signal.BIND_COMPLETE));
   }
 
@@ -140,7 +144,7 @@ final class Queries {
     } else {
       Prepared prepared = statement(describe.name());
       wire.send(new Backend.ParameterDescription(prepared.description.parameterTypes()));
-      wire.send(Portal.description(prepared.columns(), List.of()));
+      wire.send(Portal.description(prepared.description.columns(), List.of()));
     }
     return Futures.done();
   }
