@@ -21,7 +21,6 @@ import reprise.plan.Plans;
 import reprise.replay.coordinator.Replays;
 import reprise.run.RunInfo;
 import reprise.run.RunResult;
-import reprise.run.Runs;
 import reprise.runtime.Address;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
@@ -59,12 +58,7 @@ class ClusterHistoriesTest {
     hostile.assertConsistent(4);
 
     var replays =
-        new Replays(
-            env,
-            cluster,
-            new Runs(env, vault),
-            StoreBackend.testDatabase(env, cluster),
-            Progress.NONE);
+        new Replays(env, cluster, vault, StoreBackend.testDatabase(env, cluster), Progress.NONE);
     var run = new RunInfo("run", capture.name(), plan, Instant.EPOCH, true, 0, false, false, "", 0);
     RunResult result = sim.await(replays.start(capture, run, Long.MAX_VALUE));
     assertThat(result.verdict()).as("%s", result).isEqualTo(RunResult.Verdict.CONSISTENT);
