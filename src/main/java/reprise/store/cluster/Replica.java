@@ -11,6 +11,7 @@ import reprise.runtime.Address;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Method;
+import reprise.runtime.NodeStatus;
 import reprise.runtime.RpcServer;
 import reprise.store.consensus.Entry;
 import reprise.store.consensus.Leader;
@@ -33,7 +34,7 @@ final class Replica implements Voter.Listener {
 
   private Ledger ledger = new Ledger(this::decided);
   private long appliedIndex;
-  private int rebuilds;
+  private long appliedTerm;
   private boolean reading;
   private @Nullable Leader leader;
   private @Nullable Sequencer sequencer;
@@ -63,6 +64,7 @@ final class Replica implements Voter.Listener {
     tell(SequencerCalls.LOAD, Ledger::load);
     tell(SequencerCalls.FORGET_BELOW, (it, low) -> it.forgetBelow(low.attempt(), low.position()));
     env.metrics().gauge("store_sequencer", "1 on the sequencer.", () -> sequencer == null ? 0 : 1);
+    server.answer(NodeStatus.DETAIL, _ -> sequencer != null ? "sequencer" : voter.standing());
     return voter.start(server);
   }
 
@@ -102,15 +104,12 @@ final class Replica implements Voter.Listener {
 
   @Override
   public void deposed() {
-    Sequencer stopped = sequencer;
     leader = null;
-    sequencer = null;
-    // The ledger holds decisions that may never be committed, so it is built again.
-    ledger = new Ledger(this::decided);
-    appliedIndex = 0;
-    rebuilds++;
-    if (stopped != null) {
-      stopped.stop();
+    if (sequencer != null) {
+      sequencer.stop();
+      sequencer = null;
+      appliedIndex = voter.log().lastIndex();
+      appliedTerm = voter.log().termAt(appliedIndex);
     }
   }
 
@@ -128,15 +127,18 @@ final class Replica implements Voter.Listener {
       return;
     }
     Log log = voter.log();
+    if (appliedIndex > log.lastIndex()
+        || (appliedIndex >= log.firstIndex() && log.termAt(appliedIndex) != appliedTerm)) {
+      // The ledger holds decisions that a later leader has dropped, so it is built again.
+      ledger = new Ledger(this::decided);
+      appliedIndex = 0;
+    }
     long target = leader == null ? voter.commitIndex() : log.lastIndex();
     long from = Math.max(appliedIndex + 1, log.firstIndex());
     if (from <= target) {
       reading = true;
-      int begun = rebuilds;
-      Futures.detach(
-          env,
-          log.read(from, target)
-              .thenAcceptAsync(entries -> apply(begun == rebuilds ? entries : List.of()), env));
+
+      Futures.detach(env, log.read(from, target).thenAcceptAsync(this::apply, env));
     } else if (leader != null) {
       sequencer = new Sequencer(env, leader, ledger, log, shards, tuning);
       sequencer.start();
@@ -148,6 +150,7 @@ final class Replica implements Voter.Listener {
     for (Entry entry : entries) {
       Records.forEach(entry, ledger::apply);
       appliedIndex = entry.index();
+      appliedTerm = entry.term();
     }
     catchUp();
   }

@@ -85,13 +85,12 @@ final class Sequencer {
     tick();
   }
 
+  /** Leaves every decision in the log, where it may or may not be committed. */
   void stop() {
+    flush();
     stopped = true;
     Failure deposed = Failure.unreachable("the store's sequencer changed");
     unconfirmed.forEach(entry -> entry.confirmed().completeExceptionally(deposed));
-    if (batchConfirmed != null) {
-      batchConfirmed.completeExceptionally(deposed);
-    }
   }
 
   /** Whether its ledger is known to hold every confirmed commit. */

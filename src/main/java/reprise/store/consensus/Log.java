@@ -4,18 +4,19 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
+import reprise.runtime.Disk;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Halt;
@@ -28,7 +29,7 @@ public final class Log {
   static final String FOLDER = "log";
 
   private static final String TRASH = "trash";
-  private static final Duration TRASH_PAUSE = Duration.ofMillis(20);
+
   private static final int READ_BYTES = 1 << 20;
 
   private final Env env;
@@ -47,7 +48,7 @@ public final class Log {
 
   private CompletableFuture<Done> syncing = Futures.done();
   private @Nullable CompletableFuture<Done> nextSync;
-  private boolean emptyingTrash;
+  private CompletableFuture<Done> trashEmptied = Futures.done();
 
   /** When a new file begins, and how much of the synced tail stays in memory. */
   public record Sizes(int segmentBytes, int cacheBytes) {}
@@ -61,6 +62,7 @@ public final class Log {
 
   /** Reads the files, and drops everything from the first torn or damaged entry on. */
   CompletableFuture<Done> open() {
+    env.disk().list(TRASH).forEach(item -> deleteLater(TRASH + "/" + item));
     var found = new ArrayList<Segment>();
     for (String folder : env.disk().list(FOLDER)) {
       for (String file : env.disk().list(FOLDER + "/" + folder)) {
@@ -76,7 +78,6 @@ public final class Log {
               }
               // What a killed process left in the page cache is not durable yet.
               dirty.addAll(segments.values());
-              emptyTrash();
               return sync();
             });
   }
@@ -133,7 +134,7 @@ public final class Log {
   }
 
   /** Known from the entry before the first, to the last. */
-  long termAt(long index) {
+  public long termAt(long index) {
     return segments.isEmpty() ? 0 : segmentOf(Math.max(index, firstIndex)).termAt(index);
   }
 
@@ -284,32 +285,28 @@ public final class Log {
         segment.first == segment.origin
             ? Segment.folder(segment.origin)
             : Segment.name(segment.origin, segment.first);
+    String discarded = TRASH + "/" + Long.toHexString(env.random().nextLong());
     onDisk(
         () -> {
-          env.disk().rename(name, TRASH + "/" + Long.toHexString(env.random().nextLong()));
+          env.disk().rename(name, discarded);
           return Done.DONE;
         });
-    emptyTrash();
+    deleteLater(discarded);
   }
 
-  /** Deleting a large file blocks, so it takes one at a time. */
-  private void emptyTrash() {
-    if (emptyingTrash) {
-      return;
-    }
-    emptyingTrash = true;
-    env.schedule(
-        TRASH_PAUSE,
+  /** Deleting large files takes too long for the loop. */
+  private void deleteLater(String name) {
+    Disk disk = env.disk();
+    Callable<Done> delete =
         () -> {
-          emptyingTrash = false;
-          List<String> items = env.disk().list(TRASH);
-          if (!items.isEmpty()) {
-            String item = TRASH + "/" + items.getFirst();
-            List<String> inside = env.disk().list(item);
-            env.disk().delete(inside.isEmpty() ? item : item + "/" + inside.getFirst());
-            emptyTrash();
-          }
-        });
+          disk.delete(name);
+          return Done.DONE;
+        };
+    trashEmptied =
+        trashEmptied.thenCompose(
+            _ ->
+                Halt.onError(
+                    env, "cannot delete an old part of the store's log", env.offload(delete)));
   }
 
   private Segment segmentOf(long index) {

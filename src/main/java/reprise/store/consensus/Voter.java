@@ -117,6 +117,18 @@ public final class Voter {
     return Math.min(commitIndex, log.lastIndex());
   }
 
+  /** A few words for an operator. */
+  public String standing() {
+    if (uninformedBy > 0) {
+      return "waiting to hear from both other voters";
+    } else if (leader != null) {
+      return "taking over";
+    } else if (!promised()) {
+      return "no sequencer";
+    }
+    return trusted ? "follower" : "catching up";
+  }
+
   private void askTerm(Peer peer) {
     Futures.detach(
         env,

@@ -5,7 +5,10 @@ import java.util.concurrent.CompletableFuture;
 import reprise.model.Done;
 import reprise.model.TableDigests;
 
-/** What capture and replay ask of the store beyond transactions. Every call may be repeated. */
+/**
+ * What capture and replay ask of the store beyond transactions. Every call may be repeated. A
+ * window's snapshots are unpinned, never released.
+ */
 public interface StoreAdmin {
   /** Tells this store from every other, for its whole life. */
   CompletableFuture<String> identity();

@@ -1,0 +1,249 @@
+package reprise.store.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static reprise.store.kv.Model.key;
+import static reprise.store.kv.Model.put;
+import static reprise.store.kv.Model.text;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+import reprise.runtime.Env;
+import reprise.sim.Machine;
+import reprise.sim.SimDisk;
+import reprise.sim.Simulation;
+import reprise.store.kv.CommitResult;
+import reprise.store.kv.Model;
+import reprise.store.kv.Row;
+import reprise.store.kv.Snapshot;
+import reprise.store.kv.Ticket;
+
+/** Sequences of faults that random ones seldom make, and how long recovery may take. */
+@ParameterizedClass
+@ValueSource(longs = {1, 2, 3, 4})
+class StoreScenariosTest {
+  private final SimStore store;
+  private final Simulation sim;
+  private final Env env;
+  private final StoreClient client;
+
+  StoreScenariosTest(long seed) {
+    store = new SimStore(seed);
+    sim = store.sim;
+    env = sim.client("gateway");
+    client = store.client(env, "gateway");
+  }
+
+  @BeforeEach
+  void commitOneRow() {
+    sim.await(write(client, 1, "first"));
+    store.awaitHealthy();
+  }
+
+  @Test
+  void aDeposedSequencerHandsOutNoOldSnapshot() {
+    StoreClient stranded = store.client(sim.client("stranded"), "stranded");
+    sim.await(stranded.identity());
+    Machine old = store.sequencer();
+    old.pause();
+    sim.network().partition(List.of(old, sim.machine("stranded")), others(old));
+    long latest = sim.await(write(client, 1, "second")).timestamp();
+    CompletableFuture<Snapshot> asked = stranded.snapshot(null);
+    old.resume();
+    sim.runFor(Duration.ofSeconds(3));
+    sim.healAll();
+    assertThat(sim.await(asked).timestamp()).isEqualTo(latest);
+  }
+
+  @Test
+  void aVoterThatForgotAnElectionDoesNotHelpTheOldSequencer() {
+    StoreClient stranded = store.client(sim.client("stranded"), "stranded");
+    Snapshot before = sim.await(stranded.snapshot(null));
+    Machine old = store.sequencer();
+    Machine forgetful = others(old).getFirst();
+    SimDisk.Image earlier = forgetful.disk().save();
+    old.pause();
+    sim.network().isolate(old);
+    sim.await(write(client, 1, "second"));
+    forgetful.disk().putBack(earlier);
+    sim.network().heal();
+    sim.network().isolate(others(old).get(1));
+    forgetful.start();
+    old.resume();
+    CompletableFuture<CommitResult> rival = stranded.commit(before, put("t", 1, "rival"), null);
+    sim.runFor(Duration.ofSeconds(3));
+    assertThat(rival).isNotDone();
+    sim.healAll();
+    assertThat(sim.await(rival).committed()).isFalse();
+    assertThat(read(1)).isEqualTo(text("second"));
+  }
+
+  @Test
+  void aSequencerThatReturnsHasForgottenItsDroppedDecisions() {
+    StoreClient stranded = store.client(sim.client("stranded"), "stranded");
+    Snapshot before = sim.await(stranded.snapshot(null));
+    Machine old = store.sequencer();
+    sim.network().partition(List.of(old, sim.machine("stranded")), others(old));
+    sim.network().partition(List.of(old), List.of(sim.machine("gateway")));
+    stranded.commit(before, put("t", 2, "never confirmed"), null);
+    sim.runFor(Duration.ofMillis(100));
+    sim.machine("stranded").kill();
+    Snapshot rival = sim.await(client.snapshot(null));
+    sim.await(write(client, 1, "second"));
+    sim.network().heal();
+    while (!old.equals(store.sequencer())) {
+      sim.runFor(Duration.ofSeconds(1));
+      Machine current = store.sequencer();
+      current.pause();
+      sim.runFor(Duration.ofSeconds(2));
+      current.resume();
+      sim.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(sim.await(client.commit(rival, put("t", 1, "x"), null)).committed()).isFalse();
+    assertThat(sim.await(client.commit(rival, put("t", 2, "x"), null)).committed()).isTrue();
+  }
+
+  @Test
+  void twoVotersThatMayBothLackACommitWaitForTheThird() {
+    Machine holder = store.sequencer();
+    Machine rolledBack = others(holder).getFirst();
+    Machine behind = others(holder).get(1);
+    SimDisk.Image earlier = rolledBack.disk().save();
+    sim.network().isolate(behind);
+    sim.await(write(client, 1, "second"));
+    holder.kill();
+    rolledBack.disk().putBack(earlier);
+    rolledBack.start();
+    sim.network().heal();
+    sim.runFor(Duration.ofSeconds(10));
+    assertThat(store.sequencer()).isNull();
+    holder.start();
+    assertThat(read(1)).isEqualTo(text("second"));
+  }
+
+  @Test
+  void aPausedSequencerIsReplacedWithinTwoSeconds() {
+    store.sequencer().pause();
+    assertThat(sim.await(write(client, 1, "second"), Duration.ofSeconds(2)).committed()).isTrue();
+  }
+
+  @Test
+  void aPausedShardStallsReadsOnceAndBriefly() {
+    Snapshot snapshot = sim.await(client.snapshot(null));
+    others(store.sequencer()).getFirst().pause();
+    sim.await(client.scan(snapshot, "t", key(0), null, 10), Duration.ofMillis(200));
+    sim.runFor(Duration.ofSeconds(2));
+    assertThat(sim.await(client.scan(snapshot, "t", key(0), null, 10), Duration.ofMillis(20)))
+        .hasSize(1);
+  }
+
+  @Test
+  void theLogStaysShortAndNodesRebuildFromWhatIsLeft() {
+    for (int i = 0; i < 3000; i++) {
+      sim.await(write(client, i % 10, "%100d".formatted(i)));
+      sim.runFor(Duration.ofMillis(5));
+    }
+    sim.runFor(Duration.ofSeconds(20));
+    for (Machine voter : store.voters) {
+      assertThat(voter.metric("store_log_start")).isGreaterThan(2000);
+      assertThat(voter.disk().files()).hasSizeLessThan(5);
+    }
+    store.machines.forEach(Machine::losePower);
+    store.voters.getFirst().disk().wipe();
+    sim.healAll();
+    assertThat(read(9)).isEqualTo(text("%100d".formatted(2999)));
+  }
+
+  @Test
+  void aSequencerThatFindsDamageInItsLogGetsTheEntryAgain() {
+    for (int i = 0; i < 100; i++) {
+      sim.await(write(client, i, "%100d".formatted(i)));
+    }
+    Machine damaged = store.sequencer();
+    damaged.disk().flipByte(damaged.disk().files().getFirst(), 500);
+    others(damaged).getFirst().restart();
+    sim.runUntil(() -> !SimStore.shows(damaged, "store_trusted"), Duration.ofSeconds(5));
+    store.awaitHealthy();
+    assertThat(read(3)).isEqualTo(text("%100d".formatted(3)));
+  }
+
+  @Test
+  void onlyAGatewayThatStaysInTouchKeepsItsSnapshot() {
+    StoreClient silent = store.client(sim.client("silent"), "silent");
+    Snapshot lost = sim.await(silent.snapshot(null));
+    sim.await(write(client, 1, "second"));
+    Snapshot kept = sim.await(client.snapshot(null));
+    sim.await(write(client, 1, "third"));
+    sim.machine("silent").pause();
+    sim.runFor(SimStore.CLIENT_TIMEOUT.multipliedBy(3));
+    sim.healAll();
+    assertThatThrownBy(() -> sim.await(silent.get(lost, "t", List.of(key(1)))))
+        .hasMessageContaining("too old");
+    assertThat(sim.await(client.get(kept, "t", List.of(key(1))))).containsExactly(text("second"));
+  }
+
+  @Test
+  void theRosterHoldsJustTheGatewaysThatWereTold() {
+    StoreClient command = store.client(env, "");
+    sim.await(store.client(env, "idle").snapshot(null));
+    sim.await(command.openWindow("w"));
+    assertThat(sim.await(command.snapshot(null)).window()).isNull();
+    assertThat(sim.await(client.snapshot(null)).window().folder()).isEqualTo("w");
+    store.machines.forEach(Machine::losePower);
+    sim.healAll();
+    assertThat(sim.await(command.closeWindow("w")).roster()).containsExactly("gateway");
+  }
+
+  @Test
+  void aLongScanMergesThePartitionsInOrder() {
+    List<Row> rows =
+        LongStream.range(0, 12_000).mapToObj(i -> new Row(key(i), new byte[300])).toList();
+    sim.await(client.load("big", rows));
+    Snapshot snapshot = sim.await(client.snapshot(null));
+    assertThat(Model.show(sim.await(client.scan(snapshot, "big", key(5), null, 11_000))))
+        .isEqualTo(Model.show(rows.subList(5, 11_005)));
+  }
+
+  @Test
+  void aPlantedSlowdownDelaysOneTableByItsShare() {
+    long attempt = sim.await(client.beginAttempt("run", true, "slow:slowed:50"));
+    var nanos = new long[2];
+    for (int position = 0; position < 4000; position++) {
+      String table = position % 2 == 0 ? "t" : "slowed";
+      long start = env.nanoTime();
+      sim.await(
+          client
+              .snapshot(new Ticket(attempt, position))
+              .thenCompose(snapshot -> client.get(snapshot, table, List.of(key(1)))));
+      nanos[position % 2] += env.nanoTime() - start;
+    }
+    assertThat((double) nanos[1] / nanos[0]).isBetween(1.35, 1.65);
+  }
+
+  private List<Machine> others(Machine than) {
+    var others = new ArrayList<>(store.machines);
+    others.remove(than);
+    return others;
+  }
+
+  private static CompletableFuture<CommitResult> write(StoreClient by, long key, String value) {
+    return by.snapshot(null)
+        .thenCompose(
+            snapshot ->
+                by.commit(snapshot, put("t", key, value), null)
+                    .whenComplete((_, _) -> by.release(snapshot)));
+  }
+
+  private byte[] read(long key) {
+    return sim.await(
+            client.snapshot(null).thenCompose(it -> client.get(it, "t", List.of(key(key)))))
+        .getFirst();
+  }
+}
