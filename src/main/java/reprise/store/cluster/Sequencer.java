@@ -61,7 +61,7 @@ final class Sequencer {
   private long confirmed;
 
   private long lastOrigin;
-  private int ticksToCheckpoint;
+  private long ticksToCheckpoint;
   private boolean checkpointing;
   private boolean stopped;
 
@@ -77,7 +77,10 @@ final class Sequencer {
     this.shards = shards;
     this.tuning = tuning;
     this.batchTimestamp = ledger.timestamp();
-    this.holds = new Holds(tuning.clientTimeout().dividedBy(TICK));
+    long ticksToExpire = tuning.clientTimeout().dividedBy(TICK);
+    this.holds = new Holds(ticksToExpire);
+    // Nothing is collected at first, and the ledger is slow to write out until then.
+    this.ticksToCheckpoint = ticksToExpire + 2;
   }
 
   void start() {

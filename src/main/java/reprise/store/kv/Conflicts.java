@@ -4,8 +4,10 @@ import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
 import reprise.model.Hashes;
@@ -18,13 +20,23 @@ import reprise.store.kv.WriteSet.TableWrites;
  * never reports a conflict that is not one.
  */
 final class Conflicts {
-  /** Each row's last commit, oldest first. */
-  private final Object2LongLinkedOpenHashMap<RowId> rows = new Object2LongLinkedOpenHashMap<>();
+  private static final int STRIPES = 256;
+  private static final int FORGOTTEN_PER_WRITE = 2;
+  private static final int FORGOTTEN_PER_STRIPE = 32;
+
+  /**
+   * Each row's last commit, oldest first. They are split and forgotten bit by bit, because growing
+   * or emptying one map of millions stalls the sequencer.
+   */
+  private final List<Object2LongLinkedOpenHashMap<RowId>> stripes =
+      Stream.generate(Object2LongLinkedOpenHashMap<RowId>::new).limit(STRIPES).toList();
 
   private final Map<String, Table> tables = new HashMap<>();
 
   /** Each transaction's commit, oldest first. */
   private final Long2LongLinkedOpenHashMap transactions = new Long2LongLinkedOpenHashMap();
+
+  private long needlessUpTo;
 
   private static final class Table {
     final String name;
@@ -65,7 +77,8 @@ final class Conflicts {
         return true;
       }
       for (Change change : writes.changes()) {
-        if (rows.getLong(new RowId(table.name, change.key())) > snapshot) {
+        var row = new RowId(table.name, change.key());
+        if (stripe(row).getLong(row) > snapshot) {
           return true;
         }
       }
@@ -90,7 +103,9 @@ final class Conflicts {
       Table table = table(writes.table());
       table.lastWrite = commit.timestamp();
       for (Change change : writes.changes()) {
-        rows.putAndMoveToLast(new RowId(table.name, change.key()), commit.timestamp());
+        var row = new RowId(table.name, change.key());
+        stripe(row).putAndMoveToLast(row, commit.timestamp());
+        forgetOldest(stripe(row), FORGOTTEN_PER_WRITE);
       }
     }
   }
@@ -103,13 +118,20 @@ final class Conflicts {
 
   /** Forgets the commits that a snapshot sees. */
   void forgetUpTo(long snapshot) {
-    while (!rows.isEmpty() && rows.getLong(rows.firstKey()) <= snapshot) {
-      rows.removeFirstLong();
-    }
+    needlessUpTo = snapshot;
+    stripes.forEach(rows -> forgetOldest(rows, FORGOTTEN_PER_STRIPE));
     while (!transactions.isEmpty() && transactions.get(transactions.firstLongKey()) <= snapshot) {
       transactions.removeFirstLong();
     }
     tables.values().removeIf(table -> table.lastWrite <= snapshot);
+  }
+
+  private void forgetOldest(Object2LongLinkedOpenHashMap<RowId> rows, int most) {
+    for (int i = 0;
+        i < most && !rows.isEmpty() && rows.getLong(rows.firstKey()) <= needlessUpTo;
+        i++) {
+      rows.removeFirstLong();
+    }
   }
 
   void write(ByteWriter out) {
@@ -117,9 +139,11 @@ final class Conflicts {
     for (Table table : new TreeMap<>(tables).values()) {
       out.string(table.name).varint(table.lastWrite).varint(table.lastExclusive);
     }
-    out.varint(rows.size());
-    for (var row : rows.object2LongEntrySet()) {
-      out.string(row.getKey().table()).bytes(row.getKey().key()).varint(row.getLongValue());
+    out.varint(stripes.stream().mapToInt(Map::size).sum());
+    for (var rows : stripes) {
+      for (var row : rows.object2LongEntrySet()) {
+        out.string(row.getKey().table()).bytes(row.getKey().key()).varint(row.getLongValue());
+      }
     }
     out.varint(transactions.size());
     for (var transaction : transactions.long2LongEntrySet()) {
@@ -135,12 +159,17 @@ final class Conflicts {
       table.lastExclusive = in.varint();
     }
     for (int left = in.count(); left > 0; left--) {
-      conflicts.rows.put(new RowId(conflicts.table(in.string()).name, in.bytes()), in.varint());
+      var row = new RowId(conflicts.table(in.string()).name, in.bytes());
+      conflicts.stripe(row).put(row, in.varint());
     }
     for (int left = in.count(); left > 0; left--) {
       conflicts.transactions.put(in.int64(), in.varint());
     }
     return conflicts;
+  }
+
+  private Object2LongLinkedOpenHashMap<RowId> stripe(RowId row) {
+    return stripes.get((row.hash() >>> 16) % STRIPES);
   }
 
   private Table table(String name) {
