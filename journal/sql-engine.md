@@ -76,6 +76,7 @@ errors, the test counts that and goes on: 127 of 810,000 statements. The chosen 
 
 After the fixes above but the one for nested signs, 4,000 seeds (810,000 statements) differed ten times. Nine were that fault.
 In the other, seed 3368, PostgreSQL overflowed in an operand of AND that the store did not need, and that difference remains.
+With the nested signs fixed, 2,500 new seeds (507,000 statements) did not differ.
 
 A nesting test overflowed the stack with 120 parentheses, each around a chain of 120 additions. The parser's limit saw
 only one of the two at a time, so the binder now limits the depth of the tree itself.
