@@ -6,6 +6,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import reprise.cli.ClusterCommand.Context;
 import reprise.host.deploy.Deployment;
 import reprise.host.deploy.NodeProcesses;
@@ -19,11 +21,13 @@ import reprise.runtime.RpcClient;
 
 /** Starts this machine's nodes that are not running, and waits until they all serve. */
 final class Startup {
+  private static final Logger LOG = LoggerFactory.getLogger(Startup.class);
+
   /** A store node may have a long log to read before it listens. */
   private static final Duration PATIENCE = Duration.ofMinutes(10);
 
-  /** For a node that was running already, and may be paused. */
-  private static final Duration OLD_PROCESS_PATIENCE = Duration.ofMinutes(1);
+  /** A node that had a process already may be dying, or be paused for any length of time. */
+  private static final Duration OLD_PROCESS_PATIENCE = Duration.ofSeconds(10);
 
   private static final Duration CALL_PATIENCE = Duration.ofSeconds(1);
   private static final Duration INTERVAL = Duration.ofMillis(50);
@@ -99,7 +103,12 @@ final class Startup {
       if (launched == null && processes.pid(node).isEmpty()) {
         launched = processes.launch(NodeMain.class, entry, jvmFlags);
       }
-      requireHope();
+      if (launched != null) {
+        requireHope(launched);
+      } else if (hasWaited(OLD_PROCESS_PATIENCE)) {
+        LOG.warn("{} has a process, but does not answer", node.name());
+        return completedFuture(false);
+      }
       return client
           .call(NodeStatus.METHOD, Done.DONE, CALL_PATIENCE)
           .handle((_, error) -> error == null)
@@ -110,24 +119,23 @@ final class Startup {
                       : Futures.sleep(context.env(), INTERVAL).thenApply(_ -> true));
     }
 
-    private void requireHope() {
+    private void requireHope(Process process) {
       String log = " (log: " + processes.folder().logFile(node) + ")";
-      if (launched != null && !launched.isAlive()) {
-        boolean misused = launched.exitValue() == Failure.Kind.BAD_INPUT.exitCode;
+      if (!process.isAlive()) {
+        boolean misused = process.exitValue() == Failure.Kind.BAD_INPUT.exitCode;
         String why = processes.lastWords(node).replaceFirst("^reprise: ", "");
         throw new Failure(
             misused ? Failure.Kind.BAD_INPUT : Failure.Kind.FAILED,
             node.name() + " did not start: " + why + log);
       }
-      Duration patience = launched == null ? OLD_PROCESS_PATIENCE : PATIENCE;
-      if (context.env().nanoTime() - start > patience.toNanos()) {
+      if (hasWaited(PATIENCE)) {
         throw Failure.failed(
-            node.name()
-                + " has a process but no answer after "
-                + patience.toSeconds()
-                + " s"
-                + log);
+            node.name() + " does not serve after " + PATIENCE.toSeconds() + " s" + log);
       }
+    }
+
+    private boolean hasWaited(Duration time) {
+      return context.env().nanoTime() - start > time.toNanos();
     }
   }
 }

@@ -53,7 +53,9 @@ class NodesIT {
       drainWaitsForTheLastSession(cluster);
 
       cluster.pause("agent-2");
-      assertThat(state(cluster, "agent-2")).isEqualTo("unresponsive");
+      Map<String, JsonNode> repaired = nodes(cluster.json("up"));
+      assertThat(repaired.get("production-gateway-1").get("state").asString()).isEqualTo("running");
+      assertThat(repaired.get("agent-2").get("state").asString()).isEqualTo("unresponsive");
       cluster.run("down").expect(0);
       assertThat(nodes(cluster.json("status")).values()).allMatch(node -> node.get("pid").isNull());
       assertThat(cluster.run("runs").expect(4).err()).contains("is not running");

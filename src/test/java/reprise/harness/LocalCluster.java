@@ -141,7 +141,7 @@ public final class LocalCluster implements AutoCloseable {
     PrivateFiles.delete(dir(name));
   }
 
-  /** Starts every node that is not running, and waits until all serve: none may be paused. */
+  /** Starts every node that is not running, and waits until they serve. A paused one costs 10 s. */
   public void restartStopped() {
     run("up").expect(0);
   }
