@@ -1,6 +1,7 @@
 package reprise.vault;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -41,6 +42,7 @@ final class BlobStore {
   private static final int MAX_FILE_NAME = 250;
   private static final long MAX_WRITING_BYTES = 256 << 20;
   private static final Duration REST_AFTER_DISK_ERROR = Duration.ofSeconds(1);
+  private static final int DOUBTFUL_READS = 16;
   private static final byte[] NOTHING = new byte[0];
 
   /** {@code bytes} is empty unless the holding is good. */
@@ -109,8 +111,11 @@ final class BlobStore {
     if (deleted.contains(name.folder())) {
       return failedFuture(Protocol.deleted(name.folder()));
     }
-    long hash = Hashes.of(bytes);
     Folder.Entry entry = entry(name);
+    if (entry != null && entry.doubtful) {
+      return dispelDoubt(name).thenCompose(_ -> put(name, bytes, durable));
+    }
+    long hash = Hashes.of(bytes);
     Place held = entry == null ? null : entry.place;
     Writing earlier = writing.get(name);
     if ((held != null && held.hash() != hash) || (earlier != null && earlier.hash != hash)) {
@@ -184,6 +189,7 @@ final class BlobStore {
             bytes -> {
               if (bytes.isPresent()) {
                 readBytes += place.length();
+                requireNonNull(entry).doubtful = false;
                 return completedFuture(new Read(Holding.GOOD, bytes.get()));
               }
               lose(name, place);
@@ -264,9 +270,20 @@ final class BlobStore {
     return deleted.contains(folder);
   }
 
-  List<String> keys(String folder, String prefix) {
+  /** Reads doubtful copies first, so that a torn one is not listed. */
+  CompletableFuture<List<String>> keys(String folder, String prefix) {
     Folder found = folders.get(folder);
-    return found == null ? List.of() : found.keys(prefix);
+    if (found == null) {
+      return completedFuture(List.of());
+    }
+    return Futures.forEach(
+            found.doubtfulKeys(prefix), DOUBTFUL_READS, key -> dispelDoubt(new Name(folder, key)))
+        .thenApply(_ -> found.keys(prefix));
+  }
+
+  private CompletableFuture<?> dispelDoubt(Name name) {
+    Folder.Entry entry = entry(name);
+    return entry != null && entry.doubtful ? read(name) : Futures.done();
   }
 
   List<String> folders(String prefix) {

@@ -1,5 +1,6 @@
 package reprise.vault;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.ArrayList;
@@ -33,6 +34,9 @@ final class Folder {
     @Nullable Place place;
 
     boolean durable;
+
+    /** Never synced, and not read since a restart, so a power loss may have torn it. */
+    boolean doubtful;
 
     /** Whether the disk has an index record of it as durable, even if the copy has gone bad. */
     private boolean indexed;
@@ -71,6 +75,8 @@ final class Folder {
         .load(
             (key, place) -> {
               add(key, place);
+              Entry entry = requireNonNull(entries.get(key));
+              entry.doubtful = !entry.durable;
               if (!place.withinFile()) {
                 lose(key, place);
               }
@@ -96,6 +102,14 @@ final class Folder {
   List<String> keys(String prefix) {
     return entries.tailMap(prefix).keySet().stream()
         .takeWhile(key -> key.startsWith(prefix))
+        .toList();
+  }
+
+  List<String> doubtfulKeys(String prefix) {
+    return entries.tailMap(prefix).entrySet().stream()
+        .takeWhile(entry -> entry.getKey().startsWith(prefix))
+        .filter(entry -> entry.getValue().doubtful)
+        .map(Map.Entry::getKey)
         .toList();
   }
 
@@ -125,6 +139,7 @@ final class Folder {
 
   void add(String key, Place place) {
     Entry entry = entries.computeIfAbsent(key, _ -> new Entry());
+    entry.doubtful = false;
     if (place.segment().durable) {
       indexed += entry.indexed ? 0 : 1;
       entry.indexed = true;
@@ -140,6 +155,7 @@ final class Folder {
     Entry entry = entries.computeIfAbsent(key, _ -> new Entry());
     if (!entry.durable) {
       entry.durable = true;
+      entry.doubtful = false;
       entry.place = null;
     }
   }

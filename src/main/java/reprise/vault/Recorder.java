@@ -53,7 +53,7 @@ public final class Recorder {
         .on(Protocol.PUT, recorder::put)
         .answer(Protocol.DELETE, recorder::delete)
         .on(Protocol.GET, recorder::get)
-        .answer(Protocol.KEYS, recorder::keys)
+        .on(Protocol.KEYS, recorder::keys)
         .answer(Protocol.FOLDERS, recorder::folders)
         .on(Protocol.CHECK, recorder::check)
         .answer(Protocol.CHANGES, recorder::changes)
@@ -101,12 +101,14 @@ public final class Recorder {
         .thenApply(read -> new Protocol.Copy(current, read.holding(), read.bytes()));
   }
 
-  private Listing keys(Name prefix) {
+  private CompletableFuture<Listing> keys(Name prefix) {
     String folder = prefix.folder();
-    return new Listing(
-        standing.isCurrent(),
-        store.keys(folder, prefix.key()),
-        store.isDeleted(folder) ? List.of(folder) : List.of());
+    boolean current = standing.isCurrent();
+    return store
+        .keys(folder, prefix.key())
+        .thenApply(
+            keys ->
+                new Listing(current, keys, store.isDeleted(folder) ? List.of(folder) : List.of()));
   }
 
   private Listing folders(String prefix) {

@@ -90,6 +90,23 @@ class VaultTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aTornRecomputableBlobIsNotListedAndCanBeWrittenAgain(boolean listFirst) {
+    Map<String, byte[]> blobs = Map.of("torn", BLOB, "whole", blob(1, 100));
+    sim.await(client.putRecomputable("plan", blobs));
+    int home = new Protocol.Name("plan", "torn").home();
+    vault.damage(home, BLOB);
+    vault.damage((home + 1) % 3, BLOB);
+    vault.recorders.forEach(Machine::restart);
+    vault.settle();
+    if (listFirst) {
+      assertThat(sim.await(client.keys("plan", ""))).containsExactly("whole");
+    }
+    sim.await(client.putRecomputable("plan", blobs));
+    assertThat(sim.await(client.get("plan", "torn"))).hasValue(BLOB);
+  }
+
   @Test
   void aPausedRecorderIsSentOnlySoMuch() {
     vault.recorder(2).pause();
