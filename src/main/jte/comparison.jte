@@ -2,8 +2,8 @@
 @import reprise.report.*
 @param Comparison comparison
 @template.page(title = "Reprise: " + comparison.b().run() + " against " + comparison.a().run(), body = @`
-<header class="${comparison.compared() == 0 ? "inconclusive" : comparison.slower().isEmpty() ? "consistent" : "regressions"}">
-  <h1>${comparison.compared() == 0 ? "inconclusive" : comparison.slower().isEmpty() ? "no slower" : "slower"}</h1>
+<header class="${Words.lower(comparison.verdict(0))}">
+  <h1>${switch (comparison.verdict(0)) { case REGRESSIONS -> "slower"; case CONSISTENT -> "no slower"; default -> "inconclusive"; }}</h1>
   <p>Run <b>${comparison.b().run()}</b> (B) against run <b>${comparison.a().run()}</b> (A): ${comparison.headline()}</p>
   <p class="note">${comparison.overall()}</p>
 </header>

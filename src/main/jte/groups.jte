@@ -2,12 +2,16 @@
 @import reprise.report.*
 @param List<Report.Group> groups
 @param boolean openFirst
-@for(Report.Group group : HtmlPage.first(groups))
-  <details open="${openFirst && group == groups.getFirst()}">
-    <summary><b>${Words.count(group.count())}</b><code>${Words.label(group.statement(), 200)}</code></summary>
-    @for(Mismatch example : group.examples())
-      @template.mismatch(example)
-    @endfor
-  </details>
+!{List<Report.Group> shown = HtmlPage.first(groups); int unfolded = Math.min(shown.size(), 6);}
+@for(Report.Group group : shown.subList(0, unfolded))
+  @template.group(group = group, open = openFirst && group == shown.getFirst())
 @endfor
-@template.more(groups.size())
+@if(unfolded < shown.size())
+  <details class="rest">
+    <summary>${Words.count(groups.size() - unfolded, "more statement", "more statements")}</summary>
+    @for(Report.Group group : shown.subList(unfolded, shown.size()))
+      @template.group(group, false)
+    @endfor
+    @template.more(groups.size())
+  </details>
+@endif

@@ -26,7 +26,7 @@
   ${Words.count(report.takeovers(), "takeover", "takeovers")}, ${Words.count(report.attempts(), "attempt", "attempts")}.
 </p>
 @if(!report.firstCauses().isEmpty())
-  <h2>First causes <span>${Words.count(Report.Group.total(report.firstCauses()))} that no earlier mismatch explains</span></h2>
+  <h2>First causes <span>${Words.count(Report.Group.total(report.firstCauses()))} that no earlier mismatch explains, earliest first</span></h2>
   @template.groups(report.firstCauses(), true)
   <p class="note">These are examples. <code>reprise mismatches ${report.run()}</code> prints every one, and <code>reprise explain ${report.run()} REQUEST</code> prints one in full.</p>
 @endif

@@ -1,5 +1,6 @@
 package reprise.cli;
 
+import java.io.PrintWriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -8,10 +9,8 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import reprise.model.Failure;
 import reprise.model.Json;
-import reprise.report.Comparison;
 import reprise.report.Reports;
 import reprise.report.TerminalText;
-import reprise.run.RunResult.Verdict;
 import reprise.vault.Vaults;
 import tools.jackson.core.json.JsonWriteFeature;
 import tools.jackson.databind.ObjectWriter;
@@ -44,6 +43,10 @@ final class ReportCommands {
 
   @Command(name = "mismatches", description = "Print every mismatch of a run, as JSON Lines.")
   static final class Mismatches extends ReadsRuns {
+    private static final int LINES_A_FLUSH = 1024;
+
+    private long printed;
+
     @Parameters(paramLabel = "RUN")
     String run;
 
@@ -52,9 +55,22 @@ final class ReportCommands {
       // Some terminals obey control characters beyond ASCII, which JSON lets through.
       ObjectWriter json = Json.MAPPER.writer().with(JsonWriteFeature.ESCAPE_NON_ASCII);
       return reports(context)
-          .mismatches(
-              run, !noValues, line -> context.out().print(json.writeValueAsString(line) + "\n"))
+          .mismatches(run, !noValues, line -> print(context.out(), json.writeValueAsString(line)))
+          .thenRun(() -> flush(context.out()))
           .thenApply(_ -> Reply.STREAMED);
+    }
+
+    private void print(PrintWriter out, String line) {
+      out.print(line + "\n");
+      if (++printed % LINES_A_FLUSH == 0) {
+        flush(out);
+      }
+    }
+
+    private static void flush(PrintWriter out) {
+      if (out.checkError()) {
+        throw Failure.failed("the list is incomplete: standard output is closed or full");
+      }
     }
   }
 
@@ -107,7 +123,7 @@ final class ReportCommands {
         description =
             "The largest change, shared by all statements, to put down to a busy machine."
                 + " Default: ${DEFAULT-VALUE}.")
-    double noise = 50;
+    double noise = 100;
 
     @Override
     CompletableFuture<Reply> run(Context context) {
@@ -116,17 +132,11 @@ final class ReportCommands {
       }
       return reports(context)
           .compare(runA, runB, noise, !noValues)
-          .thenApply(written -> reply(verdict(written.content()).exitCode, written));
-    }
-
-    private Verdict verdict(Comparison comparison) {
-      if (threshold == null) {
-        return Verdict.CONSISTENT;
-      }
-      if (comparison.compared() == 0) {
-        return Verdict.INCONCLUSIVE;
-      }
-      return comparison.slowerThan(threshold) ? Verdict.REGRESSIONS : Verdict.CONSISTENT;
+          .thenApply(
+              written ->
+                  reply(
+                      threshold == null ? 0 : written.content().verdict(threshold).exitCode,
+                      written));
     }
   }
 }

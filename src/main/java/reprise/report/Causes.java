@@ -3,6 +3,7 @@ package reprise.report;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.util.List;
 import reprise.model.Hashes;
+import reprise.model.Request;
 import reprise.model.Touch;
 import reprise.plan.Trace;
 
@@ -28,7 +29,9 @@ final class Causes {
   long add(Trace mismatch) {
     // Whole tables, and their definitions at the start of the line, are read by unrelated work.
     List<Touch> keyed =
-        mismatch.request().reads().stream().filter(read -> read.low() != Long.MIN_VALUE).toList();
+        dependencies(mismatch.request()).stream()
+            .filter(read -> read.low() != Long.MIN_VALUE)
+            .toList();
     boolean hasSource = !keyed.isEmpty() && !mismatch.fromBase();
     long cause = earlier(mismatch.id(), byTransaction.get(mismatch.transaction()));
     cause = earlier(cause, byTransaction.get(mismatch.sourceTransaction()));
@@ -45,6 +48,10 @@ final class Causes {
       remember(byKeys, id(Hashes.of(read.table()), read.low(), read.high()), cause);
     }
     return cause;
+  }
+
+  private static List<Touch> dependencies(Request request) {
+    return request.kind() == Request.Kind.COMMIT ? request.touches() : request.reads();
   }
 
   private long earlierOnKeys(long cause, Touch read) {

@@ -7,32 +7,45 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.DoubleStream;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import reprise.report.Comparison.Change;
 import reprise.run.Timings;
 
 /**
  * Finds the statements whose latency differs between two runs by more than noise. Noise has three
- * parts: a drift that all statements share, the scatter of statements around that drift, and each
- * statement's own sampling error. All arithmetic is on logarithms of latency.
+ * parts: a drift that statements share, their scatter around it, and each one's sampling error. All
+ * arithmetic is on logarithms of latency.
  */
 record Changes(double overallRatio, int compared, List<Change> slower, List<Change> faster) {
   private static final int MIN_REQUESTS = 50;
 
-  /** With fewer statements, a drift cannot be told from a change. */
-  private static final int MIN_PEERS = 3;
+  /** How far identical runs on a busy machine move a statement away from the drift. */
+  private static final double SCATTER = 0.12;
 
-  /** No smaller change is reported, however certain. */
-  private static final double MIN_CHANGE = Math.log(1.08);
+  /** The same for one that follows the drift only in part, or not at all. */
+  private static final double SCATTER_OF_UNLIKE = 0.3;
+
+  /** A statement this much faster than the median does another kind of work, such as no I/O. */
+  private static final double FAR_FASTER = Math.log(2.5);
+
+  private static final int ENOUGH_STATEMENTS = 10;
+  private static final double MAD_TO_SIGMA = 1.4826;
+  private static final double TRIVIAL = Math.log(10);
+  private static final Pattern COMMIT = Pattern.compile("(?i)\\s*(commit|end)\\b");
 
   /** The chance that sampling error alone flags any statement. */
   private static final double FALSE_ALARMS = 0.01;
 
-  /** Turns a median absolute deviation into a standard deviation. */
-  private static final double MAD_TO_SIGMA = 1.4826;
-
-  private record Pair(String statement, Histogram a, Histogram b, double shift, double error) {}
+  /** {@code level} is the lower of the two typical latencies. */
+  private record Pair(
+      String statement, Histogram a, Histogram b, double level, double shift, double error) {
+    boolean isUnlike(double medianLevel) {
+      return level < medianLevel - FAR_FASTER || COMMIT.matcher(statement).lookingAt();
+    }
+  }
 
   /** {@code noisePercent} is the largest drift that is put down to the machine. */
   static Changes between(
@@ -41,16 +54,23 @@ record Changes(double overallRatio, int compared, List<Change> slower, List<Chan
       double noisePercent,
       UnaryOperator<String> shapeText) {
     List<Pair> pairs = pairs(a, b);
-    double drift = median(pairs.stream().mapToDouble(Pair::shift));
-    boolean hasPeers = pairs.size() >= MIN_PEERS;
-    double allowed = hasPeers ? Math.log1p(noisePercent / 100) : 0;
-    double forgiven = Math.clamp(drift, -allowed, allowed);
-    double scatter = hasPeers ? scatter(pairs, drift) : 0;
+    double medianLevel = median(pairs.stream().mapToDouble(Pair::level).filter(it -> it > TRIVIAL));
+    List<Pair> reference =
+        bestMeasured(pairs.stream().filter(it -> !it.isUnlike(medianLevel)).toList());
+    double allowed = Math.log1p(noisePercent / 100);
     double sigmas = Math.sqrt(2 * Math.log(Math.max(1, pairs.size()) / FALSE_ALARMS));
+    double overall = median(reference.stream().mapToDouble(Pair::shift));
+    double scatter = Math.hypot(SCATTER, 1.5 * measuredScatter(reference, overall));
     var changes = new ArrayList<Change>();
     for (Pair pair : pairs) {
-      double change = pair.shift - forgiven;
-      if (Math.abs(change) > Math.max(MIN_CHANGE, sigmas * Math.hypot(pair.error, scatter))) {
+      Stream<Pair> others = reference.stream().filter(it -> !it.statement.equals(pair.statement));
+      double drift = Math.clamp(median(others.mapToDouble(Pair::shift)), -allowed, allowed);
+      boolean unlike = pair.isUnlike(medianLevel);
+      double change =
+          pair.shift
+              - (unlike ? Math.clamp(pair.shift, Math.min(0, drift), Math.max(0, drift)) : drift);
+      if (Math.abs(change)
+          > Math.hypot(unlike ? SCATTER_OF_UNLIKE : scatter, sigmas * pair.error)) {
         Speed.Latency before = Speed.Latency.of(pair.a);
         changes.add(
             new Change(
@@ -63,7 +83,7 @@ record Changes(double overallRatio, int compared, List<Change> slower, List<Chan
     }
     changes.sort(Comparator.comparingLong(change -> -Math.abs(change.lostMicros())));
     return new Changes(
-        Math.exp(drift),
+        Math.exp(overall),
         pairs.size(),
         changes.stream().filter(change -> change.ratio() > 1).toList(),
         changes.stream().filter(change -> change.ratio() < 1).toList());
@@ -85,6 +105,7 @@ record Changes(double overallRatio, int compared, List<Change> slower, List<Chan
                 shape.statement(),
                 before,
                 after,
+                Math.min(first.log, second.log),
                 second.log - first.log,
                 Math.hypot(first.error, second.error)));
       }
@@ -92,16 +113,21 @@ record Changes(double overallRatio, int compared, List<Change> slower, List<Chan
     return pairs;
   }
 
-  /** Taken from the better measured half of the statements, whose own error hides it least. */
-  private static double scatter(List<Pair> pairs, double drift) {
-    List<Pair> precise =
-        pairs.stream()
-            .sorted(Comparator.comparingDouble(Pair::error))
-            .limit(Math.max(10, pairs.size() / 2))
-            .toList();
+  private static List<Pair> bestMeasured(List<Pair> pairs) {
+    return pairs.stream()
+        .sorted(Comparator.comparingDouble(Pair::error))
+        .limit(Math.clamp(pairs.size() / 2, ENOUGH_STATEMENTS, 25))
+        .toList();
+  }
+
+  /** Beyond sampling error. Among few statements, a real change would be taken for scatter. */
+  private static double measuredScatter(List<Pair> reference, double drift) {
+    if (reference.size() < ENOUGH_STATEMENTS) {
+      return 0;
+    }
     double spread =
-        MAD_TO_SIGMA * median(precise.stream().mapToDouble(pair -> Math.abs(pair.shift - drift)));
-    double error = median(precise.stream().mapToDouble(Pair::error));
+        MAD_TO_SIGMA * median(reference.stream().mapToDouble(it -> Math.abs(it.shift - drift)));
+    double error = median(reference.stream().mapToDouble(Pair::error));
     return Math.sqrt(Math.max(0, spread * spread - error * error));
   }
 
@@ -113,8 +139,8 @@ record Changes(double overallRatio, int compared, List<Change> slower, List<Chan
 
   /** A trimmed mean of log latency, which pauses of a busy machine leave alone, and its error. */
   private record Typical(double log, double error) {
-    private static final double FROM = 0.1;
-    private static final double TO = 0.7;
+    private static final double FROM = 0.05;
+    private static final double TO = 0.5;
 
     static Typical of(Histogram micros) {
       double total = (double) micros.getTotalCount();

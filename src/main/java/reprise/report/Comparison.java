@@ -8,6 +8,7 @@ import reprise.run.RunResult.Verdict;
  *
  * @param version of this format
  * @param overallRatio that of the typical statement
+ * @param inDoubt true if all of B is slower by over half of what is allowed for a busy machine
  * @param compared the statement shapes that ran often enough in both runs to be judged
  * @param slower ranked by total time, as is {@code faster}
  */
@@ -16,6 +17,7 @@ public record Comparison(
     Side a,
     Side b,
     double overallRatio,
+    boolean inDoubt,
     int compared,
     List<Change> slower,
     List<Change> faster) {
@@ -57,12 +59,21 @@ public record Comparison(
     return "The typical statement's latency changed by "
         + Words.change(overallRatio)
         + "."
+        + (inDoubt
+            ? " That may be a busy machine, or real: run both again, or pass --noise 0."
+            : "")
         + (a.pace.equals(b.pace) ? "" : " The runs were paced differently, which changes latency.")
         + (a.capture.equals(b.capture) ? "" : " The runs replayed different captures.");
   }
 
-  /** Whether a statement is slower by more than this many percent. */
-  public boolean slowerThan(double percent) {
-    return slower.stream().anyMatch(change -> change.ratio > 1 + percent / 100);
+  /** Whether a statement is slower by more than this many percent, in a replay's terms. */
+  public Verdict verdict(double percent) {
+    double limit = 1 + percent / 100;
+    if (slower.stream().anyMatch(change -> change.ratio > limit)) {
+      return Verdict.REGRESSIONS;
+    }
+    return compared == 0 || (inDoubt && overallRatio > limit)
+        ? Verdict.INCONCLUSIVE
+        : Verdict.CONSISTENT;
   }
 }

@@ -54,6 +54,7 @@ record EndedRun(RunInfo info, RunResult result, Timings timings) {
         a.side(),
         side(),
         changes.overallRatio(),
+        changes.overallRatio() > 1 + noisePercent / 200 && noisePercent > 0,
         changes.compared(),
         changes.slower(),
         changes.faster());

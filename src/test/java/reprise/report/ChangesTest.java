@@ -57,7 +57,7 @@ class ChangesTest {
   }
 
   private static Changes between(List<Timings.Shape> a, List<Timings.Shape> b) {
-    return Changes.between(a, b, 50, statement -> statement);
+    return Changes.between(a, b, 100, statement -> statement);
   }
 
   /** The run drifts by up to 15%, each shape by about 1%, and some requests meet a long pause. */

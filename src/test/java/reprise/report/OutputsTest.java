@@ -151,6 +151,32 @@ class OutputsTest {
     assertThat(expected.shortened(2, expected).rows()).containsExactly(List.of("a"), List.of("b"));
   }
 
+  @Test
+  void aMuchSlowerRunNeverPassesAThreshold() {
+    var decoder = new Decoder(true);
+    Comparison same = timed(100).against(timed(100), 100, decoder);
+    assertThat(same.verdict(0)).isEqualTo(RunResult.Verdict.CONSISTENT);
+    assertThat(HtmlPage.render("comparison.jte", same)).contains("no slower");
+    assertThat(timed(180).against(timed(100), 100, decoder).verdict(10))
+        .isEqualTo(RunResult.Verdict.INCONCLUSIVE);
+    assertThat(timed(180).against(timed(100), 0, decoder).verdict(10))
+        .isEqualTo(RunResult.Verdict.REGRESSIONS);
+    assertThat(timed(180).against(timed(100), 0, decoder).verdict(90))
+        .isEqualTo(RunResult.Verdict.CONSISTENT);
+  }
+
+  private static EndedRun timed(long latency) {
+    EndedRun run = run(0, "", "t");
+    List<Timings.Shape> shapes =
+        List.of("a", "b", "c").stream()
+            .map(it -> new Timings.Shape(it, micros(1), micros(latency)))
+            .toList();
+    return new EndedRun(
+        run.info(),
+        run.result(),
+        new Timings(shapes, List.of(), 1, 0, 0, micros(1), Timings.histogram()));
+  }
+
   private static Element parse(String xml) throws Exception {
     return DocumentBuilderFactory.newInstance()
         .newDocumentBuilder()
