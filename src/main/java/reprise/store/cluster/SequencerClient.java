@@ -118,7 +118,7 @@ final class SequencerClient {
         .whenComplete(
             (timestamp, error) -> {
               env.schedule(REPORT_PAUSE, () -> report(voter));
-              if (error == null && timestamp >= confirmed) {
+              if (error == null) {
                 confirmed = timestamp;
                 follow(voter);
               }

@@ -98,8 +98,9 @@ class StoreScenariosTest {
     Snapshot rival = sim.await(client.snapshot(null));
     sim.await(write(client, 1, "second"));
     sim.network().heal();
-    while (!old.equals(store.sequencer())) {
-      sim.runFor(Duration.ofSeconds(1));
+    sim.runFor(Duration.ofSeconds(1));
+    for (int elections = 0; !old.equals(store.sequencer()); elections++) {
+      assertThat(elections).isLessThan(50);
       Machine current = store.sequencer();
       current.pause();
       sim.runFor(Duration.ofSeconds(2));
