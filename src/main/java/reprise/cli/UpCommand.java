@@ -1,6 +1,5 @@
 package reprise.cli;
 
-import java.sql.SQLException;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
@@ -16,6 +15,8 @@ import reprise.host.deploy.Deployment;
 import reprise.host.deploy.Layout;
 import reprise.host.deploy.PostgresUrl;
 import reprise.model.Failure;
+import reprise.postgres.server.Database;
+import reprise.postgres.server.ServerUrl;
 import reprise.runtime.Node;
 
 @Command(
@@ -97,10 +98,9 @@ final class UpCommand extends BaseCommand {
   /** Keeps a mistyped URL or password out of the cluster's files. */
   private static void requireLogin(Node.Side side, PostgresUrl url) {
     try {
-      url.connect().close();
-    } catch (SQLException error) {
-      throw Failure.badInput(
-          "cannot log in to %s, given as %s: %s".formatted(url, flag(side), error.getMessage()));
+      new Database(ServerUrl.parse(url.reveal())).close();
+    } catch (Failure error) {
+      throw Failure.badInput("cannot log in with " + flag(side) + " " + error.getMessage());
     }
   }
 

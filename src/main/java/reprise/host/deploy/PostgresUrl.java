@@ -65,9 +65,7 @@ public record PostgresUrl(
 
   public Connection connect() throws SQLException {
     return DriverManager.getConnection(
-        "jdbc:postgresql://" + server + "/" + encode(database) + "?" + query,
-        user.isEmpty() ? null : user,
-        password);
+        "jdbc:postgresql://" + server + "/" + encode(database), user, password);
   }
 
   /** The whole URL, password included. */
