@@ -31,8 +31,8 @@ measured scatter on four captures, over all pairs of 5 to 14 clean and 5 to 7 sl
 | `hot-row`, 400 tables, flat out | 0%, 100% | 0%, 100% |
 | pgbench, 8 clients, flat out | 20%, 0% | 0%, 89% |
 
-The first column used the runs collected by then, a few fewer. The second allows a drift of 100%. With 50%, the first
-row's false alarms are 22%.
+A script applied each rule to the saved histograms. The first column used the runs collected by then, a few fewer. The
+second allows a drift of 100%. With 50%, the first row's false alarms are 22%.
 
 ## Fresh runs
 
@@ -46,7 +46,7 @@ Two new captures, with ten pairs of each kind, showed that the search had flatte
 The last column is the current code. It was chosen after seeing these runs, so they no longer test it fairly. The planted
 20% showed as 40 to 70% on the first capture, which makes it easier to find than it should be.
 
-pgbench misses the target at this load. Its three real statements moved against each other by up to 1.9 times between
+pgbench misses the target at this load. Its three real statements moved against each other by about 1.5 times between
 identical runs, so no setting separates a 20% change: weighting measured scatter by three cut false alarms to 15% and
 finds to 19%. Several runs a side would be the cure.
 
