@@ -3,12 +3,9 @@ package reprise.plan;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -75,8 +72,9 @@ final class Build {
               List<Task.LaidOut> chunks =
                   results.stream().map(r -> Objects.requireNonNull(r.join().laidOut())).toList();
               Plan plan = describe(chunks, path.length());
-              return replaceLost(chunks, 0)
-                  .thenCompose(_ -> folders.publish(plan, PlanIndex.encode(chunks)))
+              byte[] index = PlanIndex.encode(chunks);
+              return replaceLost(PlanIndex.decode(index), 0)
+                  .thenCompose(_ -> folders.publish(plan, index))
                   .thenApply(_ -> plan);
             });
   }
@@ -94,10 +92,9 @@ final class Build {
   }
 
   /** The plan's blobs are not synced, so some may have gone since their tasks finished. */
-  private CompletableFuture<Done> replaceLost(List<Task.LaidOut> chunks, int losses) {
-    return vault
-        .keys(job.folder(), "")
-        .thenCompose(keys -> env.offload(() -> incomplete(chunks, new HashSet<>(keys))))
+  private CompletableFuture<Done> replaceLost(PlanIndex index, int losses) {
+    return index
+        .lost(env, vault, job.folder())
         .thenCompose(
             lost ->
                 lost.isEmpty()
@@ -106,26 +103,7 @@ final class Build {
                         .thenCompose(
                             _ ->
                                 Tasks.unlessHopeless(
-                                    losses, () -> replaceLost(chunks, losses + 1))));
-  }
-
-  private static List<Task.Id> incomplete(List<Task.LaidOut> chunks, Set<String> keys) {
-    var lost = new ArrayList<Task.Id>();
-    for (int chunk = 0; chunk < chunks.size(); chunk++) {
-      if (!keys.contains(PlanFolders.commitsKey(chunk))) {
-        lost.add(new Task.Id(Stage.ORDER, chunk));
-      }
-      boolean whole = keys.contains(PlanFolders.graphKey(chunk));
-      for (int lane = 0; lane < Step.LANES; lane++) {
-        for (int page = 0; page < chunks.get(chunk).pages()[lane]; page++) {
-          whole &= keys.contains(PlanFolders.pageKey(chunk, lane, page));
-        }
-      }
-      if (!whole) {
-        lost.add(new Task.Id(Stage.LAYOUT, chunk));
-      }
-    }
-    return lost;
+                                    losses, () -> replaceLost(index, losses + 1))));
   }
 
   private Plan describe(List<Task.LaidOut> chunks, long criticalPath) {

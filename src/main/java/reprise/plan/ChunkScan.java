@@ -11,9 +11,12 @@ import reprise.model.ByteWriter;
  * change, and hands the rest of the work to the seams.
  */
 final class ChunkScan {
+  /** The merge by session is exact, so here the pairs of up to 128 sessions are enough. */
+  private static final int CACHED_PAIRS = 1 << 14;
+
   private final Job job;
   private final EdgeWriter[] edges;
-  private final PairMemo pairs = new PairMemo();
+  private final PairMemo pairs = new PairMemo(CACHED_PAIRS);
   private final ObjectMemo memo;
   private final SessionSpans spans;
   private final SeamLog log;

@@ -15,6 +15,16 @@ final class PairMemo {
   private long[] positions = new long[16];
   private long[] sessions = new long[16];
   private int offered;
+  private final long capacity;
+  private long pairs;
+
+  /**
+   * With more than {@code capacity} pairs it forgets them all. That only keeps more edges, and
+   * keeps a first filter within the processor's cache.
+   */
+  PairMemo(long capacity) {
+    this.capacity = capacity;
+  }
 
   /** Offers a predecessor for the next target. */
   void offer(long session, long position) {
@@ -40,12 +50,17 @@ final class PairMemo {
     for (int i = offered - 1; i >= 0; i--) {
       long before = latest.put(sessions[i], positions[i]);
       if (before < positions[i]) {
+        pairs += before == 0 ? 1 : 0;
         kept.edge(session, position, sessions[i], positions[i]);
       } else {
         latest.put(sessions[i], before);
       }
     }
     offered = 0;
+    if (pairs > capacity) {
+      followed.clear();
+      pairs = 0;
+    }
   }
 
   /** Forgets a target session that has ended. */

@@ -2,12 +2,18 @@ package reprise.plan;
 
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import reprise.capture.block.Packing;
 import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
 import reprise.model.Failure;
+import reprise.runtime.Env;
+import reprise.vault.Vault;
 
 /**
  * How many joins each chunk of a plan has, and how many pages in each lane. A page's number is its
@@ -56,6 +62,30 @@ final class PlanIndex {
     } catch (NoSuchAlgorithmException e) {
       throw new AssertionError("every JDK has SHA-256", e);
     }
+  }
+
+  /** The tasks that made a blob of the plan which the folder no longer has. */
+  CompletableFuture<List<Task.Id>> lost(Env env, Vault vault, String folder) {
+    return vault.keys(folder, "").thenCompose(keys -> env.offload(() -> lost(new HashSet<>(keys))));
+  }
+
+  private List<Task.Id> lost(Set<String> keys) {
+    var lost = new ArrayList<Task.Id>();
+    for (int chunk = 0; chunk < pages.length; chunk++) {
+      if (!keys.contains(PlanFolders.commitsKey(chunk))) {
+        lost.add(new Task.Id(Stage.ORDER, chunk));
+      }
+      boolean whole = keys.contains(PlanFolders.graphKey(chunk));
+      for (int lane = 0; lane < Step.LANES; lane++) {
+        for (int page = 0; page < pages[chunk][lane]; page++) {
+          whole &= keys.contains(PlanFolders.pageKey(chunk, lane, page));
+        }
+      }
+      if (!whole) {
+        lost.add(new Task.Id(Stage.LAYOUT, chunk));
+      }
+    }
+    return lost;
   }
 
   /** The ID of a chunk's first join, if it has one. */

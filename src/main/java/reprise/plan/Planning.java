@@ -40,7 +40,10 @@ public final class Planning {
 
   private Planning() {}
 
-  /** The capture's current plan, built with the default options if there is none. */
+  /**
+   * The capture's current plan, repaired if need be, or built with the default options if there is
+   * none.
+   */
   public static CompletableFuture<Plan> findOrBuild(
       Env env, Cluster cluster, Vault vault, Manifest capture, Progress progress) {
     return new Plans(env, vault)
@@ -48,8 +51,26 @@ public final class Planning {
         .thenCompose(
             plan ->
                 plan.isPresent()
-                    ? completedFuture(plan.get())
+                    ? repair(env, cluster, vault, capture, plan.get(), progress)
                     : build(env, cluster, vault, capture, Options.DEFAULT, progress));
+  }
+
+  /**
+   * Builds the plan again, with the same bytes, if a part of it is lost. A plan is not synced, so a
+   * power loss can take parts. Either way the given plan can be read afterwards.
+   */
+  public static CompletableFuture<Plan> repair(
+      Env env, Cluster cluster, Vault vault, Manifest capture, Plan plan, Progress progress) {
+    var blobs = new PlanBlobs(env, vault, plan);
+    var options = new Options(0, plan.chunks(), plan.objects());
+    return blobs
+        .index()
+        .thenCompose(index -> index.lost(env, vault, blobs.folder()))
+        .thenCompose(
+            lost ->
+                lost.isEmpty()
+                    ? completedFuture(plan)
+                    : build(env, cluster, vault, capture, options, progress));
   }
 
   /**

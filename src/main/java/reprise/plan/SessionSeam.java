@@ -14,7 +14,7 @@ import reprise.model.ByteReader;
  * object or chunk makes inter-session-transitive, and finds where each session ends.
  */
 final class SessionSeam implements EdgeSink {
-  private final PairMemo pairs = new PairMemo();
+  private final PairMemo pairs = new PairMemo(Long.MAX_VALUE);
 
   /** For each edge into the chunk: its target's offset in the chunk, then its index in `ends`. */
   private final LongArrayList order = new LongArrayList();

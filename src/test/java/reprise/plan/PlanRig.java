@@ -44,6 +44,12 @@ final class PlanRig {
   Env env;
   Vault vault;
 
+  /** Grows with every task that a build sees finished. */
+  long progress;
+
+  /** Whether the latest build has seen all its tasks finished. */
+  boolean laidOut;
+
   /** With a vault that all nodes share. */
   PlanRig(long seed, Vault shared) {
     sim = new Simulation(seed);
@@ -106,7 +112,8 @@ final class PlanRig {
   }
 
   CompletableFuture<Plan> start(Manifest capture, Planning.Options options) {
-    return Planning.build(env, cluster, vault, capture, options, Progress.NONE);
+    laidOut = false;
+    return Planning.build(env, cluster, vault, capture, options, this::update);
   }
 
   Plan plan(Manifest capture, int chunks) {
@@ -146,6 +153,11 @@ final class PlanRig {
 
   long tasksRun() {
     return planners.stream().mapToLong(planner -> planner.metric("plan_tasks_total")).sum();
+  }
+
+  private void update(String phase, long done, long total, String detail) {
+    progress++;
+    laidOut = phase.equals(Stage.LAYOUT.activity) && done == total;
   }
 
   /** Some requests come late, as those of long transactions do. */

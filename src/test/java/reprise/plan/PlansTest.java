@@ -1,0 +1,169 @@
+package reprise.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static reprise.model.Touch.Mode.READ;
+import static reprise.model.Touch.Mode.WRITE;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import reprise.capture.Manifest;
+import reprise.model.Call;
+import reprise.model.Failure;
+import reprise.model.Request;
+import reprise.model.Statement;
+import reprise.model.Touch;
+import reprise.plan.Histories.Style;
+import reprise.plan.PlanRig.Edge;
+import reprise.runtime.Progress;
+
+class PlansTest {
+  private final FlakyVault vault = new FlakyVault();
+  private final PlanRig rig = new PlanRig(1, vault);
+  private final List<Request> history = new ArrayList<>();
+
+  @Test
+  void aScanFollowsAllWritersThroughOneJoinAndDoesNotSerialiseThem() {
+    for (int round = 0; round < 2; round++) {
+      for (int session = 0; session < 100; session++) {
+        add(session + 200 * round, Touch.row(WRITE, "t", history.size()));
+      }
+      for (int session = 100; session < 200; session++) {
+        add(session + 200 * round, Touch.wholeTable(READ, "t"));
+      }
+    }
+    Plan plan = rig.plan(rig.capture("c", history), 7);
+    assertThat(plan.criticalPath()).isEqualTo(4);
+    assertThat(plan.edges()).isEqualTo(3 * 200);
+  }
+
+  @Test
+  void aRangeIsOrderedByItsRangeAndCoarserObjectsByTheirs() {
+    add(1, Touch.row(WRITE, "t", 5));
+    add(2, Touch.row(WRITE, "t", 11));
+    add(3, Touch.row(WRITE, "t", 100_000));
+    add(4, Touch.row(WRITE, "u", 5));
+    add(5, new Touch(READ, "t", 1, 10));
+    add(6, new Touch(READ, "t", 90_000, 110_000));
+    Manifest capture = rig.capture("c", history);
+    assertThat(edges(capture, Plan.Granularity.ROW)).isEqualTo("1>5 3>6");
+    assertThat(edges(capture, Plan.Granularity.TABLE)).isEqualTo("1>2 2>3 3>5 3>6");
+    assertThat(edges(capture, Plan.Granularity.DATABASE)).isEqualTo("1>2 2>3 3>4 4>5 4>6");
+  }
+
+  @Test
+  void pagesAreBoundedInStepsAndBytes() {
+    for (int i = 0; i < 3000; i++) {
+      add(1, Touch.row(READ, "t", 1));
+    }
+    var random = new Random(1);
+    for (int i = 0; i < 40; i++) {
+      var context = new byte[50_000];
+      random.nextBytes(context);
+      Request small = history.get(i);
+      history.set(
+          i,
+          new Request(
+              small.key(),
+              1,
+              small.kind(),
+              true,
+              true,
+              0,
+              new Call(Statement.COMMIT, List.of(), context),
+              List.of(),
+              List.of(),
+              small.outcome(),
+              small.check()));
+    }
+    Plan plan = rig.plan(rig.capture("c", history), 1);
+    List<Step> steps = rig.lanes(plan).get(Step.laneOf(1));
+    assertThat(steps).hasSize(3000);
+    assertThat(steps.get(0).work().call().statement())
+        .isSameAs(steps.get(39).work().call().statement());
+    assertThat(page(plan, 1, 0).bytes()).hasSizeLessThan(320_000);
+    Page beyond = page(plan, 1, 1L << 32);
+    assertThat(beyond.last()).isTrue();
+    assertThat(new StepCursor(beyond.bytes(), new StatementCache())).isExhausted();
+  }
+
+  @Test
+  void anEmptyCaptureHasAnEmptyPlan() {
+    Plan plan = rig.plan(rig.capture("c", history), 200);
+    assertThat(List.of(plan.requests(), plan.edges(), plan.criticalPath())).containsOnly(0L);
+    assertThat(plan.lanes()).isEmpty();
+    assertThat(rig.edges(plan)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4})
+  void refusesKeysThatAreNotUnique(int chunks) {
+    for (long id : List.of(1L, 2L, 2L, 3L)) {
+      history.add(Histories.request(id, history.size(), true, true, List.of(), List.of()));
+    }
+    assertRefused(chunks, "two requests with the order key 0.2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void refusesASnapshotFromBeforeItsSessionsLastCommit(int chunks) {
+    history.add(Histories.request(1, 7, true, false, List.of(), List.of()));
+    history.add(Histories.request(3, 7, false, true, List.of(), List.of()));
+    history.add(Histories.request(2, 7, true, true, List.of(), List.of()));
+    assertRefused(chunks, "session 7: request 2 opens a transaction before the last one has ended");
+  }
+
+  @Test
+  void aLostPageIsRefusedUntilThePlanIsRepaired() {
+    add(1, Touch.row(READ, "t", 1));
+    Manifest capture = rig.capture("c", history);
+    Plan plan = rig.plan(capture, 1);
+    vault.lose(plan.folder(), PlanFolders.pageKey(0, Step.laneOf(1), 0));
+    assertThatThrownBy(() -> page(plan, 1, 0))
+        .matches(error -> Failure.is(Failure.Kind.REFUSED, error))
+        .hasMessageContaining("plan the capture again");
+    rig.sim.await(Planning.findOrBuild(rig.env, rig.cluster, vault, capture, Progress.NONE));
+    assertThat(page(plan, 1, 0).last()).isTrue();
+  }
+
+  @Test
+  void theLatestPlanIsFoundAndOneWithOtherBytesStays() {
+    Manifest capture = rig.capture("c", Histories.of(3, Style.PLAIN, 100));
+    assertThat(rig.sim.await(new Plans(rig.env, vault).find(capture))).isEmpty();
+    Plan first = rig.plan(capture, 2);
+    Plan second = rig.plan(capture, 3);
+    assertThat(rig.sim.await(new Plans(rig.env, vault).find(capture))).contains(second);
+    assertThat(rig.edges(first)).isEqualTo(rig.edges(second));
+    assertThatThrownBy(() -> rig.traces(second, capture, 101))
+        .hasMessageContaining("there is no request 101");
+  }
+
+  private void assertRefused(int chunks, String message) {
+    Manifest capture = rig.capture("c", history);
+    assertThatThrownBy(() -> rig.plan(capture, chunks))
+        .matches(error -> Failure.is(Failure.Kind.REFUSED, error))
+        .hasMessageContaining(message);
+  }
+
+  private void add(long session, Touch touch) {
+    history.add(
+        Histories.request(history.size() + 1, session, true, true, List.of(touch), List.of()));
+  }
+
+  private Page page(Plan plan, long session, long number) {
+    return rig.sim.await(new Plans(rig.env, vault).page(plan, Step.laneOf(session), number));
+  }
+
+  private String edges(Manifest capture, Plan.Granularity objects) {
+    List<Edge> edges =
+        rig.edges(rig.sim.await(rig.start(capture, new Planning.Options(0, 2, objects))));
+    return edges.stream()
+        .map(edge -> edge.from() + ">" + edge.to())
+        .collect(Collectors.joining(" "));
+  }
+}
