@@ -8,7 +8,7 @@ import reprise.model.Touch;
  */
 final class Survey {
   /** A range up to this wide is read as its rows. */
-  static final int MAX_ROWS = 32;
+  static final int MAX_ROWS = 1;
 
   /** Each level's cells are 2 to this power times as wide as the last one's. Level 0 is rows. */
   static final int LEVEL_BITS = 3;
