@@ -40,7 +40,7 @@ final class Survey {
     }
     return Long.compareUnsigned(width, MAX_ROWS) <= 0
         ? 0
-        : (Long.SIZE - 1 - Long.numberOfLeadingZeros(width)) / LEVEL_BITS;
+        : WHOLE;
   }
 
   static long cell(long position, int level) {
