@@ -8,7 +8,7 @@ import reprise.model.Touch;
  */
 final class Survey {
   /** A range up to this wide is read as its rows. */
-  static final int MAX_ROWS = 1;
+  static final int MAX_ROWS = 32;
 
   /** Each level's cells are 2 to this power times as wide as the last one's. Level 0 is rows. */
   static final int LEVEL_BITS = 3;
@@ -40,7 +40,7 @@ final class Survey {
     }
     return Long.compareUnsigned(width, MAX_ROWS) <= 0
         ? 0
-        : WHOLE;
+        : (Long.SIZE - 1 - Long.numberOfLeadingZeros(width)) / LEVEL_BITS;
   }
 
   static long cell(long position, int level) {
