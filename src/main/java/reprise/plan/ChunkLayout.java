@@ -82,31 +82,6 @@ final class ChunkLayout {
               });
     }
     graph.predecessors = pairs;
-    dropTriangles();
-  }
-
-  /** Drops an edge if another predecessor in this chunk follows the same source, or a later one. */
-  private void dropTriangles() {
-    int[] at = graph.pairsAt.clone();
-    long[] pairs = graph.predecessors;
-    var kept = new LongArrayList(pairs.length);
-    for (int target = 0; target < graph.size(); target++) {
-      for (int i = at[target]; i < at[target + 1]; i += 2) {
-        boolean implied = false;
-        for (int j = at[target]; j < i && pairs[j + 1] >= graph.first && !implied; j += 2) {
-          int via = (int) (pairs[j + 1] - graph.first);
-          for (int k = at[via]; pairs[j] >= 0 && k < at[via + 1]; k += 2) {
-            implied |= pairs[k] == pairs[i] && pairs[k + 1] >= pairs[i + 1];
-          }
-        }
-        if (!implied) {
-          kept.add(pairs[i]);
-          kept.add(pairs[i + 1]);
-        }
-      }
-      graph.pairsAt[target + 1] = kept.size();
-    }
-    graph.predecessors = kept.toLongArray();
   }
 
   /** Marks the part's last requests of sessions, which come before its edges. */
