@@ -13,6 +13,7 @@ import reprise.model.Failure;
 import reprise.plan.Plan;
 import reprise.plan.Planning;
 import reprise.plan.Plans;
+import reprise.run.Runs;
 import reprise.runtime.Env;
 import reprise.vault.Vault;
 import reprise.vault.Vaults;
@@ -71,7 +72,16 @@ final class PlanCommands {
               capture ->
                   Planning.build(
                       env, context.cluster(), vault, capture, options, context.progress()))
+          .thenCompose(plan -> deleteUnused(env, vault, plan).thenApply(_ -> plan))
           .thenApply(plan -> summarize(plan, Math.round((env.nanoTime() - start) / 1e6) / 1e3));
+    }
+
+    /** An earlier plan stays while a run needs it, to be resumed or explained. */
+    private static CompletableFuture<Done> deleteUnused(Env env, Vault vault, Plan plan) {
+      return new Runs(env, vault)
+          .list()
+          .thenApply(runs -> runs.stream().map(run -> run.plan().digest()).collect(toSet()))
+          .thenCompose(used -> new Plans(env, vault).deleteEarlier(plan, used));
     }
 
     private Reply summarize(Plan plan, double seconds) {

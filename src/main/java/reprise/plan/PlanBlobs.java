@@ -27,11 +27,6 @@ final class PlanBlobs {
     folder = plan.folder();
   }
 
-  /** Where the plan was last found. */
-  String folder() {
-    return folder;
-  }
-
   CompletableFuture<PlanIndex> index() {
     if (index == null || index.isCompletedExceptionally()) {
       index = decoded(PlanFolders.INDEX_KEY, PlanIndex::decode);

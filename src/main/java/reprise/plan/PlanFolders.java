@@ -88,24 +88,30 @@ final class PlanFolders {
         .put(plan.folder(), INDEX_KEY, index)
         .thenCompose(_ -> vault.put(plan.folder(), DESCRIPTION_KEY, CODEC.encode(plan)))
         .thenCompose(_ -> vault.delete(workOf(plan.folder())))
-        .thenCompose(_ -> vault.folders(prefix))
+        .thenCompose(_ -> deleteEarlier(plan, plan.digest()::equals));
+  }
+
+  /** Deletes the earlier builds that are unfinished, or whose digests are chosen. */
+  CompletableFuture<Done> deleteEarlier(Plan plan, Predicate<String> chosen) {
+    return vault
+        .folders(prefix)
         .thenCompose(
             folders ->
                 Futures.forEach(
                     folders.stream().filter(folder -> folder.compareTo(plan.folder()) < 0).toList(),
                     4,
-                    folder -> deleteIfSuperseded(folder, plan)));
+                    folder -> deleteIf(folder, chosen)));
   }
 
   CompletableFuture<Done> abandon(String folder) {
     return vault.delete(workOf(folder)).thenCompose(_ -> vault.delete(folder));
   }
 
-  private CompletableFuture<Done> deleteIfSuperseded(String folder, Plan by) {
+  private CompletableFuture<Done> deleteIf(String folder, Predicate<String> chosen) {
     return finished(folder)
         .thenCompose(
             earlier ->
-                earlier.isEmpty() || earlier.get().digest().equals(by.digest())
+                earlier.isEmpty() || chosen.test(earlier.get().digest())
                     ? vault.delete(folder)
                     : Futures.done());
   }

@@ -41,7 +41,7 @@ public final class Planning {
   private Planning() {}
 
   /**
-   * The capture's current plan, repaired if need be, or built with the default options if there is
+   * The capture's current plan, or one built with the default options if there is
    * none.
    */
   public static CompletableFuture<Plan> findOrBuild(
@@ -51,26 +51,8 @@ public final class Planning {
         .thenCompose(
             plan ->
                 plan.isPresent()
-                    ? repair(env, cluster, vault, capture, plan.get(), progress)
+                    ? completedFuture(plan.get())
                     : build(env, cluster, vault, capture, Options.DEFAULT, progress));
-  }
-
-  /**
-   * Builds the plan again, with the same bytes, if a part of it is lost. A plan is not synced, so a
-   * power loss can take parts. Either way the given plan can be read afterwards.
-   */
-  public static CompletableFuture<Plan> repair(
-      Env env, Cluster cluster, Vault vault, Manifest capture, Plan plan, Progress progress) {
-    var blobs = new PlanBlobs(env, vault, plan);
-    var options = new Options(0, plan.chunks(), plan.objects());
-    return blobs
-        .index()
-        .thenCompose(index -> index.lost(env, vault, blobs.folder()))
-        .thenCompose(
-            lost ->
-                lost.isEmpty()
-                    ? completedFuture(plan)
-                    : build(env, cluster, vault, capture, options, progress));
   }
 
   /**

@@ -70,6 +70,12 @@ public final class Plans {
     return blobs.index().thenCompose(index -> new EdgeListing(env, blobs, index, consumer).run());
   }
 
+  /** Deletes the capture's plans from before this one, but for those with these digests. */
+  public CompletableFuture<Done> deleteEarlier(Plan plan, Set<String> keptDigests) {
+    return new PlanFolders(vault, plan.capture())
+        .deleteEarlier(plan, digest -> !keptDigests.contains(digest));
+  }
+
   private PlanBlobs blobsOf(Plan plan) {
     if (recent == null || !recent.plan.folder().equals(plan.folder())) {
       recent = new PlanBlobs(env, vault, plan);

@@ -119,7 +119,7 @@ class PlansTest {
   }
 
   @Test
-  void aLostPageIsRefusedUntilThePlanIsRepaired() {
+  void aLostPageIsRefusedUntilThePlanIsBuiltAgain() {
     add(1, Touch.row(READ, "t", 1));
     Manifest capture = rig.capture("c", history);
     Plan plan = rig.plan(capture, 1);
@@ -127,18 +127,22 @@ class PlansTest {
     assertThatThrownBy(() -> page(plan, 1, 0))
         .matches(error -> Failure.is(Failure.Kind.REFUSED, error))
         .hasMessageContaining("plan the capture again");
-    rig.sim.await(Planning.findOrBuild(rig.env, rig.cluster, vault, capture, Progress.NONE));
+    rig.plan(capture, 1);
     assertThat(page(plan, 1, 0).last()).isTrue();
   }
 
   @Test
-  void theLatestPlanIsFoundAndOneWithOtherBytesStays() {
+  void theLatestPlanIsFoundAndEarlierOnesStayUntilDeleted() {
     Manifest capture = rig.capture("c", Histories.of(3, Style.PLAIN, 100));
     assertThat(rig.sim.await(new Plans(rig.env, vault).find(capture))).isEmpty();
     Plan first = rig.plan(capture, 2);
     Plan second = rig.plan(capture, 3);
     assertThat(rig.sim.await(new Plans(rig.env, vault).find(capture))).contains(second);
     assertThat(rig.edges(first)).isEqualTo(rig.edges(second));
+    Plan third = rig.plan(capture, 4);
+    rig.sim.await(new Plans(rig.env, vault).deleteEarlier(third, Set.of(second.digest())));
+    assertThat(rig.sim.await(vault.folders(capture.folder() + "/")))
+        .containsExactly(second.folder(), third.folder());
     assertThatThrownBy(() -> rig.traces(second, capture, 101))
         .hasMessageContaining("there is no request 101");
   }
