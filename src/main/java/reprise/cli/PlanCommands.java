@@ -1,5 +1,7 @@
 package reprise.cli;
 
+import reprise.model.Done;
+import static java.util.stream.Collectors.toSet;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;

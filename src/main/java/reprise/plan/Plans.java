@@ -1,5 +1,6 @@
 package reprise.plan;
 
+import java.util.Set;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;

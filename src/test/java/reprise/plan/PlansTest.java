@@ -1,5 +1,6 @@
 package reprise.plan;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static reprise.model.Touch.Mode.READ;
