@@ -1,7 +1,7 @@
 package reprise.cli;
 
-import reprise.model.Done;
 import static java.util.stream.Collectors.toSet;
+
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;
@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import reprise.capture.Captures;
+import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.plan.Plan;
 import reprise.plan.Planning;

@@ -20,6 +20,7 @@ import reprise.vault.Vault;
  */
 final class PlanFolders {
   static final String INDEX_KEY = "index";
+  private static final String BEGUN_KEY = "begun";
   private static final String DESCRIPTION_KEY = "plan";
   private static final String WORK = ".work";
   private static final int SERIAL_DIGITS = 9;
@@ -61,7 +62,10 @@ final class PlanFolders {
     return vault.get(folder, DESCRIPTION_KEY).thenApply(blob -> blob.map(CODEC::decode));
   }
 
-  /** The latest build if it is unfinished and has these options, or else a new folder. */
+  /**
+   * The latest build if it is unfinished and has these options, or else a new folder. That is
+   * marked before any task can write there, so that a later command finds it.
+   */
   CompletableFuture<String> choose(Plan.Granularity objects, int chunks, RandomGenerator random) {
     String options = "-" + objects.name().toLowerCase(Locale.ROOT) + "-" + chunks + "-";
     return builds()
@@ -76,7 +80,8 @@ final class PlanFolders {
                   .thenApply(
                       plan ->
                           same && plan.isEmpty() ? last : name(serial(last) + 1, options, random));
-            });
+            })
+        .thenCompose(folder -> vault.put(folder, BEGUN_KEY, new byte[0]).thenApply(_ -> folder));
   }
 
   /**

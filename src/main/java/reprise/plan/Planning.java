@@ -40,10 +40,7 @@ public final class Planning {
 
   private Planning() {}
 
-  /**
-   * The capture's current plan, or one built with the default options if there is
-   * none.
-   */
+  /** The capture's current plan, or one built with the default options if there is none. */
   public static CompletableFuture<Plan> findOrBuild(
       Env env, Cluster cluster, Vault vault, Manifest capture, Progress progress) {
     return new Plans(env, vault)

@@ -1,6 +1,5 @@
 package reprise.plan;
 
-import reprise.runtime.Link;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.stream.Collectors.toSet;
 

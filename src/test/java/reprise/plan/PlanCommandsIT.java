@@ -1,11 +1,12 @@
 package reprise.plan;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.io.IOException;
 import org.junit.jupiter.api.io.TempDir;
 import reprise.harness.LocalCluster;
 import tools.jackson.databind.JsonNode;

@@ -1,6 +1,5 @@
 package reprise.plan;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static reprise.model.Touch.Mode.READ;
@@ -9,6 +8,7 @@ import static reprise.model.Touch.Mode.WRITE;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,7 +21,6 @@ import reprise.model.Statement;
 import reprise.model.Touch;
 import reprise.plan.Histories.Style;
 import reprise.plan.PlanRig.Edge;
-import reprise.runtime.Progress;
 
 class PlansTest {
   private final FlakyVault vault = new FlakyVault();
