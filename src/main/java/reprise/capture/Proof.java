@@ -104,7 +104,7 @@ final class Proof {
         .thenApply(_ -> copies);
   }
 
-  /** A stream that wrote here counts even if the source does not name it. */
+  /** A stream that wrote here counts even if the source does not name it, unless it is a draft. */
   private CompletableFuture<SortedSet<String>> streams(List<String> named) {
     var streams = new TreeSet<>(named);
     return Futures.forEach(
@@ -121,7 +121,12 @@ final class Proof {
                                         prefix.equals(Layout.SEALS)
                                             ? key.substring(prefix.length())
                                             : Layout.streamOf(key)))))
-        .thenApply(_ -> streams);
+        .thenApply(
+            _ -> {
+              streams.removeIf(
+                  name -> name.startsWith(StreamWriter.DRAFT) && !named.contains(name));
+              return streams;
+            });
   }
 
   /** Reads a stream's seal, or else its latest note. New blocks renew the wait for the seal. */

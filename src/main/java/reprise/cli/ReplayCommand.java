@@ -232,7 +232,7 @@ final class ReplayCommand extends ClusterCommand {
 
   private static void nameCaveats(Manifest capture) {
     for (CaptureSource.Caveat caveat : requireNonNull(capture.closing()).caveats()) {
-      LOG.warn("up to {} requests may be undecidable: {}", caveat.requests(), caveat.reason());
+      LOG.warn("up to {} requests may be undecidable. Each {}", caveat.requests(), caveat.reason());
     }
   }
 

@@ -78,6 +78,17 @@ class PgbenchIT {
     }
   }
 
+  @Test
+  void tablesThatAreMadeAndLoadedDuringTheCapture() throws Exception {
+    rig.reset("");
+    rig.expectConsistent(
+        rig.capture(
+            () -> {
+              rig.cluster.pgbench(Rig.GATEWAY, "-i", "--foreign-keys").await().expect(0);
+              rig.cluster.pgbench(Rig.GATEWAY, "-c8", "-t20").await().expect(0);
+            }));
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE", "autocommit"})
   void contendedScriptsInEveryMode(String isolation) throws Exception {

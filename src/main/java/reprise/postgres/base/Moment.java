@@ -12,9 +12,10 @@ import reprise.postgres.server.ServerUrl;
  * One end of a capture.
  *
  * @param snapshot with a clock from just before it was taken
- * @param analyses how often the server had analysed a table, each time with a transaction ID
+ * @param chores how often the server had vacuumed or analysed a table by itself. Each time may take
+ *     a transaction ID.
  */
-public record Moment(Snapshot snapshot, Catalog catalog, long analyses) {
+public record Moment(Snapshot snapshot, Catalog catalog, long chores) {
   /** Opens a transaction that keeps seeing the database as it is now. */
   public static Snapshot freeze(Database database) {
     long clock = database.number("SELECT (extract(epoch FROM clock_timestamp()) * 1e6)::bigint");
@@ -23,7 +24,7 @@ public record Moment(Snapshot snapshot, Catalog catalog, long analyses) {
   }
 
   /** Counts in every database that Reprise's user may enter, since they share transaction IDs. */
-  public static long analyses(ServerUrl url) {
+  public static long chores(ServerUrl url) {
     List<String> names;
     try (var own = new Database(url)) {
       names =
@@ -35,7 +36,9 @@ public record Moment(Snapshot snapshot, Catalog catalog, long analyses) {
     for (String name : names) {
       try (var database = new Database(url.withDatabase(name))) {
         total +=
-            database.number("SELECT coalesce(sum(autoanalyze_count), 0) FROM pg_stat_all_tables");
+            database.number(
+                "SELECT coalesce(sum(autoanalyze_count + autovacuum_count), 0) FROM"
+                    + " pg_stat_all_tables");
       } catch (Failure shutOut) {
         LoggerFactory.getLogger(Moment.class).debug("not counted: {}", shutOut.getMessage());
       }

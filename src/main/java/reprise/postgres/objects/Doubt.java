@@ -17,7 +17,7 @@ public enum Doubt {
   DEFERRED("depends on a constraint that is checked at commit"),
   INHERITED("depends on rows that an undecidable write may have changed");
 
-  /** Completes the sentence "The request ...". */
+  /** Completes the sentence "Each ...". */
   public final String reason;
 
   Doubt(String reason) {

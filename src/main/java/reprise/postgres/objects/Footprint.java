@@ -48,10 +48,10 @@ public final class Footprint {
   private final Exchange call;
   private boolean allKeysHit;
 
-  public Footprint(Schema schema, Effects effects, Exchange call) {
+  public Footprint(Schema schema, Effects effects, Exchange call, Values.Writer writer) {
     this.effects = effects;
     this.call = call;
-    values = new Values(schema, effects, call);
+    values = new Values(schema, effects, call, writer);
     doubts.addAll(effects.doubts);
     noteArguments();
     effects.accesses.forEach(this::add);
@@ -121,16 +121,19 @@ public final class Footprint {
     boolean keysHit =
         access.own()
             && !call.outcome.failed()
-            && access.rows() instanceof Rows.Keys(var keys)
-            && keys.size() == call.outcome.rowCount();
+            && access.rows() instanceof Rows.Keys(var named)
+            && named.size() == call.outcome.rowCount();
     allKeysHit |= keysHit;
+    boolean meetsKeys =
+        mode == Effects.Mode.SHARE || call.outcome.failed() || effects.skipsConflicts;
+    long keys = meetsKeys ? table.keyMask() | table.uniqueMask() : 0;
     boolean blind = mode == Effects.Mode.INSERT && !table.hasPrimaryKey() && !table.parts.isEmpty();
     for (Touch read : rows) {
       Touch write =
           read.low() == read.high()
               ? Touch.row(Touch.Mode.WRITE, table.name, read.low())
               : Touch.wholeTable(Touch.Mode.AMEND, table.name);
-      uses.add(new Cells(read, access.uses()));
+      uses.add(new Cells(read, access.uses() | keys));
       if (access.exposed() != 0 && !keysHit) {
         exposed.add(new Cells(read, access.exposed()));
       }

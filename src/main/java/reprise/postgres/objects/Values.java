@@ -3,14 +3,16 @@ package reprise.postgres.objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.LongStream;
 import reprise.model.ByteReader;
 import reprise.model.Codec;
-import reprise.model.Hashes;
 import reprise.model.KeyLine;
 import reprise.model.Statement;
 import reprise.model.Touch;
@@ -36,6 +38,26 @@ public final class Values {
             in -> new Given(in.string(), in.string(), in.list(Codec.STRING)));
   }
 
+  /** The transaction that an execution belongs to. */
+  public static final class Writer {
+    private final Survivors survivors;
+    private final long xid;
+    private final boolean committed;
+    private final boolean nests;
+    private final Set<Effects.Generated> asked = new HashSet<>(0);
+
+    /** Columns whose values for the whole transaction went to an earlier statement. */
+    private final Set<Effects.Generated> givenWhole = new HashSet<>(0);
+
+    /** {@code nests} is true if it may have written rows under other IDs than its own. */
+    public Writer(Survivors survivors, long xid, boolean committed, boolean nests) {
+      this.survivors = survivors;
+      this.xid = xid;
+      this.committed = committed;
+      this.nests = nests;
+    }
+  }
+
   public final List<Given> given = new ArrayList<>(0);
 
   /** Columns that got values which are not known. */
@@ -44,14 +66,19 @@ public final class Values {
   private final Schema schema;
   private final Effects effects;
   private final Exchange call;
+  private final Writer writer;
   private final Map<String, long[]> drawn = new HashMap<>();
   private boolean unknownInCode;
 
-  Values(Schema schema, Effects effects, Exchange call) {
+  Values(Schema schema, Effects effects, Exchange call, Writer writer) {
     this.schema = schema;
+    this.writer = writer;
     this.effects = effects;
     this.call = call;
-    effects.generated.forEach(call.outcome.failed() ? this::withhold : this::recover);
+    // Sequences come first, since their values may be the keys by which other values are found.
+    effects.generated.stream()
+        .sorted(Comparator.comparing(value -> value.sequence().isEmpty()))
+        .forEach(call.outcome.failed() ? this::withhold : this::recover);
   }
 
   /** Whether the statement's own code drew a value that is not known. */
@@ -64,8 +91,9 @@ public final class Values {
     List<Catalog.Column> key = table.key();
     List<Touch> whole = List.of(Touch.wholeTable(Touch.Mode.READ, table.name));
     if (rows instanceof Rows.Range(Rows.Value from, Rows.Value to)) {
-      OptionalLong low = number(from, key.getFirst(), 0, 1);
-      OptionalLong high = number(to, key.getFirst(), 0, 1);
+      KeyValues.Family family = KeyValues.Family.of(key.getFirst()).orElseThrow();
+      OptionalLong low = number(from, family, 0, 1);
+      OptionalLong high = number(to, family, 0, 1);
       return low.isPresent() && high.isPresent() && low.getAsLong() <= high.getAsLong()
           ? List.of(KeyLine.heads(table.name, key.size() > 1, low.getAsLong(), high.getAsLong()))
           : whole;
@@ -74,29 +102,19 @@ public final class Values {
       return whole;
     }
     var touches = new ArrayList<Touch>(keys.size());
-    for (int row = 0; row < keys.size(); row++) {
-      long head = 0;
-      long tail = 0;
-      for (int i = 0; i < key.size(); i++) {
-        OptionalLong value = number(keys.get(row).get(i), key.get(i), row, keys.size());
-        if (value.isEmpty()) {
-          return whole;
-        }
-        head = i == 0 ? value.getAsLong() : head;
-        tail = i == 0 ? 0 : Hashes.of(tail, value.getAsLong());
+    for (List<Rows.Value> values : keys) {
+      int row = touches.size();
+      OptionalLong position =
+          KeyValues.position(key, (family, i) -> number(values.get(i), family, row, keys.size()));
+      if (position.isEmpty()) {
+        return whole;
       }
-      long position = key.size() == 1 ? head : KeyLine.composite(head, tail);
-      touches.add(Touch.row(Touch.Mode.READ, table.name, position));
+      touches.add(Touch.row(Touch.Mode.READ, table.name, position.getAsLong()));
     }
     return touches;
   }
 
-  /** A column of a type that cannot be compared here counts as always equal. */
-  private OptionalLong number(Rows.Value value, Catalog.Column column, int row, int rows) {
-    KeyValues.Family family = KeyValues.Family.of(column).orElse(null);
-    if (family == null) {
-      return OptionalLong.of(0);
-    }
+  private OptionalLong number(Rows.Value value, KeyValues.Family family, int row, int rows) {
     return switch (value) {
       case Rows.Parameter(int index) -> KeyValues.ofArgument(family, call, index);
       case Rows.Literal(String source) -> KeyValues.ofLiteral(family, source);
@@ -110,64 +128,99 @@ public final class Values {
     };
   }
 
-  /** What a failed statement drew is lost. It gets spare values, which no row has. */
+  /** Values that are not known are replaced by spare ones, which no captured row has. */
   private void withhold(Effects.Generated value) {
-    schema
-        .sequences(value.sequence())
-        .forEach(s -> given.add(new Given(s.qualified(), "", List.of())));
+    schema.sequences(value.sequence()).forEach(sequence -> give(sequence, List.of()));
   }
 
   private void recover(Effects.Generated value) {
-    Table table = value.table();
     List<Catalog.Sequence> sequences = schema.sequences(value.sequence());
-    if (!sequences.isEmpty() && sequences.stream().allMatch(s -> recoverDraws(s, value))) {
+    boolean known =
+        value.sequence().isEmpty()
+            ? recoverDefault(value)
+            : sequences.stream().filter(s -> !recoverDraws(s, value)).toList().isEmpty()
+                && !sequences.isEmpty();
+    Table table = value.table();
+    if (known) {
       return;
     }
     if (table == null) {
       unknownInCode = true;
-      return;
-    }
-    List<String> returned = returned(value);
-    if (!returned.isEmpty() && sequences.size() == 1) {
-      given.add(new Given(sequences.getFirst().qualified(), "", returned));
-    } else if (!returned.isEmpty() && value.sequence().isEmpty()) {
-      given.add(new Given(table.root().orElseThrow().qualified(), value.column(), returned));
     } else if (call.outcome.rowCount() > 0 || effects.indirect) {
-      long column = table.mask(List.of(value.column()));
-      long derived = table.maskWhere(Catalog.Column::derived);
-      unknown.add(
-          new Footprint.Cells(Touch.wholeTable(Touch.Mode.AMEND, table.name), column | derived));
+      long columns = table.mask(List.of(value.column())) | table.maskWhere(Catalog.Column::derived);
+      unknown.add(new Footprint.Cells(Touch.wholeTable(Touch.Mode.AMEND, table.name), columns));
     }
   }
 
   /** One value is known, and so is a run that no other session broke into. */
   private boolean recoverDraws(Catalog.Sequence sequence, Effects.Generated value) {
     Exchange.Draw draw =
-        call.draws.stream().filter(d -> d.sequence() == sequence.oid()).findFirst().orElse(null);
-    if (draw == null || draw.count() < 0) {
-      return false;
-    }
-    if (draw.count() == 0
-        || given.stream().anyMatch(g -> g.relation.equals(sequence.qualified()))) {
-      return true;
-    }
+        call.draws.stream()
+            .filter(probed -> probed.sequence() == sequence.oid())
+            .findFirst()
+            .orElse(new Exchange.Draw(sequence.oid(), Long.MIN_VALUE, -1, 0));
     long step = sequence.increment();
     long first = draw.last() - (draw.count() - 1) * step;
-    boolean unbroken =
-        draw.count() == 1
-            || draw.before() + step == first
-            || (draw.before() == Long.MIN_VALUE && first == step);
-    boolean ordered =
-        effects.fixedOrder || call.outcome.rowCount() <= 1 || effects.accesses.isEmpty();
-    boolean known = unbroken && (ordered || draw.count() == 1);
-    if (known || returned(value).isEmpty()) {
-      given.add(new Given(sequence.qualified(), "", List.of(Long.toString(first))));
+    long before = draw.before() == Long.MIN_VALUE ? 0 : draw.before();
+    if (draw.count() == 0) {
+      return true;
     }
-    if (known && draw.count() <= MAX_LISTED) {
-      drawn.put(
-          sequence.name(), LongStream.iterate(first, v -> v + step).limit(draw.count()).toArray());
+    if (draw.count() == 1 || (draw.count() > 0 && before + step == first)) {
+      give(sequence, List.of(Long.toString(first)));
+      boolean known = draw.count() == 1 || keepsOrder();
+      if (known && draw.count() <= MAX_LISTED) {
+        drawn.put(
+            sequence.name(),
+            LongStream.iterate(first, v -> v + step).limit(draw.count()).toArray());
+      }
+      return known;
     }
-    return known;
+    Table table = value.table();
+    List<String> values = table == null ? selected(draw) : returned(value);
+    if (values.isEmpty() && table != null && writer.committed && draw.count() > 0) {
+      values = writer.survivors.drawn(table, value.column(), writer.xid, draw);
+    }
+    give(sequence, values);
+    return !values.isEmpty() && keepsOrder();
+  }
+
+  private boolean recoverDefault(Effects.Generated value) {
+    Table table = value.table();
+    if (table == null || table.root().isEmpty() || !keepsOrder()) {
+      return false;
+    }
+    if (writer.givenWhole.contains(value) || (call.outcome.rowCount() == 0 && !effects.indirect)) {
+      return true;
+    }
+    List<String> values = returned(value);
+    List<Effects.Access> inserts =
+        effects.accesses.stream()
+            .filter(access -> access.table() == table && access.mode() == Effects.Mode.INSERT)
+            .toList();
+    if (values.isEmpty() && writer.committed && inserts.size() == 1 && inserts.getFirst().own()) {
+      Rows rows = inserts.getFirst().rows();
+      boolean serial =
+          rows instanceof Rows.Keys(var keys) && keys.getFirst().getFirst() instanceof Rows.Drawn;
+      values = writer.survivors.byKey(table, value.column(), rows(table, rows), !serial);
+    }
+    if (values.isEmpty() && writer.committed && !writer.nests && !writer.asked.contains(value)) {
+      values = writer.survivors.byTransaction(table, value.column(), writer.xid);
+      if (!values.isEmpty()) {
+        writer.givenWhole.add(value);
+      }
+    }
+    writer.asked.add(value);
+    given.add(new Given(table.root().orElseThrow().qualified(), value.column(), values));
+    return !values.isEmpty();
+  }
+
+  /** Whether a replay will ask for the values in the order in which production made them. */
+  private boolean keepsOrder() {
+    return effects.fixedOrder || call.outcome.rowCount() <= 1 || effects.accesses.isEmpty();
+  }
+
+  private void give(Catalog.Sequence sequence, List<String> values) {
+    given.add(new Given(sequence.qualified(), "", values));
   }
 
   /** A column's values for all of the statement's rows, if RETURNING gave them. Otherwise none. */
@@ -185,6 +238,23 @@ public final class Values {
                     call.origins.indexOf(new Exchange.Origin((int) root.oid(), column.number())))
             .findFirst()
             .orElse(-1);
+    return column(index);
+  }
+
+  /** The result of a query that does nothing but draw values. Otherwise none. */
+  private List<String> selected(Exchange.Draw draw) {
+    boolean plain =
+        effects.command.is(0, "select", "nextval") && call.statement.columnTypes().size() == 1;
+    List<String> values = plain ? column(0) : List.of();
+    boolean same =
+        !values.isEmpty()
+            && values.size() == draw.count()
+            && values.getLast().equals(Long.toString(draw.last()));
+    return same ? values : List.of();
+  }
+
+  /** A column of the result, if the sample has all of it. */
+  private List<String> column(int index) {
     var values = new ArrayList<String>();
     for (var rows = new ByteReader(call.outcome.sample()); index >= 0 && rows.hasMore(); ) {
       byte[] cell = Fields.values(rows).get(index);

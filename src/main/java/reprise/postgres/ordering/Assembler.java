@@ -4,10 +4,13 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import reprise.model.Request;
 import reprise.model.Statement;
 import reprise.postgres.objects.Effects;
 import reprise.postgres.objects.Footprint;
 import reprise.postgres.objects.Schema;
+import reprise.postgres.objects.Survivors;
+import reprise.postgres.objects.Values;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.replay.Directions;
 import reprise.postgres.replay.SessionSetup;
@@ -24,19 +27,21 @@ final class Assembler {
   private final Schema schema;
   private final Client client;
   private final Transaction transaction;
+  private final Values.Writer writer;
   private final ArrayDeque<String> savepoints = new ArrayDeque<>();
   private boolean aborted;
 
-  private Assembler(Schema schema, Client client) {
+  private Assembler(Schema schema, Transaction transaction, Values.Writer writer) {
     this.schema = schema;
-    this.client = client;
-    transaction = new Transaction(client);
+    this.transaction = transaction;
+    this.writer = writer;
+    client = transaction.client;
   }
 
   /** Takes the client's pending records. If the last does not end them, they were rolled back. */
-  static Transaction assemble(Schema schema, Client client) {
-    var assembler = new Assembler(schema, client);
-    Transaction transaction = assembler.transaction;
+  static Transaction assemble(Schema schema, Survivors survivors, Client client) {
+    var transaction = new Transaction(client);
+    boolean nests = false;
     List<Exchange> records = client.pending;
     Exchange last = records.getLast();
     transaction.committed = last.is(Exchange.Flag.COMMITS);
@@ -46,7 +51,10 @@ final class Assembler {
     for (Exchange record : records) {
       transaction.xid = Math.max(transaction.xid, record.xid);
       transaction.oneSnapshot |= record.is(Exchange.Flag.ONE_SNAPSHOT);
+      nests |= schema.effects(record.statement.text()).maySubcommit();
     }
+    var writer = new Values.Writer(survivors, transaction.xid, transaction.committed, nests);
+    var assembler = new Assembler(schema, transaction, writer);
     for (int i = 0; i < records.size(); i++) {
       if (records.get(i).type == Exchange.Type.STATEMENT) {
         assembler.add(records.get(i), assembler.takeMoreRows(records, i));
@@ -98,7 +106,8 @@ final class Assembler {
     if (transaction.doubtful && transaction.oneSnapshot) {
       call.before = null;
     }
-    var action = new Action(transaction, call, new Footprint(schema, effects, subject), verb);
+    var action =
+        new Action(transaction, call, new Footprint(schema, effects, subject, writer), verb);
     action.tooLate = aborted && failed;
     action.spread = fetchedLater || call.is(Exchange.Flag.BOUND_EARLY);
     action.savepoint = Objects.requireNonNullElse(savepoints.peek(), Directions.GUARD);
@@ -107,6 +116,9 @@ final class Assembler {
         !action.footprint.releases.isEmpty() && !verb.commitsUnseen() && verb != Verb.SESSION;
     transaction.block |= failed && verb.isProbed();
     transaction.actions.add(action);
+    if (action.kind() != Request.Kind.AUXILIARY) {
+      transaction.lastRequest = action;
+    }
     client.advisoryLocks |= effects.takesAdvisoryLocks();
     client.temporaryTables |= effects.makesTemporary();
     aborted = failed;

@@ -83,8 +83,14 @@ final class Doubts {
   void spread(Action action, Set<Doubt> doubts) {
     Footprint footprint = action.footprint;
     Statement statement = action.call.statement;
+    if (!action.transaction.committed && !action.verb.commitsUnseen()) {
+      boolean writes = !doubts.isEmpty() && !footprint.releases.isEmpty();
+      action.transaction.doubtful |= writes || !footprint.values.unknown.isEmpty();
+      return;
+    }
     for (Footprint.Cells cells : footprint.values.unknown) {
       taint(cells.rows().table(), cells.columns(), Doubt.GENERATED, statement);
+      tally(Doubt.GENERATED, statement).requests++;
     }
     if (doubts.isEmpty() || action.failed()) {
       return;

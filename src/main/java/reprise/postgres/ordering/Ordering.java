@@ -18,6 +18,7 @@ import reprise.model.Touch;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.objects.Footprint;
 import reprise.postgres.objects.Schema;
+import reprise.postgres.objects.Survivors;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.raw.Snapshot;
@@ -44,6 +45,7 @@ public final class Ordering {
       List<CaptureSource.Caveat> caveats, int connections, Set<String> users, Ledger ledger) {}
 
   private final Schema schema;
+  private final Survivors survivors;
   private final Snapshot last;
   private final Ledger ledger;
   private final Timeline timeline;
@@ -57,7 +59,13 @@ public final class Ordering {
   private int connections;
 
   /** The snapshots are the capture's two ends, each with a clock from before it was taken. */
-  public Ordering(Schema schema, Snapshot first, Snapshot last, Consumer<Request> requests) {
+  public Ordering(
+      Schema schema,
+      Survivors survivors,
+      Snapshot first,
+      Snapshot last,
+      Consumer<Request> requests) {
+    this.survivors = survivors;
     this.schema = schema;
     this.last = last;
     ledger = new Ledger(first);
@@ -121,7 +129,7 @@ public final class Ordering {
     if (client.pending.isEmpty()) {
       return;
     }
-    Transaction transaction = Assembler.assemble(schema, client);
+    Transaction transaction = Assembler.assemble(schema, survivors, client);
     if (transaction.actions.isEmpty() && transaction.end == null) {
       return;
     }

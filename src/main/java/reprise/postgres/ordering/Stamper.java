@@ -259,10 +259,7 @@ final class Stamper {
   private static Step counted(Action action, Step step) {
     Transaction transaction = action.transaction;
     step.kind = action.kind();
-    step.closes =
-        step.kind != Request.Kind.AUXILIARY
-            && transaction.actions.getLast() == action
-            && !transaction.endCounts();
+    step.closes = transaction.lastRequest == action && !transaction.endCounts();
     return step;
   }
 

@@ -17,6 +17,9 @@ final class Transaction {
   /** The client's own COMMIT or ROLLBACK, if it sent one. */
   @Nullable Exchange end;
 
+  /** The last of its statements that counts as a request. */
+  @Nullable Action lastRequest;
+
   long xid;
   long closing;
   boolean committed;

@@ -1,5 +1,6 @@
 package reprise.postgres.proxy;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ final class Shapes {
       Tokens.words("select values table with insert update delete merge declare explain (");
 
   private static final int MAX_CACHED_CHARS = 8 << 20;
+  private static final int MAX_FORMS = 100_000;
   private static final Set<String> MAY_DRAW =
       Tokens.words("insert update delete merge copy call do execute nextval");
 
@@ -32,10 +34,23 @@ final class Shapes {
 
   private final Hints hints;
   private final Map<String, Shape> cache = new HashMap<>();
+  private final LongOpenHashSet wellFormed = new LongOpenHashSet();
   private long cachedChars;
 
   Shapes(Hints hints) {
     this.hints = hints;
+  }
+
+  /** Whether the server has accepted the syntax of a query like this one. */
+  boolean isWellFormed(SimpleQuery query) {
+    return wellFormed.contains(query.form());
+  }
+
+  void noteWellFormed(SimpleQuery query) {
+    if (wellFormed.size() == MAX_FORMS) {
+      wellFormed.clear();
+    }
+    wellFormed.add(query.form());
   }
 
   Shape of(String text) {

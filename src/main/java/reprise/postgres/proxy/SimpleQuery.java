@@ -3,12 +3,14 @@ package reprise.postgres.proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import reprise.model.Hashes;
 import reprise.pgwire.Frame;
 import reprise.pgwire.Frontend;
 import reprise.postgres.text.Sql;
 import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
 import reprise.sqltext.Lexer;
+import reprise.sqltext.Template;
 
 /**
  * Restates a simple Query as the extended messages that do the same, with the same text, so that
@@ -54,11 +56,13 @@ final class SimpleQuery {
     return parts.size() == 1;
   }
 
-  /** Whether a syntax error, which must stop the whole query, could come after a COMMIT. */
-  boolean commitsEarly() {
-    return parts.stream()
-        .limit(parts.size() - 1L)
-        .anyMatch(part -> Verb.of(Tokens.of(part)) == Verb.COMMIT);
+  /** A hash of the text without its literals. */
+  long form() {
+    long hash = 0;
+    for (String part : parts) {
+      hash = Hashes.of(hash, Hashes.of(Template.of(part).statement().text()));
+    }
+    return hash;
   }
 
   /** {@code idle} tells that no transaction is open. */

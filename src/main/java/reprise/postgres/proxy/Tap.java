@@ -110,6 +110,9 @@ final class Tap {
     if (pipe.isCopyingIn() && running != null) {
       running.copy(frame);
       pipe.send(frame, UNHEARD);
+      if (!pipe.isCopyingIn()) {
+        pipe.flush();
+      }
     } else {
       take(new Piece(frame, Piece.Audience.CLIENT));
     }
@@ -281,14 +284,17 @@ final class Tap {
         return;
       }
     }
-    if (query.commitsEarly() && pipe.isIdle()) {
+    if (!query.isSingle() && pipe.isIdle() && !recording.shapes.isWellFormed(query)) {
       checkSyntax(piece, sql, query);
     } else {
       restate(query);
     }
   }
 
-  /** Parse checks the syntax of a whole text before it objects to there being several commands. */
+  /**
+   * A syntax error anywhere in a query stops all of it. Parse checks the syntax of a whole text
+   * before it objects to there being several commands.
+   */
   private void checkSyntax(Piece piece, Sql sql, SimpleQuery query) {
     var malformed = new boolean[1];
     pipe.send(
@@ -307,6 +313,7 @@ final class Tap {
           if (malformed[0]) {
             ready(piece, reply);
           } else {
+            recording.shapes.noteWellFormed(query);
             restate(query);
           }
         });

@@ -2,8 +2,6 @@ package reprise.postgres.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.net.URI;
-import java.net.URISyntaxException;
 import java.net.URLDecoder;
 import java.util.HashMap;
 import java.util.Map;
@@ -11,6 +9,7 @@ import java.util.Objects;
 import java.util.Properties;
 import java.util.Set;
 import org.postgresql.ssl.DefaultJavaSSLFactory;
+import reprise.host.deploy.PostgresUrl;
 import reprise.model.Failure;
 import reprise.runtime.Address;
 import reprise.runtime.Cluster;
@@ -40,37 +39,31 @@ public record ServerUrl(
     return parse(Objects.requireNonNull(cluster.postgresUrls().get(side)));
   }
 
-  public static ServerUrl parse(String url) {
-    URI uri;
-    try {
-      uri = new URI(url);
-    } catch (URISyntaxException malformed) {
-      throw notAUrl();
-    }
-    if (uri.getHost() == null || !String.valueOf(uri.getScheme()).matches("postgres(ql)?")) {
-      throw notAUrl();
-    }
+  public static ServerUrl parse(String text) {
+    PostgresUrl url = PostgresUrl.parse(text, "a server's URL");
     var options = new HashMap<String, String>();
-    String[] login = Objects.requireNonNullElse(uri.getRawUserInfo(), "").split(":", 2);
-    options.put("user", login[0].isEmpty() ? System.getProperty("user.name") : decode(login[0]));
-    options.put("password", login.length > 1 ? decode(login[1]) : "");
-    for (String pair : Objects.requireNonNullElse(uri.getRawQuery(), "").split("&", -1)) {
+    for (String pair : url.query().split("&", -1)) {
       String[] parts = pair.split("=", 2);
-      options.put(decode(parts[0]), parts.length > 1 ? decode(parts[1]) : "");
+      options.put(parts[0], parts.length > 1 ? URLDecoder.decode(parts[1], UTF_8) : "");
     }
-    String user = options.getOrDefault("user", "");
-    String host = uri.getHost().replaceAll("[\\[\\]]", "");
+    int colon = url.server().endsWith("]") ? -1 : url.server().lastIndexOf(':');
+    String host =
+        (colon < 0 ? url.server() : url.server().substring(0, colon)).replaceAll("[\\[\\]]", "");
+    String user =
+        url.user().isEmpty()
+            ? options.getOrDefault("user", System.getProperty("user.name"))
+            : url.user();
     String sslMode = options.getOrDefault("sslmode", "prefer");
     if (sslMode.matches("prefer|allow")) {
       sslMode = host.matches("localhost|127\\.[0-9.]+|::1") ? "disable" : "require";
     } else if (!SSL_MODES.contains(sslMode)) {
-      throw Failure.badInput("unknown sslmode in a PostgreSQL URL: " + sslMode);
+      throw Failure.badInput("unknown sslmode in " + url);
     }
     return new ServerUrl(
-        new Address(host, uri.getPort() < 0 ? 5432 : uri.getPort()),
+        new Address(host, colon < 0 ? 5432 : Integer.parseInt(url.server().substring(colon + 1))),
         user,
-        options.getOrDefault("password", ""),
-        uri.getPath().length() > 1 ? uri.getPath().substring(1) : user,
+        url.password(),
+        url.database().isEmpty() ? user : url.database(),
         sslMode,
         options.getOrDefault("sslrootcert", ""));
   }
@@ -115,14 +108,5 @@ public record ServerUrl(
   @Override
   public String toString() {
     return "postgresql://" + user + "@" + address + "/" + database;
-  }
-
-  private static String decode(String text) {
-    return URLDecoder.decode(text.replace("+", "%2B"), UTF_8);
-  }
-
-  private static Failure notAUrl() {
-    return Failure.badInput(
-        "a PostgreSQL URL has the form postgresql://USER:PASSWORD@HOST:PORT/DB");
   }
 }

@@ -78,11 +78,11 @@ public final class Production implements CaptureSource {
 
   private Opening open(Database database, String folder) {
     requireFit(database);
-    long analyses = Moment.analyses(url);
+    long chores = Moment.chores(url);
     Hints hints = new Schema(Catalog.read(database)).hints();
     var roster = new ArrayList<String>();
     Snapshot snapshot = beginRecording(database, folder, hints, roster);
-    var moment = new Moment(snapshot, Catalog.read(database), analyses);
+    var moment = new Moment(snapshot, Catalog.read(database), chores);
     var beginning = new Beginning(Beginning.VERSION, moment, Shell.of(database), roster);
     loop.put(vault, folder, Captures.baseKey(0), Beginning.CODEC.encode(beginning));
     String exported = database.text("SELECT pg_export_snapshot()");

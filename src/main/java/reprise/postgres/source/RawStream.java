@@ -1,9 +1,11 @@
 package reprise.postgres.source;
 
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import reprise.capture.block.Block;
@@ -18,6 +20,7 @@ final class RawStream {
   private final OffLoop loop;
   private final Vault vault;
   private final String folder;
+  private final List<String> blocks;
   private final Iterator<String> keys;
   private @Nullable CompletableFuture<List<Exchange>> next;
   private long horizon;
@@ -26,6 +29,7 @@ final class RawStream {
     this.loop = loop;
     this.vault = vault;
     this.folder = folder;
+    this.blocks = blocks;
     keys = blocks.iterator();
     fetch();
   }
@@ -49,20 +53,28 @@ final class RawStream {
     }
   }
 
-  private void fetch() {
-    if (!keys.hasNext()) {
-      next = null;
-      return;
+  /** The text of every statement, from a pass of its own over the streams. */
+  static Set<String> statements(List<RawStream> streams) {
+    var texts = new HashSet<String>();
+    for (RawStream stream : streams) {
+      for (String key : stream.blocks) {
+        OffLoop.await(stream.read(key)).forEach(record -> texts.add(record.statement.text()));
+      }
     }
-    String key = keys.next();
-    next =
-        loop.start(() -> vault.get(folder, key))
-            .thenApplyAsync(
-                blob ->
-                    Block.decode(
-                            blob.orElseThrow(() -> Failure.refused("no copy is left of " + key)))
-                        .stream()
-                        .map(Exchange::of)
-                        .toList());
+    return texts;
+  }
+
+  private void fetch() {
+    next = keys.hasNext() ? read(keys.next()) : null;
+  }
+
+  private CompletableFuture<List<Exchange>> read(String key) {
+    return loop.start(() -> vault.get(folder, key))
+        .thenApplyAsync(
+            blob ->
+                Block.decode(blob.orElseThrow(() -> Failure.refused("no copy is left of " + key)))
+                    .stream()
+                    .map(Exchange::of)
+                    .toList());
   }
 }

@@ -7,8 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import reprise.capture.CaptureSource;
 import reprise.capture.Gap;
 import reprise.capture.SealedStream;
@@ -24,6 +26,7 @@ import reprise.postgres.base.Moment;
 import reprise.postgres.base.Needs;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.objects.Schema;
+import reprise.postgres.objects.Survivors;
 import reprise.postgres.ordering.Ordering;
 import reprise.postgres.proxy.Control;
 import reprise.postgres.raw.Snapshot;
@@ -55,6 +58,9 @@ final class Stop {
   private final CaptureSource.Opening opening;
   private final List<Gap> gaps = new ArrayList<>();
 
+  /** Still sees the last snapshot, unless that was taken by an earlier stop. */
+  private @Nullable Database frozen;
+
   Stop(
       OffLoop loop,
       ServerUrl url,
@@ -72,14 +78,21 @@ final class Stop {
 
   CaptureSource.Closing run() {
     CaptureSource.Closing closing =
-        once(CLOSING, Codec.json(CaptureSource.Closing.class), this::close);
+        once(
+            CLOSING,
+            Codec.json(CaptureSource.Closing.class),
+            () -> {
+              try (var database = new Database(url)) {
+                return close(database);
+              }
+            });
     loop.call(() -> vault.delete(Control.rawFolder(folder)));
     return closing;
   }
 
-  private CaptureSource.Closing close() {
+  private CaptureSource.Closing close(Database database) {
     Beginning beginning = Beginning.read(loop, vault, folder);
-    Ending ending = once(ENDING, Codec.json(Ending.class), this::end);
+    Ending ending = once(ENDING, Codec.json(Ending.class), () -> end(database));
     long end = ending.moment.snapshot().clock();
     Consumer<String> gap =
         cause -> gaps.add(new Gap(instant(opening.wallMicros()), instant(end), cause));
@@ -89,7 +102,7 @@ final class Stop {
     List<RawStream> streams = sealedStreams(beginning.roster(), ending, gap);
     if (gaps.isEmpty()) {
       try {
-        return order(beginning, ending, streams, gap);
+        return order(database, beginning, ending, streams, gap);
       } catch (Failure failure) {
         if (failure.kind != Failure.Kind.REFUSED) {
           throw failure;
@@ -101,13 +114,12 @@ final class Stop {
   }
 
   /** The gateways stop right after the snapshot, so that the digests cost production no probes. */
-  private Ending end() {
-    try (var database = new Database(url)) {
-      Snapshot snapshot = Moment.freeze(database);
-      Map<String, String> answered = gateways.stop(folder);
-      var moment = new Moment(snapshot, Catalog.read(database), Moment.analyses(url));
-      return new Ending(moment, database.serverIdentity(), Digests.of(database), answered);
-    }
+  private Ending end(Database database) {
+    Snapshot snapshot = Moment.freeze(database);
+    frozen = database;
+    Map<String, String> answered = gateways.stop(folder);
+    var moment = new Moment(snapshot, Catalog.read(database), Moment.chores(url));
+    return new Ending(moment, database.serverIdentity(), Digests.of(database), answered);
   }
 
   private List<RawStream> sealedStreams(List<String> roster, Ending ending, Consumer<String> gap) {
@@ -132,10 +144,18 @@ final class Stop {
   }
 
   private CaptureSource.Closing order(
-      Beginning beginning, Ending ending, List<RawStream> streams, Consumer<String> gap) {
+      Database database,
+      Beginning beginning,
+      Ending ending,
+      List<RawStream> streams,
+      Consumer<String> gap) {
     Env env = loop.env();
     var schema = new Schema(beginning.moment().catalog().union(ending.moment.catalog()));
-    StreamWriter writer = new StreamWriter(env, vault, folder, "ordered");
+    String name = StreamWriter.DRAFT + UUID.randomUUID();
+    var writer = new StreamWriter(env, vault, folder, name);
+    Snapshot first = beginning.moment().snapshot();
+    var survivors =
+        new Survivors(schema, frozen, first.xmax(), () -> RawStream.statements(streams));
     var batch = new ArrayList<Request>();
     Runnable flush =
         () -> {
@@ -146,7 +166,8 @@ final class Stop {
     var ordering =
         new Ordering(
             schema,
-            beginning.moment().snapshot(),
+            survivors,
+            first,
             ending.moment.snapshot(),
             request -> {
               batch.add(request);
@@ -158,20 +179,12 @@ final class Stop {
     Ordering.Summary summary = ordering.finish();
     flush.run();
     loop.call(writer::seal);
-    long bypassed =
-        Bypass.count(url, summary.ledger())
-            - (ending.moment.analyses() - beginning.moment().analyses());
-    if (bypassed > 0) {
-      gap.accept(bypassed + " transactions wrote to the server without passing a gateway");
-    }
+    Bypass.find(database, summary.ledger(), ending.moment.chores() - beginning.moment().chores())
+        .ifPresent(gap);
     var needs = new Needs(summary.connections(), List.copyOf(summary.users()));
     loop.put(vault, folder, Needs.KEY, Needs.CODEC.encode(needs));
     return new CaptureSource.Closing(
-        List.of("ordered"),
-        ending.moment.snapshot().clock(),
-        ending.digests,
-        gaps,
-        summary.caveats());
+        List.of(name), ending.moment.snapshot().clock(), ending.digests, gaps, summary.caveats());
   }
 
   private <T> T once(String key, Codec<T> codec, Supplier<T> work) {

@@ -40,8 +40,8 @@ BEGIN
   IF coalesce(current_setting('reprise.run', true), '') = '' THEN
     RETURN fresh;
   ELSIF value IS NULL THEN
-    RETURN (SELECT CASE WHEN seqincrement > 0 THEN least(seqmax, 2147483647) - nextval('reprise.spare') % 10000
-      ELSE greatest(seqmin, -2147483648) + nextval('reprise.spare') % 10000 END
+    RETURN (SELECT CASE WHEN seqincrement > 0 THEN least(seqmax, 2147483647) - nextval('reprise.spare')
+      ELSE greatest(seqmin, -2147483648) + nextval('reprise.spare') END
       FROM pg_sequence WHERE seqrelid = seq);
   ELSIF current_setting(reprise.slot(seq, '')) = '' THEN
     ignored := set_config(reprise.slot(seq, ''),

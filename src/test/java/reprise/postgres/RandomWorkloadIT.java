@@ -1,0 +1,122 @@
+package reprise.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import reprise.harness.Ran;
+
+/**
+ * Random transactions on a few rows, so that most statements wait, fail or lose a race. Statements
+ * that choose their rows by changing values run only under one snapshot, where that is exact.
+ */
+class RandomWorkloadIT {
+  private static final String SCHEMA =
+      """
+      CREATE TABLE a (id int PRIMARY KEY, v int NOT NULL CHECK (v < 900), tag int UNIQUE);
+      CREATE TABLE b (x int REFERENCES a ON DELETE CASCADE, y text, v int, PRIMARY KEY (x, y));
+      CREATE TABLE c (id int PRIMARY KEY, v int);
+      INSERT INTO a SELECT i, i, i FROM generate_series(1, 8) i;
+      INSERT INTO c SELECT i, i FROM generate_series(1, 12) i;
+      CREATE FUNCTION move(one int, other int) RETURNS int LANGUAGE plpgsql AS $$
+      DECLARE had int;
+      BEGIN
+        SELECT v INTO had FROM c WHERE id = one FOR UPDATE;
+        UPDATE c SET v = (v * 3 + had) % 1000 WHERE id = other;
+        RETURN had;
+      END $$;
+      """;
+  private static final List<String> ANYWHERE =
+      List.of(
+          "SELECT * FROM a WHERE id = #",
+          "SELECT * FROM a LEFT JOIN b ON x = id JOIN c USING (id) ORDER BY id",
+          "SELECT * FROM b WHERE x = #",
+          "SELECT v FROM a WHERE id = # FOR UPDATE",
+          "SELECT v FROM a WHERE id = # FOR SHARE",
+          "SELECT v FROM c WHERE id = # FOR UPDATE NOWAIT",
+          "SELECT v FROM c WHERE id IN (#, #) ORDER BY id FOR UPDATE",
+          "UPDATE a SET v = (v * 7 + #) % 1000 WHERE id = # RETURNING v",
+          "UPDATE a SET v = v + 1 WHERE id = # AND v % 2 = 0",
+          "UPDATE a SET tag = # + # WHERE id = #",
+          "UPDATE c SET v = (v * 5 + 1) % 1000 WHERE id BETWEEN # AND 6",
+          "UPDATE b SET v = v * 2 % 1000 + 1 WHERE x = # AND y = 'k#'",
+          "INSERT INTO a VALUES (#, #, # + #)",
+          "INSERT INTO a VALUES (#, #, NULL) ON CONFLICT DO NOTHING",
+          "INSERT INTO a VALUES (#, #, NULL) ON CONFLICT (id) DO UPDATE SET v = a.v / 2",
+          "INSERT INTO b VALUES (#, 'k#', #)",
+          "DELETE FROM a WHERE id = # AND v % 3 = 0",
+          "DELETE FROM b WHERE x = # AND y = 'k#'",
+          "SELECT move(#, #)");
+  private static final List<String> UNDER_ONE_SNAPSHOT =
+      List.of(
+          "UPDATE c SET v = (SELECT count(*) FROM b) + v % 7 WHERE v % 12 = #",
+          "UPDATE a SET id = # WHERE id = #", "DELETE FROM b WHERE v % 12 = #");
+
+  @Test
+  void neverGivesAFalseMismatch() throws Exception {
+    try (var rig = new Rig(true)) {
+      for (int seed = 0; seed < Integer.getInteger("rounds", 1); seed++) {
+        int round = seed;
+        rig.reset(SCHEMA);
+        String capture =
+            rig.capture(
+                () ->
+                    rig.clients(
+                        12,
+                        (connection, n) ->
+                            work(connection, new SplittableRandom(round * 100 + n))));
+        Ran replay = rig.replay(capture, "--allow-undecidable", "0.1");
+        rig.expectConsistent(replay);
+        assertThat(replay.err()).doesNotContain("undecidable write");
+      }
+    }
+  }
+
+  private static void work(Connection connection, SplittableRandom random) throws SQLException {
+    for (int i = 0; i < 250; i++) {
+      int kind = random.nextInt(3);
+      if (kind == 0) {
+        attempt(connection, pick(ANYWHERE, random));
+        continue;
+      }
+      attempt(
+          connection,
+          "BEGIN ISOLATION LEVEL " + (kind == 1 ? "READ COMMITTED" : "REPEATABLE READ"));
+      boolean alive = true;
+      for (int left = random.nextInt(1, 4); left > 0 && alive; left--) {
+        boolean guarded = random.nextInt(4) == 0 && attempt(connection, "SAVEPOINT s");
+        alive =
+            attempt(
+                connection,
+                pick(kind == 2 && random.nextInt(6) == 0 ? UNDER_ONE_SNAPSHOT : ANYWHERE, random));
+        if (guarded && (!alive || random.nextBoolean())) {
+          alive = attempt(connection, "ROLLBACK TO s");
+        }
+      }
+      attempt(connection, random.nextInt(8) == 0 ? "ROLLBACK" : "COMMIT");
+    }
+  }
+
+  private static String pick(List<String> statements, SplittableRandom random) {
+    return Pattern.compile("#")
+        .matcher(statements.get(random.nextInt(statements.size())))
+        .replaceAll(_ -> Integer.toString(random.nextInt(1, 13)));
+  }
+
+  private static boolean attempt(Connection connection, String sql) throws SQLException {
+    try {
+      Rig.execute(connection, sql);
+      return true;
+    } catch (SQLException error) {
+      // PostgreSQL 15 itself raises XX000 now and then when many sessions lock one row.
+      if (!error.getSQLState().matches("40...|23...|55P03|XX000")) {
+        throw error;
+      }
+      return false;
+    }
+  }
+}
