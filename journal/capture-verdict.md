@@ -20,8 +20,15 @@ unsealed streams ignored, 5 of 40 fail.
 The same agreement decides a start: its own command proposes the opening, and a later one that hears no heartbeat
 proposes to abandon it. The heartbeat only spares a live command. Safety does not depend on it.
 
-One limit is left. If a vote reaches a single recorder, its command dies and that copy is then damaged, later stops are
-refused, and the capture can only be deleted if its closing was decided.
+## A vote with no good copy
+
+A vote could reach one recorder, its command die, and that copy then be damaged. The recorders list such a blob and cannot
+read it, so every later stop was refused, and the capture blocked new starts. The same held for the chosen value's own
+key. Skipping an unreadable vote is unsafe, since it looks just like a confirmed one that lost two copies.
+
+Now a value counts only through an empty `accepted` key, written once the value is confirmed. An empty blob has nothing to
+damage, and the value behind it has two copies. A chosen key with no good copy is written again from the highest vote. It
+costs one more write for each of a capture's decisions. `DamagedVoteTest` cuts a stop off at each of these writes.
 
 ## Counts while recording
 

@@ -11,22 +11,23 @@ never believe such a recorder, and keep working when one recorder is gone for go
 | Rule for a restarted recorder | Old or empty disk | Third gone for good |
 |---|---|---|
 | Trust the disk | wrong answers: with this rule planted, 7 of 60 seeds and 3 exact tests fail | works |
-| Copy from both peers first | safe | no listing and no write until the third is replaced |
+| **Copy from both peers first** | safe | no listing and no write until the third is replaced |
 | Copy from both, or from one after a silence | wrong when the silent one is the other holder: 3 exact tests fail | works |
-| **The same, unless a peer remembers a higher mark** | safe, but for one case | works after about ten seconds |
+| The same, unless a peer remembers a higher mark (our first choice) | safe, but for one case | works after about ten seconds |
 
 No rule meets both demands. These two histories leave the same bytes on A and R:
 
 1. All three lose power. B never returns.
 2. A loses power. R and B confirm a blob. B is cut off, and R restarts on a disk from the moment that A stopped.
 
-So the marks narrow the case and cannot close it. It needs a fault on all three at once, and a disk no older than A's last
-contact. With old disks free to overlap every other fault, 1,000 seeds of each fault test did not reach it. The committed
-test heals the others when it puts an old disk back, so that it claims no more than the rule gives. Completeness rests on
-blocks that are found and never on absence, so the case can cost a capture but cannot shorten one.
+We first chose the marks: each recorder raised a durable counter, its peers remembered the highest, and a file counted
+each folder's blobs. They narrow the case and cannot close it. It needs a fault on all three at once, and 1,000 seeds of
+each fault test did not reach it, but history 2 written out as an exact test does: `get` called a confirmed blob absent.
 
-A disk that has lost only some index records keeps its mark. The `standing` file therefore counts each folder's blobs too,
-and a shortfall clears the mark.
+Faults may cost time and never a right answer, so the rule is now the strict one, and the marks are gone (`Standing`,
+last in commit 07953a5). The price is small. With one recorder lost and another restarted, an operator starts the lost one
+with an empty folder, and the error and `status` say so. The fault generator no longer heals the other recorders when it
+puts an old disk back.
 
 ## Acknowledgements from before a restart
 

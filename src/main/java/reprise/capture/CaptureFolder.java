@@ -75,12 +75,10 @@ final class CaptureFolder {
     return vault.keys(path, LIVE_BEATS).thenApply(beats -> !beats.isEmpty());
   }
 
-  /** Whether production may still be writing to it. */
+  /** Whether production may still be writing to it. Any vote on its closing comes after that. */
   CompletableFuture<Boolean> isRecording() {
     return isLive()
-        .thenCombine(
-            vault.keys(path, Layout.CLOSING),
-            (live, keys) -> live && !keys.contains(Layout.CLOSING));
+        .thenCombine(vault.keys(path, Layout.CLOSING), (live, keys) -> live && keys.isEmpty());
   }
 
   CompletableFuture<Optional<Start>> start() {
@@ -134,7 +132,7 @@ final class CaptureFolder {
   }
 
   private <T> CompletableFuture<Optional<T>> read(String key, Codec<T> codec) {
-    return vault.get(path, key).thenApply(found -> found.map(codec::decode));
+    return Agreement.chosen(vault, path, key).thenApply(found -> found.map(codec::decode));
   }
 
   private <T> CompletableFuture<T> decide(String key, Codec<T> codec, T proposal) {

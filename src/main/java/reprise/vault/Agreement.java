@@ -6,7 +6,9 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import reprise.model.Failure;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 
@@ -14,76 +16,106 @@ import reprise.runtime.Futures;
  * Chooses one value for a key that several commands may try to write: single-decree Paxos, with the
  * vault as the acceptors. A proposer writes its ballot before it looks for accepted values, and its
  * value before it looks for higher ballots, so of two that race at least one sees the other.
+ *
+ * <p>A write that reached one recorder may be listed and yet have no good copy. So ballots and
+ * acceptances are empty blobs, whose keys say all, and a value is accepted only once it is
+ * confirmed.
  */
 public final class Agreement {
   private static final int MAX_BACKOFF_MILLIS = 200;
 
-  private final Env env;
   private final Vault vault;
   private final String folder;
   private final String key;
   private final String ballots;
   private final String values;
+  private final String accepted;
 
-  private Agreement(Env env, Vault vault, String folder, String key) {
-    this.env = env;
+  private Agreement(Vault vault, String folder, String key) {
     this.vault = vault;
     this.folder = folder;
     this.key = key;
     ballots = key + ".vote/ballot/";
     values = key + ".vote/value/";
+    accepted = key + ".vote/accepted/";
   }
 
-  /** The value that was chosen, which {@link Vault#get} then finds under the key. */
+  /** The value that was chosen, which {@link #chosen} then finds. */
   public static CompletableFuture<byte[]> decide(
       Env env, Vault vault, String folder, String key, byte[] proposal) {
-    return new Agreement(env, vault, folder, key)
-        .propose(1, proposal)
-        .thenCompose(chosen -> vault.put(folder, key, chosen).thenApply(_ -> chosen));
+    var agreement = new Agreement(vault, folder, key);
+    return agreement.propose(env, 1, proposal).thenCompose(agreement::publish);
   }
 
-  private CompletableFuture<byte[]> propose(int round, byte[] proposal) {
+  /** Empty if no {@link #decide} has completed. */
+  public static CompletableFuture<Optional<byte[]>> chosen(Vault vault, String folder, String key) {
+    return new Agreement(vault, folder, key).chosen();
+  }
+
+  /** The key is written only after the choice, and every vote from then on has its value. */
+  private CompletableFuture<Optional<byte[]>> chosen() {
+    return vault
+        .get(folder, key)
+        .exceptionallyCompose(
+            error ->
+                Failure.is(Failure.Kind.REFUSED, error)
+                    ? latest()
+                        .thenCompose(
+                            value -> value.isEmpty() ? failedFuture(error) : publish(value.get()))
+                        .thenApply(Optional::of)
+                    : failedFuture(error));
+  }
+
+  private CompletableFuture<byte[]> publish(byte[] value) {
+    return vault.put(folder, key, value).thenApply(_ -> value);
+  }
+
+  private CompletableFuture<byte[]> propose(Env env, int round, byte[] proposal) {
     String ballot = String.format(Locale.ROOT, "%09d-%016x", round, env.random().nextLong());
     return vault
         .put(folder, ballots + ballot, new byte[0])
-        .thenCompose(_ -> vault.keys(folder, values))
-        .thenCompose(accepted -> latest(accepted, proposal))
+        .thenCompose(_ -> latest())
+        .thenApply(value -> value.orElse(proposal))
         .thenCompose(
             value ->
                 vault
                     .put(folder, values + ballot, value)
+                    .thenCompose(_ -> vault.put(folder, accepted + ballot, new byte[0]))
                     .thenCompose(_ -> vault.keys(folder, ballots))
                     .thenCompose(
                         seen ->
                             !seen.isEmpty() && seen.getLast().equals(ballots + ballot)
                                 ? completedFuture(value)
-                                : outbid(seen, proposal)));
+                                : outbid(env, seen, proposal)));
   }
 
-  /** The value of the highest ballot. One that has vanished was never confirmed. */
-  private CompletableFuture<byte[]> latest(List<String> accepted, byte[] proposal) {
-    if (accepted.isEmpty()) {
-      return completedFuture(proposal);
-    }
+  /** The accepted value of the highest ballot. */
+  private CompletableFuture<Optional<byte[]>> latest() {
     return vault
-        .get(folder, accepted.getLast())
+        .keys(folder, accepted)
         .thenCompose(
-            value ->
-                value.isPresent()
-                    ? completedFuture(value.get())
-                    : latest(accepted.subList(0, accepted.size() - 1), proposal));
+            votes ->
+                votes.isEmpty()
+                    ? completedFuture(Optional.empty())
+                    : vault
+                        .get(folder, values + votes.getLast().substring(accepted.length()))
+                        .thenApply(
+                            value ->
+                                Optional.of(value.orElseThrow(() -> Protocol.deleted(folder)))));
   }
 
-  private CompletableFuture<byte[]> outbid(List<String> seen, byte[] proposal) {
+  private CompletableFuture<byte[]> outbid(Env env, List<String> seen, byte[] proposal) {
     if (seen.isEmpty()) {
       return failedFuture(Protocol.deleted(folder));
     }
     String highest = seen.getLast().substring(ballots.length());
     int round = Integer.parseInt(highest.substring(0, highest.indexOf('-')));
     return Futures.sleep(env, Duration.ofMillis(env.random().nextInt(MAX_BACKOFF_MILLIS)))
-        .thenCompose(_ -> vault.get(folder, key))
+        .thenCompose(_ -> chosen())
         .thenCompose(
-            chosen ->
-                chosen.isPresent() ? completedFuture(chosen.get()) : propose(round + 1, proposal));
+            value ->
+                value.isPresent()
+                    ? completedFuture(value.get())
+                    : propose(env, round + 1, proposal));
   }
 }

@@ -298,13 +298,6 @@ final class BlobStore {
     return deleted.stream().filter(name -> name.startsWith(prefix)).toList();
   }
 
-  /** How many durable keys each folder has on the disk. */
-  SortedMap<String, Long> census() {
-    var census = new TreeMap<String, Long>();
-    folders.forEach((name, folder) -> census.put(name, folder.indexedKeys()));
-    return census;
-  }
-
   long lastChange() {
     return lastChange;
   }

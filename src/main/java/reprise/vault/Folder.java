@@ -37,9 +37,6 @@ final class Folder {
 
     /** Never synced, and not read since a restart, so a power loss may have torn it. */
     boolean doubtful;
-
-    /** Whether the disk has an index record of it as durable, even if the copy has gone bad. */
-    private boolean indexed;
   }
 
   private final Env env;
@@ -48,7 +45,6 @@ final class Folder {
   private final List<Segment> segments = new ArrayList<>();
   private final Map<Boolean, Segment> appending = new TreeMap<>();
   private int lastSegment;
-  private long indexed;
 
   Folder(Env env, String path) {
     this.env = env;
@@ -113,11 +109,6 @@ final class Folder {
         .toList();
   }
 
-  /** How many durable keys a restart should find. */
-  long indexedKeys() {
-    return indexed;
-  }
-
   /** Writes a copy, which {@link #add} then makes visible. */
   CompletableFuture<Place> append(String key, byte[] bytes, long hash, boolean durable) {
     Segment segment = appending.get(durable);
@@ -141,8 +132,7 @@ final class Folder {
     Entry entry = entries.computeIfAbsent(key, _ -> new Entry());
     entry.doubtful = false;
     if (place.segment().durable) {
-      indexed += entry.indexed ? 0 : 1;
-      entry.indexed = true;
+
       entry.durable = true;
       entry.place = place;
     } else if (!entry.durable) {

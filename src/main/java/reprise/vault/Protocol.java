@@ -2,7 +2,6 @@ package reprise.vault;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
@@ -34,11 +33,24 @@ final class Protocol {
 
   record Put(String folder, boolean durable, List<Blob> blobs) {}
 
-  /**
-   * @param incarnation changes with every start
-   * @param current whether it has caught up since that start
-   */
-  record Status(long incarnation, boolean current) {}
+  /** An answer that counts toward two, or proves an absence, only if it is current. */
+  interface Standing {
+    /** The peers that the recorder has yet to copy from since it started. */
+    List<String> awaited();
+
+    default boolean current() {
+      return awaited().isEmpty();
+    }
+
+    default String whyNotCurrent() {
+      return "catching up, and waits for "
+          + String.join(" and ", awaited())
+          + " (if that is lost, start it with an empty data folder)";
+    }
+  }
+
+  /** {@code incarnation} changes with every start. */
+  record Status(long incarnation, List<String> awaited) implements Standing {}
 
   /** What a recorder has under a name. */
   enum Holding {
@@ -56,13 +68,14 @@ final class Protocol {
   }
 
   /** {@code bytes} is empty unless the holding is good. */
-  record Copy(boolean current, Holding holding, byte[] bytes) {}
+  record Copy(List<String> awaited, Holding holding, byte[] bytes) implements Standing {}
 
-  record Listing(boolean current, List<String> names, List<String> deletedFolders) {}
+  record Listing(List<String> awaited, List<String> names, List<String> deletedFolders)
+      implements Standing {}
 
   record Check(String folder, List<String> keys) {}
 
-  record Checked(boolean current, List<Holding> holdings) {}
+  record Checked(List<String> awaited, List<Holding> holdings) implements Standing {}
 
   /** A durable blob, or with no key a deleted folder. */
   record Change(String folder, @Nullable String key) {}
@@ -70,11 +83,8 @@ final class Protocol {
   /** A place in the list of changes of one incarnation of a recorder. */
   record Cursor(long incarnation, long position) {}
 
-  /**
-   * @param end the position of the recorder's latest change
-   * @param marks the highest {@link Standing} mark that it has seen of each recorder and itself
-   */
-  record Changes(List<Change> changes, Cursor next, long end, Map<String, Long> marks) {}
+  /** {@code end} is the position of the recorder's latest change. */
+  record Changes(List<Change> changes, Cursor next, long end) {}
 
   private static final Codec<Name> NAME =
       new Codec<>(
@@ -82,12 +92,13 @@ final class Protocol {
           in -> new Name(in.string(), in.string()));
   private static final Codec<Status> STATUS =
       new Codec<>(
-          (status, out) -> out.int64(status.incarnation).bool(status.current),
-          in -> new Status(in.int64(), in.bool()));
+          (status, out) -> out.int64(status.incarnation).list(status.awaited, Codec.STRING),
+          in -> new Status(in.int64(), in.list(Codec.STRING)));
   private static final Codec<Copy> COPY =
       new Codec<>(
-          (copy, out) -> out.bool(copy.current).int8(copy.holding.ordinal()).bytes(copy.bytes),
-          in -> new Copy(in.bool(), Holding.values()[in.int8()], in.bytes()));
+          (copy, out) ->
+              out.list(copy.awaited, Codec.STRING).int8(copy.holding.ordinal()).bytes(copy.bytes),
+          in -> new Copy(in.list(Codec.STRING), Holding.values()[in.int8()], in.bytes()));
 
   static final Method<Done, Status> PING = Method.of("vault.ping", Codec.DONE, STATUS);
   static final Method<Put, Status> PUT =

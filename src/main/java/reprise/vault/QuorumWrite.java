@@ -104,7 +104,7 @@ final class QuorumWrite<Q> {
     private CompletableFuture<Done> acknowledged(Remote remote, Status status) {
       holders.put(remote, status.incarnation());
       if (!status.current()) {
-        throw Failure.unreachable("it has not caught up since its restart");
+        throw Failure.unreachable(status.whyNotCurrent());
       }
       counted.add(remote);
       if (confirmed.isDone() || counted.size() < Protocol.QUORUM) {

@@ -3,7 +3,6 @@ package reprise.vault;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,22 +25,22 @@ import reprise.vault.Protocol.Status;
 
 /** A capture node. */
 public final class Recorder {
-  private static final Duration SAVE_MARKS = Duration.ofMillis(500);
+
   private static final int CHANGES_AT_ONCE = 4096;
   private static final int MAX_CHECKS = 64;
   private static final int READS_PER_CHECK = 2;
 
   private final BlobStore store;
-  private final Standing standing;
+  private final long incarnation;
   private final Repair repair;
   private int checks;
 
   private Recorder(Env env, Cluster cluster, Node node) {
     store = new BlobStore(env);
-    standing = new Standing(env, node.name(), store);
+    incarnation = env.random().nextLong();
     List<Remote> peers =
         Remote.all(env, cluster).stream().filter(peer -> !peer.name.equals(node.name())).toList();
-    repair = new Repair(env, store, standing, peers);
+    repair = new Repair(env, store, peers);
   }
 
   /** Adds its handlers to {@code control}, and completes once the node may listen. */
@@ -49,7 +48,7 @@ public final class Recorder {
       Env env, Cluster cluster, Node node, RpcServer control) {
     var recorder = new Recorder(env, cluster, node);
     control
-        .answer(Protocol.PING, _ -> recorder.standing.status())
+        .answer(Protocol.PING, _ -> recorder.status())
         .on(Protocol.PUT, recorder::put)
         .answer(Protocol.DELETE, recorder::delete)
         .on(Protocol.GET, recorder::get)
@@ -61,11 +60,10 @@ public final class Recorder {
     return recorder
         .store
         .load()
-        .thenCompose(_ -> recorder.standing.load())
         .thenApply(
             done -> {
               recorder.repair.start();
-              Futures.every(env, SAVE_MARKS, recorder.standing::save);
+
               return done;
             });
   }
@@ -74,7 +72,12 @@ public final class Recorder {
     if (!store.canWrite()) {
       return "cannot write to its disk";
     }
-    return standing.isCurrent() ? "" : "catching up";
+    Status status = status();
+    return status.current() ? "" : status.whyNotCurrent();
+  }
+
+  private Status status() {
+    return new Status(incarnation, repair.awaited());
   }
 
   private CompletableFuture<Status> put(Protocol.Put put) {
@@ -84,35 +87,35 @@ public final class Recorder {
                     blob ->
                         store.put(new Name(put.folder(), blob.key()), blob.bytes(), put.durable()))
                 .toList())
-        .thenApply(_ -> standing.status());
+        .thenApply(_ -> status());
   }
 
   private Status delete(String folder) {
     if (!store.delete(folder)) {
       throw Failure.unreachable("cannot write to its disk");
     }
-    return standing.status();
+    return status();
   }
 
   private CompletableFuture<Protocol.Copy> get(Name name) {
-    boolean current = standing.isCurrent();
+    List<String> awaited = repair.awaited();
     return store
         .read(name)
-        .thenApply(read -> new Protocol.Copy(current, read.holding(), read.bytes()));
+        .thenApply(read -> new Protocol.Copy(awaited, read.holding(), read.bytes()));
   }
 
   private CompletableFuture<Listing> keys(Name prefix) {
     String folder = prefix.folder();
-    boolean current = standing.isCurrent();
+    List<String> awaited = repair.awaited();
     return store
         .keys(folder, prefix.key())
         .thenApply(
             keys ->
-                new Listing(current, keys, store.isDeleted(folder) ? List.of(folder) : List.of()));
+                new Listing(awaited, keys, store.isDeleted(folder) ? List.of(folder) : List.of()));
   }
 
   private Listing folders(String prefix) {
-    return new Listing(standing.isCurrent(), store.folders(prefix), store.deletedFolders(prefix));
+    return new Listing(repair.awaited(), store.folders(prefix), store.deletedFolders(prefix));
   }
 
   private CompletableFuture<Checked> check(Protocol.Check check) {
@@ -120,7 +123,7 @@ public final class Recorder {
       throw Failure.unreachable("its disk is too far behind");
     }
     checks++;
-    boolean current = standing.isCurrent();
+    List<String> awaited = repair.awaited();
     var holdings = new HashMap<String, Holding>();
     return Futures.forEach(
             check.keys(),
@@ -132,7 +135,7 @@ public final class Recorder {
         .thenApply(
             _ ->
                 new Checked(
-                    current,
+                    awaited,
                     check.keys().stream().map(key -> requireNonNull(holdings.get(key))).toList()));
   }
 
@@ -152,14 +155,13 @@ public final class Recorder {
   }
 
   private Changes changes(Cursor cursor) {
-    long incarnation = standing.status().incarnation();
+
     long after = cursor.incarnation() == incarnation ? cursor.position() : 0;
     var page = store.changesAfter(after).entrySet().stream().limit(CHANGES_AT_ONCE).toList();
     long next = page.size() < CHANGES_AT_ONCE ? store.lastChange() : page.getLast().getKey();
     return new Changes(
         page.stream().map(Map.Entry::getValue).toList(),
         new Cursor(incarnation, next),
-        store.lastChange(),
-        standing.marks());
+        store.lastChange());
   }
 }

@@ -165,7 +165,7 @@ final class RecorderVault implements Vault {
         .thenApply(
             listings ->
                 new Listing(
-                    true,
+                    List.of(),
                     listings.stream()
                         .flatMap(one -> one.names().stream())
                         .sorted()
@@ -209,7 +209,7 @@ final class RecorderVault implements Vault {
 
   private static List<Copy> copies(List<Checked> answers, int index) {
     return answers.stream()
-        .map(answer -> new Copy(answer.current(), answer.holdings().get(index), new byte[0]))
+        .map(answer -> new Copy(answer.awaited(), answer.holdings().get(index), new byte[0]))
         .toList();
   }
 

@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.runtime.Env;
@@ -20,12 +22,14 @@ import reprise.vault.Protocol.Copy;
 import reprise.vault.Protocol.Cursor;
 import reprise.vault.Protocol.Name;
 
-/** Follows the peers' changes, and copies from them whatever this recorder lacks. */
+/**
+ * Follows the peers' changes, and copies from them whatever this recorder lacks.
+ *
+ * <p>Any start may be on an old disk, which looks healthy from inside. Whatever the recorder once
+ * confirmed is on one of its peers, so it is current once it has copied from both, and no sooner.
+ */
 final class Repair {
-  /** How long a peer must be silent before the recorder settles for the other. */
-  static final Duration PEER_GONE = Duration.ofSeconds(8);
-
-  private static final Duration LONGEST_MISS = Duration.ofSeconds(3);
+  private static final Logger LOG = LoggerFactory.getLogger(Repair.class);
   private static final Duration POLL = Duration.ofMillis(250);
   private static final Duration EAGER_POLL = Duration.ofMillis(50);
   private static final Duration RETRY_WANTED = Duration.ofSeconds(1);
@@ -34,18 +38,22 @@ final class Repair {
 
   private final Env env;
   private final BlobStore store;
-  private final Standing standing;
+
   private final List<Remote> peers;
   private final List<Follower> followers;
   private final Map<Name, CompletableFuture<Predicate<Remote>>> copying = new HashMap<>();
+  private List<String> awaited;
   private long copies;
 
-  Repair(Env env, BlobStore store, Standing standing, List<Remote> peers) {
+  Repair(Env env, BlobStore store, List<Remote> peers) {
     this.env = env;
     this.store = store;
-    this.standing = standing;
+
     this.peers = peers;
     followers = peers.stream().map(Follower::new).toList();
+    awaited = peers.stream().map(peer -> peer.name).toList();
+    env.metrics()
+        .gauge("recorder_current", "1 once it has caught up", () -> awaited.isEmpty() ? 1 : 0);
     env.metrics().counter("recorder_copied_blobs", "Blobs copied from peers", () -> copies);
   }
 
@@ -59,6 +67,11 @@ final class Repair {
                     COPIES_UNDER_WAY,
                     name -> store.canWrite() ? copy(name) : Futures.done())
                 .thenCompose(_ -> Futures.sleep(env, RETRY_WANTED)));
+  }
+
+  /** The peers that it has yet to copy from since it started. */
+  List<String> awaited() {
+    return awaited;
   }
 
   /** Tries once to copy a blob from a peer, and tells which peers answered. */
@@ -97,25 +110,10 @@ final class Repair {
     Futures.detach(env, Futures.repeat(() -> step.get().thenApply(_ -> true)));
   }
 
-  private void reconsider(Follower upToDate) {
-    if (followers.stream().allMatch(follower -> follower.caughtUp)) {
-      standing.becomeCurrent("it has all that its peers had");
-      return;
-    }
-    for (Follower other : followers) {
-      if (!other.caughtUp && other.isGone() && !standing.showsLoss()) {
-        standing.becomeCurrent(
-            other.peer.name + " is gone, and " + upToDate.peer.name + " knows of no loss here");
-      }
-    }
-  }
-
   /** This recorder's place in one peer's changes. */
   private final class Follower {
     private final Remote peer;
     private Cursor cursor = new Cursor(0, 0);
-    private long silentNanos;
-    private boolean caughtUp;
 
     /** The peer's latest change when its incarnation was first heard. */
     private long goal;
@@ -124,42 +122,29 @@ final class Repair {
       this.peer = peer;
     }
 
-    boolean isGone() {
-      return silentNanos > PEER_GONE.toNanos();
-    }
-
     CompletableFuture<?> step() {
-      long start = env.nanoTime();
+
       return peer.call(Protocol.CHANGES, cursor)
           .thenCompose(this::follow)
           .exceptionallyCompose(
-              error ->
-                  Failure.unwrap(error) instanceof Failure
-                      ? pause().whenComplete((_, _) -> missed(start))
-                      : failedFuture(error));
-    }
-
-    /** One try counts for only so much, in case it was this recorder that stood still. */
-    private void missed(long start) {
-      silentNanos += Math.min(env.nanoTime() - start, LONGEST_MISS.toNanos());
+              error -> Failure.unwrap(error) instanceof Failure ? pause() : failedFuture(error));
     }
 
     private CompletableFuture<Done> follow(Changes page) {
-      silentNanos = 0;
-      standing.heard(peer.name, page.marks());
+
       if (page.next().incarnation() != cursor.incarnation()) {
         goal = page.end();
       }
       // The writer's own copy of the newest blobs is usually on its way here.
       boolean last = page.next().position() == page.end();
-      return (last && caughtUp ? pause() : Futures.done())
+      return (last && !awaited.contains(peer.name) ? pause() : Futures.done())
           .thenCompose(_ -> Futures.forEach(page.changes(), COPIES_UNDER_WAY, this::apply))
           .thenApply(
               _ -> {
                 cursor = page.next();
-                if (cursor.position() >= goal) {
-                  caughtUp = true;
-                  reconsider(this);
+                if (cursor.position() >= goal && awaited.contains(peer.name)) {
+                  LOG.info("caught up with {}", peer.name);
+                  awaited = awaited.stream().filter(name -> !name.equals(peer.name)).toList();
                 }
                 return Done.DONE;
               });
@@ -189,7 +174,7 @@ final class Repair {
     }
 
     private CompletableFuture<Done> pause() {
-      return Futures.sleep(env, standing.isCurrent() ? POLL : EAGER_POLL);
+      return Futures.sleep(env, awaited.isEmpty() ? POLL : EAGER_POLL);
     }
   }
 }

@@ -119,6 +119,9 @@ final class Round<R> {
           if (error == null) {
             answered.add(remote);
             answers.add(answer);
+            if (answer instanceof Protocol.Standing standing && !standing.current()) {
+              problems.add(remote.name + ": " + standing.whyNotCurrent());
+            }
           } else if (Failure.is(Failure.Kind.UNREACHABLE, error)) {
             problems.add(remote.name + ": " + Failure.describe(error));
           } else {

@@ -1,6 +1,5 @@
 package reprise.postgres;
 
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 

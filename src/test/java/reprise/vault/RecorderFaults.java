@@ -7,24 +7,20 @@ import reprise.sim.Machine;
 import reprise.sim.SimDisk;
 import reprise.sim.Simulation;
 
-/**
- * Draws overlapping faults for recorders. One recorder, the victim, also loses data. That keeps
- * within the promise, as does ending all other faults when it gets an old disk: see {@link
- * Standing}.
- */
+/** Draws overlapping faults for recorders. One recorder, the victim, also loses data. */
 public final class RecorderFaults {
-  private final SimVault vault;
+
   private final Simulation sim;
   private final RandomGenerator random;
   private final List<Machine> targets;
   public final Machine victim;
   private SimDisk.Image old;
-  private boolean catchingUp;
+
   private boolean stopped;
 
   /** With {@code onlyOne}, the other two recorders are left alone. */
   public RecorderFaults(SimVault vault, boolean onlyOne) {
-    this.vault = vault;
+
     sim = vault.sim;
     random = sim.random();
     victim = vault.recorder(random.nextInt(3));
@@ -41,11 +37,8 @@ public final class RecorderFaults {
     sim.after(
         Duration.ofMillis(random.nextInt(2 * meanMillis)),
         () -> {
-          catchingUp &= !SimVault.isCurrent(victim);
           if (!stopped) {
-            if (!catchingUp) {
-              strike(targets.get(random.nextInt(targets.size())));
-            }
+            strike(targets.get(random.nextInt(targets.size())));
             next(meanMillis);
           }
         });
@@ -74,21 +67,10 @@ public final class RecorderFaults {
       case 9 -> victim.disk().flipByte(_ -> true);
       case 10 -> during(victim.disk()::wipe, victim::start);
       case 11 -> old = victim.disk().save();
-      case 12 -> putBackOldDisk();
+      case 12 -> during(() -> victim.disk().putBack(old), victim::start);
       default ->
           during(() -> targets.forEach(Machine::losePower), () -> targets.forEach(Machine::start));
     }
-  }
-
-  private void putBackOldDisk() {
-    victim.disk().putBack(old);
-    for (Machine recorder : vault.recorders) {
-      sim.network().heal(recorder);
-      recorder.disk().setDelay(Duration.ZERO);
-      recorder.resume();
-      recorder.start();
-    }
-    catchingUp = true;
   }
 
   /** Most faults are brief, and some outlast every timeout. */

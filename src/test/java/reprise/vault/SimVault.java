@@ -7,10 +7,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.runtime.Cluster;
 import reprise.runtime.Futures;
 import reprise.runtime.Node;
+import reprise.runtime.NodeStatus;
 import reprise.runtime.Shape;
 import reprise.sim.Machine;
 import reprise.sim.SimCluster;
@@ -25,7 +27,7 @@ public final class SimVault {
   public final List<Machine> recorders;
   private final List<Remote> direct;
 
-  /** Runs until the recorders have caught up and saved each other's marks. */
+  /** Runs until the recorders have caught up. */
   public SimVault(long seed) {
     sim = new Simulation(seed);
     var nodes = new SimCluster(sim, Shape.DEFAULT);
@@ -53,6 +55,11 @@ public final class SimVault {
     return recorder.isReady() && recorder.metric("recorder_current") == 1;
   }
 
+  /** What {@code status} says of a recorder. */
+  public String detail(int recorder) {
+    return sim.await(direct.get(recorder).call(NodeStatus.DETAIL, Done.DONE));
+  }
+
   /** Ends every fault, and runs until the recorders have had time to copy from each other. */
   public void settle() {
     sim.healAll();
@@ -70,6 +77,12 @@ public final class SimVault {
                     () -> direct.get(recorder).call(Protocol.GET, name)))
             .holding()
         == Holding.GOOD;
+  }
+
+  /** As if a writer had died when one recorder had its blob. */
+  public void putOnOne(int recorder, String folder, String key, byte[] bytes) {
+    var put = new Protocol.Put(folder, true, List.of(new Protocol.Blob(key, bytes)));
+    sim.await(direct.get(recorder).call(Protocol.PUT, put));
   }
 
   /** Flips a byte in the middle of a recorder's newest copy of these bytes. */

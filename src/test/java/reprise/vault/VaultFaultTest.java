@@ -153,13 +153,7 @@ class VaultFaultTest {
     return Agreement.decide(env, client, "votes", "q" + question, proposal)
         .thenAccept(
             chosen ->
-                assertThat(agreed.computeIfAbsent(question, _ -> chosen[0])).isEqualTo(chosen[0]))
-        .exceptionallyCompose(
-            // A vote that only the victim got may be damaged. That stops the choice, and is safe.
-            error ->
-                Failure.is(Failure.Kind.REFUSED, error)
-                    ? CompletableFuture.allOf()
-                    : failedFuture(error));
+                assertThat(agreed.computeIfAbsent(question, _ -> chosen[0])).isEqualTo(chosen[0]));
   }
 
   private CompletableFuture<?> delete(Env env, Vault client) {

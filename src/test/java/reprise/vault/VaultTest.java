@@ -140,19 +140,21 @@ class VaultTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"empty", "old", "damaged index"})
+  @ValueSource(strings = {"empty", "old", "a moment old", "damaged index"})
   void aRecorderThatLostDataIsNeitherBelievedNorCountedWhileTheOtherHolderIsAway(String loss) {
     SimDisk disk = vault.recorder(0).disk();
     SimDisk.Image old = disk.save();
     sim.await(client.put("f", "earlier", BLOB));
     vault.settle();
     vault.recorder(2).kill();
+    SimDisk.Image recent = disk.save();
     sim.await(client.put("g", "k", BLOB));
     sim.runFor(Duration.ofSeconds(1));
     vault.recorder(1).kill();
     switch (loss) {
       case "empty" -> disk.wipe();
       case "old" -> disk.putBack(old);
+      case "a moment old" -> disk.putBack(recent);
       default -> disk.flipByte(file -> file.startsWith("blobs/g/") && file.endsWith(".index"));
     }
     for (int restarts = 0; restarts < 2; restarts++) {
@@ -161,7 +163,8 @@ class VaultTest {
       sim.runFor(Duration.ofMinutes(1));
       vault.assertFails(Failure.Kind.UNREACHABLE, "recorder-2", client.get("g", "k"));
       vault.assertFails(Failure.Kind.UNREACHABLE, "recorder-2", client.folders(""));
-      vault.assertFails(Failure.Kind.UNREACHABLE, "not caught up", client.put("f", "later", BLOB));
+      vault.assertFails(
+          Failure.Kind.UNREACHABLE, "waits for recorder-2", client.put("f", "later", BLOB));
       assertThat(sim.await(client.get("f", "earlier"))).hasValue(BLOB);
     }
     vault.settle();
@@ -169,16 +172,30 @@ class VaultTest {
   }
 
   @Test
-  void twoRestartedRecordersCarryOnWithoutTheThird() {
+  void restartedRecordersNameTheOneTheyAwaitAndAnEmptyDiskIsEnoughForIt() {
     vault.recorder(2).kill();
     sim.await(client.put("f", "k", BLOB));
     vault.recorders.forEach(Machine::losePower);
     vault.recorder(0).start();
     vault.recorder(2).start();
-    assertThat(sim.await(client.get("f", "k"), Duration.ofSeconds(8))).hasValue(BLOB);
-    assertThat(sim.await(client.keys("f", ""))).containsExactly("k");
+    sim.runFor(Duration.ofMinutes(10));
+    String advice =
+        "catching up, and waits for recorder-2 (if that is lost, start it with an empty data"
+            + " folder)";
+    assertThat(vault.detail(0)).isEqualTo(advice);
+    vault.assertFails(Failure.Kind.UNREACHABLE, advice, client.keys("f", ""));
+    vault.assertFails(Failure.Kind.UNREACHABLE, advice, client.get("f", "none"));
+    vault.assertFails(Failure.Kind.UNREACHABLE, advice, client.put("f", "later", BLOB));
+    vault.assertFails(Failure.Kind.UNREACHABLE, advice, client.verify("f", List.of("k")));
+    assertThat(sim.await(client.get("f", "k"), Duration.ofSeconds(1))).hasValue(BLOB);
+
+    vault.recorder(1).disk().wipe();
+    vault.recorder(1).start();
+    assertThat(sim.await(client.keys("f", "k"), Duration.ofSeconds(8))).containsExactly("k");
     sim.await(client.put("f", "later", BLOB));
-    assertThat(vault.holds(2, "f", "k")).isTrue();
+    vault.settle();
+    assertThat(vault.detail(0)).isEmpty();
+    assertThat(IntStream.range(0, 3)).allMatch(recorder -> vault.holds(recorder, "f", "k"));
   }
 
   @Test

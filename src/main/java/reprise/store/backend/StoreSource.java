@@ -82,8 +82,7 @@ public final class StoreSource implements CaptureSource {
   public CompletableFuture<Closing> stop(String folder, Opening opening) {
     // Recording stops first, even if the recorders are away.
     CompletableFuture<StoreAdmin.ClosedWindow> closed = admin.closeWindow(folder);
-    return vault
-        .get(folder, CLOSING_KEY)
+    return Agreement.chosen(vault, folder, CLOSING_KEY)
         .thenCompose(
             saved ->
                 saved.isPresent()
