@@ -7,6 +7,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -153,6 +154,7 @@ final class ReplayCommand extends ClusterCommand {
         .thenCompose(
             capture -> {
               Replays.checkReplayable(capture, context.cluster());
+              checkSlowTable(capture);
               nameCaveats(capture);
               CompletableFuture<RunInfo> chosen =
                   resume
@@ -198,6 +200,17 @@ final class ReplayCommand extends ClusterCommand {
             "--inject plants a fault in the test store, and this cluster tests PostgreSQL");
       }
       PlantedFault.parse(fault, 0);
+    }
+  }
+
+  private void checkSlowTable(Manifest capture) {
+    PlantedFault planted = PlantedFault.parse(fault, 0);
+    if (planted != null
+        && planted.kind() == PlantedFault.Kind.SLOW
+        && Stream.of(capture.opening().digests(), requireNonNull(capture.closing()).digests())
+            .noneMatch(digests -> digests.tables().containsKey(planted.slowTable()))) {
+      throw Failure.badInput(
+          name + " has no rows in a table named '" + planted.slowTable() + "' to slow down");
     }
   }
 
@@ -252,9 +265,15 @@ final class ReplayCommand extends ClusterCommand {
   }
 
   private static Reply reply(RunInfo info, RunResult result, Reports.Written<?> written) {
+    String advice =
+        result.finalState() == RunResult.FinalState.UNKNOWN
+            ? "\nTo go on: reprise replay " + info.capture() + " --resume"
+            : result.captured() == 0
+                ? "\nThe capture is empty. Did the clients connect through the production gateways?"
+                : "";
     return new Reply(
         result.verdict().exitCode,
         Summary.of(info.run(), result, written.html()),
-        written.text() + "\nReport: " + written.html());
+        written.text() + advice + "\nReport: " + written.html());
   }
 }

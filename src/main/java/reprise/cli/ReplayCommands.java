@@ -49,7 +49,7 @@ final class ReplayCommands {
 
   /** The running replay, for {@code status}. */
   static CompletableFuture<BaseCommand.Reply> status(ClusterCommand.Context context) {
-    return new TestGateways(context.env(), context.cluster())
+    return gateways(context)
         .running()
         .thenApply(
             running ->
@@ -101,69 +101,69 @@ final class ReplayCommands {
     }
   }
 
-  abstract static class Wishes extends ClusterCommand {
-    private final Wish wish;
-    private final String verb;
+  private static TestGateways gateways(ClusterCommand.Context context) {
+    return new TestGateways(context.env(), context.cluster());
+  }
 
-    Wishes(Wish wish, String verb) {
-      this.wish = wish;
-      this.verb = verb;
-    }
-
-    @Override
-    CompletableFuture<Reply> run(Context context) {
-      return new TestGateways(context.env(), context.cluster())
-          .wish(wish)
-          .thenApply(
-              status ->
-                  new Reply(0, Map.of("run", status.run()), verb + " run " + status.run() + "."));
-    }
+  private static BaseCommand.Reply did(String verb, String run) {
+    return new BaseCommand.Reply(0, Map.of("run", run), verb + " run " + run + ".");
   }
 
   @Command(name = "pause", description = "Hold the running replay's requests.")
-  static final class Pause extends Wishes {
-    Pause() {
-      super(Wish.PAUSE, "Paused");
+  static final class Pause extends ClusterCommand {
+    @Override
+    CompletableFuture<Reply> run(Context context) {
+      return gateways(context).wish(Wish.PAUSE).thenApply(status -> did("Paused", status.run()));
     }
   }
 
   @Command(name = "resume", description = "Let a paused replay go on.")
-  static final class Unpause extends Wishes {
-    Unpause() {
-      super(Wish.RESUME, "Resumed");
+  static final class Unpause extends ClusterCommand {
+    @Override
+    CompletableFuture<Reply> run(Context context) {
+      return gateways(context).wish(Wish.RESUME).thenApply(status -> did("Resumed", status.run()));
     }
   }
 
-  @Command(name = "cancel", description = "End the running replay, and close its sessions.")
-  static final class Cancel extends Wishes {
-    Cancel() {
-      super(Wish.CANCEL, "Cancelled");
+  @Command(
+      name = "cancel",
+      description = "End the running or stopped replay, and close its sessions.")
+  static final class Cancel extends ClusterCommand {
+    @Override
+    CompletableFuture<Reply> run(Context context) {
+      return gateways(context).cancel().thenApply(run -> did("Cancelled", run));
     }
   }
 
   @Command(name = "runs", description = "List the replays.", subcommands = DeleteRun.class)
   static final class ListRuns extends ClusterCommand {
+    private static final String LAYOUT = "%-20s  %-12s  %12s  %s";
+
     record Row(String run, String capture, Instant started, String verdict, long mismatches) {
-      static Row of(RunInfo info, Optional<RunResult> result) {
+      static Row of(RunInfo info, Optional<RunResult> result, Optional<RunStatus> running) {
+        Optional<RunStatus> live = running.filter(status -> status.run().equals(info.run()));
         return new Row(
             info.run(),
             info.capture(),
             info.started(),
             result
                 .map(ended -> ended.verdict().name().toLowerCase(Locale.ROOT))
-                .orElse("unfinished"),
-            result.map(ended -> ended.counts().mismatches()).orElse(0L));
+                .orElse(live.isPresent() ? "running" : "unfinished"),
+            result
+                .map(ended -> ended.counts().mismatches())
+                .or(() -> live.map(RunStatus::mismatches))
+                .orElse(0L));
       }
 
       String line() {
-        return String.format(
-            Locale.ROOT, "%s  %-12s  %,10d mismatches  %s", run, verdict, mismatches, capture);
+        return LAYOUT.formatted(run, verdict, mismatches, capture);
       }
     }
 
     @Override
     CompletableFuture<Reply> run(Context context) {
       Runs runs = runs(context);
+      CompletableFuture<Optional<RunStatus>> running = gateways(context).running();
       return runs.list()
           .thenCompose(
               all ->
@@ -171,7 +171,9 @@ final class ReplayCommands {
                       all.stream()
                           .map(
                               info ->
-                                  runs.result(info.run()).thenApply(result -> Row.of(info, result)))
+                                  runs.result(info.run())
+                                      .thenCombine(
+                                          running, (result, live) -> Row.of(info, result, live)))
                           .toList()))
           .thenApply(
               rows ->
@@ -180,7 +182,8 @@ final class ReplayCommands {
                       rows,
                       rows.isEmpty()
                           ? "No runs."
-                          : rows.stream().map(Row::line).collect(Collectors.joining("\n"))));
+                          : LAYOUT.formatted("RUN", "VERDICT", "MISMATCHES", "CAPTURE\n")
+                              + rows.stream().map(Row::line).collect(Collectors.joining("\n"))));
     }
   }
 
@@ -191,7 +194,7 @@ final class ReplayCommands {
 
     @Override
     CompletableFuture<Reply> run(Context context) {
-      return new TestGateways(context.env(), context.cluster())
+      return gateways(context)
           .running()
           .thenCompose(
               running -> {
@@ -200,7 +203,7 @@ final class ReplayCommands {
                 }
                 return runs(context).delete(run);
               })
-          .thenApply(_ -> new Reply(0, Map.of("run", run), "Deleted run " + run + "."));
+          .thenApply(_ -> did("Deleted", run));
     }
   }
 }

@@ -1,6 +1,7 @@
 package reprise.replay;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
@@ -94,9 +95,19 @@ class ReplayTest {
     replay.start(1, false, ALL);
     replay.runUntilStarted(500);
     replay.replays.interrupt();
-    assertThat(replay.await().reason()).contains("interrupted");
+    assertThat(replay.await().reason()).contains("was stopped");
     replay.resume();
     replay.awaitExactVerdict();
+  }
+
+  @Test
+  void cancelClosesWhatAStoppedRunLeft() {
+    var replay = new SimulatedReplay(9, 3000, false);
+    replay.start(FLAT_OUT, false, 1000);
+    replay.await();
+    assertThat(replay.sim.await(replay.steering.cancel())).isEqualTo("run");
+    assertThatThrownBy(() -> replay.sim.await(replay.steering.cancel()))
+        .hasMessageContaining("no replay is running");
   }
 
   @Test

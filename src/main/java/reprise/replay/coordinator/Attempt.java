@@ -76,7 +76,8 @@ final class Attempt {
 
   CompletableFuture<Ending> run() {
     agents.failed.thenAccept(why -> ended.complete(new Ending.Stopped(why, true)));
-    job.interrupted().thenRun(() -> ended.complete(new Ending.Stopped("it was interrupted", true)));
+    job.interrupted()
+        .thenRun(() -> ended.complete(new Ending.Stopped("its command was stopped", true)));
     links.forEach(link -> keepUp(BEAT_INTERVAL, () -> beat(link)));
     keepUp(BEAT_INTERVAL, this::supervise);
     keepUp(CHECKPOINT_INTERVAL, ledger::save);

@@ -6,9 +6,11 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.capture.Manifest;
@@ -17,10 +19,10 @@ import reprise.model.Failure;
 import reprise.replay.TestDatabase;
 import reprise.replay.protocol.GateControl;
 import reprise.replay.protocol.GateControl.Holding;
+import reprise.replay.protocol.RunStatus;
 import reprise.run.Checkpoint;
 import reprise.run.Mark;
 import reprise.run.RunInfo;
-import reprise.run.RunLog;
 import reprise.run.RunResult;
 import reprise.run.Runs;
 import reprise.run.Timings;
@@ -33,6 +35,8 @@ import reprise.vault.Vault;
 /** Starts and resumes replays. The command that calls it is the run's coordinator. */
 public final class Replays {
   private static final Logger LOG = LoggerFactory.getLogger(Replays.class);
+
+  private static final Duration WIND_DOWN = Duration.ofSeconds(3);
 
   private final Env env;
   private final Cluster cluster;
@@ -58,6 +62,18 @@ public final class Replays {
     interrupted.complete(Done.DONE);
   }
 
+  /** A run that is restoring, or waiting for a node, cannot wind down. It is safe to just leave. */
+  private CompletableFuture<RunResult> untilInterrupted(
+      RunInfo info, CompletableFuture<RunResult> run) {
+    Failure left =
+        Failure.failed("stopped; `reprise replay " + info.capture() + " --resume` goes on");
+    return run.applyToEither(
+        interrupted
+            .thenCompose(_ -> Futures.sleep(env, WIND_DOWN))
+            .thenCompose(_ -> failedFuture(left)),
+        Function.identity());
+  }
+
   /** Puts the capture's base into the test database. Refused while a replay is running. */
   public CompletableFuture<Done> restore(Manifest capture) {
     return clearTestSide(capture).thenCompose(_ -> database.restore(capture, progress));
@@ -68,7 +84,7 @@ public final class Replays {
     return clearTestSide(capture)
         .thenCompose(_ -> runs.create(info))
         .thenCompose(_ -> claim(capture, info, until))
-        .thenCompose(job -> unlessTakenOver(job, begin(job)));
+        .thenCompose(job -> untilInterrupted(info, unlessTakenOver(job, begin(job))));
   }
 
   /** The capture's latest run. Bad input unless it is unfinished. */
@@ -107,7 +123,7 @@ public final class Replays {
   public CompletableFuture<RunResult> resume(Manifest capture, RunInfo info, long until) {
     return refuseIfRunning(info.run())
         .thenCompose(_ -> claim(capture, info, until))
-        .thenCompose(job -> unlessTakenOver(job, takeOver(job)));
+        .thenCompose(job -> untilInterrupted(info, unlessTakenOver(job, takeOver(job))));
   }
 
   /** Refused unless the capture holds requests that can be run. */
@@ -144,6 +160,7 @@ public final class Replays {
 
   private CompletableFuture<RunResult> begin(Job job) {
     Manifest capture = job.capture();
+    progress.update("preparing the test database", 0, 0, "");
     return Futures.retry(
             env,
             Job.PATIENCE,
@@ -198,9 +215,7 @@ public final class Replays {
 
   /** Waits for a successor's result, and takes the run back if the successor is not seen. */
   private CompletableFuture<RunResult> follow(Job job, long seenNanos) {
-    if (interrupted.isDone()) {
-      return failedFuture(RunLog.takenOver(job.info().run()));
-    }
+
     return Futures.sleep(env, Duration.ofSeconds(1))
         .thenCompose(_ -> runs.result(job.info().run()))
         .thenCompose(
@@ -261,15 +276,27 @@ public final class Replays {
     return refuseIfRunning("").thenCompose(_ -> gateways.clear());
   }
 
+  /** A run whose command was just killed looks alive for a moment, so it looks twice. */
   private CompletableFuture<?> refuseIfRunning(String exceptRun) {
-    return gateways
-        .running()
+    Supplier<CompletableFuture<Optional<String>>> other =
+        () ->
+            gateways
+                .running()
+                .thenApply(
+                    running -> running.map(RunStatus::run).filter(run -> !run.equals(exceptRun)));
+    return other
+        .get()
+        .thenCompose(
+            run ->
+                run.isEmpty()
+                    ? completedFuture(run)
+                    : Futures.sleep(env, GateControl.ABANDONED).thenCompose(_ -> other.get()))
         .thenAccept(
-            running -> {
-              if (running.isPresent() && !running.get().run().equals(exceptRun)) {
+            run -> {
+              if (run.isPresent()) {
                 throw Failure.refused(
                     "run "
-                        + running.get().run()
+                        + run.get()
                         + " is using the test database; wait for it, or `reprise cancel` it");
               }
             });

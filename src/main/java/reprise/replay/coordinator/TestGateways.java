@@ -56,6 +56,22 @@ public final class TestGateways {
         .thenCompose(status -> askAll(GateControl.WISH, wish).thenApply(_ -> status));
   }
 
+  /** Ends the running replay, or closes the sessions that a stopped one left. Returns its name. */
+  public CompletableFuture<String> cancel() {
+    return askAll(GateControl.INQUIRE, Done.DONE)
+        .thenCompose(
+            holdings -> {
+              Optional<Holding> stopped =
+                  holdings.values().stream()
+                      .filter(holding -> !holding.attempt().isEmpty())
+                      .findFirst();
+              return stopped.isPresent()
+                      && holdings.values().stream().allMatch(holding -> holding.status() == null)
+                  ? clear().thenApply(_ -> stopped.get().claim().run())
+                  : wish(Wish.CANCEL).thenApply(RunStatus::run);
+            });
+  }
+
   /** Drops whatever an abandoned run left in the gateways. */
   CompletableFuture<?> clear() {
     return askAll(GateControl.INQUIRE, Done.DONE)

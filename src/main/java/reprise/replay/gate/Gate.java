@@ -1,6 +1,5 @@
 package reprise.replay.gate;
 
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,9 +23,6 @@ import reprise.runtime.RpcServer;
 /** A test gateway's door for replays. It holds one attempt, and knows who may drive it. */
 public final class Gate {
   private static final Logger LOG = LoggerFactory.getLogger(Gate.class);
-
-  /** A run whose coordinator has been silent for this long is no longer running. */
-  private static final long ABANDONED_NANOS = Duration.ofSeconds(3).toNanos();
 
   private final Env env;
   private final Cluster cluster;
@@ -125,7 +121,10 @@ public final class Gate {
 
   private Holding holding() {
     String attempt = held == null || held.isBroken() ? "" : held.name;
-    return new Holding(claim, attempt, env.nanoTime() - lastBeat < ABANDONED_NANOS ? status : null);
+    return new Holding(
+        claim,
+        attempt,
+        env.nanoTime() - lastBeat < GateControl.ABANDONED.toNanos() ? status : null);
   }
 
   private HeldAttempt attempt(String name) {

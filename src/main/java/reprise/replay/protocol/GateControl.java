@@ -1,5 +1,6 @@
 package reprise.replay.protocol;
 
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Codec;
@@ -9,6 +10,9 @@ import reprise.runtime.Method;
 
 /** What a coordinator, or a user's command, says to a test gateway. */
 public final class GateControl {
+  /** A run whose coordinator has been silent for this long is no longer running. */
+  public static final Duration ABANDONED = Duration.ofSeconds(3);
+
   /** Shuts out earlier coordinators of the run. */
   public static final Method<Claim, Holding> FENCE =
       Method.of("gate.fence", Codec.json(Claim.class), Codec.json(Holding.class));
