@@ -35,7 +35,11 @@ final class UpCommand extends BaseCommand {
   @Option(names = "--planners", paramLabel = "N", description = "Default: 2. Can be raised later.")
   private @Nullable Integer planners;
 
-  @Option(names = "--gateways", paramLabel = "N", description = "On each side. Default: 2.")
+  @Option(
+      names = "--gateways",
+      paramLabel = "N",
+      description =
+          "On each side. Default: 2, or up to 4 for a store on a machine with many cores.")
   private @Nullable Integer gateways;
 
   @Option(

@@ -41,10 +41,15 @@ public final class LocalCluster implements AutoCloseable {
     cleanup = new Cleanup(this::remove);
   }
 
-  /** Runs {@code reprise up} with these flags. There are ports for 42 nodes. */
+  /**
+   * Runs {@code reprise up} with these flags, and the same shape on any machine. There are ports
+   * for 42 nodes.
+   */
   public static LocalCluster up(String... flags) {
     var cluster = new LocalCluster();
-    cluster.run(concat(flags, "up", "--base-port", "" + cluster.basePort())).expect(0);
+    String[] shaped =
+        List.of(flags).contains("--gateways") ? flags : concat(flags, "--gateways", "2");
+    cluster.run(concat(shaped, "up", "--base-port", "" + cluster.basePort())).expect(0);
     return cluster;
   }
 

@@ -59,7 +59,8 @@ public record Layout(
   private List<Node> newNodes() {
     var shape =
         new Shape(
-            requireNonNullElse(gateways, Shape.DEFAULT.gateways()),
+            requireNonNullElse(
+                gateways, servers.isEmpty() ? Sizing.defaultGateways() : Shape.DEFAULT.gateways()),
             servers.isEmpty() ? requireNonNullElse(shards, Shape.DEFAULT.shards()) : 0,
             requireNonNullElse(planners, Shape.DEFAULT.planners()),
             requireNonNullElse(agents, Shape.DEFAULT.agents()));

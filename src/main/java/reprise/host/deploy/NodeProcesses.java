@@ -25,13 +25,14 @@ import reprise.runtime.Node;
 
 /** Starts, finds and stops the processes of a cluster's nodes on this machine. */
 public record NodeProcesses(ClusterFolder folder, Settings settings) {
+  static final boolean LINUX = System.getProperty("os.name").equals("Linux");
+
   private static final Duration GRACE = Duration.ofSeconds(2);
   private static final Duration EXIT_PATIENCE = Duration.ofSeconds(60);
   private static final Duration POLL = Duration.ofMillis(20);
 
   /** Starts a program out of reach of the terminal's Ctrl-C and hang-up. */
-  private static final String DETACH =
-      System.getProperty("os.name").equals("Linux") ? "setsid" : "nohup";
+  private static final String DETACH = LINUX ? "setsid" : "nohup";
 
   public static boolean isHere(Node node) {
     try {
@@ -53,12 +54,10 @@ public record NodeProcesses(ClusterFolder folder, Settings settings) {
     command.add("-XX:ErrorFile=" + folder.logFile(entry.node()) + ".jvm-error");
     command.add("--enable-native-access=ALL-UNNAMED");
     command.addAll(moreFlags);
-    // The launcher's class cache halves a start, but ZGC cannot use it.
-    if (!command.contains(Sizing.LOW_PAUSE_COLLECTOR)) {
-      ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
-          .filter(flag -> flag.startsWith("-XX:AOTCache=") || flag.startsWith("-Xlog:aot"))
-          .forEach(command::add);
-    }
+    // The launcher's class cache halves a start.
+    ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+        .filter(flag -> flag.startsWith("-XX:AOTCache=") || flag.startsWith("-Xlog:aot"))
+        .forEach(command::add);
     command.addAll(List.of("-cp", classPath(), main.getName()));
     command.addAll(
         List.of(folder.path().toString(), entry.node().name(), "" + sizing.pollMicros(entry)));

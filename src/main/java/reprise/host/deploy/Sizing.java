@@ -5,6 +5,7 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import reprise.runtime.Node;
+import reprise.runtime.Shape;
 
 /**
  * Shares one machine among the nodes on it.
@@ -12,10 +13,15 @@ import reprise.runtime.Node;
  * @param neighbours every node on the machine
  */
 public record Sizing(List<Node> neighbours, int cores, long memoryMib) {
-  static final String LOW_PAUSE_COLLECTOR = "-XX:+UseZGC";
+  /** A fixed young generation stays in memory that is already mapped, and is collected seldom. */
+  private static final int YOUNG_MIB = 512;
 
-  /** From this many cores on, a collector has room to run beside the nodes. */
-  private static final int CONCURRENT_CORES = 8;
+  /**
+   * Each of a side's gateways wants a core, beside the store's six loops and their disk threads.
+   */
+  private static final int CORES_PER_GATEWAY = 8;
+
+  private static final int MOST_GATEWAYS = 4;
 
   /** Heaps may take this share of the machine. The rest is for the JVMs and the page cache. */
   private static final double HEAP_SHARE = 0.75;
@@ -38,7 +44,7 @@ public record Sizing(List<Node> neighbours, int cores, long memoryMib) {
         case GATEWAY -> new Heap(4096, 32_768, 512);
         case STORE -> new Heap(8192, 65_536, 1024);
         case RECORDER -> new Heap(2048, 6144, 512);
-        case PLANNER -> new Heap(14_336, 14_336, 384);
+        case PLANNER -> new Heap(12_288, 12_288, 384);
         case AGENT -> new Heap(2048, 24_576, 128);
       };
     }
@@ -52,15 +58,22 @@ public record Sizing(List<Node> neighbours, int cores, long memoryMib) {
         system.getTotalMemorySize() >> 20);
   }
 
+  /** How many gateways a side gets in front of a store on this machine, unless it is told. */
+  static int defaultGateways() {
+    int cores = Runtime.getRuntime().availableProcessors();
+    return Math.clamp(cores / CORES_PER_GATEWAY, Shape.DEFAULT.gateways(), MOST_GATEWAYS);
+  }
+
   public List<String> jvmFlags(NodeSettings entry) {
     Node.Role role = entry.node().role();
     var flags = new ArrayList<String>();
-    flags.add("-Xmx" + entry.heapMib().orElse(heapMib(role)) + "m");
+    int heapMib = entry.heapMib().orElse(heapMib(role));
+    flags.add("-Xmx" + heapMib + "m");
     flags.add("-Xms32m");
+    flags.add("-XX:+UseCompactObjectHeaders");
     flags.addAll(
         switch (role) {
-          case GATEWAY, STORE ->
-              cores >= CONCURRENT_CORES || hasSpareCores() ? lowPause() : throughput(role);
+          case GATEWAY, STORE -> serving(heapMib);
           case RECORDER, PLANNER -> throughput(role);
           case AGENT -> count(role) < MANY_AGENTS ? throughput(role) : frugal();
         });
@@ -96,8 +109,16 @@ public record Sizing(List<Node> neighbours, int cores, long memoryMib) {
     return (int) neighbours.stream().filter(node -> node.role() == role).count();
   }
 
-  private static List<String> lowPause() {
-    return List.of(LOW_PAUSE_COLLECTOR, "-XX:ZUncommitDelay=60");
+  /** The other nodes wait during a pause, so it may use their cores. */
+  private List<String> serving(int heapMib) {
+    int youngMib = Math.min(YOUNG_MIB, heapMib / 4);
+    var flags = new ArrayList<>(List.of("-XX:+UseG1GC", "-Xmn" + youngMib + "m"));
+    flags.add("-Xms" + 2 * youngMib + "m");
+    flags.add("-XX:ParallelGCThreads=" + Math.clamp(cores / 4, Math.min(cores, 2), 8));
+    if (NodeProcesses.LINUX) {
+      flags.add("-XX:+UseTransparentHugePages");
+    }
+    return flags;
   }
 
   private List<String> throughput(Node.Role role) {

@@ -113,7 +113,7 @@ class SettingsTest {
 
   @Test
   void aClusterGrowsAndKeepsItsCommentsAndSecretsButNotAnotherShape() throws IOException {
-    new Layout(null, null, null, null, ports.first(), Map.of()).applyTo(folder);
+    new Layout(2, null, null, null, ports.first(), Map.of()).applyTo(folder);
     ClusterSecrets secrets = folder.load().secrets();
     Files.writeString(folder.settingsFile(), Files.readString(folder.settingsFile()) + "# ours");
 
