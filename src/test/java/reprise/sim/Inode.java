@@ -26,7 +26,7 @@ final class Inode {
   Contents cached;
   long sizeAfterQueued;
   long lastDue;
-  private final Contents durable;
+  final Contents durable;
   private final List<Change> unsynced = new ArrayList<>();
 
   Inode(byte[] initial) {

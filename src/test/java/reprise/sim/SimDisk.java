@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import reprise.runtime.Disk;
@@ -65,8 +66,17 @@ public final class SimDisk {
   }
 
   public Image save() {
+    return copy(inode -> inode.cached);
+  }
+
+  /** What would be left if a power loss dropped every unsynced write. */
+  public Image saveSynced() {
+    return copy(inode -> inode.durable);
+  }
+
+  private Image copy(Function<Inode, Contents> version) {
     var copies = new TreeMap<String, byte[]>();
-    files.forEach((name, inode) -> copies.put(name, inode.cached.all()));
+    files.forEach((name, inode) -> copies.put(name, version.apply(inode).all()));
     return new Image(copies, new TreeSet<>(folders));
   }
 

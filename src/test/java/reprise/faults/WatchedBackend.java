@@ -1,0 +1,65 @@
+package reprise.faults;
+
+import java.util.concurrent.CompletableFuture;
+import reprise.faults.check.Fact;
+import reprise.model.Done;
+import reprise.model.Outcome;
+import reprise.node.Roles;
+import reprise.plan.Step;
+import reprise.replay.ReplayBackend;
+import reprise.replay.gate.Gate;
+import reprise.runtime.Cluster;
+import reprise.runtime.Env;
+import reprise.runtime.Node;
+import reprise.runtime.RpcServer;
+import reprise.store.backend.StoreBackend;
+
+/** Stands between a gate and the test store, and records each request's start and finish. */
+public record WatchedBackend(ReplayBackend real, Observer observer) implements ReplayBackend {
+
+  /** As {@link Roles#start}, with test gateways watched. */
+  public static CompletableFuture<Done> startNode(
+      Env env, Cluster cluster, Node node, RpcServer control, Observer observer) {
+    if (node.role() != Node.Role.GATEWAY || node.side() != Node.Side.TEST) {
+      return Roles.start(env, cluster, node, control);
+    }
+    return StoreBackend.startGateway(env, cluster, node, control)
+        .thenAccept(real -> Gate.start(env, cluster, control, new WatchedBackend(real, observer)))
+        .thenCompose(_ -> control.listen(node.control()));
+  }
+
+  @Override
+  public Sessions join(String attempt) {
+    Sessions sessions = real.join(attempt);
+    return new Sessions() {
+      @Override
+      public Session open(long session) {
+        return new WatchedSession(sessions.open(session), Long.parseLong(attempt), observer);
+      }
+
+      @Override
+      public void close() {
+        sessions.close();
+      }
+    };
+  }
+
+  private record WatchedSession(Session real, long attempt, Observer observer) implements Session {
+    @Override
+    public CompletableFuture<Outcome> execute(long position, Step.Work work) {
+      observer.record(new Fact.Started(attempt, position, observer.now()));
+      return real.execute(position, work)
+          .thenApply(
+              outcome -> {
+                observer.record(
+                    new Fact.Finished(attempt, position, observer.now(), Witness.answer(outcome)));
+                return outcome;
+              });
+    }
+
+    @Override
+    public void close() {
+      real.close();
+    }
+  }
+}

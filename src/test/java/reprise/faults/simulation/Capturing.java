@@ -1,0 +1,176 @@
+package reprise.faults.simulation;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import reprise.capture.Captures;
+import reprise.capture.Manifest;
+import reprise.faults.ListClient;
+import reprise.faults.Witness;
+import reprise.faults.check.Fact;
+import reprise.model.Failure;
+import reprise.node.Roles;
+import reprise.runtime.Address;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+import reprise.runtime.Node;
+import reprise.runtime.Node.Role;
+import reprise.runtime.Node.Side;
+import reprise.runtime.Progress;
+import reprise.sim.Machine;
+import reprise.store.backend.RandomClient;
+import reprise.vault.Vaults;
+
+/** Takes one capture under load and faults. */
+final class Capturing {
+  /** Clients stop by themselves past this many transactions, so that a seed stays small. */
+  private static final int MOST_TRANSACTIONS = 600;
+
+  /** What the faults may strike. */
+  enum Scope {
+    ONE_RECORDER,
+    ALL_BUT_GATEWAYS,
+    EVERYTHING
+  }
+
+  private final World world;
+  private final Mayhem mayhem;
+  private final Operator operator;
+  private final String name;
+  private final Scope scope;
+  private final Machine loneRecorder;
+  private final Duration length;
+  private int transactionsLeft = MOST_TRANSACTIONS;
+
+  Capturing(World world, Mayhem mayhem, Operator operator, String name, Scope scope) {
+    this.world = world;
+    this.mayhem = mayhem;
+    this.operator = operator;
+    this.name = name;
+    this.scope = scope;
+    loneRecorder = world.pick(mayhem.recorders.members);
+    length = world.millisBetween(100, 5000);
+  }
+
+  Manifest run() {
+    world.tell("capturing for " + length + " with faults in " + scope);
+    CompletableFuture<?> clients = startClients();
+    world.sim.runFor(length.dividedBy(8));
+    mayhem.spread(1, Duration.ofMillis(50), this::targets);
+    long startCalled = world.now();
+    operator.insist("capture start", this::start);
+    long startReturned = world.now();
+    Machine noise = startNoise();
+    mayhem.spread(4, length, this::targets);
+    world.sim.runFor(length);
+    if (world.oneIn(3)) {
+      Manifest soFar = operator.insist("capture show", env -> captures(env).get(name));
+      new Survivors(world, mayhem.recorders).checkHold(soFar);
+    }
+    mayhem.spread(2, Duration.ofMillis(100), this::targets);
+    long stopCalled = world.now();
+    Manifest capture = operator.insist("capture stop", this::stop);
+    world.observer.record(
+        new Fact.Window(name, startCalled, startReturned, stopCalled, world.now()));
+    new Survivors(world, mayhem.recorders).checkHold(capture);
+    mayhem.cease();
+    transactionsLeft = 0;
+    noise.kill();
+    world.sim.await(clients);
+    world.tell(capture);
+    if (scope == Scope.ONE_RECORDER && world.history.all(Fact.Window.class).size() == 1) {
+      checkUndisturbed(capture);
+    }
+    return capture;
+  }
+
+  /** Trouble with one recorder makes no gap, and production's clients never notice it. */
+  private void checkUndisturbed(Manifest capture) {
+    assertThat(capture.gaps()).as("%s: gaps with faults in one recorder", world.sim).isEmpty();
+    assertThat(world.history.all(Fact.Transaction.class))
+        .flatMap(Fact.Transaction::statements)
+        .as("%s: statements with faults in one recorder", world.sim)
+        .allMatch(it -> it.sqlState().isEmpty() && it.answered() - it.sent() < 200_000);
+  }
+
+  private List<Machine> targets() {
+    if (scope == Scope.ONE_RECORDER) {
+      return List.of(loneRecorder);
+    }
+    var targets = new ArrayList<>(mayhem.recorders.members);
+    targets.addAll(world.machines(Role.STORE, Side.PRODUCTION));
+    targets.addAll(operator.running());
+    targets.addAll(operator.running());
+    if (scope == Scope.EVERYTHING) {
+      targets.addAll(world.machines(Role.GATEWAY, Side.PRODUCTION));
+    }
+    return targets;
+  }
+
+  private CompletableFuture<?> startClients() {
+    int count = world.random.nextInt(2, 9);
+    List<Address> gateways =
+        world.cluster.nodes(Role.GATEWAY, Side.PRODUCTION).stream().map(Node::data).toList();
+    var load =
+        new ListClient.Load(
+            gateways,
+            world.cluster.password(),
+            world.random.nextInt(2, 16),
+            length.multipliedBy(count).dividedBy(world.random.nextInt(100, 600)),
+            world.millisBetween(1000, 60_000),
+            world.oneIn(2));
+    Env env = world.sim.client("clients-" + name);
+    return Futures.all(
+        IntStream.range(0, count)
+            .mapToObj(i -> new ListClient(env, name + i, load, world.observer))
+            .map(client -> client.run(() -> transactionsLeft-- > 0))
+            .toList());
+  }
+
+  /** Schema changes, COPY, cancels and the like, on tables of their own. */
+  private Machine startNoise() {
+    Machine machine = world.sim.machine("noise-" + name, _ -> Futures.done());
+    var left = new AtomicInteger(200);
+    for (int i = world.oneIn(3) ? 3 : 0; i > 0; i--) {
+      var client = new RandomClient(machine.env(), world.cluster, () -> left.decrementAndGet() > 0);
+      machine
+          .env()
+          .schedule(
+              Duration.ofNanos(world.random.nextLong(length.toNanos())),
+              () -> Futures.detach(machine.env(), client.run()));
+    }
+    return machine;
+  }
+
+  /** An earlier copy of the command may have got through before it died. */
+  private CompletableFuture<Manifest> start(Env env) {
+    Captures captures = captures(env);
+    return captures
+        .start(name, Roles.captureSource(env, world.cluster))
+        .exceptionallyCompose(
+            error ->
+                Failure.describe(error).contains("capture named " + name + " already")
+                    ? captures.get(name)
+                    : failedFuture(error));
+  }
+
+  private CompletableFuture<Manifest> stop(Env env) {
+    return captures(env)
+        .stop(name, Roles.captureSource(env, world.cluster), Progress.NONE)
+        .thenApply(
+            capture -> {
+              world.observer.record(Witness.seen(capture, ""));
+              return capture;
+            });
+  }
+
+  private Captures captures(Env env) {
+    return new Captures(env, Vaults.connect(env, world.cluster));
+  }
+}

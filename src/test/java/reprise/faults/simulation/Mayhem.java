@@ -1,0 +1,245 @@
+package reprise.faults.simulation;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import reprise.runtime.Node.Role;
+import reprise.runtime.Node.Side;
+import reprise.sim.Machine;
+import reprise.sim.SimDisk;
+import reprise.sim.Simulation;
+
+/**
+ * Strikes machines, and mends each a while later. Faults overlap freely, within the one limit of
+ * {@link DiskGroup}. Each seed uses its own subset of the kinds.
+ */
+final class Mayhem {
+  enum Fault {
+    KILL,
+    POWER_LOSS,
+    PAUSE,
+    ISOLATE,
+    ONE_WAY,
+    RESET_LINKS,
+    FULL_DISK,
+    SLOW_DISK,
+    FLIPPED_BYTE,
+    OLD_DISK,
+    EMPTY_DISK,
+    CLOCK_JUMP,
+    /** Splits the targets in two. */
+    SPLIT,
+    /** Every target loses power at once. */
+    BLACKOUT
+  }
+
+  final DiskGroup recorders;
+  private final World world;
+  private final Simulation sim;
+  private final List<Machine> nodes;
+  private final List<DiskGroup> groups;
+  private final List<Fault> kinds = new ArrayList<>();
+  private final Map<Machine, Integer> faultsOn = new HashMap<>();
+  private final Map<Machine, SimDisk.Image> oldDisks = new HashMap<>();
+  private int unmended;
+  private int round;
+  private long lastMended;
+
+  Mayhem(World world) {
+    this.world = world;
+    sim = world.sim;
+    nodes = sim.machines();
+    recorders = new DiskGroup(world.machines(Role.RECORDER, null), "recorder_current");
+    groups = List.of(recorders, voters(Side.PRODUCTION), voters(Side.TEST));
+    int oneIn = world.pick(List.of(1, 2, 4));
+    List.of(Fault.values()).stream().filter(_ -> world.oneIn(oneIn)).forEach(kinds::add);
+    kinds.add(world.pick(List.of(Fault.KILL, Fault.POWER_LOSS, Fault.PAUSE, Fault.ISOLATE)));
+    supervise();
+  }
+
+  /** Draws up to {@code most} faults over about that time, until the next {@link #cease}. */
+  void spread(int most, Duration time, Supplier<List<Machine>> targets) {
+    for (int left = world.random.nextInt(most + 1); left > 0; left--) {
+      Duration delay =
+          world.oneIn(2)
+              ? Duration.ofNanos(world.random.nextLong(time.toNanos() + 1))
+              : world.millisBetween(0.2, 1.0 + time.toMillis());
+      strikeAfter(delay, targets);
+    }
+  }
+
+  /** One time in three, a further fault falls while the cluster recovers from this one. */
+  void strikeAfter(Duration delay, Supplier<List<Machine>> targets) {
+    int drawnIn = round;
+    sim.after(
+        delay,
+        () -> {
+          if (round == drawnIn) {
+            strike(world.pick(kinds), targets.get());
+            if (world.oneIn(3)) {
+              strikeAfter(world.millisBetween(1, 3000), targets);
+            }
+          }
+        });
+  }
+
+  /** Drops the faults that have not struck yet. Those under way last their time. */
+  void cease() {
+    round++;
+    world.onRequest = () -> {};
+  }
+
+  /** Since when no fault has been under way, on the world's clock. */
+  long calmSince() {
+    return unmended > 0 ? Long.MAX_VALUE : lastMended;
+  }
+
+  /** Lets every fault end, and demands that every node comes back by itself. */
+  void settle() {
+    cease();
+    sim.runUntil(() -> unmended == 0, Duration.ofMinutes(10));
+    sim.runUntil(
+        () ->
+            nodes.stream().allMatch(Machine::isReady)
+                && groups.stream().allMatch(DiskGroup::isCaughtUp),
+        Duration.ofMinutes(1));
+  }
+
+  private DiskGroup voters(Side side) {
+    return new DiskGroup(world.machines(Role.STORE, side).subList(0, 3), "store_trusted");
+  }
+
+  /** As systemd would, starts nodes that stopped themselves. */
+  private void supervise() {
+    for (Machine node : nodes) {
+      if (!node.isUp() && faultsOn.getOrDefault(node, 0) == 0) {
+        world.tell(node + " had stopped itself");
+        node.start();
+        lastMended = world.now();
+      }
+    }
+    sim.after(Duration.ofSeconds(1), this::supervise);
+  }
+
+  private void strike(Fault fault, List<Machine> targets) {
+    Machine victim = world.pick(targets);
+    Duration length = length();
+    world.tell(fault + " of " + victim + " for " + length);
+    world.count("fault " + fault);
+    Machine copied = world.pick(targets);
+    oldDisks.put(copied, copied.disk().save());
+    switch (fault) {
+      case KILL -> victim.kill();
+      case POWER_LOSS -> victim.losePower();
+      case PAUSE -> victim.pause();
+      case ISOLATE -> sim.network().isolate(victim);
+      case ONE_WAY -> cutOneWay(victim);
+      case RESET_LINKS -> sim.network().resetLinks(victim);
+      case FULL_DISK -> victim.disk().setFull(true);
+      case SLOW_DISK -> victim.disk().setDelay(world.millisBetween(1, 1000));
+      case FLIPPED_BYTE, OLD_DISK, EMPTY_DISK -> spoilDisk(fault, victim);
+      case CLOCK_JUMP -> victim.jumpClock(jump());
+      case SPLIT -> split(targets, length);
+      case BLACKOUT -> targets.forEach(machine -> blackOut(machine, length));
+    }
+    mendAfter(length, victim);
+  }
+
+  Duration jump() {
+    return world.millisBetween(1, 200_000_000).multipliedBy(world.oneIn(2) ? 1 : -1);
+  }
+
+  /** Most faults are brief, and a few outlast every timeout. */
+  private Duration length() {
+    if (world.oneIn(150)) {
+      return world.millisBetween(45_000, 200_000);
+    }
+    return world.oneIn(12) ? world.millisBetween(5000, 45_000) : world.millisBetween(10, 5000);
+  }
+
+  private void blackOut(Machine machine, Duration length) {
+    machine.losePower();
+    mendAfter(length.plus(world.millisBetween(1, 1000)), machine);
+  }
+
+  private void split(List<Machine> targets, Duration length) {
+    List<Machine> side = targets.stream().filter(_ -> world.oneIn(2)).toList();
+    sim.network().partition(side, targets.stream().filter(it -> !side.contains(it)).toList());
+    side.forEach(machine -> mendAfter(length, machine));
+  }
+
+  private void cutOneWay(Machine victim) {
+    boolean deaf = world.oneIn(2);
+    int oneIn = world.pick(List.of(1, 2));
+    for (Machine other : sim.machines()) {
+      if (world.oneIn(oneIn)) {
+        sim.network().cutOneWay(deaf ? other : victim, deaf ? victim : other);
+      }
+    }
+  }
+
+  private void spoilDisk(Fault fault, Machine victim) {
+    for (DiskGroup group : groups) {
+      if (group.members.contains(victim)) {
+        if (!group.maySpoil(victim)) {
+          return;
+        }
+        group.spoil(victim, fault == Fault.FLIPPED_BYTE);
+      }
+    }
+    if (fault == Fault.FLIPPED_BYTE) {
+      flipBytes(victim);
+    } else if (fault == Fault.OLD_DISK && oldDisks.containsKey(victim)) {
+      victim.disk().putBack(oldDisks.get(victim));
+    } else {
+      victim.disk().wipe();
+    }
+  }
+
+  /** Aims at data, and not at the zeros ahead of it. */
+  private void flipBytes(Machine victim) {
+    for (String file : victim.disk().files()) {
+      byte[] contents = victim.disk().contents(file);
+      int written = contents.length;
+      while (written > 0 && contents[written - 1] == 0) {
+        written--;
+      }
+      if (written > 0 && world.oneIn(3)) {
+        victim.disk().flipByte(file, world.random.nextInt(written));
+      }
+    }
+    if (world.oneIn(2)) {
+      victim.kill();
+    }
+  }
+
+  private void mendAfter(Duration length, Machine victim) {
+    unmended++;
+    faultsOn.merge(victim, 1, Integer::sum);
+    sim.after(
+        length,
+        () -> {
+          unmended--;
+          lastMended = world.now();
+          if (faultsOn.merge(victim, -1, Integer::sum) == 0) {
+            mend(victim);
+          }
+        });
+  }
+
+  /** A command's machine has its power back, but nothing starts the command again. */
+  private void mend(Machine victim) {
+    sim.network().heal(victim);
+    victim.disk().setFull(false);
+    victim.disk().setDelay(Duration.ZERO);
+    victim.resume();
+    boolean wasUp = victim.isUp();
+    victim.start();
+    if (!wasUp && !nodes.contains(victim)) {
+      victim.kill();
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package reprise.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** {@code tools/simulate} runs more seeds, or narrates one. */
+class SimulatedFaultsTest {
+  private static final int SEEDS = 50;
+
+  @Test
+  void everyPromiseHolds() {
+    var sweep = new Sweep(1, SEEDS, 4, SEEDS);
+    assertThat(sweep.failures).isEmpty();
+    for (String branch :
+        List.of(
+            "captures with a gap",
+            "agents taken over",
+            "further attempts",
+            "resumes",
+            "mismatches")) {
+      assertThat(sweep.reached.get(branch)).as(branch).isPositive();
+    }
+  }
+
+  @Test
+  void aSeedAlwaysRunsAlike() {
+    for (long seed = 1; seed <= 3; seed++) {
+      assertThat(traceOf(seed)).as("seed %s", seed).isEqualTo(traceOf(seed));
+    }
+  }
+
+  private static long traceOf(long seed) {
+    var trial = new Trial(seed);
+    trial.run();
+    return trial.world.sim.traceHash();
+  }
+}

@@ -1,0 +1,112 @@
+package reprise.faults.simulation;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import reprise.faults.Observer;
+import reprise.faults.WatchedBackend;
+import reprise.faults.check.Fact;
+import reprise.faults.check.History;
+import reprise.runtime.Cluster;
+import reprise.runtime.Node;
+import reprise.runtime.RpcServer;
+import reprise.runtime.Shape;
+import reprise.sim.Machine;
+import reprise.sim.SimCluster;
+import reprise.sim.Simulation;
+
+/** One seed's cluster, and what has been seen of it. */
+final class World {
+  final Simulation sim;
+  final RandomGenerator random;
+  final Shape shape;
+  final Cluster cluster;
+  final History history = new History();
+  final Observer observer = new Observer(this::now, this::record);
+  final Map<String, Long> reached = new TreeMap<>();
+
+  /** Runs whenever a test gateway starts a request. */
+  Runnable onRequest = () -> {};
+
+  private final boolean narrate = Boolean.getBoolean("faults.narrate");
+
+  World(long seed) {
+    sim = new Simulation(seed);
+    random = sim.random();
+    shape =
+        new Shape(
+            random.nextInt(1, 4),
+            pick(List.of(3, 3, 4)),
+            random.nextInt(1, 4),
+            random.nextInt(1, 5));
+    cluster = new SimCluster(sim, shape).cluster();
+    for (Node node : cluster.nodes()) {
+      sim.machine(
+          node.host(),
+          env -> WatchedBackend.startNode(env, cluster, node, new RpcServer(env), observer));
+    }
+    sim.runUntil(() -> sim.machines().stream().allMatch(Machine::isReady), Duration.ofMinutes(1));
+  }
+
+  long now() {
+    return sim.elapsed().toNanos() / 1000;
+  }
+
+  List<Machine> machines(Node.Role role, Node.Side side) {
+    return cluster.nodes(role, side).stream().map(node -> sim.machine(node.host())).toList();
+  }
+
+  /** Counts a branch that the seed reached. */
+  void count(String branch) {
+    count(branch, 1);
+  }
+
+  void count(String branch, long times) {
+    reached.merge(branch, times, Long::sum);
+  }
+
+  void tell(Object event) {
+    if (narrate) {
+      System.err.println(sim + ": " + event);
+    }
+  }
+
+  /** A narrated seed leaves its history in a file. */
+  void saveHistory() {
+    if (narrate) {
+      Path file = Path.of("target", "history.jsonl");
+      try {
+        history.all(Fact.class).forEach(History.writingTo(file));
+      } catch (IOException error) {
+        throw new UncheckedIOException(error);
+      }
+      tell("the history is in " + file);
+    }
+  }
+
+  boolean oneIn(int times) {
+    return random.nextInt(times) == 0;
+  }
+
+  <T> T pick(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+
+  /** Each power of ten in the range is as likely as the next. */
+  Duration millisBetween(double least, double most) {
+    return Duration.ofNanos(
+        (long) (1e6 * least * StrictMath.pow(most / least, random.nextDouble())));
+  }
+
+  private void record(Fact fact) {
+    history.accept(fact);
+    if (fact instanceof Fact.Started) {
+      onRequest.run();
+    }
+  }
+}
