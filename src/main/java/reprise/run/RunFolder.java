@@ -30,7 +30,7 @@ record RunFolder(Env env, Vault vault, String run) {
   static final String RESULTS = "result/";
 
   private static final int FORMAT = 1;
-  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  static final Duration PATIENCE = Duration.ofMinutes(2);
 
   /** A checkpoint and the key of the one before it, which is empty for the first. */
   record Entry(String parent, Checkpoint checkpoint) {

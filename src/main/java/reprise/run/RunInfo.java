@@ -21,4 +21,9 @@ public record RunInfo(
     boolean skipIdle,
     boolean unordered,
     String fault,
-    double allowUndecidable) {}
+    double allowUndecidable) {
+  RunInfo startedAt(Instant when) {
+    return new RunInfo(
+        run, capture, plan, when, restore, speed, skipIdle, unordered, fault, allowUndecidable);
+  }
+}

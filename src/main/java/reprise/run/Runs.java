@@ -45,8 +45,15 @@ public final class Runs {
         Locale.ROOT, "%s-%04x", STAMP.format(started), env.random().nextInt(1 << 16));
   }
 
+  /** Dates the run after every earlier one, so that a clock set back cannot hide it behind them. */
   public CompletableFuture<Done> create(RunInfo info) {
-    return folder(info.run()).put(RunFolder.INFO, INFO, info);
+    return Futures.retry(env, RunFolder.PATIENCE, this::list)
+        .thenApply(
+            earlier ->
+                earlier.isEmpty() || earlier.getLast().started().isBefore(info.started())
+                    ? info
+                    : info.startedAt(earlier.getLast().started().plusMillis(1)))
+        .thenCompose(dated -> folder(info.run()).put(RunFolder.INFO, INFO, dated));
   }
 
   public CompletableFuture<RunLog> claim(String run) {

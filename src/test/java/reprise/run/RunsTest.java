@@ -1,0 +1,28 @@
+package reprise.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import reprise.plan.Plan;
+import reprise.sim.Simulation;
+import reprise.vault.MemoryVault;
+
+class RunsTest {
+  @Test
+  void theLatestRunIsListedLastAfterTheClockWasSetBack() {
+    var sim = new Simulation(1);
+    var runs = new Runs(sim.client("user"), new MemoryVault());
+    sim.await(runs.create(info("first", Instant.ofEpochSecond(5000))));
+    sim.await(runs.create(info("earlier-by-the-clock", Instant.ofEpochSecond(10))));
+    assertThat(sim.await(runs.list()))
+        .extracting(RunInfo::run)
+        .containsExactly("first", "earlier-by-the-clock");
+  }
+
+  private static RunInfo info(String run, Instant started) {
+    var plan = new Plan("plan", "capture", Plan.Granularity.ROW, 1, "", 0, 0, 0, List.of());
+    return new RunInfo(run, "capture", plan, started, true, 1, false, false, "", 0);
+  }
+}
