@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 import reprise.capture.CaptureSource;
@@ -18,6 +19,7 @@ import reprise.capture.lines.Export;
 import reprise.capture.lines.Import;
 import reprise.model.Failure;
 import reprise.node.Roles;
+import reprise.replay.coordinator.TestGateways;
 import reprise.vault.Vault;
 import reprise.vault.Vaults;
 import tools.jackson.databind.node.ObjectNode;
@@ -72,7 +74,16 @@ final class CaptureCommands {
     CompletableFuture<Reply> run(Context context) {
       return captures(context)
           .stop(name, source(context), context.progress())
-          .thenApply(capture -> summary(capture.state() == Manifest.State.GAP, capture));
+          .thenApply(
+              capture -> {
+                if (capture.state() == Manifest.State.COMPLETE && capture.requests() == 0) {
+                  LoggerFactory.getLogger(Stop.class)
+                      .warn(
+                          "{} is empty: clients must use a production URL of `reprise status`",
+                          name);
+                }
+                return summary(capture.state() == Manifest.State.GAP, capture);
+              });
     }
   }
 
@@ -133,8 +144,20 @@ final class CaptureCommands {
   static final class Delete extends OnOneCapture {
     @Override
     CompletableFuture<Reply> run(Context context) {
-      return captures(context)
-          .delete(name, source(context))
+      return new TestGateways(context.env(), context.cluster())
+          .running()
+          .thenCompose(
+              running -> {
+                if (running.isPresent() && running.get().capture().equals(name)) {
+                  throw Failure.refused(
+                      "run "
+                          + running.get().run()
+                          + " is replaying "
+                          + name
+                          + ": `reprise cancel` it first");
+                }
+                return captures(context).delete(name, source(context));
+              })
           .thenApply(_ -> new Reply(0, Map.of("deleted", name), "Deleted " + name + "."));
     }
   }
@@ -183,7 +206,7 @@ final class CaptureCommands {
                       capture,
                       lines -> print(context.out(), lines),
                       context.progress()))
-          .thenApply(_ -> new Reply(0, "", ""));
+          .thenApply(_ -> Reply.STREAMED);
     }
 
     private static void print(PrintWriter out, String lines) {
@@ -192,6 +215,20 @@ final class CaptureCommands {
         throw Failure.failed("the export is incomplete: standard output is closed or full");
       }
     }
+  }
+
+  /** The capture that is recording, for {@code status}. */
+  static CompletableFuture<BaseCommand.Reply> status(ClusterCommand.Context context) {
+    return captures(context)
+        .list()
+        .thenApply(
+            all -> all.stream().filter(c -> c.state() == Manifest.State.RECORDING).findFirst())
+        .thenApply(
+            recording ->
+                new BaseCommand.Reply(
+                    0,
+                    recording.map(CaptureText::json),
+                    recording.map(CaptureText::soFar).orElse("")));
   }
 
   private static BaseCommand.Reply summary(boolean refused, Manifest capture) {

@@ -69,6 +69,16 @@ final class CaptureText {
     return String.join("\n", lines);
   }
 
+  static String soFar(Manifest capture) {
+    return String.format(
+        Locale.ROOT,
+        "recording %s since %s: %,d requests, %,d bytes a copy%n",
+        capture.name(),
+        time(capture.opening().wallMicros()),
+        capture.requests(),
+        capture.bytes());
+  }
+
   static String table(List<Manifest> captures, List<String> unfinished) {
     var lines = new ArrayList<String>();
     int width =

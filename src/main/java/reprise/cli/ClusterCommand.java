@@ -29,14 +29,18 @@ abstract class ClusterCommand extends BaseCommand {
   final Reply reply() {
     Deployment deployment = clusterFolder().load();
     requireRunning(deployment);
-    return CommandLoop.run(deployment, this::run);
+    return CommandLoop.run(
+        deployment,
+        plain -> {
+          var watched = new StallWatch(plain.env, deployment, plain.progress);
+          return run(new Context(plain.env, plain.cluster, watched, plain.out));
+        });
   }
 
   /** Spares the user the timeouts, when it is plain that no node will answer. */
   private static void requireRunning(Deployment deployment) {
     var processes = new NodeProcesses(deployment.folder(), deployment.settings());
-    if (deployment.settings().nodes().stream()
-        .allMatch(node -> node.control().isLoopback() && processes.pid(node).isEmpty())) {
+    if (deployment.settings().nodes().stream().allMatch(processes::isStopped)) {
       throw Failure.unreachable(
           "the cluster in " + deployment.folder().path() + " is not running: run `reprise up`");
     }

@@ -70,7 +70,8 @@ final class DemoCommand extends BaseCommand {
       run(folder, up.toArray(String[]::new));
       capture(folder);
       announce("Planning, restoring and replaying");
-      return run(folder, "replay", CAPTURE, "--speed", "max", "--inject", fault);
+      Reply verdict = run(folder, "replay", CAPTURE, "--speed", "max", "--inject", fault);
+      return new Reply(verdict.exitCode(), verdict.json(), withoutNextSteps(verdict.text()));
     } finally {
       if (folder.hasSettings()) {
         DownCommand.stop(folder, folder.settings().nodes());
@@ -102,6 +103,11 @@ final class DemoCommand extends BaseCommand {
     BaseCommand command =
         Main.commands().parseArgs(line).asCommandLineList().getLast().getCommand();
     return command.reply();
+  }
+
+  /** The commands that a replay suggests need its cluster, which the demo deletes. */
+  private static String withoutNextSteps(String text) {
+    return text.replaceAll("(?m)^.* reprise (mismatches|explain) .*\n", "");
   }
 
   private static void announce(String step) {

@@ -8,6 +8,7 @@ import picocli.CommandLine.Command;
 import reprise.host.deploy.ClusterFolder;
 import reprise.host.deploy.NodeProcesses;
 import reprise.model.Done;
+import reprise.model.Failure;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Node;
@@ -26,7 +27,15 @@ final class DownCommand extends BaseCommand {
   @Override
   Reply reply() {
     ClusterFolder folder = clusterFolder();
-    Stopped result = stop(folder, folder.settings().nodes());
+    List<String> here = folder.pidFiles().stop(folder.pidFiles().nodes());
+    Stopped result;
+    try {
+      result = stopElsewhere(folder, folder.settings().nodes(), here);
+    } catch (Failure error) {
+      throw here.isEmpty()
+          ? error
+          : new Failure(error.kind, "only this machine's nodes are stopped: " + error.getMessage());
+    }
     int count = result.stopped.size();
     String text = "Stopped " + count + (count == 1 ? " node." : " nodes.");
     return new Reply(
@@ -39,11 +48,15 @@ final class DownCommand extends BaseCommand {
 
   /** Signals the nodes that run here, and asks the others. */
   static Stopped stop(ClusterFolder folder, List<Node> nodes) {
-    List<Node> here = new NodeProcesses(folder, folder.settings()).stop(nodes);
-    var result = new Stopped(new ArrayList<>(), new ArrayList<>());
-    here.forEach(node -> result.stopped.add(node.name()));
+    return stopElsewhere(folder, nodes, new NodeProcesses(folder, folder.settings()).stop(nodes));
+  }
+
+  private static Stopped stopElsewhere(ClusterFolder folder, List<Node> nodes, List<String> here) {
+    var result = new Stopped(new ArrayList<>(here), new ArrayList<>());
     List<Node> elsewhere =
-        nodes.stream().filter(node -> !here.contains(node) && !NodeProcesses.isHere(node)).toList();
+        nodes.stream()
+            .filter(node -> !here.contains(node.name()) && !NodeProcesses.isHere(node))
+            .toList();
     if (!elsewhere.isEmpty()) {
       CommandLoop.run(
           folder.load(),

@@ -8,6 +8,7 @@ import picocli.CommandLine.Parameters;
 import reprise.cli.ClusterCommand.Context;
 import reprise.gateway.Drain;
 import reprise.host.deploy.Deployment;
+import reprise.host.deploy.NodeProcesses;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.runtime.Futures;
@@ -30,6 +31,9 @@ final class DrainCommand extends BaseCommand {
     Node gateway = deployment.settings().entry(name).node();
     if (gateway.role() != Node.Role.GATEWAY) {
       throw Failure.badInput(name + " is not a gateway");
+    }
+    if (new NodeProcesses(deployment.folder(), deployment.settings()).isStopped(gateway)) {
+      throw Failure.badInput(name + " is not running");
     }
     CommandLoop.run(deployment, context -> drain(context, gateway));
     DownCommand.stop(deployment.folder(), List.of(gateway));

@@ -1,14 +1,28 @@
 package reprise.cli;
 
-/** Logs go to standard error, at the level that REPRISE_LOG names. */
+/**
+ * Logs go to standard error, at the level that REPRISE_LOG names. They are set up before the first
+ * logger is made.
+ */
 final class Logging {
   private static final String PREFIX = "org.slf4j.simpleLogger.";
 
   private Logging() {}
 
-  /** Must come before the first logger is made. */
-  static void setUp(String defaultLevel) {
-    System.setProperty(PREFIX + "defaultLogLevel", Main.environment("REPRISE_LOG", defaultLevel));
+  /** Bare warnings, unless the user has asked for a log. */
+  static void forCommand() {
+    if (Main.environment("REPRISE_LOG", "").isEmpty()) {
+      System.setProperty(PREFIX + "defaultLogLevel", "warn");
+      System.setProperty(PREFIX + "warnLevelString", "warning:");
+      System.setProperty(PREFIX + "showThreadName", "false");
+      System.setProperty(PREFIX + "showLogName", "false");
+    } else {
+      forNode();
+    }
+  }
+
+  static void forNode() {
+    System.setProperty(PREFIX + "defaultLogLevel", Main.environment("REPRISE_LOG", "info"));
     System.setProperty(PREFIX + "log.io.netty", "warn");
     System.setProperty(PREFIX + "showDateTime", "true");
     System.setProperty(PREFIX + "dateTimeFormat", "yyyy-MM-dd'T'HH:mm:ss.SSSXXX");

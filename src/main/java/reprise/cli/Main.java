@@ -47,7 +47,12 @@ public final class Main {
   boolean version;
 
   public static void main(String[] arguments) {
-    Logging.setUp("warn");
+    Logging.forCommand();
+    // Left to itself the JVM would exit with 1, which means that regressions were found.
+    Thread.currentThread()
+        .setUncaughtExceptionHandler(
+            (_, error) ->
+                Interrupts.exit(Output.print(Output.replyTo(error), wantsJson(arguments))));
     CommandLine commands = commands();
     commands.setParameterExceptionHandler(Main::misused);
     commands.setExecutionExceptionHandler(
@@ -66,7 +71,11 @@ public final class Main {
             ReplayCommands.ALL,
             ReportCommands.ALL,
             List.of(
-                NodeCommand.class, DrainCommand.class, CertsCommand.class, CompletionCommand.class))
+                NodeCommand.class,
+                DrainCommand.class,
+                CertsCommand.class,
+                CompletionCommand.class,
+                HelpCommand.class))
         .flatMap(List::stream)
         .forEach(commands::addSubcommand);
     String version = Main.class.getPackage().getImplementationVersion();
@@ -83,8 +92,13 @@ public final class Main {
 
   private static int misused(ParameterException error, String[] arguments) {
     String message = withoutPasswords(String.valueOf(error.getMessage()));
-    var failure = Failure.badInput(message.replaceFirst("^Error: ", ""));
-    int exitCode = Output.print(Output.replyTo(failure), List.of(arguments).contains("--json"));
+    var failure =
+        Failure.badInput(
+            message
+                .replaceFirst("^Error: ", "")
+                .replaceFirst("is not (an int|a long)$", "is not a whole number, or is too large")
+                .replaceFirst("is not a double$", "is not a plain number"));
+    int exitCode = Output.print(Output.replyTo(failure), wantsJson(arguments));
     CommandLine command = error.getCommandLine();
     if (!command.getSubcommands().isEmpty() && !(error instanceof UnmatchedArgumentException)) {
       command.usage(System.err);
@@ -92,6 +106,10 @@ public final class Main {
       System.err.println("See `" + command.getCommandSpec().qualifiedName() + " --help`.");
     }
     return exitCode;
+  }
+
+  private static boolean wantsJson(String[] arguments) {
+    return List.of(arguments).contains("--json");
   }
 
   /** A complaint may quote a URL that was put in the wrong place. */

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.host.Host;
+import reprise.host.LogRotation;
 import reprise.host.Monitor;
 import reprise.host.NodeFolder;
 import reprise.host.PidLock;
@@ -34,7 +35,7 @@ public final class NodeMain {
 
   /** The arguments are the cluster folder, the node's name and its polling time in µs. */
   public static void main(String[] arguments) {
-    Logging.setUp("info");
+    Logging.forNode();
     try {
       Deployment deployment = new ClusterFolder(Path.of(arguments[0])).load();
       var polling = Duration.of(Long.parseLong(arguments[2]), ChronoUnit.MICROS);
@@ -47,7 +48,7 @@ public final class NodeMain {
   private static void serve(Deployment deployment, NodeSettings entry, Duration polling) {
     Node node = entry.node();
     Path dir = deployment.folder().nodeFolder(entry);
-    Path pidFile = deployment.folder().pidFile(node);
+    Path pidFile = deployment.folder().pidFiles().file(node.name());
     var status = new NodeStatus(ProcessHandle.current().pid(), dir.toString());
     var serving = new CompletableFuture<Done>();
     try (var _ =
@@ -56,6 +57,7 @@ public final class NodeMain {
         var folder = new NodeFolder(dir, deployment.secrets().clusterId(), node.name());
         var host = new Host(folder.data(), deployment.credentials(node), polling);
         var _ = new Monitor(host, node.http(), serving::isDone)) {
+      LogRotation.start(deployment.folder().logFile(node));
       log().info("starting {} as process {} in {}", node.name(), status.pid(), dir);
       start(host.startLoop("loop"), deployment, node, status)
           .whenComplete(

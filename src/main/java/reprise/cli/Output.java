@@ -53,6 +53,11 @@ final class Output {
   private static Failure asFailure(Throwable error) {
     return switch (error) {
       case Failure failure -> failure;
+      case OutOfMemoryError full ->
+          Failure.failed(
+              "out of memory ("
+                  + full.getMessage()
+                  + "): REPRISE_JAVA_OPTIONS=-XmxSIZE raises the limit");
       case NoSuchFileException missing ->
           Failure.badInput(missing.getFile() + ": no such file or folder");
       case AccessDeniedException denied ->

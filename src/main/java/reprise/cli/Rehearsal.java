@@ -30,7 +30,7 @@ public final class Rehearsal {
   private Rehearsal() {}
 
   public static void main(String[] arguments) throws IOException {
-    Logging.setUp("warn");
+    Logging.forNode();
     var folder = new ClusterFolder(Files.createTempDirectory("reprise-rehearsal"));
     try (var ports = FreePorts.claim()) {
       new Layout(null, null, null, null, ports.first(), Map.of()).applyTo(folder);

@@ -15,6 +15,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import reprise.cli.ClusterCommand.Context;
+import reprise.gateway.Drain;
 import reprise.host.deploy.Deployment;
 import reprise.host.deploy.NodeProcesses;
 import reprise.host.deploy.NodeSettings;
@@ -31,8 +32,11 @@ final class StatusCommand extends BaseCommand {
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
   /** What else is shown, by its JSON field. One that fails or is slow is left out. */
-  private static final Map<String, Function<Context, CompletableFuture<Reply>>> SECTIONS =
-      Map.of("replay", ReplayCommands::status);
+  private static final List<Map.Entry<String, Function<Context, CompletableFuture<Reply>>>>
+      SECTIONS =
+          List.of(
+              Map.entry("recording", CaptureCommands::status),
+              Map.entry("replay", ReplayCommands::status));
 
   enum State {
     RUNNING,
@@ -90,7 +94,8 @@ final class StatusCommand extends BaseCommand {
               State state =
                   pid == null && why.contains("refused") ? State.STOPPED : State.UNRESPONSIVE;
               return line(deployment, node, state, pid, dir, why);
-            });
+            })
+        .whenComplete((_, _) -> client.close());
   }
 
   private static Line line(
@@ -122,7 +127,7 @@ final class StatusCommand extends BaseCommand {
     var text = new StringBuilder(table(lines)).append("\n").append(connecting(deployment, lines));
     boolean anyRuns = lines.stream().anyMatch(line -> line.state == State.RUNNING);
     return Futures.forEach(
-            anyRuns ? SECTIONS.entrySet() : List.of(),
+            anyRuns ? SECTIONS : List.of(),
             1,
             section ->
                 section
@@ -153,14 +158,20 @@ final class StatusCommand extends BaseCommand {
         .formatted(
             url(lines, Node.Side.PRODUCTION),
             url(lines, Node.Side.TEST),
-            deployment.folder().passwordFile());
+            forShell(deployment.folder().passwordFile().toString()));
   }
 
-  /** That of the side's first gateway that runs. */
+  private static String forShell(String word) {
+    return word.matches("[\\w./-]+") ? word : "'" + word.replace("'", "'\\''") + "'";
+  }
+
+  /** That of the side's first gateway that takes clients. */
   private static String url(List<Line> lines, Node.Side side) {
     return lines.stream()
         .filter(line -> line.role == Node.Role.GATEWAY && line.side == side)
-        .min(Comparator.comparing(Line::state))
+        .min(
+            Comparator.comparing(Line::state)
+                .thenComparing(line -> line.detail.startsWith(Drain.DETAIL)))
         .map(Line::url)
         .orElseThrow();
   }

@@ -11,6 +11,9 @@ import reprise.runtime.Method;
  * @param finished true once none is left and its streams are sealed: stopping it makes no gap
  */
 public record Drain(int sessions, boolean finished) {
+  /** How the status line of a draining gateway begins. */
+  public static final String DETAIL = "draining";
+
   /** Makes the gateway turn new clients away. It answers at once: repeat it until finished. */
   public static final Method<Done, Drain> METHOD =
       Method.of("gateway.drain", Codec.DONE, Codec.json(Drain.class));

@@ -81,7 +81,7 @@ public final class FrontDoor {
     env.metrics().counter("gateway_clients_refused", "Clients turned away", () -> turnedAway);
     control.on(Drain.METHOD, _ -> drain());
     control.answer(
-        NodeStatus.DETAIL, _ -> (draining ? "draining, " : "") + "sessions: " + sessions);
+        NodeStatus.DETAIL, _ -> (draining ? Drain.DETAIL + ", " : "") + "sessions: " + sessions);
     return env.network().listen(node.data(), Network.Trust.FOREIGN, this::accept);
   }
 

@@ -32,6 +32,14 @@ class LauncherIT {
     assertThat(ended).filteredOn(ran -> ran.err().contains("building")).hasSize(1);
     assertThat(version().await().expect(0).err()).isEmpty();
 
+    var options = Map.of("REPRISE_JAVA_OPTIONS", "-Xtypo");
+    assertThat(
+            new Running(List.of("./reprise", "--version"), checkout, options)
+                .await()
+                .expect(2)
+                .err())
+        .contains("-Xtypo");
+
     Files.writeString(checkout.resolve("src/main/java/reprise/cli/Broken.java"), "class {");
     Ran broken = version().await().expect(4);
     assertThat(broken.err()).contains("Broken.java", "the build failed");

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import reprise.harness.LocalCluster;
+import reprise.harness.Ran;
 import reprise.harness.Running;
 import tools.jackson.databind.JsonNode;
 
@@ -71,10 +72,32 @@ class NodesIT {
       awaitUntil("it turns clients away", () -> cluster.psql(gateway, "SELECT 1").exitCode() != 0);
       assertThat(session.createStatement().execute("SELECT 1")).isTrue();
       assertThat(drain.isAlive()).isTrue();
+      assertThat(cluster.json("status").get("production").asString())
+          .isEqualTo(cluster.url("production-gateway-2"));
     }
     drain.await().expect(0);
-    assertThat(cluster.json("status").get("production").asString())
-        .isEqualTo(cluster.url("production-gateway-2"));
+    assertThat(cluster.run("drain", gateway).expect(2).err()).contains("is not running");
+  }
+
+  @Test
+  void aStalledCommandNamesTheMissingNodesAndDownStopsNodesWhateverTheSettingsSay()
+      throws IOException {
+    try (var cluster = LocalCluster.up("--gateways", "1", "--planners", "1", "--agents", "1")) {
+      cluster.run("capture", "start", "c").expect(0);
+      assertThat(cluster.run("capture", "stop", "c").expect(0).err()).contains("c is empty");
+      cluster.kill("recorder-1");
+      cluster.kill("recorder-3");
+      assertThat(cluster.run("capture", "list").expect(4).err())
+          .contains("warning: no answer from recorder-1, recorder-3");
+
+      Path settings = cluster.folder().resolve("cluster.toml");
+      String good = Files.readString(settings);
+      Files.writeString(settings, good.replace("port =", "prot ="));
+      Ran down = cluster.run("down");
+      Files.writeString(settings, good);
+      assertThat(down.expect(2).err()).contains("nodes are stopped", "prot");
+      assertThat(nodes(cluster.json("status")).values()).allMatch(node -> node.get("pid").isNull());
+    }
   }
 
   /** 127.0.0.2 stands in for another machine: it is not among the names that spare a link TLS. */

@@ -25,7 +25,7 @@ class UsageIT {
           """
           statsu                                   | Did you mean: reprise status
           up --agnets 3                            | --agnets
-          up --agents many                         | is not an int
+          up --agents many                         | is not a whole number
           up --agents 0                            | --agents must be from 1
           up --shards 2                            | --shards must be from 3
           up --base-port 65530                     | choose a lower --base-port
@@ -71,6 +71,11 @@ class UsageIT {
         .contains("cannot log in", "--production")
         .doesNotContain("hunter2");
     assertThat(cluster.folder()).isEmptyDirectory();
+  }
+
+  @Test
+  void helpIsACommandToo() {
+    assertThat(cluster.run("help", "replay").expect(0).out()).contains("--speed");
   }
 
   @Test

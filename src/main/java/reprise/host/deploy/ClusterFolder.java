@@ -41,8 +41,8 @@ public record ClusterFolder(Path path) {
     return path.resolve("logs", node.name() + ".log");
   }
 
-  public Path pidFile(Node node) {
-    return path.resolve("run", node.name() + ".pid");
+  public PidFiles pidFiles() {
+    return new PidFiles(path.resolve("run"));
   }
 
   /** Held while a command starts or stops nodes. */
@@ -50,8 +50,9 @@ public record ClusterFolder(Path path) {
     return path.resolve("run", "lock");
   }
 
+  /** Also true if the folder may not be read, so that reading names the real cause. */
   public boolean hasSettings() {
-    return Files.exists(settingsFile());
+    return !Files.notExists(settingsFile());
   }
 
   public Settings settings() {

@@ -11,25 +11,17 @@ import java.net.InetAddress;
 import java.net.NetworkInterface;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
-import reprise.host.PidLock;
 import reprise.host.PrivateFiles;
-import reprise.model.Failure;
 import reprise.runtime.Node;
 
 /** Starts, finds and stops the processes of a cluster's nodes on this machine. */
 public record NodeProcesses(ClusterFolder folder, Settings settings) {
   static final boolean LINUX = System.getProperty("os.name").equals("Linux");
-
-  private static final Duration GRACE = Duration.ofSeconds(2);
-  private static final Duration EXIT_PATIENCE = Duration.ofSeconds(60);
-  private static final Duration POLL = Duration.ofMillis(20);
 
   /** Starts a program out of reach of the terminal's Ctrl-C and hang-up. */
   private static final String DETACH = LINUX ? "setsid" : "nohup";
@@ -85,7 +77,12 @@ public record NodeProcesses(ClusterFolder folder, Settings settings) {
   }
 
   public Optional<Long> pid(Node node) {
-    return PidLock.holder(folder.pidFile(node)).stream().boxed().findFirst();
+    return folder.pidFiles().pid(node.name());
+  }
+
+  /** Whether it is plain, without asking it, that the node does not run. */
+  public boolean isStopped(Node node) {
+    return node.control().isLoopback() && pid(node).isEmpty();
   }
 
   /** The last line of a node's log that is not part of a stack trace. */
@@ -100,34 +97,9 @@ public record NodeProcesses(ClusterFolder folder, Settings settings) {
     }
   }
 
-  /**
-   * Stops those of the nodes that run here, paused ones too, and returns them once they are gone.
-   */
-  public List<Node> stop(List<Node> nodes) {
-    List<Node> running = running(nodes);
-    running.forEach(node -> pid(node).flatMap(ProcessHandle::of).ifPresent(ProcessHandle::destroy));
-    List<Node> left = awaitGone(running, GRACE);
-    left.forEach(
-        node -> pid(node).flatMap(ProcessHandle::of).ifPresent(ProcessHandle::destroyForcibly));
-    left = awaitGone(left, EXIT_PATIENCE);
-    if (!left.isEmpty()) {
-      throw Failure.failed("cannot stop " + left.getFirst().name());
-    }
-    return running;
-  }
-
-  private List<Node> running(List<Node> nodes) {
-    return nodes.stream().filter(node -> pid(node).isPresent()).toList();
-  }
-
-  private List<Node> awaitGone(List<Node> nodes, Duration patience) {
-    long start = System.nanoTime();
-    List<Node> left = running(nodes);
-    while (!left.isEmpty() && System.nanoTime() - start < patience.toNanos()) {
-      LockSupport.parkNanos(POLL.toNanos());
-      left = running(left);
-    }
-    return left;
+  /** Stops those of the nodes that run here, and returns their names once they are gone. */
+  public List<String> stop(List<Node> nodes) {
+    return folder.pidFiles().stop(nodes.stream().map(Node::name).toList());
   }
 
   private static String classPath() {

@@ -65,7 +65,7 @@ public record PostgresUrl(
 
   public Connection connect() throws SQLException {
     return DriverManager.getConnection(
-        "jdbc:postgresql://" + server + "/" + encode(database), user, password);
+        "jdbc:postgresql://" + server + "/" + encode(database) + "?" + query, user, password);
   }
 
   /** The whole URL, password included. */
