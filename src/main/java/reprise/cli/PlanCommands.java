@@ -14,6 +14,7 @@ import reprise.capture.Captures;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.plan.Plan;
+import reprise.plan.PlanRepair;
 import reprise.plan.Planning;
 import reprise.plan.Plans;
 import reprise.run.Runs;
@@ -146,7 +147,8 @@ final class PlanCommands {
           .thenCompose(
               capture ->
                   Planning.findOrBuild(env, context.cluster(), vault, capture, context.progress()))
-          .thenCompose(plan -> new Plans(env, vault).edges(plan, printer))
+          .thenCompose(
+              plan -> new PlanRepair(env, context.cluster(), vault).plans().edges(plan, printer))
           .thenApply(_ -> printer.finish());
     }
   }

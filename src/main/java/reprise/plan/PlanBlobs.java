@@ -16,10 +16,12 @@ final class PlanBlobs {
   final Chunks chunks;
   private final Env env;
   private final Vault vault;
+  private final @Nullable PlanRepair repair;
   private String folder;
   private @Nullable CompletableFuture<PlanIndex> index;
 
-  PlanBlobs(Env env, Vault vault, Plan plan) {
+  PlanBlobs(Env env, Vault vault, Plan plan, @Nullable PlanRepair repair) {
+    this.repair = repair;
     this.env = env;
     this.vault = vault;
     this.plan = plan;
@@ -55,6 +57,9 @@ final class PlanBlobs {
         .thenCompose(
             twin -> {
               if (twin.isEmpty() || twin.get().folder().compareTo(tried) <= 0) {
+                if (repair != null) {
+                  return repair.rebuild(plan).thenCompose(_ -> fromTwin(key, tried));
+                }
                 throw Failure.refused(
                     "a part of the plan (%s) is lost: plan the capture again, with --chunks %d --objects %s"
                         .formatted(

@@ -23,9 +23,15 @@ public final class Plans {
 
   private final Env env;
   private final Vault vault;
+  private final @Nullable PlanRepair repair;
   private @Nullable PlanBlobs recent;
 
   public Plans(Env env, Vault vault) {
+    this(env, vault, null);
+  }
+
+  Plans(Env env, Vault vault, @Nullable PlanRepair repair) {
+    this.repair = repair;
     this.env = env;
     this.vault = vault;
   }
@@ -79,7 +85,7 @@ public final class Plans {
 
   private PlanBlobs blobsOf(Plan plan) {
     if (recent == null || !recent.plan.folder().equals(plan.folder())) {
-      recent = new PlanBlobs(env, vault, plan);
+      recent = new PlanBlobs(env, vault, plan, repair);
     }
     return recent;
   }

@@ -15,6 +15,7 @@ import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.model.Json;
 import reprise.model.Outcome;
+import reprise.plan.PlanRepair;
 import reprise.plan.Plans;
 import reprise.plan.Trace;
 import reprise.run.Finding;
@@ -54,7 +55,7 @@ public final class Reports {
     this.folder = cluster.folder().toAbsolutePath().resolve("reports");
     this.runs = new Runs(env, vault);
     this.captures = new Captures(env, vault);
-    this.plans = new Plans(env, vault);
+    this.plans = new PlanRepair(env, cluster, vault).plans();
   }
 
   /** Writes report.html, report.json and junit.xml for a run whose result has been saved. */

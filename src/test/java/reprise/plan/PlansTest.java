@@ -132,6 +132,17 @@ class PlansTest {
   }
 
   @Test
+  void aRepairingReaderBuildsALostPartAgainAndGoesOn() {
+    Manifest capture = rig.capture("c", Histories.of(3, Style.PLAIN, 100));
+    Plan plan = rig.plan(capture, 2);
+    vault.lose(plan.folder(), PlanFolders.graphKey(1));
+    var targets = new ArrayList<Long>();
+    Plans plans = new PlanRepair(rig.env, rig.cluster, vault).plans();
+    rig.sim.await(plans.edges(plan, (_, to) -> targets.add(to)));
+    assertThat(targets).isNotEmpty().hasSize((int) plan.edges());
+  }
+
+  @Test
   void theLatestPlanIsFoundAndEarlierOnesStayUntilDeleted() {
     Manifest capture = rig.capture("c", Histories.of(3, Style.PLAIN, 100));
     assertThat(rig.sim.await(new Plans(rig.env, vault).find(capture))).isEmpty();

@@ -15,6 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.model.Done;
 import reprise.model.Failure;
+import reprise.plan.PlanRepair;
 import reprise.replay.protocol.Poll;
 import reprise.run.RunInfo;
 import reprise.runtime.Env;
@@ -29,6 +30,9 @@ final class AgentPool {
   private static final Duration INTERVAL = Duration.ofMillis(100);
   private static final int LONGEST_REST_SECONDS = 32;
 
+  /** Time for the agents to ask again, so that their old complaints start no second build. */
+  private static final Duration REPAIR_GRACE = Duration.ofSeconds(3);
+
   /** Completes with what ends the run, if an agent meets such a thing. */
   final CompletableFuture<String> failed = new CompletableFuture<>();
 
@@ -40,6 +44,7 @@ final class AgentPool {
   private final String attempt;
   private final List<Member> members;
   private final ArrayDeque<Integer> unheld = new ArrayDeque<>();
+  private CompletableFuture<Done> repairing = Futures.done();
   private int yetToAnswer;
   private boolean closed;
 
@@ -68,10 +73,10 @@ final class AgentPool {
     }
   }
 
-  AgentPool(Job job, Ledger ledger, PlanRepair repair) {
+  AgentPool(Job job, Ledger ledger) {
     env = job.env();
     info = job.info();
-    this.repair = repair;
+    repair = job.repair();
     this.ledger = ledger;
     gatewayOfLane = job.gatewayOfLane(ledger);
     attempt = ledger.standing().attempt();
@@ -158,14 +163,16 @@ final class AgentPool {
         member.epochs.remove(lane);
       }
     }
-    if (answer.planLost()) {
-      repair
-          .rebuild()
-          .exceptionally(
-              error -> {
-                failed.complete(Failure.describe(error));
-                return Done.DONE;
-              });
+    if (answer.planLost() && repairing.isDone()) {
+      repairing =
+          repair
+              .rebuild(info.plan())
+              .thenCompose(_ -> Futures.sleep(env, REPAIR_GRACE))
+              .exceptionally(
+                  error -> {
+                    failed.complete(Failure.describe(error));
+                    return Done.DONE;
+                  });
     }
     if (answer.cutOff()) {
       member.restSeconds = Math.clamp(member.restSeconds * 2L, 1, LONGEST_REST_SECONDS);

@@ -59,7 +59,7 @@ final class Attempt {
     }
   }
 
-  Attempt(Job job, Ledger ledger, Pacer pacer, Watch watch, PlanRepair repair) {
+  Attempt(Job job, Ledger ledger, Pacer pacer, Watch watch) {
     this.job = job;
     this.ledger = ledger;
     this.pacer = pacer;
@@ -71,7 +71,7 @@ final class Attempt {
         ledger.standing().gateways().stream()
             .map(gateway -> new Heartbeat(gateway, env.nanoTime()))
             .toList();
-    agents = new AgentPool(job, ledger, repair);
+    agents = new AgentPool(job, ledger);
   }
 
   CompletableFuture<Ending> run() {

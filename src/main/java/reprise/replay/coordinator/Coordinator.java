@@ -31,14 +31,14 @@ final class Coordinator {
   private final Ledger ledger;
   private final Pacer pacer;
   private final Watch watch;
-  private final PlanRepair repair;
+
   private long comparedAtLoss = -1;
   private long advancedNanos;
 
   Coordinator(Job job, Checkpoint from, Timings timings) {
     this.job = job;
     env = job.env();
-    repair = new PlanRepair(job);
+
     ledger = new Ledger(env, job.log(), from, timings);
     pacer = new Pacer(env, job.info(), ledger::nextEpoch);
     watch = new Watch(job.info(), job.capture().requests(), ledger, pacer, job.progress());
@@ -75,7 +75,7 @@ final class Coordinator {
   }
 
   private CompletableFuture<Ending> drive() {
-    return new Attempt(job, ledger, pacer, watch, repair).run();
+    return new Attempt(job, ledger, pacer, watch).run();
   }
 
   private CompletableFuture<Ending> join(String attempt, List<String> suspects) {

@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import reprise.capture.Manifest;
 import reprise.model.Done;
+import reprise.plan.PlanRepair;
 import reprise.replay.TestDatabase;
 import reprise.replay.protocol.GateControl;
 import reprise.run.RunInfo;
@@ -14,7 +15,6 @@ import reprise.run.RunLog;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Progress;
-import reprise.vault.Vault;
 
 /**
  * What one command works with while it drives a run.
@@ -25,7 +25,7 @@ import reprise.vault.Vault;
 record Job(
     Env env,
     Cluster cluster,
-    Vault vault,
+    PlanRepair repair,
     TestDatabase database,
     TestGateways gateways,
     Manifest capture,

@@ -16,6 +16,7 @@ import org.slf4j.LoggerFactory;
 import reprise.capture.Manifest;
 import reprise.model.Done;
 import reprise.model.Failure;
+import reprise.plan.PlanRepair;
 import reprise.replay.TestDatabase;
 import reprise.replay.protocol.GateControl;
 import reprise.replay.protocol.GateControl.Holding;
@@ -40,7 +41,7 @@ public final class Replays {
 
   private final Env env;
   private final Cluster cluster;
-  private final Vault vault;
+  private final PlanRepair repair;
   private final Runs runs;
   private final TestDatabase database;
   private final TestGateways gateways;
@@ -50,7 +51,7 @@ public final class Replays {
   public Replays(Env env, Cluster cluster, Vault vault, TestDatabase database, Progress progress) {
     this.env = env;
     this.cluster = cluster;
-    this.vault = vault;
+    repair = new PlanRepair(env, cluster, vault);
     runs = new Runs(env, vault);
     this.database = database;
     this.progress = progress;
@@ -147,7 +148,7 @@ public final class Replays {
                 new Job(
                     env,
                     cluster,
-                    vault,
+                    repair,
                     database,
                     gateways,
                     capture,
