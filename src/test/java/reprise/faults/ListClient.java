@@ -9,15 +9,14 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import reprise.faults.SqlConnection.Reply;
 import reprise.faults.check.Fact;
 import reprise.faults.check.Fact.End;
 import reprise.faults.check.Lists;
 import reprise.model.Done;
-import reprise.pgwire.WireClient;
-import reprise.pgwire.WireClient.Reply;
-import reprise.runtime.Address;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
+import reprise.runtime.Node;
 
 /**
  * A SQL client that reads and appends to contended lists, and records each transaction. It works on
@@ -39,14 +38,14 @@ public final class ListClient {
   private static final int KEYS_PER_SLOT = 100;
 
   private static final int LONG_LIST = 12;
-  private static final Set<String> NO_EFFECT = Set.of("57014", "58000");
+  private static final Set<String> NO_EFFECT = Set.of("57014", "58000", "40P01");
 
   private final Env env;
   private final String name;
   private final Load load;
   private final Observer observer;
   private final SplittableRandom random;
-  private WireClient wire;
+  private SqlConnection wire;
   private int connections;
   private long tags;
   private long firstSlot;
@@ -58,8 +57,8 @@ public final class ListClient {
    * @param scans whether some reads scan the whole table, which is slow once it is large
    */
   public record Load(
-      List<Address> gateways,
-      String password,
+      List<Node> gateways,
+      SqlConnection.Dialer dialer,
       int slots,
       Duration pause,
       Duration patience,
@@ -83,17 +82,17 @@ public final class ListClient {
   }
 
   private CompletableFuture<?> connect() {
-    Address gateway = load.gateways.get(random.nextInt(load.gateways.size()));
+    Node gateway = load.gateways.get(random.nextInt(load.gateways.size()));
     connections++;
     wire = null;
-    var opened = new CompletableFuture<WireClient>();
+    var opened = new CompletableFuture<SqlConnection>();
     env.schedule(load.patience, () -> opened.complete(null));
-    WireClient.connect(env, gateway, load.password)
+    load.dialer
+        .dial(gateway)
         .whenComplete(
             (client, _) -> {
-              boolean usable = client != null && client.greeting().status() == 'I';
-              if ((!opened.complete(usable ? client : null) || !usable) && client != null) {
-                client.wire.close();
+              if (!opened.complete(client) && client != null) {
+                client.close();
               }
             });
     return opened.thenCompose(
@@ -105,7 +104,7 @@ public final class ListClient {
 
   private void disconnect() {
     if (wire != null) {
-      wire.wire.close();
+      wire.close();
       wire = null;
     }
   }
@@ -114,7 +113,7 @@ public final class ListClient {
   private CompletableFuture<Reply> await(CompletableFuture<Reply> call) {
     var answer = new CompletableFuture<Reply>();
     Env.Timer timeout = env.schedule(load.patience, () -> answer.complete(null));
-    call.thenAccept(reply -> answer.complete(reply.status() == ' ' ? null : reply));
+    call.thenAccept(answer::complete);
     return answer.whenComplete(
         (reply, _) -> {
           timeout.cancel();
@@ -212,10 +211,7 @@ public final class ListClient {
           shape.replace("$1", "" + low).replace("$2", "'" + tag + "'").replace("$3", "" + high);
       Object[] arguments = low == high ? new Object[] {low, tag} : new Object[] {low, tag, high};
       long sent = observer.now();
-      return await(
-              random.nextBoolean()
-                  ? wire.query(sql)
-                  : wire.pipeline(WireClient.extended(shape, arguments)))
+      return await(random.nextBoolean() ? wire.query(sql) : wire.prepared(shape, arguments))
           .thenCompose(
               reply -> {
                 last = reply;

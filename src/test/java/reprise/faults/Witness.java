@@ -21,7 +21,6 @@ import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.model.Outcome;
 import reprise.model.Request;
-import reprise.pgwire.WireClient;
 import reprise.plan.Plan;
 import reprise.plan.Plans;
 import reprise.report.Reports;
@@ -42,9 +41,16 @@ public final class Witness {
   private final Cluster cluster;
   private final Vault vault;
   private final Captures captures;
+  private final SqlConnection.Dialer dialer;
   private final Observer observer;
+  private int failedQueries;
 
   public Witness(Env env, Cluster cluster, Observer observer) {
+    this(env, cluster, WireConnection.dialer(env, cluster.password()), observer);
+  }
+
+  public Witness(Env env, Cluster cluster, SqlConnection.Dialer dialer, Observer observer) {
+    this.dialer = dialer;
     this.env = env;
     this.cluster = cluster;
     this.observer = observer;
@@ -52,15 +58,19 @@ public final class Witness {
     captures = new Captures(env, vault);
   }
 
-  /** Runs a query through a side's first gateway. An error fails it as unreachable. */
+  /**
+   * Runs a query on one side. An error fails it as unreachable, and the next tries another gateway.
+   */
   public CompletableFuture<List<String>> query(Node.Side side, String sql) {
-    Node gateway = cluster.nodes(Node.Role.GATEWAY, side).getFirst();
-    return WireClient.connect(env, gateway.data(), cluster.password())
-        .thenCompose(client -> client.query(sql).whenComplete((_, _) -> client.wire.close()))
-        .thenApply(
-            reply -> {
-              if (reply.status() != 'I' || reply.error().isPresent()) {
-                throw Failure.unreachable(sql + " failed: " + reply.error());
+    List<Node> gateways = cluster.nodes(Node.Role.GATEWAY, side);
+    return dialer
+        .dial(gateways.get(failedQueries % gateways.size()))
+        .thenCompose(client -> client.query(sql).whenComplete((_, _) -> client.close()))
+        .handle(
+            (reply, error) -> {
+              if (reply == null || !reply.sqlState().isEmpty()) {
+                failedQueries++;
+                throw Failure.unreachable(sql + " failed: " + (error == null ? reply : error));
               }
               return reply.rows();
             });

@@ -1,18 +1,27 @@
 package reprise.harness;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.URLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import reprise.cli.NodeMain;
 import reprise.host.Cleanup;
 import reprise.host.FreePorts;
 import reprise.host.PrivateFiles;
@@ -27,9 +36,10 @@ public final class LocalCluster implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   private final FreePorts ports = FreePorts.claim();
-  private final List<Running> programs = new ArrayList<>();
+  private final List<Running> programs = new CopyOnWriteArrayList<>();
   private final Cleanup cleanup;
   private final ClusterFolder folder;
+  private final List<String> nodeJavaOptions = new ArrayList<>();
 
   /** Makes the folder, and starts nothing. */
   public LocalCluster() {
@@ -47,10 +57,20 @@ public final class LocalCluster implements AutoCloseable {
    */
   public static LocalCluster up(String... flags) {
     var cluster = new LocalCluster();
+    cluster.create(flags);
+    return cluster;
+  }
+
+  /** The first {@code reprise up}. */
+  public void create(String... flags) {
     String[] shaped =
         List.of(flags).contains("--gateways") ? flags : concat(flags, "--gateways", "2");
-    cluster.run(concat(shaped, "up", "--base-port", "" + cluster.basePort())).expect(0);
-    return cluster;
+    run(concat(shaped, "up", "--base-port", "" + basePort())).expect(0);
+  }
+
+  /** Adds a JVM flag to every node that starts from now on. */
+  public void addNodeJavaOption(String flag) {
+    nodeJavaOptions.add(flag);
   }
 
   public Path folder() {
@@ -94,9 +114,14 @@ public final class LocalCluster implements AutoCloseable {
   /** Starts any program in the cluster's folder, with REPRISE_CLUSTER and PGPASSFILE set. */
   public Running startProgram(List<String> command) {
     var environment =
-        Map.of("REPRISE_CLUSTER", "" + folder(), "PGPASSFILE", "" + folder.passwordFile());
-    programs.add(new Running(command, folder(), environment));
-    return programs.getLast();
+        new HashMap<>(
+            Map.of("REPRISE_CLUSTER", "" + folder(), "PGPASSFILE", "" + folder.passwordFile()));
+    if (!nodeJavaOptions.isEmpty()) {
+      environment.put("REPRISE_NODE_JAVA_OPTIONS", String.join(" ", nodeJavaOptions));
+    }
+    var program = new Running(command, folder(), environment);
+    programs.add(program);
+    return program;
   }
 
   /** The URL of a gateway, such as {@code production-gateway-1}, without its password. */
@@ -124,6 +149,29 @@ public final class LocalCluster implements AutoCloseable {
     return processes().pid(node(name)).orElseThrow();
   }
 
+  public boolean hasProcess(String name) {
+    return processes().pid(node(name)).isPresent();
+  }
+
+  /** The value of one of a node's metrics, if the node answers within a second and has it. */
+  public OptionalLong metric(String name, String metric) {
+    try {
+      URLConnection http =
+          URI.create("http://" + node(name).http() + "/metrics").toURL().openConnection();
+      http.setConnectTimeout(1000);
+      http.setReadTimeout(1000);
+      try (InputStream in = http.getInputStream()) {
+        return new String(in.readAllBytes(), UTF_8)
+            .lines()
+            .filter(line -> line.startsWith(metric + " "))
+            .mapToLong(line -> (long) Double.parseDouble(line.substring(metric.length())))
+            .findFirst();
+      }
+    } catch (IOException _) {
+      return OptionalLong.empty();
+    }
+  }
+
   /** Like kill -9. Returns once the process is gone. */
   public void kill(String name) {
     Running.signal(pid(name), "KILL");
@@ -140,10 +188,40 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Kills a node if it runs, and empties its disk. */
   public void wipe(String name) {
-    if (processes().pid(node(name)).isPresent()) {
+    if (hasProcess(name)) {
       kill(name);
     }
     PrivateFiles.delete(dir(name));
+  }
+
+  /** Copies a running node's disk at one instant, as a snapshot of its volume would. */
+  public void backUp(String name) {
+    PrivateFiles.delete(backup(name));
+    pause(name);
+    startProgram(List.of("cp", "-a", "--sparse=always", "" + dir(name), "" + backup(name)))
+        .await()
+        .expect(0);
+    resume(name);
+  }
+
+  /** Kills a node if it runs, and gives it the disk that {@link #backUp} copied. */
+  public void revertDisk(String name) {
+    wipe(name);
+    try {
+      Files.move(backup(name), dir(name));
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+  }
+
+  /** Starts one node and no other. Returns once it has a process, which may not serve yet. */
+  public void launch(String name) {
+    Process process =
+        processes().launch(NodeMain.class, folder.settings().entry(name), nodeJavaOptions);
+    awaitUntil(name + " has a process", () -> hasProcess(name) || !process.isAlive());
+    if (!process.isAlive()) {
+      throw new AssertionError(name + " did not start: " + processes().lastWords(node(name)));
+    }
   }
 
   /** Starts every node that is not running, and waits until they serve. A paused one costs 10 s. */
@@ -173,6 +251,10 @@ public final class LocalCluster implements AutoCloseable {
     }
     PrivateFiles.delete(folder.path());
     ports.close();
+  }
+
+  private Path backup(String name) {
+    return folder().resolve(name + ".backup");
   }
 
   private NodeProcesses processes() {

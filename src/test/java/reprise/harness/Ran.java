@@ -3,6 +3,7 @@ package reprise.harness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import reprise.cli.Main;
 import reprise.model.Json;
 import tools.jackson.databind.JsonNode;
 
@@ -10,8 +11,15 @@ import tools.jackson.databind.JsonNode;
 public record Ran(List<String> command, int exitCode, String out, String err) {
   /** Fails the test, with all the output, unless the program ended with this code. */
   public Ran expect(int code) {
-    assertThat(exitCode).as("the exit code of %s%n%s%s", command, out, err).isEqualTo(code);
+    assertThat(exitCode).as("the exit code of %s", this).isEqualTo(code);
     return this;
+  }
+
+  /** Without the JVM's flags and class path. */
+  @Override
+  public String toString() {
+    List<String> words = command.subList(command.indexOf(Main.class.getName()) + 1, command.size());
+    return "%s (exit %d)%n%s%s".formatted(words, exitCode, out, err);
   }
 
   public JsonNode json() {

@@ -2,6 +2,7 @@ package reprise.harness;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.ByteArrayOutputStream;
 import java.io.File;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -60,9 +62,21 @@ public final class Running implements AutoCloseable {
 
   /** Sends a signal, such as STOP, CONT, INT or KILL. */
   public static void signal(long pid, String signal) {
-    new Running(List.of("sh", "-c", "kill -s " + signal + " " + pid), Path.of("."), Map.of())
-        .await()
-        .expect(0);
+    trySignal(pid, signal).expect(0);
+  }
+
+  public static void sleep(Duration time) {
+    new CompletableFuture<>().completeOnTimeout(null, time.toNanos(), NANOSECONDS).join();
+  }
+
+  /** Freezes it for a while, if it still runs. */
+  public void pauseFor(Duration time) {
+    if (isAlive() && trySignal(pid(), "STOP").exitCode() == 0) {
+      sleep(time);
+      if (isAlive()) {
+        trySignal(pid(), "CONT");
+      }
+    }
   }
 
   public long pid() {
@@ -91,6 +105,11 @@ public final class Running implements AutoCloseable {
   public void close() {
     process.toHandle().destroyForcibly();
     process.onExit().join();
+  }
+
+  private static Ran trySignal(long pid, String signal) {
+    return new Running(List.of("sh", "-c", "kill -s " + signal + " " + pid), Path.of("."), Map.of())
+        .await();
   }
 
   private static CompletableFuture<?> copy(InputStream from, ByteArrayOutputStream to) {

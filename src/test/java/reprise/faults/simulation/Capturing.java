@@ -12,14 +12,13 @@ import java.util.stream.IntStream;
 import reprise.capture.Captures;
 import reprise.capture.Manifest;
 import reprise.faults.ListClient;
+import reprise.faults.WireConnection;
 import reprise.faults.Witness;
 import reprise.faults.check.Fact;
 import reprise.model.Failure;
 import reprise.node.Roles;
-import reprise.runtime.Address;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
-import reprise.runtime.Node;
 import reprise.runtime.Node.Role;
 import reprise.runtime.Node.Side;
 import reprise.runtime.Progress;
@@ -115,17 +114,15 @@ final class Capturing {
 
   private CompletableFuture<?> startClients() {
     int count = world.random.nextInt(2, 9);
-    List<Address> gateways =
-        world.cluster.nodes(Role.GATEWAY, Side.PRODUCTION).stream().map(Node::data).toList();
+    Env env = world.sim.client("clients-" + name);
     var load =
         new ListClient.Load(
-            gateways,
-            world.cluster.password(),
+            world.cluster.nodes(Role.GATEWAY, Side.PRODUCTION),
+            WireConnection.dialer(env, world.cluster.password()),
             world.random.nextInt(2, 16),
             length.multipliedBy(count).dividedBy(world.random.nextInt(100, 600)),
             world.millisBetween(1000, 60_000),
             world.oneIn(2));
-    Env env = world.sim.client("clients-" + name);
     return Futures.all(
         IntStream.range(0, count)
             .mapToObj(i -> new ListClient(env, name + i, load, world.observer))

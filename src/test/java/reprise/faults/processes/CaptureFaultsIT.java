@@ -1,0 +1,86 @@
+package reprise.faults.processes;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static reprise.faults.processes.Rig.awaitCommits;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import reprise.harness.LocalCluster;
+import tools.jackson.databind.JsonNode;
+
+/** Clients' histories and the capture of them, while production's nodes and the recorders fail. */
+class CaptureFaultsIT {
+  private static Rig rig;
+  private static LocalCluster cluster;
+
+  @BeforeAll
+  static void up() {
+    rig = Rig.onStore("--planners", "1");
+    cluster = rig.cluster;
+  }
+
+  @AfterEach
+  void heal() {
+    rig.heal();
+  }
+
+  @AfterAll
+  static void down() {
+    rig.close();
+  }
+
+  @Test
+  void recordersThatPauseOrReturnWithOldDisksMakeNoGapAndCatchUp() {
+    Scenarios.recordersFail(rig);
+  }
+
+  @Test
+  void aLostGatewayMakesAGapThatIsRefusedWhileClientsCarryOn() {
+    Scenarios.productionGatewayIsLost(rig);
+  }
+
+  @Test
+  void noConfirmedCommitIsLostWithAStoreNodesDisk() {
+    JsonNode capture =
+        rig.capture(
+            "disks",
+            load -> {
+              String first = rig.sequencer("production");
+              cluster.wipe(first);
+              awaitCommits(load, 100);
+              rig.bringBack(first);
+
+              String second = rig.sequencer("production");
+              cluster.backUp(second);
+              awaitCommits(load, 100);
+              cluster.revertDisk(second);
+              rig.bringBack(second);
+              awaitCommits(load, 100);
+
+              String third = rig.sequencer("production");
+              cluster.pause(third);
+              awaitCommits(load, 100);
+              cluster.resume(third);
+              awaitCommits(load, 100);
+
+              // The newest commits are on two disks only when one of those is lost.
+              String last = rig.sequencer("production");
+              var voters = new ArrayList<>(rig.nodes("production-store"));
+              voters.remove(last);
+              cluster.pause(voters.getFirst());
+              awaitCommits(load, 100);
+              cluster.wipe(last);
+              voters.forEach(cluster::kill);
+              cluster.restartStopped();
+              awaitCommits(load, 100);
+            });
+    assertThat(capture.get("state").asString()).as("%s", capture).isEqualTo("complete");
+    rig.driver.plan("disks", 4, 7);
+    rig.driver.new Replay("disks", List.of("--speed", "max")).finish().expect(0);
+    rig.assertOnlyTimeWasLost();
+  }
+}
