@@ -27,6 +27,9 @@ public final class Running implements AutoCloseable {
   private final ByteArrayOutputStream err = new ByteArrayOutputStream();
   private final CompletableFuture<?> ended;
 
+  /** Asked for at the start, since a later onExit waits for whatever has the process's ID then. */
+  private final CompletableFuture<?> exited;
+
   public Running(List<String> command, Path folder, Map<String, String> environment) {
     this.command = command;
     var builder =
@@ -38,11 +41,10 @@ public final class Running implements AutoCloseable {
     } catch (IOException error) {
       throw new UncheckedIOException(error);
     }
+    exited = process.onExit();
     ended =
         CompletableFuture.allOf(
-            copy(process.getInputStream(), out),
-            copy(process.getErrorStream(), err),
-            process.onExit());
+            copy(process.getInputStream(), out), copy(process.getErrorStream(), err), exited);
   }
 
   /** The command line that runs the classes under test as {@code reprise}. */
@@ -104,7 +106,7 @@ public final class Running implements AutoCloseable {
   @Override
   public void close() {
     process.toHandle().destroyForcibly();
-    process.onExit().join();
+    exited.join();
   }
 
   private static Ran trySignal(long pid, String signal) {
