@@ -1,5 +1,6 @@
 package reprise.postgres;
 
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;

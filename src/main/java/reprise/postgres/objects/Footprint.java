@@ -167,6 +167,10 @@ public final class Footprint {
     }
     if ((access.changes() & table.uniqueMask()) != 0) {
       lock(Touch.wholeTable(Touch.Mode.AMEND, table.name + "#unique values"));
+      if (call.outcome.failed() || effects.skipsConflicts) {
+        // A duplicate is reported only after any writer of its row has ended.
+        lock(Touch.wholeTable(Touch.Mode.AMEND, table.name));
+      }
     }
   }
 

@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.text.Tokens;
@@ -28,9 +27,6 @@ final class Client {
 
   /** Which of the replay's connections it has, once it has connected. */
   int connection;
-
-  /** Its transaction that has begun in the order and not ended. */
-  @Nullable Transaction open;
 
   Client(long id, SessionState state) {
     this.id = id;

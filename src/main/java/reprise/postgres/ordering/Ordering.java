@@ -103,11 +103,9 @@ public final class Ordering {
   public Summary finish() {
     clients.values().forEach(this::schedulePending);
     timeline.advance(Long.MAX_VALUE);
-    stamper.dropRunning();
+    stamper.finish(last.clock());
     for (Client client : List.copyOf(connected)) {
-      if (client.open != null) {
-        stamper.abandon(client.open, last.clock());
-      }
+
       disconnect(client, last.clock());
     }
     return new Summary(doubts.caveats(), connections, users, ledger);

@@ -35,6 +35,8 @@ final class Stamper {
   /** The statements that have begun and not ended, each with the place where it began. */
   private final Map<Action, Output.Place> running = new LinkedHashMap<>();
 
+  private final Map<Client, Transaction> open = new LinkedHashMap<>();
+
   Stamper(Output output, Doubts doubts, Ledger ledger) {
     this.output = output;
     this.doubts = doubts;
@@ -48,6 +50,7 @@ final class Stamper {
       return;
     }
     transaction.held.addAll(action.footprint.releases);
+    action.waited = action.failed() && isLockedByOthers(action);
     if (freesLocks(action)) {
       release(transaction, freed(action), List.of());
     }
@@ -85,7 +88,7 @@ final class Stamper {
   }
 
   void close(Transaction transaction) {
-    open(transaction).client.open = null;
+    open.remove(open(transaction).client);
     List<Touch> held = transaction.held.toList();
     if (transaction.block || transaction.endCounts()) {
       Step step = ending(transaction);
@@ -101,19 +104,18 @@ final class Stamper {
     release(new Transaction(client), locks, List.of());
   }
 
-  /** Drops the statements that had not ended when the capture did. */
-  void dropRunning() {
+  /** Drops the statements that had not ended when the capture did, and rolls back what is open. */
+  void finish(long time) {
     running.forEach(
         (action, start) -> {
           action.transaction.block = true;
           start.fill(
               action.failed() && !action.tooLate ? forced(action) : opening(action, idle(action)));
         });
-    running.clear();
+    open.values().forEach(transaction -> abandon(transaction, time));
   }
 
-  /** Rolls back a transaction that was open when the capture ended. */
-  void abandon(Transaction transaction, long time) {
+  private void abandon(Transaction transaction, long time) {
     var step =
         new Step(
             transaction.client, transaction, time, new Directions(Directions.Action.ROLL_BACK));
@@ -125,11 +127,23 @@ final class Stamper {
   }
 
   private Transaction open(Transaction transaction) {
-    if (transaction.client.open != transaction) {
-      transaction.client.open = transaction;
+    if (open.put(transaction.client, transaction) == null) {
       transaction.lowestXid = ledger.lowestNext();
     }
     return transaction;
+  }
+
+  /**
+   * A statement that fails may stop before a locked row in production, and meet that row first in a
+   * replay, where rows lie in another order.
+   */
+  private boolean isLockedByOthers(Action action) {
+    return !needsOneRow(action)
+        && open.values().stream()
+            .anyMatch(
+                other ->
+                    other != action.transaction
+                        && Touches.conflict(action.footprint.needs, other.held.toList()));
   }
 
   private static boolean freesLocks(Action action) {
@@ -185,10 +199,12 @@ final class Stamper {
 
   /** Once a row's newer version is committed, a write under the old snapshot always fails. */
   private static boolean lostOneRow(Action action) {
+    return action.call.outcome.sqlState().equals(Action.CONFLICT) && needsOneRow(action);
+  }
+
+  private static boolean needsOneRow(Action action) {
     List<Touch> needs = action.footprint.needs;
-    return action.call.outcome.sqlState().equals(Action.CONFLICT)
-        && needs.size() == 1
-        && needs.getFirst().low() == needs.getFirst().high();
+    return needs.size() == 1 && needs.getFirst().low() == needs.getFirst().high();
   }
 
   private void endTries(Action action, Output.Place start) {

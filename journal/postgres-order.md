@@ -1,0 +1,48 @@
+# One order for a PostgreSQL capture
+
+## The problem
+
+The store hands out timestamps, and PostgreSQL does not. A commit's place is known only from other sessions' later
+snapshots, on any gateway. Row locks add a second order that the edge rule knows nothing of: a replay that lets a statement
+take a lock early blocks the transaction that the graph is waiting for.
+
+## Order at the stop, not in the gateways
+
+Gateways write raw streams, and `capture stop` merges them. Stamping in the gateways would need them to exchange snapshots,
+and still could not know a transaction's footprint, its failure, or which commits raced with it. The pass streams: each raw
+record carries its gateway's horizon, the start of its oldest open transaction, and everything before all horizons is final.
+This was decided on paper. No online variant was built.
+
+One clock serves all gateways: the server's. Each gateway keeps a lower bound on it from its probes, so COMMIT, ROLLBACK and
+SAVEPOINT need no probe, and could not have one in a failed transaction. An event that frees locks may be dated early, and
+one that took locks late, and both errors are safe.
+
+## READ COMMITTED reads
+
+Options, from an earlier prototype's measurements: trying each candidate snapshot at replay gave 6 false mismatches in
+430,462 reads, and holding commits back cut throughput from 71,600 to 5,000 requests/s. Binding again until the probes on both
+sides agree gave none, so the proxy does that, and restates simple queries as extended messages to get at their Bind.
+Wrapping autocommit reads in REPEATABLE READ would save a round trip, but changes what a function that writes does.
+
+## Matched or undecidable
+
+The first plan was to mark every request that might differ as undecidable. pgbench's own catalog query would then have made
+each of its runs inconclusive, and so would the 927 of 7,301 requests that raced in one random workload. Such a request is now run and compared, and is undecidable
+only if it differs: in that workload, 0 to 3 requests a run.
+
+## Bugs that tests found
+
+- **Guessed sequence values.** Twenty sessions inserted three rows each with serial keys. Where their draws interleaved, the
+  pass marked the column as tainted but still guessed a run of values. The guesses collided with other sessions' keys, and
+  inserts that were not in doubt failed with 23505. Unknown values now come from a spare range, and interleaved ones are
+  read from the surviving rows by `xmin`.
+- **A duplicate key waits for any writer.** In the random workload, `UPDATE a SET tag = 17` failed with 23505 in production
+  and hit the lock timeout in the replay. The unique check had waited for a transaction that updated another column of the
+  duplicate's row, which no stamp covered. A failed or skipping write to a unique column now depends on its whole table.
+- **Rows lie in another order.** A multi-row UPDATE failed with 40001 on its first row in production, and met a locked row
+  first in the replay. A failed statement that needs several rows is now only tried if others hold locks on them.
+- **COPY hung under recording.** The server ignores Flush during COPY FROM, so the tag stayed in its buffer.
+- **A stop that was killed could not be repeated**, found by reading: its half-written stream counted as a gateway's.
+
+After these, 25 runs of the random workload, of about 7,300 requests each, from 15 to 18 on a busy shared machine, gave no
+mismatch.

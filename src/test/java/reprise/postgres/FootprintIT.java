@@ -1,0 +1,131 @@
+package reprise.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import reprise.host.PostgresServer;
+import reprise.model.Touch;
+import reprise.postgres.objects.Catalog;
+import reprise.postgres.objects.Doubt;
+import reprise.postgres.objects.Footprint;
+import reprise.postgres.objects.Schema;
+import reprise.postgres.objects.Survivors;
+import reprise.postgres.objects.Values;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.server.Database;
+import reprise.postgres.server.ServerUrl;
+import reprise.sqltext.Template;
+
+/** What statements touch, under a real server's catalog. */
+class FootprintIT {
+  private static Schema schema;
+
+  @BeforeAll
+  static void readCatalog() {
+    try (var server = PostgresServer.start();
+        var database = new Database(ServerUrl.parse(server.url()))) {
+      database.execute(
+          "SET search_path = public;"
+              + Shop.SCHEMA
+              + """
+              CREATE TABLE t (id int PRIMARY KEY, v int, f float8);
+              CREATE TABLE priced (id numeric PRIMARY KEY);
+              CREATE VIEW simple AS SELECT * FROM t;
+              CREATE FUNCTION dynamic(q text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE q; END';
+              CREATE FUNCTION total() RETURNS bigint STABLE RETURN (SELECT sum(v) FROM t);
+              """);
+      schema = new Schema(Catalog.read(database));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELECT v FROM t WHERE id = 5 AND v > 0                | t/5 |
+          SELECT x.v FROM public.t AS x WHERE x.id = '-5'::int  | t/-5 |
+          SELECT v FROM t WHERE id IN (1, 2)                    | t/1 t/2 |
+          SELECT v FROM t WHERE id BETWEEN 1 AND 3 AND v = 2    | t/1..3 |
+          SELECT v FROM t WHERE id = 5 OR v = 1                 | t |
+          SELECT v FROM t WHERE id = 5 + v                      | t |
+          SELECT v FROM t WHERE id = 4.6::int                   | t |
+          SELECT v FROM t WHERE NOT id = 5                      | t |
+          SELECT v FROM t WHERE id NOT BETWEEN 1 AND 3          | t |
+          SELECT 1 FROM priced WHERE id = 1.0                   | priced |
+          SELECT 1 FROM customers, t WHERE t.id = 1             | customers t |
+          SELECT * FROM recent                                  | customers orders recent |
+          SELECT total()                                        | t |
+          SELECT * FROM audit_1                                 | audit |
+          SELECT v FROM t WHERE id = 5 FOR UPDATE               | t/5 | t/5
+          UPDATE t SET v = 1 WHERE id = 5                       | t/5 | t/5
+          UPDATE t SET id = 6 WHERE id = 5                      | t | t
+          INSERT INTO t (v, id) VALUES (0, 1), (0, 2)           | t/1 t/2 | t/1 t/2
+          WITH gone AS (DELETE FROM t RETURNING id) SELECT 1    | t | t
+          DELETE FROM simple WHERE id = 1                       | simple t | simple t
+          UPDATE products SET stock = 1                         | products | audit products
+          DELETE FROM orders WHERE id = 1                       | lines orders orders/1 products | lines orders/1
+          SELECT dynamic('x')                                   | * | *
+          """)
+  void readsAndLocks(String sql, String reads, String locks) {
+    Footprint footprint = footprint(sql);
+    assertThat(names(footprint.reads)).isEqualTo(reads);
+    assertThat(names(footprint.releases)).isEqualTo(locks == null ? "" : locks);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELECT now(), CURRENT_DATE, sum(v) FROM t       |
+          SELECT * FROM t ORDER BY v, id LIMIT 3          |
+          SELECT * FROM t ORDER BY v LIMIT 3              | ARBITRARY
+          SELECT sum(f) FROM t                            | ARBITRARY
+          SELECT array_agg(v) FROM t                      | ARBITRARY
+          SELECT array_agg(v ORDER BY v) FROM t           |
+          SELECT DISTINCT ON (v) id FROM t                | ARBITRARY
+          SELECT 'today'::date                            | VOLATILE
+          SELECT * FROM t TABLESAMPLE SYSTEM (1)          | VOLATILE
+          UPDATE t SET f = random()                       | VOLATILE
+          SELECT count(*) FROM pg_class                   | SERVER_STATE
+          SELECT xmin FROM t                              | SERVER_STATE
+          SELECT id FROM t FOR UPDATE SKIP LOCKED         | SKIPS_LOCKED
+          CREATE VIEW other AS SELECT 1                   | SCHEMA_CHANGE
+          """)
+  void doubts(String sql, Doubt doubt) {
+    assertThat(footprint(sql).doubts).isEqualTo(doubt == null ? Set.of() : Set.of(doubt));
+  }
+
+  private static Footprint footprint(String sql) {
+    var call = new Exchange(Exchange.Type.STATEMENT, 1);
+    Template template = Template.of(sql);
+    call.statement = template.statement();
+    call.arguments = template.arguments();
+    var writer = new Values.Writer(new Survivors(schema, null, 0, Set::of), 0, false, false);
+    return new Footprint(schema, schema.effects(call.statement.text()), call, writer);
+  }
+
+  /** Leaves out the objects that stand for locks alone. */
+  private static String names(List<Touch> touches) {
+    return touches.stream()
+        .filter(touch -> !touch.table().contains("#"))
+        .map(
+            touch ->
+                touch.table()
+                    + (touch.isWholeTable() ? "" : "/" + touch.low())
+                    + (touch.isWholeTable() || touch.low() == touch.high()
+                        ? ""
+                        : ".." + touch.high()))
+        .distinct()
+        .sorted()
+        .collect(Collectors.joining(" "));
+  }
+}
