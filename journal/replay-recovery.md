@@ -47,3 +47,8 @@ position rises.
 - **The newer of two `--resume` commands could lose** (8 of 200 seeds). An older command that was slow to claim its term claimed it
   later, and the newer one failed. A coordinator that has been taken over now waits for its successor's result, and takes the run
   back if no successor shows up for two minutes.
+- **A clock set back hid the unfinished run** from `--resume`, which took the latest by date. A new run is now dated after all others.
+- **A command that slept through its restore reset the store under its successor** (2 of 4,000 whole-cluster seeds). The verdict was
+  right, inconclusive, but the run could never finish. Fencing the reset would put coordinators' terms into the store's log. Instead
+  `--resume` starts such a run over. It first saves an empty checkpoint, since otherwise a crash after the restore would pair old marks
+  with a fresh base. A running coordinator never starts over by itself: two runs could then restore over each other for ever.

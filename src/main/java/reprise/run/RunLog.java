@@ -76,6 +76,12 @@ public final class RunLog {
             });
   }
 
+  /** Starts a new chain, which leaves every earlier mark and finding behind. */
+  public CompletableFuture<Done> startOver(Checkpoint origin) {
+    head = "";
+    return save(origin);
+  }
+
   /** One at a time: a checkpoint must be confirmed before its child is written. */
   public CompletableFuture<Done> save(Checkpoint checkpoint) {
     var entry = new RunFolder.Entry(head, checkpoint);

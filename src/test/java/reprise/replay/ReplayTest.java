@@ -111,6 +111,17 @@ class ReplayTest {
   }
 
   @Test
+  void resumingStartsOverOnADatabaseThatWasRestoredSince() {
+    var replay = new SimulatedReplay(10, 3000, true);
+    replay.start(FLAT_OUT, false, 1000);
+    replay.await();
+    replay.sim.await(replay.steering.cancel());
+    replay.database.overwrite();
+    replay.resume();
+    replay.awaitExactVerdict();
+  }
+
+  @Test
   void pausesAndGoesOn() {
     var replay = new SimulatedReplay(6, 3000, false);
     replay.start(1, false, ALL);

@@ -37,6 +37,7 @@ final class StrictDatabase implements TestDatabase {
   private final BitSet startedInAttempt = new BitSet();
   private int attempt;
   private long forgottenBelow;
+  private boolean overwritten;
   long foreignWrites;
 
   StrictDatabase(Simulation sim, List<Request> history, boolean canRepeat) {
@@ -47,6 +48,15 @@ final class StrictDatabase implements TestDatabase {
 
   static boolean answersWrongly(long id) {
     return id % 97 == 0;
+  }
+
+  /** As when someone else restores it: the run's work is gone. */
+  void overwrite() {
+    overwritten = true;
+    attempt++;
+    forgottenBelow = 0;
+    starts.clear();
+    finished.clear();
   }
 
   ReplayBackend backend(Env env) {
@@ -129,6 +139,10 @@ final class StrictDatabase implements TestDatabase {
     if (!first && !canRepeat) {
       return failedFuture(Failure.failed("its sessions are lost"));
     }
+    if (!first && overwritten) {
+      return failedFuture(Failure.refused("it has been restored since"));
+    }
+    overwritten = false;
     startedInAttempt.clear();
     return completedFuture(String.valueOf(++attempt));
   }

@@ -166,7 +166,13 @@ public final class Replays {
             env,
             Job.PATIENCE,
             () ->
-                (job.info().restore() ? database.restore(capture, progress) : Futures.done())
+                job.log()
+                    .checkCurrent()
+                    .thenCompose(
+                        _ ->
+                            job.info().restore()
+                                ? database.restore(capture, progress)
+                                : Futures.done())
                     .thenCompose(_ -> database.checkReady(capture)))
         .thenCompose(_ -> Coordinator.beginAttempt(job, true))
         .exceptionallyCompose(
@@ -192,7 +198,7 @@ public final class Replays {
                     .recover()
                     .thenCompose(
                         last ->
-                            last.isEmpty()
+                            last.isEmpty() || last.get().standing().attempts() == 0
                                 ? gateways.clear().thenCompose(_ -> begin(job))
                                 : takeUp(job, last.get(), holdings)));
   }
@@ -257,15 +263,28 @@ public final class Replays {
         .handle(
             (attempt, error) ->
                 error != null
-                    ? coordinator(job, last)
-                        .thenCompose(
-                            coordinator -> coordinator.endWith(Coordinator.stoppedBy(error)))
+                    ? cannotGoOn(job, last, error)
                     // The old coordinator is fenced only now, and may have saved more.
                     : job.log()
                         .recover()
                         .thenCompose(latest -> coordinator(job, latest.orElseThrow()))
                         .thenCompose(coordinator -> coordinator.startIn(attempt)))
         .thenCompose(Function.identity());
+  }
+
+  /** A test store that has been restored or used since can still run it all again. */
+  private CompletableFuture<RunResult> cannotGoOn(Job job, Checkpoint last, Throwable error) {
+    if (!Failure.is(Failure.Kind.REFUSED, error)
+        || !database.canRepeat()
+        || !job.info().restore()) {
+      return coordinator(job, last)
+          .thenCompose(coordinator -> coordinator.endWith(Coordinator.stoppedBy(error)));
+    }
+    LOG.warn("{}: starting the run over", Failure.describe(error));
+    return job.log()
+        .startOver(Ledger.origin(job.info().plan()))
+        .thenCompose(_ -> gateways.clear())
+        .thenCompose(_ -> begin(job));
   }
 
   private CompletableFuture<Coordinator> coordinator(Job job, Checkpoint from) {
