@@ -18,7 +18,7 @@ final class Batch {
   private static final int ITEM_BYTES = 32;
 
   /** {@code requests} and {@code sessions} leave auxiliary requests out. */
-  record Encoded(Block block, int requests, LongSet sessions) {}
+  record Encoded(Block block, int requests, int commits, LongSet sessions) {}
 
   final long number;
   private final List<Request> requests = new ArrayList<>();
@@ -55,13 +55,15 @@ final class Batch {
     var builder = new BlockBuilder();
     var sessions = new LongOpenHashSet();
     int counted = 0;
+    int commits = 0;
     for (Request request : requests) {
       builder.add(request);
+      commits += request.key().minor() == 0 ? 1 : 0;
       if (request.kind() != Request.Kind.AUXILIARY) {
         counted++;
         sessions.add(request.session());
       }
     }
-    return new Encoded(builder.finish(), counted, sessions);
+    return new Encoded(builder.finish(), counted, commits, sessions);
   }
 }

@@ -2,6 +2,7 @@ package reprise.capture;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
 import reprise.model.TableDigests;
 
@@ -34,15 +35,27 @@ public interface CaptureSource {
    *     complete only if each is sealed and has no hole.
    * @param gaps those that the source itself knows of
    * @param caveats what cannot be replayed exactly, named before a replay starts
+   * @param commits how many commits the database made in the window, if it can tell. The streams
+   *     must hold as many requests whose keys are commits' own.
    */
   record Closing(
       List<String> streams,
       long wallMicros,
       TableDigests digests,
       List<Gap> gaps,
-      List<Caveat> caveats) {
+      List<Caveat> caveats,
+      @Nullable Long commits) {
+    public Closing(
+        List<String> streams,
+        long wallMicros,
+        TableDigests digests,
+        List<Gap> gaps,
+        List<Caveat> caveats) {
+      this(streams, wallMicros, digests, gaps, caveats, null);
+    }
+
     Closing withStreams(List<String> all) {
-      return new Closing(all, wallMicros, digests, gaps, caveats);
+      return new Closing(all, wallMicros, digests, gaps, caveats, commits);
     }
   }
 

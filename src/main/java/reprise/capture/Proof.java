@@ -26,8 +26,9 @@ import reprise.runtime.Progress;
 import reprise.vault.Vault;
 
 /**
- * Works out a capture's manifest from what the vault holds. Complete needs a seal from every stream
- * and two verified copies of every part. Anything less is a gap.
+ * Works out a capture's manifest from what the vault holds. Complete needs a seal from every
+ * stream, two verified copies of every part, and as many commits as the database made. Anything
+ * less is a gap.
  */
 final class Proof {
   /** For how many polls a stream without a seal may add nothing before it is given up. */
@@ -156,7 +157,8 @@ final class Proof {
 
   private CompletableFuture<Done> latestNote(String stream, List<String> keys) {
     if (keys.isEmpty()) {
-      unsealed.put(stream, new Note(0, 0, 0, 0, Layout.instant(opening.wallMicros()), List.of()));
+      unsealed.put(
+          stream, new Note(0, 0, 0, 0, 0, Layout.instant(opening.wallMicros()), List.of()));
       return Futures.done();
     }
     return readable(keys.getLast())
@@ -193,6 +195,21 @@ final class Proof {
             part ->
                 gaps.add(
                     Gap.spanning(List.of(start, end), "no good copy is left of " + part.key())));
+    // Any other gap says better where commits went missing.
+    long recorded = notes().mapToLong(Note::commits).sum();
+    if (gaps.isEmpty()
+        && notes().allMatch(note -> note.gaps().isEmpty())
+        && closing.commits() != null
+        && closing.commits() != recorded) {
+      gaps.add(
+          Gap.spanning(
+              List.of(start, end),
+              "a commit took effect without its gateway learning of it. Commits in the window: "
+                  + closing.commits()
+                  + ". Recorded: "
+                  + recorded
+                  + "."));
+    }
     return gaps;
   }
 

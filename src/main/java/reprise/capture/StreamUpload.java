@@ -50,6 +50,7 @@ final class StreamUpload {
   private long heldBytes;
   private int underWay;
   private long requests;
+  private long commits;
   private long bytes;
   private long rowBytes;
   private boolean noting;
@@ -158,6 +159,7 @@ final class StreamUpload {
     Block block = encoded.block();
     blocks.add(BlockInfo.of(key, block));
     requests += encoded.requests();
+    commits += encoded.commits();
     sessions.addAll(encoded.sessions());
     bytes += block.bytes().length;
     rowBytes += block.sampleBytes();
@@ -190,7 +192,7 @@ final class StreamUpload {
 
   private Note totals() {
     Instant until = unconfirmed.isEmpty() ? now() : unconfirmed.firstEntry().getValue();
-    return new Note(requests, sessions.size(), bytes, rowBytes, until, gaps.gaps());
+    return new Note(requests, commits, sessions.size(), bytes, rowBytes, until, gaps.gaps());
   }
 
   private CompletableFuture<Done> put(String key, byte[] blob) {

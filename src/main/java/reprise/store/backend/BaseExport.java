@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import reprise.capture.Captures;
 import reprise.model.Done;
@@ -45,7 +46,8 @@ final class BaseExport {
   }
 
   /** Returns the number of parts, once all are durable. */
-  CompletableFuture<Integer> run(TableDigests tables) {
+  CompletableFuture<Integer> run(TableDigests tables, Map<String, Long> sequences) {
+    pending.add(BasePart.Rows.ofSequences(sequences));
     return Futures.forEach(
             tables.tables().entrySet(),
             TABLES_AT_ONCE,

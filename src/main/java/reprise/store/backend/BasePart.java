@@ -4,6 +4,7 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
 import reprise.model.Failure;
@@ -15,11 +16,22 @@ import reprise.store.kv.Row;
  * holds runs of rows: a table's name, a count, and each key and value. A part loads on its own.
  */
 record BasePart(List<Rows> runs) {
+  /** No table can have this name. Its one row holds each sequence's last value. */
+  static final String SEQUENCES = "\0sequences";
+
   private static final int VERSION = 1;
   private static final int LEVEL = 1;
 
   /** Neighbouring rows of one table. */
   record Rows(String table, List<Row> rows) {
+    static Rows ofSequences(Map<String, Long> last) {
+      return new Rows(SEQUENCES, List.of(new Row(new byte[0], Codecs.SEQUENCES.encode(last))));
+    }
+
+    Map<String, Long> asSequences() {
+      return Codecs.SEQUENCES.decode(rows.getFirst().value());
+    }
+
     long bytes() {
       long bytes = 0;
       for (Row row : rows) {

@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import reprise.model.Call;
 import reprise.model.Done;
 import reprise.model.Failure;
@@ -16,6 +18,7 @@ import reprise.model.Touch;
 import reprise.pgtypes.SqlError;
 import reprise.runtime.Futures;
 import reprise.store.kv.CommitResult;
+import reprise.store.kv.SentCommit;
 import reprise.store.kv.Snapshot;
 import reprise.store.kv.WriteSet;
 import reprise.store.sql.CopyIn;
@@ -29,6 +32,9 @@ import reprise.store.sql.RowSink;
  * in a capture. Its futures fail only with a {@link SqlError}, and it is aborted after that.
  */
 final class LiveTransaction {
+  private static final Logger LOG = LoggerFactory.getLogger(LiveTransaction.class);
+  private static final String UNKNOWN_OUTCOME = "40003";
+
   private final Sessions gateway;
   private final long session;
   private final OpenTransaction open;
@@ -36,6 +42,10 @@ final class LiveTransaction {
   private final long nowMicros;
   private @Nullable Recording snapshotsRecording;
   private boolean placed;
+
+  /** Whether any of its requests has been left to {@link Unplaced}. */
+  private boolean waited;
+
   private @Nullable Stamper stamper;
   private @Nullable Running<?> running;
 
@@ -93,13 +103,20 @@ final class LiveTransaction {
     if (!interrupt(why) && !open.aborted() && (kind != Kind.AUXILIARY || stamper != null)) {
       new Running<Result>(kind, statement, arguments, null, null).fail(why, Check.INTERRUPTED);
     }
-    // If no request shows why it is aborted, its later ones stay out too: a replay would run them.
-    placed = true;
+
     open.abort();
   }
 
   void rollback(boolean afterImplicitFailure) {
     open.end();
+    if (stamper != null) {
+      stampRollback(afterImplicitFailure);
+    } else if (waited) {
+      gateway.recordOncePlaced(null, _ -> stampRollback(afterImplicitFailure));
+    }
+  }
+
+  private void stampRollback(boolean afterImplicitFailure) {
     if (stamper != null && afterImplicitFailure) {
       stamper.failedImplicitly();
     } else if (stamper != null) {
@@ -119,13 +136,23 @@ final class LiveTransaction {
     long sent = gateway.clock.micros();
     WriteSet writes = open.writeSet();
     Recordings.Calls unsettled = gateway.recordings.callSent();
-    return open.commit(writes, null)
+    SentCommit commit = open.send(writes);
+    Runnable finish =
+        () -> {
+          open.end();
+          unsettled.settle();
+        };
+    return commit
+        .answer()
         .handle(
             (result, error) -> {
               SqlError failure =
                   error == null ? answered(result, writes, sent) : unanswered(error, sent);
-              open.end();
-              unsettled.settle();
+              if (failure != null && failure.sqlState.equals(UNKNOWN_OUTCOME)) {
+                settle(commit, writes, sent, finish);
+              } else {
+                finish.run();
+              }
               if (failure != null) {
                 throw failure;
               }
@@ -133,19 +160,41 @@ final class LiveTransaction {
             });
   }
 
-  private CompletableFuture<Snapshot> takeSnapshot() {
-    long asked = gateway.clock.micros();
-    Recordings.Calls unsettled = gateway.recordings.callSent();
-    return gateway
-        .storage
-        .snapshot(null)
-        .whenComplete(
-            (taken, error) -> {
-              if (error == null) {
-                snapshotsRecording = gateway.recordings.ofSnapshot(taken, asked);
+  /**
+   * The capture has the transaction as interrupted. If it did commit, its rows follow on their own.
+   * If that is never learnt, the capture's count of commits shows it.
+   */
+  private void settle(SentCommit commit, WriteSet writes, long sent, Runnable finish) {
+    commit
+        .settle()
+        .get()
+        .thenAccept(
+            result -> {
+              Recordings recordings = gateway.recordings;
+              Recording recording =
+                  result.committed() ? recordings.of(result.window(), result.timestamp()) : null;
+              if (recording != null) {
+                Outcome outcome = Outcomes.done(gateway.clock.micros() - sent);
+                recording.rowChanges(
+                    recordings.spareSession(),
+                    result.timestamp(),
+                    writes,
+                    open.writes(),
+                    sent,
+                    outcome);
               }
-              unsettled.settle();
+            })
+        .whenComplete(
+            (_, error) -> {
+              if (error != null) {
+                LOG.warn("a commit's outcome stays unknown: {}", Failure.describe(error));
+              }
+              finish.run();
             });
+  }
+
+  private CompletableFuture<Snapshot> takeSnapshot() {
+    return gateway.snapshot(recording -> snapshotsRecording = recording);
   }
 
   private @Nullable SqlError answered(CommitResult result, WriteSet writes, long sent) {
@@ -167,10 +216,11 @@ final class LiveTransaction {
   private SqlError unanswered(Throwable error, long sent) {
     SqlError failure = storeFailure(error);
     if (!Failure.is(Failure.Kind.BAD_INPUT, error)) {
-      gateway.recordings.commitUnknown(sent);
+
       failure =
           new SqlError(
-              "40003", "the commit may or may not have taken effect: " + Failure.describe(error));
+              UNKNOWN_OUTCOME,
+              "the commit may or may not have taken effect: " + Failure.describe(error));
     }
     if (stamper != null) {
       stamper.commitInterrupted(sent, Outcomes.of(failure, gateway.clock.micros() - sent));
@@ -188,16 +238,29 @@ final class LiveTransaction {
     return new NotedInputs(gateway.storage, nowMicros, zone);
   }
 
-  /** The first request to end decides which capture, if any, the transaction belongs to. */
-  private @Nullable Stamper stamper() {
-    if (!placed) {
+  /**
+   * The first request to end decides which capture, if any, the transaction belongs to. With no
+   * snapshot that is the current one, and it stays undecided while the gateway knows of none.
+   */
+  private void place() {
+    if (placed) {
+      return;
+    }
+    Snapshot snapshot = open.snapshot();
+    if (snapshot != null) {
       placed = true;
-      Snapshot snapshot = open.snapshot();
-      Recording recording = snapshot == null ? gateway.recordings.current() : snapshotsRecording;
-      if (recording != null && !recording.isCutOff()) {
-        stamper =
-            recording.begin(session, snapshot == null ? recording.latest() : snapshot.timestamp());
+      if (snapshotsRecording != null && !snapshotsRecording.isCutOff()) {
+        stamper = snapshotsRecording.begin(session, snapshot.timestamp());
       }
+    } else if (gateway.recordings.current() instanceof Recording current) {
+      join(current);
+    }
+  }
+
+  private Stamper join(Recording recording) {
+    if (stamper == null) {
+      placed = true;
+      stamper = recording.begin(session, recording.latest());
     }
     return stamper;
   }
@@ -241,6 +304,7 @@ final class LiveTransaction {
     private final List<byte @Nullable []> arguments;
     private final @Nullable NotedInputs inputs;
     private final long arrived = gateway.clock.micros() - preparedMicros;
+    private final boolean afterAbort = open.aborted();
     private @Nullable RowSink client;
     private long clientMicros;
 
@@ -302,12 +366,26 @@ final class LiveTransaction {
     }
 
     private void record(Kind as, List<Touch> read, Outcome outcome, Check check) {
-      Stamper target = stamper();
-      if (target != null) {
-        byte[] context = inputs == null ? Context.NO_BYTES : inputs.takeContext(payload, data);
-        target.statement(
-            as, arrived, new Call(statement, arguments, context), read, outcome, check);
+      place();
+      if (stamper == null && placed) {
+        return;
       }
+      byte[] context = inputs == null ? Context.NO_BYTES : inputs.takeContext(payload, data);
+      var call = new Call(statement, arguments, context);
+      if (stamper != null) {
+        stamp(stamper, as, call, read, outcome, check);
+      } else {
+        waited = true;
+        gateway.recordOncePlaced(
+            call, recording -> stamp(join(recording), as, call, read, outcome, check));
+      }
+    }
+
+    /** If no request shows why the transaction is aborted, a replay must not run this one. */
+    private void stamp(
+        Stamper target, Kind as, Call call, List<Touch> read, Outcome outcome, Check check) {
+      boolean unexplained = afterAbort && target.isEmpty();
+      target.statement(as, arrived, call, read, outcome, unexplained ? Check.INTERRUPTED : check);
     }
 
     private long micros() {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import reprise.model.Statement;
 import reprise.model.Touch;
 import reprise.store.kv.CommitResult;
+import reprise.store.kv.SentCommit;
 import reprise.store.kv.Snapshot;
 import reprise.store.kv.Storage;
 import reprise.store.kv.Ticket;
@@ -105,9 +106,13 @@ final class OpenTransaction {
     return Footprint.bounded(Objects.requireNonNull(statements).writes());
   }
 
-  CompletableFuture<CommitResult> commit(WriteSet writes, @Nullable Ticket ticket) {
+  CompletableFuture<CommitResult> commit(WriteSet writes, Ticket ticket) {
     return statements()
         .thenCompose(_ -> storage.commit(Objects.requireNonNull(snapshot), writes, ticket));
+  }
+
+  SentCommit send(WriteSet writes) {
+    return storage.send(Objects.requireNonNull(snapshot), writes);
   }
 
   /** Releases the snapshot, also one that has yet to arrive. */

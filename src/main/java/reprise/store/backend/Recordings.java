@@ -1,8 +1,5 @@
 package reprise.store.backend;
 
-import java.time.Duration;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,20 +24,19 @@ import reprise.store.kv.Window;
 public final class Recordings {
   private static final Logger LOG = LoggerFactory.getLogger(Recordings.class);
   private static final int SEALS_KEPT = 256;
-  private static final String UNKNOWN_COMMIT = "the store did not say whether a commit took effect";
 
-  /** How long after it was given up a commit is feared to still reach the store. */
-  private static final long DOUBT_MICROS = Duration.ofSeconds(60).toNanos() / 1000;
+  /** Session numbers from here on are no client's. */
+  private static final long FIRST_SPARE_SESSION = 1L << 40;
 
   private final Incarnation incarnation;
   private final Clock clock;
   private final Function<String, Tape> tapes;
   private final List<Recording> active = new ArrayList<>();
   private final SequencedMap<String, CompletableFuture<Done>> seals = new LinkedHashMap<>();
+  final Unplaced unplaced = new Unplaced();
   private Calls calls = new Calls(Futures.done());
   private @Nullable Long lastSeenOutside;
-  private @Nullable Instant doubtSince;
-  private long doubtUntil;
+  private long spareSessions;
 
   /** The snapshots and commits that were asked for between two seals. */
   static final class Calls {
@@ -105,9 +101,7 @@ public final class Recordings {
     if (window == null) {
       lastSeenOutside = asked;
     }
-    if (doubtSince != null && asked - doubtUntil > 0) {
-      doubtSince = null;
-    }
+    unplaced.dropUpTo(asked);
     return recording;
   }
 
@@ -147,15 +141,9 @@ public final class Recordings {
     return calls;
   }
 
-  /** A commit sent at {@code sent} may or may not take effect, in this window or in the next. */
-  void commitUnknown(long sent) {
-    long now = clock.micros();
-    Instant since = Instant.EPOCH.plus(clock.wallMicros() - (now - sent), ChronoUnit.MICROS);
-    active.forEach(recording -> recording.tape.markGap(since, UNKNOWN_COMMIT));
-    if (doubtSince == null) {
-      doubtSince = since;
-    }
-    doubtUntil = now + DOUBT_MICROS;
+  /** A session of its own, for a commit that is settled after its client has gone on. */
+  long spareSession() {
+    return incarnation.session(FIRST_SPARE_SESSION + spareSessions++);
   }
 
   private CompletableFuture<Done> callsSoFar() {
@@ -183,17 +171,10 @@ public final class Recordings {
     long age = Math.clamp(clock.wallMicros() - window.wallMicros(), 0, oldest);
     var recording =
         new Recording(
-            window, openTape(window.folder()), new TieBreaks(incarnation), clock, now - age);
+            window, tapes.apply(window.folder()), new TieBreaks(incarnation), clock, now - age);
     active.add(recording);
+    unplaced.moveTo(recording);
     return recording;
-  }
-
-  private Tape openTape(String folder) {
-    Tape tape = tapes.apply(folder);
-    if (doubtSince != null) {
-      tape.markGap(doubtSince, UNKNOWN_COMMIT);
-    }
-    return tape;
   }
 
   private CompletableFuture<Done> finish(String folder) {
@@ -203,7 +184,7 @@ public final class Recordings {
       recording.cutOff();
       active.remove(recording);
     }
-    return (recording == null ? openTape(folder) : recording.tape)
+    return (recording == null ? tapes.apply(folder) : recording.tape)
         .seal()
         .whenComplete(
             (_, error) -> {

@@ -35,6 +35,11 @@ final class Stamper {
     this.snapshotTimestamp = snapshotTimestamp;
   }
 
+  /** Whether it has had no request yet. */
+  boolean isEmpty() {
+    return opener == null;
+  }
+
   void statement(
       Kind kind, long arrived, Call call, List<Touch> reads, Outcome outcome, Check check) {
     if (ended) {

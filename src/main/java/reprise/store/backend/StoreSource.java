@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import reprise.capture.CaptureSource;
@@ -103,12 +104,15 @@ public final class StoreSource implements CaptureSource {
 
   private CompletableFuture<Opening> saveBase(String folder, String identity, Snapshot base) {
     long opened = clock.wallMicros();
+    // Sequences know no snapshots. Read after it, they are past every value in the base.
+    CompletableFuture<Map<String, Long>> sequences = admin.sequences();
     return admin
         .digests(base)
         .thenCompose(
             tables ->
-                new BaseExport(env, storage, base, vault, folder)
-                    .run(tables)
+                sequences
+                    .thenCompose(
+                        last -> new BaseExport(env, storage, base, vault, folder).run(tables, last))
                     .thenApply(
                         parts -> new Opening(BACKEND, identity, opened, parts, rowData(tables))))
         .thenCompose(opening -> admin.unpin(folder).thenApply(_ -> opening));
@@ -121,7 +125,8 @@ public final class StoreSource implements CaptureSource {
         .thenCombine(
             admin.digests(window.end()),
             (streams, tables) ->
-                new Closing(streams, closed, rowData(tables), List.of(), List.of()))
+                new Closing(
+                    streams, closed, rowData(tables), List.of(), List.of(), window.commits()))
         .thenCompose(
             closing -> Agreement.decide(env, vault, folder, CLOSING_KEY, CLOSING.encode(closing)))
         .thenApply(CLOSING::decode);

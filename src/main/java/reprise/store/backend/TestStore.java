@@ -121,9 +121,13 @@ public final class TestStore implements TestDatabase {
     return captures
         .readBase(capture, part)
         .thenCompose(bytes -> env.offload(() -> BasePart.decode(bytes)))
-        .thenCompose(
-            decoded ->
-                Futures.forEach(decoded.runs(), 4, run -> admin.load(run.table(), run.rows())));
+        .thenCompose(decoded -> Futures.forEach(decoded.runs(), 4, this::load));
+  }
+
+  private CompletableFuture<Done> load(BasePart.Rows run) {
+    return run.table().equals(BasePart.SEQUENCES)
+        ? admin.advanceSequences(run.asSequences())
+        : admin.load(run.table(), run.rows());
   }
 
   private CompletableFuture<TableDigests> digests() {

@@ -37,6 +37,7 @@ final class Records {
       case LogRecord.WindowClosed it -> out.int8(13).varint(it.timestamp());
       case LogRecord.Unpinned it -> out.int8(14).string(it.folder());
       case LogRecord.SequenceAdvanced it -> out.int8(15).string(it.sequence()).varint(it.last());
+      case LogRecord.Fenced it -> out.int8(17).signed(it.transaction());
       case LogRecord.Horizon it ->
           writeRetention(it.retention(), out.int8(16).varint(it.oldestWriter()));
     }
@@ -69,6 +70,7 @@ final class Records {
       case 14 -> new LogRecord.Unpinned(in.string());
       case 15 -> new LogRecord.SequenceAdvanced(in.string(), in.varint());
       case 16 -> new LogRecord.Horizon(in.varint(), readRetention(in));
+      case 17 -> new LogRecord.Fenced(in.signed());
       default -> throw new IllegalStateException("the log holds a record of unknown type " + type);
     };
   }

@@ -1,5 +1,6 @@
 package reprise.store.cluster;
 
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
@@ -20,6 +21,11 @@ import reprise.store.kv.WriteSet;
 final class SequencerCalls {
   static final Codec<Snapshot> SNAPSHOT_CODEC =
       new Codec<>(SequencerCalls::writeSnapshot, SequencerCalls::readSnapshot);
+
+  private static final Codec<CommitResult> RESULT =
+      new Codec<>(
+          (it, out) -> writeWindow(it.window(), out.bool(it.committed()).varint(it.timestamp())),
+          in -> new CommitResult(in.bool(), in.varint(), readWindow(in)));
 
   static final Method<Begin, Snapshot> SNAPSHOT =
       Method.of(
@@ -45,10 +51,10 @@ final class SequencerCalls {
                       in.varint(),
                       readTicket(in),
                       in.value(Codecs.WRITES))),
-          new Codec<>(
-              (it, out) ->
-                  writeWindow(it.window(), out.bool(it.committed()).varint(it.timestamp())),
-              in -> new CommitResult(in.bool(), in.varint(), readWindow(in))));
+          RESULT);
+
+  static final Method<Settle, CommitResult> SETTLE =
+      Method.of("store.settle", Codec.json(Settle.class), RESULT);
 
   /** Answered with the last confirmed timestamp. */
   static final Method<Hold, Long> HOLD =
@@ -67,6 +73,12 @@ final class SequencerCalls {
               in -> new Reserve(in.string(), in.smallVarint())),
           Codec.LONG);
 
+  static final Method<Done, Map<String, Long>> SEQUENCES =
+      Method.of("store.sequences", Codec.DONE, Codecs.SEQUENCES);
+
+  static final Method<Map<String, Long>, Done> ADVANCE_SEQUENCES =
+      Method.of("store.advanceSequences", Codecs.SEQUENCES);
+
   static final Method<Done, String> IDENTITY =
       Method.of("store.identity", Codec.DONE, Codec.STRING);
   static final Method<String, Snapshot> OPEN_WINDOW =
@@ -78,9 +90,9 @@ final class SequencerCalls {
           new Codec<>(
               (it, out) -> {
                 writeSnapshot(it.end(), out);
-                out.list(it.roster(), Codec.STRING);
+                out.list(it.roster(), Codec.STRING).varint(it.commits());
               },
-              in -> new ClosedWindow(readSnapshot(in), in.list(Codec.STRING))));
+              in -> new ClosedWindow(readSnapshot(in), in.list(Codec.STRING), in.varint())));
   static final Method<String, Done> UNPIN = Method.of("store.unpin", Codec.STRING);
   static final Method<Long, Done> RESET = Method.of("store.reset", Codec.LONG);
   static final Method<RowPage, Done> LOAD = Method.of("store.load", Codecs.PAGE);
@@ -115,6 +127,8 @@ final class SequencerCalls {
     /** From a client that has never asked for a snapshot. */
     static final long NOTHING = Long.MAX_VALUE;
   }
+
+  record Settle(long snapshot, long transaction) {}
 
   record Reserve(String sequence, int count) {}
 

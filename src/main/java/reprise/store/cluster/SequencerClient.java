@@ -26,6 +26,7 @@ import reprise.store.kv.WriteSet;
 final class SequencerClient {
   private static final Duration REPORT_PAUSE = Duration.ofMillis(100);
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration SETTLE_PATIENCE = Duration.ofMinutes(10);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(15);
 
   private final Env env;
@@ -77,8 +78,9 @@ final class SequencerClient {
   }
 
   /** The sequencer knows a repeat for as long as the snapshot is held, so a lost reply is safe. */
-  CompletableFuture<CommitResult> commit(long snapshot, WriteSet writes, @Nullable Ticket ticket) {
-    var commit = new Commit(incarnation, newRequest(), snapshot, ticket, writes);
+  CompletableFuture<CommitResult> commit(
+      long transaction, long snapshot, WriteSet writes, @Nullable Ticket ticket) {
+    var commit = new Commit(incarnation, transaction, snapshot, ticket, writes);
     int[] sends = {0};
     open.hold(snapshot);
     return Futures.retry(
@@ -98,6 +100,11 @@ final class SequencerClient {
               }
               throw new CompletionException(Failure.unwrap(error));
             });
+  }
+
+  CompletableFuture<CommitResult> settle(long transaction, long snapshot) {
+    var settle = new SequencerCalls.Settle(snapshot, transaction);
+    return Futures.retry(env, SETTLE_PATIENCE, () -> callOnce(SequencerCalls.SETTLE, settle));
   }
 
   private <Q, R> CompletableFuture<R> callOnce(Method<Q, R> method, Q request) {

@@ -2,6 +2,7 @@ package reprise.store.cluster;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import reprise.runtime.Node;
 import reprise.store.kv.CommitResult;
 import reprise.store.kv.Row;
 import reprise.store.kv.RowPage;
+import reprise.store.kv.SentCommit;
 import reprise.store.kv.Snapshot;
 import reprise.store.kv.Storage;
 import reprise.store.kv.StoreAdmin;
@@ -72,6 +74,19 @@ public final class StoreClient implements Storage, StoreAdmin {
   @Override
   public CompletableFuture<CommitResult> commit(
       Snapshot snapshot, WriteSet writes, @Nullable Ticket ticket) {
+    return commit(sequencer.newRequest(), snapshot, writes, ticket);
+  }
+
+  @Override
+  public SentCommit send(Snapshot snapshot, WriteSet writes) {
+    long transaction = sequencer.newRequest();
+    return new SentCommit(
+        commit(transaction, snapshot, writes, null),
+        () -> sequencer.settle(transaction, snapshot.timestamp()));
+  }
+
+  private CompletableFuture<CommitResult> commit(
+      long transaction, Snapshot snapshot, WriteSet writes, @Nullable Ticket ticket) {
     long bytes = 0;
     for (WriteSet.TableWrites table : writes.tables()) {
       for (WriteSet.Change change : table.changes()) {
@@ -81,12 +96,22 @@ public final class StoreClient implements Storage, StoreAdmin {
     }
     return bytes > MAX_WRITE_BYTES
         ? tooLarge()
-        : sequencer.commit(snapshot.timestamp(), writes, ticket);
+        : sequencer.commit(transaction, snapshot.timestamp(), writes, ticket);
   }
 
   @Override
   public CompletableFuture<Long> nextValues(String sequence, int count) {
     return sequencer.call(SequencerCalls.NEXT_VALUES, new SequencerCalls.Reserve(sequence, count));
+  }
+
+  @Override
+  public CompletableFuture<Map<String, Long>> sequences() {
+    return sequencer.call(SequencerCalls.SEQUENCES, Done.DONE);
+  }
+
+  @Override
+  public CompletableFuture<Done> advanceSequences(Map<String, Long> last) {
+    return sequencer.call(SequencerCalls.ADVANCE_SEQUENCES, last);
   }
 
   @Override

@@ -1,6 +1,8 @@
 package reprise.store.kv;
 
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import reprise.model.Codec;
 import reprise.store.kv.WriteSet.Change;
 import reprise.store.kv.WriteSet.Scope;
@@ -39,6 +41,21 @@ public final class Codecs {
       new Codec<>(
           (it, out) -> out.string(it.table()).varint(it.clearedAt()).bytes(it.packed()),
           in -> new RowPage(in.string(), in.varint(), in.bytes()));
+
+  /** Each sequence's last value. */
+  public static final Codec<Map<String, Long>> SEQUENCES =
+      new Codec<>(
+          (it, out) -> {
+            out.varint(it.size());
+            it.forEach((name, last) -> out.string(name).varint(last));
+          },
+          in -> {
+            var sequences = new TreeMap<String, Long>();
+            for (int left = in.count(); left > 0; left--) {
+              sequences.put(in.string(), in.varint());
+            }
+            return sequences;
+          });
 
   private Codecs() {}
 }

@@ -33,7 +33,7 @@ final class Conflicts {
 
   private final Map<String, Table> tables = new HashMap<>();
 
-  /** Each transaction's commit, oldest first. */
+  /** Each transaction's commit, or negated the timestamp after its fence, oldest first. */
   private final Long2LongLinkedOpenHashMap transactions = new Long2LongLinkedOpenHashMap();
 
   private long needlessUpTo;
@@ -86,7 +86,10 @@ final class Conflicts {
     return false;
   }
 
-  /** When a transaction committed, or 0. It is known for as long as its snapshot may commit. */
+  /**
+   * When a transaction committed, or 0, or less if it is fenced. It is known for as long as its
+   * snapshot may commit.
+   */
   long committedAt(long transaction) {
     return transactions.get(transaction);
   }
@@ -110,6 +113,10 @@ final class Conflicts {
     }
   }
 
+  void fence(long transaction, long now) {
+    transactions.put(transaction, -(now + 1));
+  }
+
   void addExclusive(String name, long timestamp) {
     Table table = table(name);
     table.lastWrite = timestamp;
@@ -120,7 +127,8 @@ final class Conflicts {
   void forgetUpTo(long snapshot) {
     needlessUpTo = snapshot;
     stripes.forEach(rows -> forgetOldest(rows, FORGOTTEN_PER_STRIPE));
-    while (!transactions.isEmpty() && transactions.get(transactions.firstLongKey()) <= snapshot) {
+    while (!transactions.isEmpty()
+        && Math.abs(transactions.get(transactions.firstLongKey())) <= snapshot) {
       transactions.removeFirstLong();
     }
     tables.values().removeIf(table -> table.lastWrite <= snapshot);

@@ -2,6 +2,7 @@ package reprise.store.kv;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -91,8 +92,21 @@ public final class Ledger {
       committed = timestamp + 1;
       decide(new LogRecord.Committed(committed, transaction, LogRecord.NO_TICKET, writes));
     }
-    long at = committed == 0 ? timestamp : committed;
-    return new CommitResult(committed != 0, at, windowAt(at));
+    return outcome(committed);
+  }
+
+  /** The outcome of a commit that may be on its way. If it has not come yet, it will lose. */
+  public CommitResult settle(long snapshot, long transaction) {
+    if (conflicts.committedAt(transaction) == 0) {
+      requireWriter(snapshot);
+      decide(new LogRecord.Fenced(transaction));
+    }
+    return outcome(conflicts.committedAt(transaction));
+  }
+
+  private CommitResult outcome(long committed) {
+    long at = committed > 0 ? committed : timestamp;
+    return new CommitResult(committed > 0, at, windowAt(at));
   }
 
   private CommitResult commitFor(Ticket ticket, long snapshot, WriteSet writes) {
@@ -114,16 +128,28 @@ public final class Ledger {
   }
 
   private boolean loses(long snapshot, WriteSet writes) {
+    requireWriter(snapshot);
+    return conflicts.loses(snapshot, writes);
+  }
+
+  private void requireWriter(long snapshot) {
     if (snapshot < oldestWriter) {
       throw VersionedRows.tooOld();
     }
-    return conflicts.loses(snapshot, writes);
   }
 
   public long nextValues(String sequence, int count) {
     long last = sequences.getOrDefault(sequence, 0L);
     decide(new LogRecord.SequenceAdvanced(sequence, last + count));
     return last + 1;
+  }
+
+  public Map<String, Long> sequences() {
+    return new TreeMap<>(sequences);
+  }
+
+  public void advanceSequences(Map<String, Long> last) {
+    last.forEach((name, value) -> decide(new LogRecord.SequenceAdvanced(name, value)));
   }
 
   public Snapshot openWindow(String folder, long wallMicros) {
@@ -159,7 +185,9 @@ public final class Ledger {
     } else if (span.isOpen()) {
       decide(new LogRecord.WindowClosed(timestamp + 1));
     }
-    return new ClosedWindow(snapshotAt(span.end), List.copyOf(span.roster));
+    // Each timestamp between a window's own two is a commit's.
+    long commits = span.end - span.window.timestamp() - 1;
+    return new ClosedWindow(snapshotAt(span.end), List.copyOf(span.roster), commits);
   }
 
   public void unpin(String folder) {
@@ -262,6 +290,7 @@ public final class Ledger {
           run.foreignCommits++;
         }
       }
+      case LogRecord.Fenced fenced -> conflicts.fence(fenced.transaction(), timestamp);
       case LogRecord.Loaded load -> {
         conflicts.addExclusive(load.rows().table(), load.timestamp());
         noteWrite(load.rows().table(), load.timestamp());
@@ -294,7 +323,8 @@ public final class Ledger {
           span.unpin();
         }
       }
-      case LogRecord.SequenceAdvanced moved -> sequences.put(moved.sequence(), moved.last());
+      case LogRecord.SequenceAdvanced moved ->
+          sequences.merge(moved.sequence(), moved.last(), Math::max);
       case LogRecord.Horizon horizon -> {
         oldestWriter = horizon.oldestWriter();
         retention = horizon.retention();
@@ -373,8 +403,7 @@ public final class Ledger {
     conflicts.write(out);
     windows.write(out);
     out.list(schemaChanges, Codec.LONG);
-    out.varint(sequences.size());
-    sequences.forEach((name, last) -> out.string(name).varint(last));
+    out.value(sequences, Codecs.SEQUENCES);
     return new LogRecord.Origin(timestamp, empty, retention, out.toArray());
   }
 
@@ -393,8 +422,6 @@ public final class Ledger {
     schemaChanges.clear();
     schemaChanges.addAll(in.list(Codec.LONG));
     sequences.clear();
-    for (int left = in.count(); left > 0; left--) {
-      sequences.put(in.string(), in.varint());
-    }
+    sequences.putAll(in.value(Codecs.SEQUENCES));
   }
 }

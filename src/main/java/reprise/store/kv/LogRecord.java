@@ -33,6 +33,9 @@ public sealed interface LogRecord {
   record Committed(long timestamp, long transaction, long position, WriteSet writes)
       implements Timed {}
 
+  /** The transaction has not committed, and now never will. */
+  record Fenced(long transaction) implements LogRecord {}
+
   record Loaded(long timestamp, RowPage rows) implements Timed {}
 
   /** A ticket's commit lost a conflict. */

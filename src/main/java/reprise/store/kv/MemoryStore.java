@@ -1,6 +1,7 @@
 package reprise.store.kv;
 
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,22 @@ public final class MemoryStore implements Storage, StoreAdmin {
       ledger.collect(open.oldest(snapshot.timestamp()));
     }
     return answer(() -> ledger.commit(snapshot.timestamp(), writes, requests, ticket));
+  }
+
+  @Override
+  public SentCommit send(Snapshot snapshot, WriteSet writes) {
+    CompletableFuture<CommitResult> answer = commit(snapshot, writes, null);
+    return new SentCommit(answer, () -> answer);
+  }
+
+  @Override
+  public CompletableFuture<Map<String, Long>> sequences() {
+    return answer(ledger::sequences);
+  }
+
+  @Override
+  public CompletableFuture<Done> advanceSequences(Map<String, Long> last) {
+    return perform(() -> ledger.advanceSequences(last));
   }
 
   @Override

@@ -34,6 +34,9 @@ public interface Storage {
   CompletableFuture<CommitResult> commit(
       Snapshot snapshot, WriteSet writes, @Nullable Ticket ticket);
 
+  /** A {@link #commit} with no ticket, which can be settled if its answer is lost. */
+  SentCommit send(Snapshot snapshot, WriteSet writes);
+
   /** Reserves {@code count} values of a sequence that starts at 1, and returns the first. */
   CompletableFuture<Long> nextValues(String sequence, int count);
 }

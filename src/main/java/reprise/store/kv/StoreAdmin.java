@@ -1,6 +1,7 @@
 package reprise.store.kv;
 
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import reprise.model.Done;
 import reprise.model.TableDigests;
@@ -33,6 +34,12 @@ public interface StoreAdmin {
   /** Writes rows in bulk after a reset, with no conflict check. */
   CompletableFuture<Done> load(String table, List<Row> rows);
 
+  /** The last value that each sequence has handed out. */
+  CompletableFuture<Map<String, Long>> sequences();
+
+  /** Moves sequences on to these last values, and none back. */
+  CompletableFuture<Done> advanceSequences(Map<String, Long> last);
+
   /**
    * Begins an attempt and ends the one before. The first attempt of a run starts it afresh. Later
    * ones keep its tickets' answers, and are refused if the store has since left that run.
@@ -47,6 +54,9 @@ public interface StoreAdmin {
   /** Stops the run's planted fault, and counts the commits since it began that had no ticket. */
   CompletableFuture<Long> endRun(String run);
 
-  /** {@code roster} names each gateway incarnation that was told of the window. */
-  record ClosedWindow(Snapshot end, List<String> roster) {}
+  /**
+   * @param roster names each gateway incarnation that was told of the window
+   * @param commits how many took effect in it
+   */
+  record ClosedWindow(Snapshot end, List<String> roster, long commits) {}
 }

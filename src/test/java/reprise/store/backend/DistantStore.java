@@ -11,6 +11,7 @@ import reprise.runtime.Futures;
 import reprise.store.kv.CommitResult;
 import reprise.store.kv.MemoryStore;
 import reprise.store.kv.Row;
+import reprise.store.kv.SentCommit;
 import reprise.store.kv.Snapshot;
 import reprise.store.kv.Storage;
 import reprise.store.kv.Ticket;
@@ -106,6 +107,13 @@ final class DistantStore implements Storage {
                 .commit(snapshot, writes, ticket)
                 .thenApply(
                     end -> new CommitResult(end.committed(), end.timestamp(), told(end.window()))));
+  }
+
+  /** No lost answer can be settled here. */
+  @Override
+  public SentCommit send(Snapshot snapshot, WriteSet writes) {
+    CompletableFuture<CommitResult> answer = commit(snapshot, writes, null);
+    return new SentCommit(answer, () -> answer);
   }
 
   @Override

@@ -14,6 +14,7 @@ import reprise.capture.Manifest;
 import reprise.capture.StreamWriter;
 import reprise.gateway.FrontDoor;
 import reprise.gateway.Incarnation;
+import reprise.model.Statement;
 import reprise.pgwire.Frontend;
 import reprise.pgwire.Startup;
 import reprise.pgwire.WireClient;
@@ -28,6 +29,8 @@ import reprise.sim.SimCluster;
 import reprise.sim.Simulation;
 import reprise.store.kv.MemoryStore;
 import reprise.store.kv.Window;
+import reprise.store.sql.Result;
+import reprise.store.sql.Settings;
 import reprise.vault.MemoryVault;
 import reprise.vault.Vault;
 
@@ -153,6 +156,18 @@ final class Production {
 
   HostileReplays replays(Manifest capture) {
     return new HostileReplays(sim, env, captures, capture);
+  }
+
+  /** Runs one autocommit statement on another store. */
+  Result run(MemoryStore other, String sql) {
+    Clock clock = Clock.of(env);
+    Session session =
+        new Sessions(other, clock, new Recordings(new Incarnation("other", 0), clock, _ -> null))
+            .open(1, Settings.DEFAULTS);
+    return sim.await(
+        session
+            .execute(Statement.plain(sql), List.of(), new Digest())
+            .thenCompose(result -> session.sync().thenApply(_ -> result)));
   }
 
   private Set<String> roster(String folder) {

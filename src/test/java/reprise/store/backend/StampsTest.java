@@ -13,18 +13,14 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import reprise.capture.Gap;
-import reprise.gateway.Incarnation;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.model.Request;
-import reprise.model.Statement;
 import reprise.model.Touch;
 import reprise.pgwire.Frontend;
 import reprise.pgwire.WireClient;
 import reprise.sim.Simulation;
 import reprise.store.backend.Production.Client;
-import reprise.store.kv.MemoryStore;
-import reprise.store.sql.Settings;
 
 /** Each trap on the way from a stamp to a consistent replay, in a history of its own. */
 class StampsTest {
@@ -174,7 +170,7 @@ class StampsTest {
     a.run("select v from t order by k * 0");
     HostileReplays replays = production.finish("it");
     HostileReplays.Verdict reversed =
-        replays.replay(0, "", store -> alter(store, "update t set v = 40 - v"));
+        replays.replay(0, "", store -> production.run(store, "update t set v = 40 - v"));
     assertThat(reversed.mismatches()).isEmpty();
     assertThat(replays.requests.get(1).outcome().digest())
         .isNotEqualTo(replays.requests.get(2).outcome().digest());
@@ -296,7 +292,7 @@ class StampsTest {
         .singleElement()
         .extracting(Gap::cause)
         .asString()
-        .contains("whether a commit took effect");
+        .contains("a commit took effect without");
   }
 
   @Test
@@ -331,7 +327,8 @@ class StampsTest {
     HostileReplays.Verdict verdict =
         production
             .finish("it")
-            .replay(0, "", store -> alter(store, "update t set k = 4, v = 40 where k = 1"));
+            .replay(
+                0, "", store -> production.run(store, "update t set k = 4, v = 40 where k = 1"));
     assertThat(verdict.mismatches())
         .containsExactlyInAnyOrder(
             "1 insert into t values ($1, $2): 23505/0, not /1",
@@ -351,17 +348,6 @@ class StampsTest {
           new Frontend.CopyData(Arrays.copyOfRange(data, at, Math.min(data.length, at + 4099))));
     }
     return sim.await(client.wire.send(end));
-  }
-
-  private void alter(MemoryStore store, String sql) {
-    Clock clock = Clock.of(production.env);
-    Session session =
-        new Sessions(store, clock, new Recordings(new Incarnation("other", 0), clock, _ -> null))
-            .open(1, Settings.DEFAULTS);
-    sim.await(
-        session
-            .execute(Statement.plain(sql), List.of(), new Digest())
-            .thenCompose(_ -> session.sync()));
   }
 
   /**

@@ -1,6 +1,5 @@
 package reprise.store.backend;
 
-import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,6 +20,8 @@ import reprise.runtime.RpcClient;
 import reprise.sim.Simulation;
 import reprise.store.backend.Production.Client;
 import reprise.store.kv.MemoryStore;
+import reprise.store.kv.Snapshot;
+import reprise.store.kv.WriteSet;
 
 /** Captures that start and stop under load, and gateways that come and go meanwhile. */
 class WindowTest {
@@ -128,18 +129,66 @@ class WindowTest {
   }
 
   @Test
-  void aLostCommitThatMayReachALaterWindowIsAGapThereToo() {
-    production.view(0).commits.answers = failedFuture(Failure.unreachable("no answer in time"));
-    assertThat(a.attempt("update t set v = 0").sqlState()).isEqualTo("40003");
-    production.start("soon");
-    a.run("select 1");
-    assertThat(production.stop("soon").state()).isEqualTo(Manifest.State.GAP);
-
-    sim.runFor(Duration.ofMinutes(2));
-    a.run("select 1");
+  void aCommitThatReachesAWindowUnrecordedIsAGapHoweverLateItIs() {
+    Snapshot snapshot = sim.await(production.store.snapshot(null));
+    sim.runFor(Duration.ofHours(1));
+    production.start("it");
+    a.run("update t set v = 0");
+    sim.await(production.store.commit(snapshot, new WriteSet(List.of()), null));
+    assertThat(production.stop("it").gaps())
+        .singleElement()
+        .extracting(Gap::cause)
+        .asString()
+        .contains("window: 2", "Recorded: 1");
     production.start("later");
-    a.run("select 1");
-    assertThat(production.stop("later").state()).isEqualTo(Manifest.State.COMPLETE);
+    a.run("update t set v = 1");
+    production.finish("later").assertConsistent(1);
+  }
+
+  @Test
+  void errorsBeforeAGatewaysFirstSnapshotInTheWindowAreRecorded() {
+    Client c = production.client(1);
+    c.run("set default_transaction_read_only = on");
+    assertThat(c.attempt("delete from t").sqlState()).isEqualTo("25006");
+    production.settle();
+    production.start("it");
+    assertThat(c.attempt("delete from t").sqlState()).isEqualTo("25006");
+    production.settle();
+
+    CompletableFuture<Done> held = production.view(0).snapshots.holdAnswers();
+    a.run("begin read only");
+    assertThat(a.attempt("delete from t").sqlState()).isEqualTo("25006");
+    assertThat(a.attempt("select 1").sqlState()).isEqualTo("25P02");
+    a.run("rollback");
+    CompletableFuture<WireClient.Reply> slow = a.wire.query("select v from t");
+    production.settle();
+    production.cancel(0, a.wire.cancelRequest());
+    assertThat(sim.await(slow).sqlState()).isEqualTo("57014");
+    held.complete(Done.DONE);
+    production.settle();
+
+    a.run("begin");
+    assertThat(a.pipeline(new Frontend.Execute("nothing", 0)).sqlState()).isEqualTo("34000");
+    assertThat(a.attempt("delete from t").sqlState()).isEqualTo("25P02");
+    a.run("commit");
+    HostileReplays replays = production.finish("it");
+    assertThat(replays.outline())
+        .isEqualTo("[WRITE!] [WRITE! READ ROLLBACK] [READ!] [WRITE! ROLLBACK]");
+    replays.assertConsistent();
+    assertThat(production.view(0).openSnapshots + production.view(1).openSnapshots).isZero();
+  }
+
+  @Test
+  void aRestoredStoreGoesOnWithProductionsSequences() {
+    a.run("create table s (k serial primary key, v int); insert into s (v) values (1), (2)");
+    production.start("it");
+    Manifest capture = production.stop("it");
+    var restored = new MemoryStore("test");
+    var database = new TestStore(production.env, restored, production.captures);
+    sim.await(
+        database.restore(capture, Progress.NONE).thenCompose(_ -> database.checkReady(capture)));
+    production.run(restored, "insert into s (v) values (3)");
+    assertThat(production.run(restored, "select k from s where k = 3").rowCount()).isOne();
   }
 
   @Test
