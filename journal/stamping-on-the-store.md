@@ -80,3 +80,10 @@ Real processes on one shared machine, with load averages of 54 to 69 on 32 cores
 - **A stop gave up after 30 seconds on a gateway that was alive** and waiting for a commit. Found by reading.
 
 After the first two fixes, 2,000 seeds of `RandomHistoriesTest` (4,000 captures, four orders each) gave no mismatch.
+
+## A loser that wins
+
+The cluster simulation (seed 251) found that with a planted bug, the first causes differed between runs: 13 against 10. A
+commit that lost in production won in the replay and wrote its rows, though the plan orders it only as a read, so those
+rows raced with other sessions. Ordering it as a write would add edges to every clean replay. It is now a *trial*: the
+store checks it for conflicts and logs the answer under its ticket, with no rows.

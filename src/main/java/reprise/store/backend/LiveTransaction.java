@@ -252,7 +252,10 @@ final class LiveTransaction {
       if (snapshotsRecording != null && !snapshotsRecording.isCutOff()) {
         stamper = snapshotsRecording.begin(session, snapshot.timestamp());
       }
-    } else if (gateway.recordings.current() instanceof Recording current) {
+      return;
+    }
+    Recording current = gateway.recordings.current();
+    if (current != null) {
       join(current);
     }
   }

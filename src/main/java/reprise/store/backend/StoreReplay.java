@@ -170,7 +170,9 @@ public final class StoreReplay implements ReplayBackend {
     private CompletableFuture<Outcome> commit(
         OpenTransaction open, WriteSet writes, long position, Step.Work work) {
       long began = clock.micros();
-      return open.commit(writes, new Ticket(attempt.number, position))
+      // The plan orders a commit that lost as a read, so it must not write even if it wins now.
+      boolean trial = !work.expected().sqlState().isEmpty();
+      return open.commit(writes, new Ticket(attempt.number, position, trial))
           .thenApply(result -> ended(work, Outcomes.of(result, clock.micros() - began)));
     }
 

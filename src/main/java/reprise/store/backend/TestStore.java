@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import reprise.capture.CaptureSource;
 import reprise.capture.Captures;
@@ -15,6 +16,7 @@ import reprise.replay.TestDatabase;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Progress;
+import reprise.store.kv.Snapshot;
 import reprise.store.kv.Storage;
 import reprise.store.kv.StoreAdmin;
 
@@ -26,6 +28,9 @@ public final class TestStore implements TestDatabase {
   private final Storage storage;
   private final StoreAdmin admin;
   private final Captures captures;
+
+  /** The latest timestamp at which the store was seen to hold the base. */
+  private long readyAt = -1;
 
   public <S extends Storage & StoreAdmin> TestStore(Env env, S store, Captures captures) {
     this.env = env;
@@ -52,12 +57,16 @@ public final class TestStore implements TestDatabase {
 
   @Override
   public CompletableFuture<Done> checkReady(Manifest capture) {
-    return checkSuits(capture)
-        .thenCompose(_ -> digests())
+    return checkSuits(capture).thenCompose(_ -> atLatest(now -> checkBase(capture, now)));
+  }
+
+  private CompletableFuture<Done> checkBase(Manifest capture, Snapshot now) {
+    return rowData(now)
         .thenApply(
             found -> {
               List<String> different = capture.opening().digests().differences(found);
               if (different.isEmpty()) {
+                readyAt = now.timestamp();
                 return Done.DONE;
               }
               throw Failure.refused(
@@ -70,10 +79,20 @@ public final class TestStore implements TestDatabase {
             });
   }
 
+  /** Foreign writes are counted from the first attempt on. One before it is caught here. */
   @Override
   public CompletableFuture<String> beginAttempt(
       Manifest capture, String run, boolean first, String fault) {
-    return admin.beginAttempt(run, first, fault).thenApply(String::valueOf);
+    return admin
+        .beginAttempt(run, first, fault)
+        .thenCompose(
+            attempt ->
+                (first ? checkStillReady(capture) : Futures.done())
+                    .thenApply(_ -> String.valueOf(attempt)));
+  }
+
+  private CompletableFuture<Done> checkStillReady(Manifest capture) {
+    return atLatest(now -> now.timestamp() == readyAt ? Futures.done() : checkBase(capture, now));
   }
 
   @Override
@@ -89,7 +108,7 @@ public final class TestStore implements TestDatabase {
   /** Foreign writes are counted last, so that any that the digests include is counted. */
   @Override
   public CompletableFuture<FinalState> finish(Manifest capture, String run, String attempt) {
-    return digests()
+    return atLatest(this::rowData)
         .thenCompose(
             found -> admin.endRun(run).thenApply(foreign -> new FinalState(found, foreign)));
   }
@@ -130,11 +149,14 @@ public final class TestStore implements TestDatabase {
         : admin.load(run.table(), run.rows());
   }
 
-  private CompletableFuture<TableDigests> digests() {
+  private CompletableFuture<TableDigests> rowData(Snapshot snapshot) {
+    return admin.digests(snapshot).thenApply(StoreSource::rowData);
+  }
+
+  private <T> CompletableFuture<T> atLatest(Function<Snapshot, CompletableFuture<T>> work) {
     return storage
         .snapshot(null)
-        .thenCompose(now -> admin.digests(now).whenComplete((_, _) -> storage.release(now)))
-        .thenApply(StoreSource::rowData);
+        .thenCompose(now -> work.apply(now).whenComplete((_, _) -> storage.release(now)));
   }
 
   private static String some(List<String> tables) {

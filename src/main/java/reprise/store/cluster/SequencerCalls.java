@@ -137,12 +137,12 @@ final class SequencerCalls {
   private static void writeTicket(@Nullable Ticket ticket, ByteWriter out) {
     out.bool(ticket != null);
     if (ticket != null) {
-      out.varint(ticket.attempt()).varint(ticket.position());
+      out.varint(ticket.attempt()).varint(ticket.position()).bool(ticket.trial());
     }
   }
 
   private static @Nullable Ticket readTicket(ByteReader in) {
-    return in.bool() ? new Ticket(in.varint(), in.varint()) : null;
+    return in.bool() ? new Ticket(in.varint(), in.varint(), in.bool()) : null;
   }
 
   private static void writeWindow(@Nullable Window window, ByteWriter out) {

@@ -114,11 +114,12 @@ public final class Ledger {
     long position = ticket.position();
     if (current.answer(position).kind() == Kind.UNANSWERED) {
       PlantedFault fault = current.faultAt(position);
+      WriteSet kept = ticket.trial() ? new WriteSet(List.of()) : writes;
       decide(
           loses(snapshot, writes)
               ? new LogRecord.TicketLost(position, timestamp)
               : new LogRecord.Committed(
-                  timestamp + 1, 0, position, fault == null ? writes : fault.surviving(writes)));
+                  timestamp + 1, 0, position, fault == null ? kept : fault.surviving(kept)));
     }
     Answer first = current.answer(position);
     if (first.kind() == Kind.SNAPSHOT) {

@@ -129,7 +129,7 @@ final class HostileReplays {
     change.accept(store);
     var backend = new StoreReplay(store, Clock.of(env));
     var random = new Random(order);
-    String attempt = sim.await(database.beginAttempt(capture, "run", true, fault));
+    String attempt = String.valueOf(sim.await(store.beginAttempt("run", true, fault)));
     List<String> mismatches = run(backend.join(attempt), random);
     if (order % 2 == 1) {
       // A later attempt repeats every request. It must get the same answers, with no second effect.

@@ -339,6 +339,24 @@ class StampsTest {
     assertThat(verdict.differentTables()).containsExactly("t");
   }
 
+  @Test
+  void aCommitThatLostAndWinsAfterARegressionIsReportedAndWritesNothing() {
+    a.run("begin; update t set v = 0 where k = 1");
+    b.run("update t set v = 11 where k = 1 and v = 10");
+    assertThat(a.attempt("commit").sqlState()).isEqualTo("40001");
+    c.run("select v from t where k = 1");
+    HostileReplays replays = production.finish("it");
+    for (int order = 0; order < 20; order++) {
+      HostileReplays.Verdict verdict =
+          replays.replay(
+              order, "", store -> production.run(store, "update t set v = 11 where k = 1"));
+      assertThat(verdict.mismatches())
+          .hasSize(2)
+          .anyMatch(mismatch -> mismatch.endsWith("COMMIT: /0, not 40001/0"));
+      assertThat(verdict.differentTables()).isEmpty();
+    }
+  }
+
   /** Sends the data in messages that end in the middle of rows. */
   private WireClient.Reply copy(Client client, String rows, Frontend end) {
     assertThat(client.attempt("copy u from stdin").types()).isEqualTo("G");

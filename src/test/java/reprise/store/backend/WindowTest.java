@@ -327,6 +327,20 @@ class WindowTest {
         .hasMessageContaining("the rows of t differ");
   }
 
+  @Test
+  void aForeignWriteBetweenTheCheckAndTheFirstAttemptIsRefused() {
+    production.start("it");
+    Manifest capture = production.stop("it");
+    var store = new MemoryStore("test");
+    var database = new TestStore(production.env, store, production.captures);
+    sim.await(
+        database.restore(capture, Progress.NONE).thenCompose(_ -> database.checkReady(capture)));
+    production.run(store, "update t set v = 0 where k = 1");
+    assertThatThrownBy(() -> sim.await(database.beginAttempt(capture, "run", true, "")))
+        .matches(error -> Failure.is(Failure.Kind.REFUSED, error))
+        .hasMessageContaining("the rows of t differ");
+  }
+
   private Drain drain() {
     var control = new RpcClient(production.env, production.gateways.get(1).control());
     return sim.await(control.call(Drain.METHOD, Done.DONE, Duration.ofSeconds(5)));
