@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import reprise.capture.Captures;
 import reprise.capture.Manifest;
@@ -15,6 +16,8 @@ import reprise.faults.ListClient;
 import reprise.faults.WireConnection;
 import reprise.faults.Witness;
 import reprise.faults.check.Fact;
+import reprise.gateway.Drain;
+import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.node.Roles;
 import reprise.runtime.Env;
@@ -22,6 +25,7 @@ import reprise.runtime.Futures;
 import reprise.runtime.Node.Role;
 import reprise.runtime.Node.Side;
 import reprise.runtime.Progress;
+import reprise.runtime.RpcClient;
 import reprise.sim.Machine;
 import reprise.store.backend.RandomClient;
 import reprise.vault.Vaults;
@@ -67,6 +71,9 @@ final class Capturing {
     long startReturned = world.now();
     Machine noise = startNoise();
     mayhem.spread(4, length, this::targets);
+    if (world.shape.gateways() > 1 && world.oneIn(5)) {
+      drainLastGateway();
+    }
     world.sim.runFor(length);
     if (world.oneIn(3)) {
       Manifest soFar = operator.insist("capture show", env -> captures(env).get(name));
@@ -143,6 +150,25 @@ final class Capturing {
               () -> Futures.detach(machine.env(), client.run()));
     }
     return machine;
+  }
+
+  /** It is started again once it has drained, and so joins the window a second time. */
+  private void drainLastGateway() {
+    Node gateway = world.cluster.nodes(Role.GATEWAY, Side.PRODUCTION).getLast();
+    Env env = world.sim.client("drain-" + name);
+    var client = new RpcClient(env, gateway.control());
+    Supplier<CompletableFuture<Boolean>> isDraining =
+        () ->
+            Futures.sleep(env, length.dividedBy(4))
+                .thenCompose(_ -> client.call(Drain.METHOD, Done.DONE, Duration.ofSeconds(10)))
+                .thenApply(drain -> !drain.finished());
+    Futures.repeat(isDraining)
+        .thenRun(
+            () -> {
+              world.tell(gateway.name() + " has drained");
+              world.count("gateways drained");
+              world.sim.machine(gateway.host()).restart();
+            });
   }
 
   /** An earlier copy of the command may have got through before it died. */

@@ -42,9 +42,8 @@ final class Mayhem {
   private final List<Machine> nodes;
   private final List<DiskGroup> groups;
   private final List<Fault> kinds = new ArrayList<>();
-  private final Map<Machine, Integer> faultsOn = new HashMap<>();
+  private final List<Wound> wounds = new ArrayList<>();
   private final Map<Machine, SimDisk.Image> oldDisks = new HashMap<>();
-  private int unmended;
   private int round;
   private long lastMended;
 
@@ -56,7 +55,8 @@ final class Mayhem {
     groups = List.of(recorders, voters(Side.PRODUCTION), voters(Side.TEST));
     int oneIn = world.pick(List.of(1, 2, 4));
     List.of(Fault.values()).stream().filter(_ -> world.oneIn(oneIn)).forEach(kinds::add);
-    kinds.add(world.pick(List.of(Fault.KILL, Fault.POWER_LOSS, Fault.PAUSE, Fault.ISOLATE)));
+    kinds.add(world.pick(List.of(Fault.KILL, Fault.POWER_LOSS, Fault.ISOLATE)));
+    kinds.add(Fault.PAUSE);
     supervise();
   }
 
@@ -86,6 +86,15 @@ final class Mayhem {
         });
   }
 
+  /** Ends a fault early, so that a node that was given up wakes while work is under way. */
+  void mendOneNow() {
+    if (!wounds.isEmpty()) {
+      Wound wound = world.pick(wounds);
+      world.tell("early end of a fault of " + wound.victim);
+      sim.after(Duration.ZERO, wound::heal);
+    }
+  }
+
   /** Drops the faults that have not struck yet. Those under way last their time. */
   void cease() {
     round++;
@@ -94,13 +103,13 @@ final class Mayhem {
 
   /** Since when no fault has been under way, on the world's clock. */
   long calmSince() {
-    return unmended > 0 ? Long.MAX_VALUE : lastMended;
+    return wounds.isEmpty() ? lastMended : Long.MAX_VALUE;
   }
 
   /** Lets every fault end, and demands that every node comes back by itself. */
   void settle() {
     cease();
-    sim.runUntil(() -> unmended == 0, Duration.ofMinutes(10));
+    sim.runUntil(wounds::isEmpty, Duration.ofMinutes(10));
     sim.runUntil(
         () ->
             nodes.stream().allMatch(Machine::isReady)
@@ -115,7 +124,7 @@ final class Mayhem {
   /** As systemd would, starts nodes that stopped themselves. */
   private void supervise() {
     for (Machine node : nodes) {
-      if (!node.isUp() && faultsOn.getOrDefault(node, 0) == 0) {
+      if (!node.isUp() && !isWounded(node)) {
         world.tell(node + " had stopped itself");
         node.start();
         lastMended = world.now();
@@ -157,7 +166,7 @@ final class Mayhem {
     if (world.oneIn(150)) {
       return world.millisBetween(45_000, 200_000);
     }
-    return world.oneIn(12) ? world.millisBetween(5000, 45_000) : world.millisBetween(10, 5000);
+    return world.oneIn(8) ? world.millisBetween(3000, 45_000) : world.millisBetween(10, 5000);
   }
 
   private void blackOut(Machine machine, Duration length) {
@@ -217,17 +226,13 @@ final class Mayhem {
   }
 
   private void mendAfter(Duration length, Machine victim) {
-    unmended++;
-    faultsOn.merge(victim, 1, Integer::sum);
-    sim.after(
-        length,
-        () -> {
-          unmended--;
-          lastMended = world.now();
-          if (faultsOn.merge(victim, -1, Integer::sum) == 0) {
-            mend(victim);
-          }
-        });
+    var wound = new Wound(victim);
+    wounds.add(wound);
+    sim.after(length, wound::heal);
+  }
+
+  private boolean isWounded(Machine machine) {
+    return wounds.stream().anyMatch(wound -> wound.victim.equals(machine));
   }
 
   /** A command's machine has its power back, but nothing starts the command again. */
@@ -240,6 +245,24 @@ final class Mayhem {
     victim.start();
     if (!wasUp && !nodes.contains(victim)) {
       victim.kill();
+    }
+  }
+
+  /** A fault under way. A machine is mended when its last one ends. */
+  private final class Wound {
+    final Machine victim;
+
+    Wound(Machine victim) {
+      this.victim = victim;
+    }
+
+    void heal() {
+      if (wounds.remove(this)) {
+        lastMended = world.now();
+        if (!isWounded(victim)) {
+          mend(victim);
+        }
+      }
     }
   }
 }

@@ -59,7 +59,9 @@ final class Operator {
     while (true) {
       Typed<T> latest = type(name, command);
       long impatientAt =
-          world.oneIn(2) ? latest.at + world.random.nextInt(5_000_000) : Long.MAX_VALUE;
+          world.oneIn(4)
+              ? Long.MAX_VALUE
+              : latest.at + world.millisBetween(5, 5000).toNanos() / 1000;
       world.sim.runUntil(
           () ->
               latest.hasEnded()

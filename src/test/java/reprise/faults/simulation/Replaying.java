@@ -35,6 +35,7 @@ final class Replaying {
     NOTHING,
     ONE_AGENT,
     GATEWAYS_AND_STORE,
+    GATEWAYS_AND_COMMANDS,
     EVERYTHING
   }
 
@@ -55,7 +56,7 @@ final class Replaying {
     this.capture = capture;
     this.bug = bug;
     this.scope = scope;
-    speed = scope == Scope.NOTHING ? 0 : world.pick(List.of(0.0, 0.0, 1.0, 1.0, 3.0));
+    speed = scope == Scope.NOTHING ? 0 : world.pick(List.of(0.0, 0.0, 0.3, 1.0, 3.0));
   }
 
   void run() {
@@ -95,25 +96,30 @@ final class Replaying {
     mayhem.spread(2, Duration.ofSeconds(2), targets);
     int[] left = {world.random.nextInt(1, 7)};
     int oneIn = (int) capture.requests() / left[0] + 1;
+    boolean wakesEarly = world.oneIn(2);
     world.onRequest =
         () -> {
           if (left[0] > 0 && world.oneIn(oneIn)) {
             left[0]--;
             mayhem.strikeAfter(world.millisBetween(0.001, 2), targets);
+          } else if (wakesEarly && world.oneIn(oneIn)) {
+            mayhem.mendOneNow();
           }
         };
   }
 
   private List<Machine> targets() {
     var targets = new ArrayList<>(world.machines(Role.GATEWAY, Side.TEST));
-    targets.addAll(world.machines(Role.STORE, Side.TEST));
+    if (scope != Scope.GATEWAYS_AND_COMMANDS) {
+      targets.addAll(world.machines(Role.STORE, Side.TEST));
+    }
     if (scope == Scope.EVERYTHING) {
       targets.addAll(world.machines(Role.AGENT, null));
       targets.addAll(mayhem.recorders.members);
       targets.add(world.pick(world.machines(Role.PLANNER, null)));
-      for (int weight = 0; weight < 3; weight++) {
-        targets.addAll(operator.running());
-      }
+    }
+    for (int weight = 0; weight < 3 && scope != Scope.GATEWAYS_AND_STORE; weight++) {
+      targets.addAll(operator.running());
     }
     return targets;
   }

@@ -105,7 +105,7 @@ final class Trial {
         operator.jumpClock();
       }
     }
-    var scope = Replaying.Scope.values()[world.pick(List.of(1, 2, 2, 3, 3, 3, 3, 3))];
+    var scope = Replaying.Scope.values()[world.pick(List.of(1, 2, 2, 3, 3, 4, 4, 4, 4))];
     new Replaying(world, mayhem, operator, capture, bug, scope).run();
     plan(capture, chunks, true);
     if (world.oneIn(2)) {
