@@ -22,6 +22,7 @@ import reprise.model.Failure;
 import reprise.node.Roles;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
+import reprise.runtime.Node;
 import reprise.runtime.Node.Role;
 import reprise.runtime.Node.Side;
 import reprise.runtime.Progress;
