@@ -52,3 +52,6 @@ position rises.
   right, inconclusive, but the run could never finish. Fencing the reset would put coordinators' terms into the store's log. Instead
   `--resume` starts such a run over. It first saves an empty checkpoint, since otherwise a crash after the restore would pair old marks
   with a fresh base. A running coordinator never starts over by itself: two runs could then restore over each other for ever.
+- **`--resume` said "already finished" with exit 2 when the verdict had been saved and never shown.** Always giving the last verdict
+  would be wrong too: a command killed before it created its run would get an older run's "consistent". So a run is marked once its
+  report has been written, and `--resume` gives the verdict only of a run that has no such mark.

@@ -29,6 +29,7 @@ import reprise.run.RunResult.Verdict;
 import reprise.run.Runs;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
+import reprise.runtime.Futures;
 import reprise.store.kv.PlantedFault;
 import reprise.vault.Vault;
 import reprise.vault.Vaults;
@@ -148,7 +149,7 @@ final class ReplayCommand extends ClusterCommand {
     Vault vault = Vaults.connect(env, context.cluster());
     var runs = new Runs(env, vault);
     Replays replays = ReplayCommands.replays(context, vault);
-    var reports = new Reports(env, context.cluster(), vault);
+
     return new Captures(env, vault)
         .requireComplete(name)
         .thenCompose(
@@ -168,11 +169,7 @@ final class ReplayCommand extends ClusterCommand {
                     return (resume
                             ? replays.resume(capture, info, until)
                             : replays.start(capture, info, until))
-                        .thenCompose(
-                            result ->
-                                reports
-                                    .write(info.run(), true, context.progress())
-                                    .thenApply(written -> reply(info, result, written)));
+                        .thenCompose(result -> report(context, vault, info, result));
                   });
             })
         .exceptionallyCompose(
@@ -264,9 +261,21 @@ final class ReplayCommand extends ClusterCommand {
         allowUndecidable);
   }
 
+  private static CompletableFuture<Reply> report(
+      Context context, Vault vault, RunInfo info, RunResult result) {
+    return new Reports(context.env(), context.cluster(), vault)
+        .write(info.run(), true, context.progress())
+        .thenCompose(
+            written ->
+                (result.finished()
+                        ? new Runs(context.env(), vault).markReported(info.run())
+                        : Futures.done())
+                    .thenApply(_ -> reply(info, result, written)));
+  }
+
   private static Reply reply(RunInfo info, RunResult result, Reports.Written<?> written) {
     String advice =
-        result.finalState() == RunResult.FinalState.UNKNOWN
+        !result.finished()
             ? "\nTo go on: reprise replay " + info.capture() + " --resume"
             : result.captured() == 0
                 ? "\nThe capture is empty. Did the clients connect through the production gateways?"

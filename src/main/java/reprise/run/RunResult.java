@@ -25,6 +25,11 @@ public record RunResult(
     int takeovers,
     int attempts) {
 
+  /** False if the run stopped before its end. */
+  public boolean finished() {
+    return finalState != FinalState.UNKNOWN;
+  }
+
   /** The answer, and its exit code. */
   public enum Verdict {
     CONSISTENT(0),

@@ -106,6 +106,15 @@ public final class Runs {
                         RunFolder.key(RunFolder.RESULTS, RunFolder.termOf(term.get()), 0), RESULT));
   }
 
+  /** Notes that a command has given the user the run's final verdict. */
+  public CompletableFuture<Done> markReported(String run) {
+    return folder(run).put(RunFolder.REPORTED, Codec.DONE, Done.DONE);
+  }
+
+  public CompletableFuture<Boolean> isReported(String run) {
+    return folder(run).lastKey(RunFolder.REPORTED).thenApply(Optional::isPresent);
+  }
+
   public CompletableFuture<Timings> timings(String run) {
     return folder(run)
         .last(RunFolder.TIMINGS, TimingsCodec.CODEC)

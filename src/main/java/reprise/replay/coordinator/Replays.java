@@ -88,7 +88,7 @@ public final class Replays {
         .thenCompose(job -> untilInterrupted(info, unlessTakenOver(job, begin(job))));
   }
 
-  /** The capture's latest run. Bad input unless it is unfinished. */
+  /** The capture's latest run. Bad input if its final verdict has been reported. */
   public CompletableFuture<RunInfo> resumable(Manifest capture) {
     return runs.list()
         .thenApply(
@@ -104,11 +104,10 @@ public final class Replays {
                                     + " has begun; start one without --resume")))
         .thenCompose(
             info ->
-                runs.result(info.run())
+                runs.isReported(info.run())
                     .thenApply(
-                        result -> {
-                          if (result.isPresent()
-                              && result.get().finalState() != RunResult.FinalState.UNKNOWN) {
+                        reported -> {
+                          if (reported) {
                             throw Failure.badInput(
                                 "the last run of "
                                     + capture.name()
@@ -122,9 +121,20 @@ public final class Replays {
 
   /** Takes a run over from its last checkpoint, whether its coordinator is dead or not. */
   public CompletableFuture<RunResult> resume(Manifest capture, RunInfo info, long until) {
-    return refuseIfRunning(info.run())
-        .thenCompose(_ -> claim(capture, info, until))
-        .thenCompose(job -> untilInterrupted(info, unlessTakenOver(job, takeOver(job))));
+    return runs.result(info.run())
+        .thenCompose(
+            result ->
+                result
+                    .filter(RunResult::finished)
+                    .map(CompletableFuture::completedFuture)
+                    .orElseGet(
+                        () ->
+                            refuseIfRunning(info.run())
+                                .thenCompose(_ -> claim(capture, info, until))
+                                .thenCompose(
+                                    job ->
+                                        untilInterrupted(
+                                            info, unlessTakenOver(job, takeOver(job))))));
   }
 
   /** Refused unless the capture holds requests that can be run. */
