@@ -48,7 +48,9 @@ final class DrainCommand extends BaseCommand {
                 .call(Drain.METHOD, Done.DONE, PATIENCE)
                 .thenCompose(
                     drain -> {
-                      context.progress().update("sessions left", drain.sessions(), 0, "");
+                      context
+                          .progress()
+                          .update("draining", 0, 0, "sessions left: " + drain.sessions());
                       return drain.finished()
                           ? CompletableFuture.completedFuture(false)
                           : Futures.sleep(context.env(), INTERVAL).thenApply(_ -> true);

@@ -13,7 +13,7 @@ final class Logging {
   static void forCommand() {
     if (Main.environment("REPRISE_LOG", "").isEmpty()) {
       System.setProperty(PREFIX + "defaultLogLevel", "warn");
-      System.setProperty(PREFIX + "warnLevelString", "warning:");
+      System.setProperty(PREFIX + "warnLevelString", "reprise:");
       System.setProperty(PREFIX + "showThreadName", "false");
       System.setProperty(PREFIX + "showLogName", "false");
     } else {

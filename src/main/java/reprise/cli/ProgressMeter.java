@@ -62,7 +62,9 @@ final class ProgressMeter implements Progress, AutoCloseable {
     }
     lastShown = now;
     String line =
-        phase + ": " + figures(now, done, total) + (detail.isEmpty() ? "" : "; " + detail);
+        phase
+            + (done == 0 && total <= 0 ? "" : ": " + figures(now, done, total))
+            + (detail.isEmpty() ? "" : "; " + detail);
     out.print(terminal ? ERASE_LINE + WRAP_OFF + line + WRAP_ON : line + "\n");
     out.flush();
     drawn = terminal;

@@ -104,8 +104,13 @@ final class UpCommand extends BaseCommand {
     try {
       new Database(ServerUrl.parse(url.reveal())).close();
     } catch (Failure error) {
-      throw Failure.badInput("cannot log in with " + flag(side) + " " + error.getMessage());
+      String hint = url.password().isEmpty() ? " (a password goes in " + variable(side) + ")" : "";
+      throw Failure.badInput("cannot log in with " + flag(side) + " " + error.getMessage() + hint);
     }
+  }
+
+  private static String variable(Node.Side side) {
+    return "REPRISE_" + side + "_PASSWORD";
   }
 
   private static String flag(Node.Side side) {
@@ -134,8 +139,6 @@ final class UpCommand extends BaseCommand {
 
   private static PostgresUrl server(Node.Side side, String text) {
     PostgresUrl url = PostgresUrl.parse(text, flag(side));
-    return url.password().isEmpty()
-        ? url.withPassword(Main.environment("REPRISE_" + side + "_PASSWORD", ""))
-        : url;
+    return url.password().isEmpty() ? url.withPassword(Main.environment(variable(side), "")) : url;
   }
 }

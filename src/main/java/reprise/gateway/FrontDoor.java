@@ -29,6 +29,7 @@ public final class FrontDoor {
   public static final int MAX_SESSIONS = 20_000;
 
   private static final Logger LOG = LoggerFactory.getLogger(FrontDoor.class);
+  private static final int OWN_FILES = 128;
   private static final Duration STARTUP_PATIENCE = Duration.ofSeconds(60);
 
   /** A back end's side of the door. */
@@ -72,6 +73,16 @@ public final class FrontDoor {
     this.incarnation = incarnation;
     this.service = service;
     this.maxSessions = maxSessions;
+  }
+
+  /** The most sessions that leave the gateway enough open files to reach the other nodes. */
+  public static int sessionLimit(Env env, int socketsEach) {
+    long files = env.network().socketLimit();
+    int limit = Math.clamp((files - files / 8 - OWN_FILES) / socketsEach, 1, MAX_SESSIONS);
+    if (limit < MAX_SESSIONS) {
+      LOG.warn("the limit of {} open files (ulimit -Hn) allows only {} sessions", files, limit);
+    }
+    return limit;
   }
 
   /** Listens on the node's SQL port, and answers {@link Drain#METHOD}. */
@@ -165,7 +176,11 @@ public final class FrontDoor {
       } else if (draining) {
         refuse("57P03", "this gateway is being retired: connect to another");
       } else if (sessions >= maxSessions) {
-        refuse("53300", "too many clients: the gateway allows " + maxSessions);
+        refuse(
+            "53300",
+            "too many clients: the gateway allows "
+                + maxSessions
+                + (maxSessions < MAX_SESSIONS ? " with its limit of open files" : ""));
       } else {
         leave();
         sessions++;

@@ -44,7 +44,7 @@ public final class PostgresBackend {
     if (production) {
       proxy.answer(control);
     }
-    return new FrontDoor(env, incarnation, proxy, FrontDoor.MAX_SESSIONS)
+    return new FrontDoor(env, incarnation, proxy, FrontDoor.sessionLimit(env, 2))
         .open(node, control)
         .thenApply(_ -> Attempt.backend(env, url));
   }

@@ -22,6 +22,11 @@ public interface Network {
   /** Fails as unreachable within a few seconds. */
   CompletableFuture<Link> connect(Address address, Trust trust);
 
+  /** How many sockets and files the process may have open. */
+  default long socketLimit() {
+    return Long.MAX_VALUE;
+  }
+
   /** A new server-side engine for a SQL client, or null if the node has no certificate. */
   @Nullable SSLEngine serverTls();
 }

@@ -88,7 +88,7 @@ class NodesIT {
       cluster.kill("recorder-1");
       cluster.kill("recorder-3");
       assertThat(cluster.run("capture", "list").expect(4).err())
-          .contains("warning: no answer from recorder-1, recorder-3");
+          .contains("no answer from recorder-1, recorder-3");
 
       Path settings = cluster.folder().resolve("cluster.toml");
       String good = Files.readString(settings);

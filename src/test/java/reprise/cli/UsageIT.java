@@ -31,6 +31,8 @@ class UsageIT {
           up --base-port 65530                     | choose a lower --base-port
           up --production postgresql://u:hunter2@db/x | give both
           up postgresql://u:hunter2@db/x           | Unmatched argument
+          up --production postgresql://u:1/hunter2@127.0.0.1/x --test x | %2F
+          up --production postgresql://u@127.0.0.1:1/x?sslmod=require --test postgresql://u@127.0.0.1:1/x | parameter sslmod
           status                                   | there is no
           --cluster /dev/null status               | is not a folder
           demo --inject typo                       | there is no fault named

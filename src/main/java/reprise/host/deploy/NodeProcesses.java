@@ -64,8 +64,10 @@ public record NodeProcesses(ClusterFolder folder, Settings settings) {
     }
     var command = new ArrayList<>(List.of(DETACH));
     command.addAll(command(main, entry, moreFlags));
+    var process = new ProcessBuilder(command);
+    process.environment().keySet().removeIf(name -> name.matches("REPRISE_\\w+_PASSWORD"));
     try {
-      return new ProcessBuilder(command)
+      return process
           .directory(folder.path().toFile())
           .redirectInput(new File("/dev/null"))
           .redirectOutput(Redirect.appendTo(log.toFile()))

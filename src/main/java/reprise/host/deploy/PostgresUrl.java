@@ -23,14 +23,17 @@ public record PostgresUrl(
       Pattern.compile(
           "postgres(?:ql)?://(?:(?<user>[^:/@]*)(?::(?<password>[^/]*))?@)?"
               + "(?<server>(?:[\\w.-]+|\\[[\\p{XDigit}:.]+])(?::\\d{1,5})?)"
-              + "(?:/(?<database>[^?]*))?(?:\\?(?<query>.*))?");
+              + "(?:/(?<database>[^?@]*))?(?:\\?(?<query>.*))?");
   private static final String PASSWORD_PARAMETER = "password=";
 
   /** {@code what} names the URL in a complaint, which never repeats it: it may hold a password. */
   public static PostgresUrl parse(String url, String what) {
     Matcher parts = FORM.matcher(url);
     if (!parts.matches()) {
-      throw Failure.badInput(what + " must look like postgresql://USER@HOST:PORT/DATABASE");
+      throw Failure.badInput(
+          what
+              + " must look like postgresql://USER@HOST:PORT/DATABASE, with any other @ as %40 and"
+              + " / as %2F");
     }
     try {
       String password = part(parts, "password");

@@ -44,6 +44,12 @@ public record ServerUrl(
     var options = new HashMap<String, String>();
     for (String pair : url.query().split("&", -1)) {
       String[] parts = pair.split("=", 2);
+      if (!pair.isEmpty() && !parts[0].matches("user|sslmode|sslrootcert")) {
+        throw Failure.badInput(
+            "a URL that has the parameter "
+                + parts[0]
+                + ": Reprise knows user, password, sslmode and sslrootcert");
+      }
       options.put(parts[0], parts.length > 1 ? URLDecoder.decode(parts[1], UTF_8) : "");
     }
     int colon = url.server().endsWith("]") ? -1 : url.server().lastIndexOf(':');

@@ -34,7 +34,7 @@ public final class StoreBackend {
             incarnation,
             cluster.password(),
             folder -> Tape.of(new StreamWriter(env, vault, folder, incarnation.name())))
-        .open(node, control, FrontDoor.MAX_SESSIONS)
+        .open(node, control, FrontDoor.sessionLimit(env, 1))
         .thenApply(_ -> new StoreReplay(store, Clock.of(env)));
   }
 
