@@ -44,5 +44,11 @@ only if it differs: in that workload, 0 to 3 requests a run.
 - **COPY hung under recording.** The server ignores Flush during COPY FROM, so the tag stayed in its buffer.
 - **A stop that was killed could not be repeated**, found by reading: its half-written stream counted as a gateway's.
 
-After these, 25 runs of the random workload, of about 7,300 requests each, from 15 to 18 on a busy shared machine, gave no
+- **Advisory locks.** Each `pg_advisory_unlock` counted as having waited, so it went where it ended, after the session that it
+  had woken. Eight clients on one lock gave 46 lock timeouts. An unlock now needs nothing, and sits where it began.
+- **Probes that broke clients.** PostgreSQL 18 treats a pipeline as a transaction block, so a procedure's COMMIT failed behind
+  a probe. A function that calls `setval(…, false)` reads the sequence's block as a draw does, and `currval` then failed.
+  Statements that may do either now go without that probe.
+
+After the first three, 25 runs of the random workload, of about 7,300 requests each, from 15 to 18 on a busy shared machine, gave no
 mismatch.

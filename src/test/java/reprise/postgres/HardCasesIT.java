@@ -144,6 +144,25 @@ class HardCasesIT {
   }
 
   @Test
+  void advisoryLocksThatOutliveTheirTransactions() throws Exception {
+    rig.expectConsistent(
+        rig.capture(
+            () ->
+                rig.clients(
+                    8,
+                    (connection, number) -> {
+                      for (int i = 0; i < 30; i++) {
+                        Rig.run(connection, "SELECT pg_advisory_lock(1)");
+                        Rig.run(
+                            connection,
+                            "UPDATE t SET v = v * 3 % 1009 + ? WHERE id = 1 RETURNING v",
+                            number);
+                        Rig.run(connection, "SELECT pg_advisory_unlock(1)");
+                      }
+                    })));
+  }
+
+  @Test
   void manyMoreShortSessionsThanTheServerAllowsAtOnce() throws Exception {
     String capture =
         rig.capture(

@@ -13,6 +13,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import reprise.harness.LocalCluster;
 import reprise.harness.Ran;
+import reprise.harness.Running;
 import reprise.host.PostgresServer;
 import tools.jackson.databind.JsonNode;
 
@@ -40,11 +41,27 @@ final class Rig implements AutoCloseable {
 
   /** The test server is the newer version if there is one, so that each replay is an upgrade. */
   Rig(boolean upgrade) {
-    String newer = System.getenv("REPRISE_NEWER_POSTGRES");
-    Path testBin = upgrade && newer != null ? Path.of(newer) : PostgresServer.installedBin();
-    production = PostgresServer.start(SETTINGS);
+    this(PostgresServer.installedBin(), upgrade ? newerBin() : PostgresServer.installedBin());
+  }
+
+  Rig(Path productionBin, Path testBin) {
+    production = PostgresServer.start(productionBin, SETTINGS);
     test = PostgresServer.start(testBin, SETTINGS);
     cluster = LocalCluster.up("--production", production.url(), "--test", test.url());
+  }
+
+  /** The newer version's programs, or the installed ones if there is none. */
+  static Path newerBin() {
+    String newer = System.getenv("REPRISE_NEWER_POSTGRES");
+    return newer == null ? PostgresServer.installedBin() : Path.of(newer);
+  }
+
+  /** Runs a command with a pg_dump and a pg_restore that are new enough for production. */
+  Ran withOwnPrograms(String... arguments) {
+    var command =
+        new ArrayList<>(List.of("env", "PATH=" + production.bin() + ":" + System.getenv("PATH")));
+    command.addAll(Running.reprise(arguments));
+    return cluster.startProgram(command).await();
   }
 
   /** Empties production, and runs a script there. */
@@ -56,7 +73,7 @@ final class Rig implements AutoCloseable {
 
   String start() {
     String name = "c" + ++captures;
-    cluster.run("capture", "start", name).expect(0);
+    withOwnPrograms("capture", "start", name).expect(0);
     return name;
   }
 
@@ -76,7 +93,7 @@ final class Rig implements AutoCloseable {
   Ran replay(String capture, String... flags) {
     var arguments = new ArrayList<>(List.of("replay", capture, "--speed", "max", "--json"));
     arguments.addAll(List.of(flags));
-    return cluster.run(arguments.toArray(String[]::new));
+    return withOwnPrograms(arguments.toArray(String[]::new));
   }
 
   /** Replays, and expects every request to match. */

@@ -9,8 +9,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import reprise.host.PostgresServer;
 import reprise.host.TestHosts;
 import reprise.model.ByteWriter;
@@ -32,6 +33,9 @@ class TransparencyIT {
       INSERT INTO t SELECT i, 'v' || i FROM generate_series(1, 5) i;
       CREATE TABLE late (id int PRIMARY KEY, t int REFERENCES t DEFERRABLE INITIALLY DEFERRED);
       CREATE TABLE numbered (id serial PRIMARY KEY, v text);
+      CREATE PROCEDURE batch() LANGUAGE plpgsql AS 'BEGIN UPDATE t SET v = v; COMMIT; END';
+      CREATE FUNCTION rewind(back boolean) RETURNS bigint LANGUAGE sql AS $$ SELECT CASE WHEN back
+        THEN setval('numbered_id_seq', 100, false) ELSE nextval('numbered_id_seq') END $$;
       CREATE PROCEDURE add(n int) LANGUAGE sql AS 'INSERT INTO t VALUES (n, ''added'')';
       """;
   private static final List<String> QUERIES =
@@ -59,6 +63,7 @@ class TransparencyIT {
           "VACUUM t",
           "ANALYZE t",
           "SAVEPOINT lonely",
+          "DECLARE lonely CURSOR FOR SELECT 1",
           "COMMIT",
           "BEGIN",
           "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ",
@@ -109,9 +114,11 @@ class TransparencyIT {
   private WireClient client;
   private List<String> heard;
 
-  @Test
-  void clientsCannotTellThatTheyAreRecorded() throws Exception {
-    try (var rig = new Rig(true);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void clientsCannotTellThatTheyAreRecorded(boolean newerProduction) throws Exception {
+    Path bin = newerProduction ? Rig.newerBin() : PostgresServer.installedBin();
+    try (var rig = new Rig(bin, Rig.newerBin());
         var hosts = new TestHosts()) {
       env = hosts.loop(folder);
       Address gateway = rig.cluster.node(Rig.GATEWAY).data();
@@ -123,6 +130,12 @@ class TransparencyIT {
       String capture = rig.capture(() -> converse(rig, gateway));
       assertThat(heard).containsExactlyElementsOf(direct);
       rig.expectConsistent(capture);
+
+      String gapped = rig.start();
+      rig.cluster.psql(Rig.GATEWAY, "CALL batch()").expect(0);
+      rig.cluster.psql(Rig.GATEWAY, "DO 'BEGIN CALL batch(); END'").expect(0);
+      rig.cluster.psql(Rig.GATEWAY, "INSERT INTO numbered SELECT rewind(true)").expect(0);
+      assertThat(rig.cluster.run("capture", "stop", gapped).expect(3).out()).contains("may commit");
     }
   }
 

@@ -2,6 +2,7 @@ package reprise.postgres.objects;
 
 import java.util.Set;
 import java.util.regex.Pattern;
+import reprise.postgres.raw.Hints;
 import reprise.postgres.text.Repeatable;
 import reprise.postgres.text.Tokens;
 import reprise.sqltext.Token;
@@ -52,7 +53,7 @@ final class Builtins {
 
   void sessionCommand(Tokens sql) {
     effects.hidesXid |= sql.isAny(0, Set.of("notify", "discard"));
-    effects.advisoryLocks |= sql.is(0, "discard", "all");
+    effects.advisoryUnlocks |= sql.is(0, "discard", "all");
     if (sql.isAny(0, Set.of("fetch", "move"))) {
       effects.doubts.add(Doubt.CURSOR);
     } else if (sql.is(0, "show")) {
@@ -64,6 +65,7 @@ final class Builtins {
     String name = sql.name(index);
     boolean call = sql.is(index + 1, "(");
     effects.readsClock |= Repeatable.readsClock(sql, index);
+    effects.peeksAtSequences |= Hints.PEEKS.contains(name) || !schema.sequences(name).isEmpty();
     effects.hidesXid |= name.equals("pg_notify") || sql.is(index, "notify");
     effects.changesSession |= name.equals("set_config");
     if (call && schema.routines(name).isEmpty()) {
@@ -94,10 +96,12 @@ final class Builtins {
     if (name.equals("nextval")) {
       int literal = arguments.is(0, "(") ? 1 : 0;
       effects.generated.add(new Effects.Generated(null, "", arguments.sequenceAt(literal)));
+    } else if (name.startsWith("pg_advisory_unlock")) {
+      effects.advisoryUnlocks = true;
     } else if (name.contains("advisory")) {
       effects.advisoryLocks = true;
-      effects.loose = true;
       if (name.startsWith("pg_try")) {
+        effects.loose = true;
         effects.doubts.add(Doubt.SKIPS_LOCKED);
       }
     } else if (HARMLESS.contains(name) || name.equals("set_config")) {

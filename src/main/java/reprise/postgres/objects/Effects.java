@@ -65,6 +65,11 @@ public final class Effects {
   boolean skipsConflicts;
 
   boolean advisoryLocks;
+  boolean advisoryUnlocks;
+
+  /** It may read or set a sequence without drawing from it. */
+  boolean peeksAtSequences;
+
   boolean defers;
   boolean maySubcommit;
   boolean hidesXid;

@@ -57,6 +57,8 @@ public final class Footprint {
     effects.accesses.forEach(this::add);
     if (effects.advisoryLocks) {
       lock(ADVISORY);
+    } else if (effects.advisoryUnlocks) {
+      releases.add(ADVISORY);
     }
     if (effects.opaque) {
       lock(EVERYTHING);
@@ -87,13 +89,15 @@ public final class Footprint {
     return call.outcome.rowCount() == 0
         && !effects.indirect
         && !effects.advisoryLocks
+        && !effects.advisoryUnlocks
         && effects.accesses.stream().anyMatch(Effects.Access::own);
   }
 
-  /** Whether it may have waited for a lock that it did not keep. */
+  /** Whether it may have freed a lock, or waited for one that it did not keep. */
   public boolean isLoose() {
-    return !needs.isEmpty()
-        && (effects.loose || hadNoEffect() || (effects.skipsConflicts && !allKeysHit));
+    return effects.advisoryUnlocks
+        || (!needs.isEmpty()
+            && (effects.loose || hadNoEffect() || (effects.skipsConflicts && !allKeysHit)));
   }
 
   /** Whether the snapshot that it ran under is known exactly, even under READ COMMITTED. */

@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -80,7 +82,14 @@ public final class Schema {
 
   public Hints hints() {
     var drawn = new TreeMap<String, List<Long>>();
-    BiConsumer<String, String> note =
+    var peeking = new TreeSet<String>();
+    BiConsumer<String, String> notePeeks =
+        (name, sql) -> {
+          if (effects(sql).peeksAtSequences) {
+            peeking.add(name);
+          }
+        };
+    BiConsumer<String, String> noteDraws =
         (name, sql) ->
             drawn.merge(
                 name,
@@ -90,6 +99,7 @@ public final class Schema {
                     .map(Catalog.Sequence::oid)
                     .toList(),
                 (first, more) -> Stream.concat(first.stream(), more.stream()).distinct().toList());
+    BiConsumer<String, String> note = noteDraws.andThen(notePeeks);
     for (String name : tables.keySet()) {
       note.accept(name, "MERGE INTO " + Database.quote(name));
     }
@@ -100,7 +110,18 @@ public final class Schema {
       note.accept(name, "SELECT nextval(" + Database.literal(Database.quote(name)) + ")");
     }
     drawn.values().removeIf(List::isEmpty);
-    return new Hints(drawn, settingsRead());
+    peeking.addAll(sequences.keySet());
+    return new Hints(drawn, settingsRead(), peeking, atomicRoutines());
+  }
+
+  private Set<String> atomicRoutines() {
+    var atomic = new TreeSet<>(routines.keySet());
+    Predicate<Catalog.Routine> commits =
+        routine -> Hints.mayCommit(Tokens.of(routine.body()), atomic);
+    while (atomic.removeIf(name -> routines(name).stream().anyMatch(commits))) {
+      // A routine that calls one which was just removed goes in the next round.
+    }
+    return atomic;
   }
 
   boolean hasTable(String name) {

@@ -247,8 +247,7 @@ final class Stamper {
   private Step run(Action action, boolean raced) {
     Footprint footprint = action.footprint;
     Set<Doubt> reasons = doubts.of(action);
-    if (raced
-        || (action.waited && footprint.isLoose() && !footprint.effects.takesAdvisoryLocks())) {
+    if (raced || (action.waited && footprint.isLoose())) {
       reasons.add(footprint.releases.isEmpty() ? Doubt.RACED : Doubt.RACED_WRITE);
     }
     boolean undone = !reasons.isEmpty() && action.mayBeTried() && action.transaction.block;

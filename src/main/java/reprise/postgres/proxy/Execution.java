@@ -65,14 +65,16 @@ final class Execution {
     return prepared == statement;
   }
 
-  /** Whether a simple query can go to the server as it is, with no probe. */
+  /** Whether a simple query can go as it is: it needs no probe, or is bound to fail by itself. */
   boolean needsNoProbe() {
     boolean strayParameter =
         prepared.template != null
             && !prepared.template.statement().inline()
             && shape.tokens().isAny(0, Shapes.ROW_STATEMENTS)
             && shape.tokens().list().stream().anyMatch(t -> t.kind() == Token.Kind.PARAMETER);
-    return !isProbed() || strayParameter;
+    boolean strayCursor =
+        shape.tokens().is(0, "declare") && !shape.tokens().has("with", "hold") && pipe.isIdle();
+    return !isProbed() || strayParameter || strayCursor;
   }
 
   /** Under REPEATABLE READ, Parse alone takes the transaction's snapshot. */
@@ -181,7 +183,12 @@ final class Execution {
   }
 
   private boolean isProbed() {
-    return verb().isProbed() && !tap.transaction.isAborted();
+    return verb().isProbed() && !tap.transaction.isAborted() && !commitsInside();
+  }
+
+  /** From PostgreSQL 18 on, a probe ahead of such a call would make its COMMIT an error. */
+  private boolean commitsInside() {
+    return shape.mayCommit() && pipe.status() == 'I';
   }
 
   private void pin(Piece piece, Frame bind, String portal) {
@@ -251,6 +258,10 @@ final class Execution {
   }
 
   private Pipe.Listener results(Piece piece, boolean probed, long[] lastValues) {
+    if (commitsInside()) {
+      tap.recording.gap(
+          "a client called code that may commit inside its call, where no probe can see");
+    }
     return new Pipe.Listener() {
       @Override
       public void reply(Frame frame) {

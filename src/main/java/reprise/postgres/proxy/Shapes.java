@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import reprise.postgres.raw.Hints;
 import reprise.postgres.text.Repeatable;
 import reprise.postgres.text.Tokens;
@@ -22,15 +23,13 @@ final class Shapes {
   private static final Set<String> MAY_DRAW =
       Tokens.words("insert update delete merge copy call do execute nextval");
 
-  /** These touch a sequence without drawing from it, after which {@code currval} would fail. */
-  private static final Set<String> PEEK = Tokens.words("setval last_value pg_sequence_last_value");
-
   /**
    * What the proxy needs to know of a statement.
    *
    * @param sequences those to probe around it
+   * @param mayCommit true for a CALL or DO that may end its own transaction
    */
-  record Shape(Tokens tokens, Verb verb, List<Long> sequences) {}
+  record Shape(Tokens tokens, Verb verb, List<Long> sequences, boolean mayCommit) {}
 
   private final Hints hints;
   private final Map<String, Shape> cache = new HashMap<>();
@@ -58,8 +57,10 @@ final class Shapes {
     if (shape == null) {
       Tokens tokens = Tokens.of(text);
       Verb verb = Verb.of(tokens);
-      boolean draws = verb.isProbed() && verb != Verb.SCHEMA && !tokens.hasAny(PEEK);
-      shape = new Shape(tokens, verb, draws ? sequences(tokens) : List.of());
+      boolean draws = verb.isProbed() && verb != Verb.SCHEMA && !peeks(tokens);
+      boolean mayCommit =
+          tokens.isAny(0, Set.of("call", "do")) && Hints.mayCommit(tokens, hints.atomic());
+      shape = new Shape(tokens, verb, draws ? sequences(tokens) : List.of(), mayCommit);
       cachedChars += text.length() * 16L;
       if (cachedChars > MAX_CACHED_CHARS) {
         cache.clear();
@@ -70,12 +71,21 @@ final class Shapes {
     return shape;
   }
 
+  private boolean peeks(Tokens sql) {
+    return IntStream.range(0, sql.size())
+        .anyMatch(
+            i ->
+                Hints.PEEKS.contains(sql.name(i))
+                    || hints.peeking().contains(sql.name(i))
+                    || (Repeatable.isBody(sql, i) && peeks(Tokens.of(sql.string(i)))));
+  }
+
   /** Every sequence that a name in the text could lead to. Too many cost only time. */
   private List<Long> sequences(Tokens sql) {
     var found = new TreeSet<Long>();
     boolean writes = sql.hasAny(MAY_DRAW);
     for (int i = 0; i < sql.size(); i++) {
-      if (Repeatable.isBody(sql, i) && !Tokens.of(sql.string(i)).hasAny(PEEK)) {
+      if (Repeatable.isBody(sql, i)) {
         found.addAll(sequences(Tokens.of(sql.string(i))));
       }
       String name = sql.is(i, "nextval", "(") ? sql.sequenceAt(i + 2) : sql.name(i);

@@ -2,6 +2,9 @@ package reprise.postgres.raw;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import reprise.postgres.text.Repeatable;
+import reprise.postgres.text.Tokens;
 
 /**
  * What gateways must know of the catalog to probe well.
@@ -9,5 +12,32 @@ import java.util.Map;
  * @param sequences by the name of a table, routine or sequence, the OIDs of the sequences that a
  *     statement which names it may draw from
  * @param settings the custom settings that the database's own code reads
+ * @param peeking the names that may lead to reading or setting a sequence, rather than drawing
+ * @param atomic the routines that never end their caller's transaction
  */
-public record Hints(Map<String, List<Long>> sequences, List<String> settings) {}
+public record Hints(
+    Map<String, List<Long>> sequences,
+    List<String> settings,
+    Set<String> peeking,
+    Set<String> atomic) {
+  /** These touch a sequence without drawing from it, after which {@code currval} may fail. */
+  public static final Set<String> PEEKS =
+      Tokens.words("setval restart last_value pg_sequence_last_value pg_sequences");
+
+  /**
+   * Whether code may commit or roll back, itself or in a procedure that is not known to be atomic.
+   */
+  public static boolean mayCommit(Tokens code, Set<String> atomic) {
+    for (int i = 0; i < code.size(); i++) {
+      boolean calls =
+          code.is(i, "call") && !atomic.contains(code.name(code.find(i, Set.of("(")) - 1));
+      boolean ends = code.isAny(i, Set.of("commit", "rollback")) && !code.is(i - 1, "on");
+      if (calls
+          || ends
+          || (Repeatable.isBody(code, i) && mayCommit(Tokens.of(code.string(i)), atomic))) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
