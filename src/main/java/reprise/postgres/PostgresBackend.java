@@ -43,6 +43,8 @@ public final class PostgresBackend {
                     : env.offload(() -> testDatabaseName(url)));
     if (production) {
       proxy.answer(control);
+    } else {
+      control.answer(Attempt.CAPACITY, _ -> (long) FrontDoor.sessionLimit(env, 1));
     }
     return new FrontDoor(env, incarnation, proxy, FrontDoor.sessionLimit(env, 2))
         .open(node, control)

@@ -7,6 +7,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import reprise.harness.LocalCluster;
 import reprise.harness.Ran;
+import reprise.harness.Running;
 
 /** Workloads that other replay tools get wrong. */
 class HardCasesIT {
@@ -160,6 +162,34 @@ class HardCasesIT {
                         Rig.run(connection, "SELECT pg_advisory_unlock(1)");
                       }
                     })));
+  }
+
+  @Test
+  void everySessionPreparesItsOwnStatementUnderOneNameAndNeedsASocket() throws Exception {
+    var allPrepared = new CountDownLatch(80);
+    String capture =
+        rig.capture(
+            () ->
+                rig.clients(
+                    80,
+                    (connection, number) -> {
+                      connection.unwrap(PGConnection.class).setPrepareThreshold(1);
+                      Rig.run(connection, "SELECT ? + " + number, 1);
+                      allPrepared.countDown();
+                      allPrepared.await();
+                      Rig.run(connection, "SELECT ? + " + number, 2);
+                    }));
+    rig.expectConsistent(capture);
+
+    rig.cluster.kill(Rig.TEST_GATEWAY);
+    var limited = new ArrayList<>(List.of("prlimit", "--nofile=210"));
+    limited.addAll(Running.reprise("up"));
+    rig.cluster.startProgram(limited).await().expect(0);
+    Ran refused = rig.replay(capture);
+    rig.cluster.kill(Rig.TEST_GATEWAY);
+    rig.cluster.restartStopped();
+    assertThat(refused.expect(3).out() + refused.err())
+        .contains("open-file limit of " + Rig.TEST_GATEWAY);
   }
 
   @Test

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import reprise.model.Codec;
+import reprise.model.Done;
 import reprise.model.Json;
 import reprise.model.Statement;
 import reprise.pgwire.Wire;
@@ -15,9 +17,14 @@ import reprise.postgres.text.Repeatable;
 import reprise.postgres.text.Tokens;
 import reprise.replay.ReplayBackend;
 import reprise.runtime.Env;
+import reprise.runtime.Method;
 
 /** A test gateway's sessions in one run. */
 public final class Attempt implements ReplayBackend.Sessions {
+  /** How many sessions a test gateway's open-file limit lets it replay at once. */
+  public static final Method<Done, Long> CAPACITY =
+      Method.of("postgres.capacity", Codec.DONE, Codec.LONG);
+
   private static final int MAX_SHAPES = 20_000;
 
   /**

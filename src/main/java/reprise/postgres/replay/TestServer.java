@@ -1,5 +1,6 @@
 package reprise.postgres.replay;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -23,22 +24,27 @@ import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Node;
 import reprise.runtime.Progress;
+import reprise.runtime.RpcClient;
 import reprise.vault.Vault;
 
 /** The test server, as the coordinator sees it. Each restore makes a new database there. */
 public final class TestServer implements TestDatabase {
   private static final Logger LOG = LoggerFactory.getLogger(TestServer.class);
 
+  private static final Duration ANSWER = Duration.ofSeconds(5);
+
   private final Env env;
   private final OffLoop loop;
   private final ServerUrl url;
   private final ServerUrl production;
   private final Vault vault;
+  private final List<Node> gateways;
 
   public TestServer(Env env, Cluster cluster, Vault vault) {
     this.env = env;
     this.vault = vault;
     loop = new OffLoop(env);
+    gateways = cluster.nodes(Node.Role.GATEWAY, Node.Side.TEST);
     url = ServerUrl.of(cluster, Node.Side.TEST);
     production = ServerUrl.of(cluster, Node.Side.PRODUCTION);
   }
@@ -163,6 +169,7 @@ public final class TestServer implements TestDatabase {
           "the capture has %d sessions at once, and the test server's max_connections is %d"
               .formatted(needs.connections(), allowed));
     }
+    requireSockets(needs.connections());
     Beginning beginning = Beginning.read(loop, vault, capture.folder());
     var missing = new TreeSet<>(needs.users());
     missing.addAll(beginning.shell().roles());
@@ -176,6 +183,29 @@ public final class TestServer implements TestDatabase {
       throw Failure.refused("only a superuser can replay the sessions of " + needs.users());
     }
     return beginning;
+  }
+
+  /** Sessions are spread by a hash, so each gateway needs room for more than an even share. */
+  private void requireSockets(int sessions) {
+    long share = Math.min(sessions, sessions * 5L / (4L * Math.max(1, gateways.size())) + 16);
+    for (Node gateway : gateways) {
+      var client = new RpcClient(env, gateway.control());
+      long capacity =
+          loop.call(
+              () ->
+                  client
+                      .call(Attempt.CAPACITY, Done.DONE, ANSWER)
+                      .handle(
+                          (answer, unreachable) -> {
+                            env.execute(client::close);
+                            return unreachable == null ? answer : share;
+                          }));
+      if (capacity < share) {
+        throw Failure.refused(
+            "the capture has %d sessions at once, and the open-file limit of %s leaves room for %d: raise it"
+                .formatted(sessions, gateway.name(), capacity));
+      }
+    }
   }
 
   /**
