@@ -86,6 +86,29 @@ final class Replaying {
     }
   }
 
+  /** Someone adds a row at any moment, from the restore to the last comparison. */
+  void runWithIntruder() {
+    var intruder = new Witness(world.sim.client("intruder"), world.cluster, world.observer);
+    world.sim.after(
+        world.millisBetween(0.5, 500),
+        () -> intruder.query(Side.TEST, "insert into lists values (-1, '')"));
+    RunResult.Verdict verdict =
+        operator.insist(
+            "replay beside an intruder",
+            env ->
+                command(env)
+                    .thenApply(RunResult::verdict)
+                    .exceptionallyCompose(
+                        error ->
+                            Failure.is(Failure.Kind.REFUSED, error)
+                                ? CompletableFuture.completedFuture(RunResult.Verdict.REFUSED)
+                                : failedFuture(error)));
+    world.count("runs beside an intruder " + verdict);
+    assertThat(verdict)
+        .as("%s: verdict beside an intruder", world.sim)
+        .isNotEqualTo(RunResult.Verdict.REGRESSIONS);
+  }
+
   /** Some faults fall by the clock, in the restore too, and some while requests are under way. */
   private void drawFaults() {
     List<Machine> agent = List.of(world.pick(world.machines(Role.AGENT, null)));

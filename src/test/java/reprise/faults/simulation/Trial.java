@@ -113,6 +113,9 @@ final class Trial {
     }
     if (!calmFirst && !bug.isEmpty()) {
       replayCalmly(capture, bug);
+    } else if (world.oneIn(3)) {
+      new Replaying(world, mayhem, operator, capture, "", Replaying.Scope.NOTHING)
+          .runWithIntruder();
     }
   }
 
