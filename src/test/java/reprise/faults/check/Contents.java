@@ -85,11 +85,16 @@ final class Contents {
     if (!require(work != null, "no client sent %s", tagged.getFirst())) {
       return;
     }
-    require(captured.put(work, steps) == null, "%s is in it twice", work);
-    checkSession(work, last.session());
+    // A commit that was given up, and took effect after all, is changed rows in a session apart.
+    boolean settledLate =
+        work.sent.end() == End.UNKNOWN && tagged.getFirst().kind().equals("commit");
+    if (!settledLate) {
+      require(captured.put(work, steps) == null, "%s is in it twice", work);
+      checkSession(work, last.session());
+    }
     boolean committed = last.kind().equals("commit") && last.answer().sqlState().isEmpty();
     if (committed && !work.appended.isEmpty()) {
-      commits.put(work, last.id());
+      require(commits.put(work, last.id()) == null, "%s commits twice", work);
       require(work.tookEffect, "it commits %s, which had no effect in production", work);
       require(
           !before(window.stopReturned(), work.sent.endSent())
@@ -100,7 +105,7 @@ final class Contents {
     }
     if (tagged.getFirst().kind().equals("commit")) {
       require(
-          !before(window.startReturned(), work.first().sent()),
+          settledLate || !before(window.startReturned(), work.first().sent()),
           "%s began in the window, and has only its changed rows",
           work);
     } else {

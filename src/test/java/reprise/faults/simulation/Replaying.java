@@ -160,7 +160,7 @@ final class Replaying {
         .thenCompose(
             listed ->
                 listed.stream().anyMatch(info -> info.run().equals(run))
-                    ? resume(replays, runs)
+                    ? resume(replays)
                     : start(env, vault, replays, runs))
         .thenApply(Replaying::requireFinished);
   }
@@ -175,8 +175,8 @@ final class Replaying {
         .thenCompose(plan -> replays.start(capture, newRun(env, runs, plan), until))
         .thenCompose(
             result ->
-                stopsEarly && result.finalState() == RunResult.FinalState.UNKNOWN
-                    ? resume(replays, runs)
+                stopsEarly && !result.finished()
+                    ? resume(replays)
                     : CompletableFuture.completedFuture(result));
   }
 
@@ -187,7 +187,7 @@ final class Replaying {
     return new RunInfo(run, capture.name(), plan, now, true, speed, skipIdle, false, bug, 0);
   }
 
-  private CompletableFuture<RunResult> resume(Replays replays, Runs runs) {
+  private CompletableFuture<RunResult> resume(Replays replays) {
     world.count("resumes");
     return replays
         .resumable(capture)
@@ -195,17 +195,11 @@ final class Replaying {
             info -> {
               run = info.run();
               return replays.resume(capture, info, Long.MAX_VALUE);
-            })
-        .exceptionallyCompose(
-            error ->
-                Failure.describe(error).contains("has finished; see `reprise report " + run)
-                    ? runs.result(run)
-                        .thenApply(saved -> saved.orElseThrow(() -> Failure.failed("no result")))
-                    : failedFuture(error));
+            });
   }
 
   private static RunResult requireFinished(RunResult result) {
-    if (result.finalState() == RunResult.FinalState.UNKNOWN) {
+    if (!result.finished()) {
       throw Failure.failed(result.reason());
     }
     return result;
