@@ -89,3 +89,12 @@ only one of the two at a time, so the binder now limits the depth of the tree it
   store would have replaced restored rows. The key now holds the transaction's time as well.
 - Most of a pgbench row is the padding of a `char(84)`, and its load is one transaction under a limit on a commit's
   size. Padding is now stored as a count.
+
+## A gateway's heap
+
+The limits on a sort and on a transaction's changes were fixed, so a gateway with a small heap, or with several large
+transactions, ran out of memory first. Scaling those limits with the heap would have made a statement's result depend on
+the machine, and a replay on a smaller gateway would have shown mismatches. So they stay, and a second limit, shared by all
+sessions, gives 53200, which counts as an interruption. An aborted transaction gives its share back at once, or a client
+that sat in one would starve the rest. Messages, prepared statements and suspended portals have limits for each session
+only, so many sessions at those limits can still fill a small heap.

@@ -105,10 +105,14 @@ final class ReportCommands {
 
   @Command(name = "compare", description = "Find the statements whose speed differs between runs.")
   static final class Compare extends ReadsRuns {
-    @Parameters(index = "0", paramLabel = "RUN_A", description = "The run to compare against.")
+    @Parameters(
+        index = "0",
+        paramLabel = "RUN_A",
+        description =
+            "The run to compare against, or several joined by commas, to average out noise.")
     String runA;
 
-    @Parameters(index = "1", paramLabel = "RUN_B")
+    @Parameters(index = "1", paramLabel = "RUN_B", description = "One run, or several likewise.")
     String runB;
 
     @Option(
@@ -131,7 +135,7 @@ final class ReportCommands {
         throw Failure.badInput("--threshold and --noise take a percentage of 0 or more");
       }
       return reports(context)
-          .compare(runA, runB, noise, !noValues)
+          .compare(List.of(runA.split(",", -1)), List.of(runB.split(",", -1)), noise, !noValues)
           .thenApply(
               written ->
                   reply(

@@ -32,6 +32,7 @@ public final class SqlError extends RuntimeException {
   public static final String DUPLICATE_TABLE = "42P07";
   public static final String INVALID_COLUMN_REFERENCE = "42P10";
   public static final String INVALID_TABLE_DEFINITION = "42P16";
+  public static final String OUT_OF_MEMORY = "53200";
   public static final String LIMIT_EXCEEDED = "54000";
   public static final String TOO_COMPLEX = "54001";
 

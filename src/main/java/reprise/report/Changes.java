@@ -1,9 +1,8 @@
 package reprise.report;
 
-import static java.util.stream.Collectors.toMap;
-
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -23,10 +22,13 @@ record Changes(double overallRatio, int compared, List<Change> slower, List<Chan
   private static final int MIN_REQUESTS = 50;
 
   /** How far identical runs on a busy machine move a statement away from the drift. */
-  private static final double SCATTER = 0.12;
+  private static final double SCATTER = 0.10;
+
+  /** A busier machine does not slow all statements alike: this share of the drift is in doubt. */
+  private static final double UNEVEN_DRIFT = 0.2;
 
   /** The same for one that follows the drift only in part, or not at all. */
-  private static final double SCATTER_OF_UNLIKE = 0.3;
+  private static final double SCATTER_OF_UNLIKE = 0.4;
 
   /** A statement this much faster than the median does another kind of work, such as no I/O. */
   private static final double FAR_FASTER = Math.log(2.5);
@@ -41,16 +43,24 @@ record Changes(double overallRatio, int compared, List<Change> slower, List<Chan
 
   /** {@code level} is the lower of the two typical latencies. */
   private record Pair(
-      String statement, Histogram a, Histogram b, double level, double shift, double error) {
+      String statement,
+      List<Histogram> a,
+      List<Histogram> b,
+      double level,
+      double shift,
+      double error) {
     boolean isUnlike(double medianLevel) {
       return level < medianLevel - FAR_FASTER || COMMIT.matcher(statement).lookingAt();
     }
   }
 
-  /** {@code noisePercent} is the largest drift that is put down to the machine. */
+  /**
+   * {@code noisePercent} is the largest drift that is put down to the machine. Each side is one or
+   * more runs.
+   */
   static Changes between(
-      List<Timings.Shape> a,
-      List<Timings.Shape> b,
+      List<List<Timings.Shape>> a,
+      List<List<Timings.Shape>> b,
       double noisePercent,
       UnaryOperator<String> shapeText) {
     List<Pair> pairs = pairs(a, b);
@@ -69,16 +79,16 @@ record Changes(double overallRatio, int compared, List<Change> slower, List<Chan
       double change =
           pair.shift
               - (unlike ? Math.clamp(pair.shift, Math.min(0, drift), Math.max(0, drift)) : drift);
-      if (Math.abs(change)
-          > Math.hypot(unlike ? SCATTER_OF_UNLIKE : scatter, sigmas * pair.error)) {
-        Speed.Latency before = Speed.Latency.of(pair.a);
+      double noise = Math.hypot(unlike ? SCATTER_OF_UNLIKE : scatter, UNEVEN_DRIFT * drift);
+      if (Math.abs(change) > Math.hypot(noise, sigmas * pair.error)) {
+        Speed.Latency before = pooled(pair.a);
         changes.add(
             new Change(
                 shapeText.apply(pair.statement),
                 Math.exp(change),
-                Math.round(Math.expm1(change) * (double) before.totalMicros()),
+                Math.round(Math.expm1(change) * (double) before.totalMicros() / a.size()),
                 before,
-                Speed.Latency.of(pair.b)));
+                pooled(pair.b)));
       }
     }
     changes.sort(Comparator.comparingLong(change -> -Math.abs(change.lostMicros())));
@@ -89,28 +99,48 @@ record Changes(double overallRatio, int compared, List<Change> slower, List<Chan
         changes.stream().filter(change -> change.ratio() < 1).toList());
   }
 
-  private static List<Pair> pairs(List<Timings.Shape> a, List<Timings.Shape> b) {
-    Map<String, Histogram> inB =
-        b.stream().collect(toMap(Timings.Shape::statement, Timings.Shape::replay));
+  private static List<Pair> pairs(List<List<Timings.Shape>> a, List<List<Timings.Shape>> b) {
+    Map<String, List<Histogram>> inB = frequentInAll(b);
     var pairs = new ArrayList<Pair>();
-    for (Timings.Shape shape : a) {
-      Histogram before = shape.replay();
-      Histogram after = inB.get(shape.statement());
-      if (after != null
-          && Math.min(before.getTotalCount(), after.getTotalCount()) >= MIN_REQUESTS) {
-        Typical first = Typical.of(before);
-        Typical second = Typical.of(after);
-        pairs.add(
-            new Pair(
-                shape.statement(),
-                before,
-                after,
-                Math.min(first.log, second.log),
-                second.log - first.log,
-                Math.hypot(first.error, second.error)));
-      }
-    }
+    frequentInAll(a)
+        .forEach(
+            (statement, before) -> {
+              List<Histogram> after = inB.get(statement);
+              if (after != null) {
+                Typical first = Typical.of(before);
+                Typical second = Typical.of(after);
+                pairs.add(
+                    new Pair(
+                        statement,
+                        before,
+                        after,
+                        Math.min(first.log, second.log),
+                        second.log - first.log,
+                        Math.hypot(first.error, second.error)));
+              }
+            });
     return pairs;
+  }
+
+  /** Each statement's latencies, run by run. */
+  private static Map<String, List<Histogram>> frequentInAll(List<List<Timings.Shape>> runs) {
+    var found = new LinkedHashMap<String, List<Histogram>>();
+    runs.stream()
+        .flatMap(List::stream)
+        .filter(shape -> shape.replay().getTotalCount() >= MIN_REQUESTS)
+        .forEach(
+            shape ->
+                found
+                    .computeIfAbsent(shape.statement(), _ -> new ArrayList<>())
+                    .add(shape.replay()));
+    found.values().removeIf(latencies -> latencies.size() < runs.size());
+    return found;
+  }
+
+  private static Speed.Latency pooled(List<Histogram> runs) {
+    Histogram all = Timings.histogram();
+    runs.forEach(all::add);
+    return Speed.Latency.of(all);
   }
 
   private static List<Pair> bestMeasured(List<Pair> pairs) {
@@ -139,10 +169,21 @@ record Changes(double overallRatio, int compared, List<Change> slower, List<Chan
 
   /** A trimmed mean of log latency, which pauses of a busy machine leave alone, and its error. */
   private record Typical(double log, double error) {
-    private static final double FROM = 0.05;
-    private static final double TO = 0.5;
+    private static final double FROM = 0.1;
+    private static final double TO = 0.7;
 
-    static Typical of(Histogram micros) {
+    static Typical of(List<Histogram> runs) {
+      double sum = 0;
+      double error = 0;
+      for (Histogram run : runs) {
+        Typical typical = of(run);
+        sum += typical.log;
+        error = Math.hypot(error, typical.error);
+      }
+      return new Typical(sum / runs.size(), error / runs.size());
+    }
+
+    private static Typical of(Histogram micros) {
       double total = (double) micros.getTotalCount();
       double low = log(micros, micros.getValueAtPercentile(100 * FROM));
       double high = log(micros, micros.getValueAtPercentile(100 * TO));

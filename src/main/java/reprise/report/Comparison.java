@@ -23,9 +23,10 @@ public record Comparison(
     List<Change> faster) {
   static final int VERSION = 1;
 
-  /** One of the two runs. */
+  /** One of the two runs, or the first of {@code runs} whose latencies are averaged. */
   public record Side(
       String run,
+      int runs,
       String capture,
       String pace,
       Verdict verdict,
@@ -59,6 +60,13 @@ public record Comparison(
     return "The typical statement's latency changed by "
         + Words.change(overallRatio)
         + "."
+        + (a.runs + b.runs > 2
+            ? " Latencies are averaged over "
+                + Words.count(a.runs, "run", "runs")
+                + " of A and "
+                + b.runs
+                + " of B."
+            : "")
         + (inDoubt
             ? " That may be a busy machine, or real: run both again, or pass --noise 0."
             : "")

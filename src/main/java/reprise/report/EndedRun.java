@@ -46,13 +46,14 @@ record EndedRun(RunInfo info, RunResult result, Timings timings) {
         Speed.of(timings, decoder::label));
   }
 
-  Comparison against(EndedRun a, double noisePercent, Decoder decoder) {
-    Changes changes =
-        Changes.between(a.timings.shapes(), timings.shapes(), noisePercent, decoder::label);
+  /** The first run of each side stands for it, except in the latencies. */
+  static Comparison compare(
+      List<EndedRun> a, List<EndedRun> b, double noisePercent, Decoder decoder) {
+    Changes changes = Changes.between(shapes(a), shapes(b), noisePercent, decoder::label);
     return new Comparison(
         Comparison.VERSION,
-        a.side(),
-        side(),
+        a.getFirst().side(a.size()),
+        b.getFirst().side(b.size()),
         changes.overallRatio(),
         changes.overallRatio() > 1 + noisePercent / 200 && noisePercent > 0,
         changes.compared(),
@@ -60,9 +61,14 @@ record EndedRun(RunInfo info, RunResult result, Timings timings) {
         changes.faster());
   }
 
-  private Comparison.Side side() {
+  private static List<List<Timings.Shape>> shapes(List<EndedRun> runs) {
+    return runs.stream().map(run -> run.timings.shapes()).toList();
+  }
+
+  private Comparison.Side side(int runs) {
     return new Comparison.Side(
         info.run(),
+        runs,
         info.capture(),
         pace(),
         result.verdict(),

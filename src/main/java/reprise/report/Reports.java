@@ -126,12 +126,17 @@ public final class Reports {
    * @param noisePercent the largest change of a whole run's latency that is put down to the machine
    */
   public CompletableFuture<Written<Comparison>> compare(
-      String runA, String runB, double noisePercent, boolean values) {
+      List<String> runsA, List<String> runsB, double noisePercent, boolean values) {
     var decoder = new Decoder(values);
-    return Futures.all(List.of(ended(runA), ended(runB)))
+    return Futures.all(List.of(ended(runsA), ended(runsB)))
         .thenCompose(
             both ->
-                env.offload(() -> save(both.get(1).against(both.get(0), noisePercent, decoder))));
+                env.offload(
+                    () -> save(EndedRun.compare(both.get(0), both.get(1), noisePercent, decoder))));
+  }
+
+  private CompletableFuture<List<EndedRun>> ended(List<String> names) {
+    return Futures.all(names.stream().distinct().map(this::ended).toList());
   }
 
   private CompletableFuture<EndedRun> ended(String run) {

@@ -24,6 +24,7 @@ import reprise.store.backend.Tape;
 import reprise.store.kv.MemoryStore;
 import reprise.store.sql.RowSink;
 import reprise.store.sql.Settings;
+import reprise.store.sql.table.Memory;
 
 /**
  * A workload's clients on a gateway and a store in memory, in virtual time. Requests take no time.
@@ -49,7 +50,9 @@ final class VirtualProduction {
     this.application = application;
     undrawnRequests = requests;
     var clock = new Clock(() -> now, () -> now);
-    sessions = new Sessions(store, clock, new Recordings(GATEWAY, clock, _ -> new Collector()));
+    sessions =
+        new Sessions(
+            store, Memory.ofHeap(), clock, new Recordings(GATEWAY, clock, _ -> new Collector()));
     for (int number = 0; number < application.workload.sessions(); number++) {
       seats.add(new Seat(number));
     }

@@ -25,7 +25,7 @@ class LimitsIT {
       LocalCluster.up("--gateways", "1", "--planners", "1", "--agents", "1");
 
   @Test
-  void aResultOfTwoGigabytesPassesThroughHeapsOf256Megabytes() throws IOException, SQLException {
+  void aResultOfTwoGigabytesPassesThroughHeapsOf256MegabytesAndWhatCannotFitIsRefused() throws IOException, SQLException {
     cluster.run("down").expect(0);
     Path settings = cluster.folder().resolve("cluster.toml");
     Files.writeString(
@@ -50,8 +50,13 @@ class LimitsIT {
     var count =
         List.of("sh", "-c", "psql -Xw -c \"$0\" \"$1\" | wc -c", query, cluster.url(GATEWAY));
     assertThat(cluster.startProgram(count).await().expect(0).out().strip()).isEqualTo("2000000000");
+    String wide = "note" + " || note".repeat(19);
+    for (String tooLarge : List.of("UPDATE big SET note = ", "SELECT id FROM big ORDER BY ")) {
+      assertThat(cluster.psql(GATEWAY, tooLarge + wide).err()).contains("out of memory");
+    }
+    cluster.psql(GATEWAY, "UPDATE big SET note = note || 'y'").expect(0);
     cluster.run("capture", "stop", "big").expect(0);
-    assertThat(cluster.json("replay", "big").get("reads_compared").asInt()).isEqualTo(1);
+    assertThat(cluster.json("replay", "big", "--speed", "max").get("reads_compared").asInt()).isEqualTo(1);
   }
 
   @Test

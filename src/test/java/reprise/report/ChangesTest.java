@@ -52,12 +52,25 @@ class ChangesTest {
   }
 
   @Test
+  void severalRunsASideOutweighOneOddRunAndKeepARealChange() {
+    List<Timings.Shape> odd = run(4, 3, shape -> shape == 2 ? 1.18 : 1);
+    assertThat(between(run(1, 3, _ -> 1), odd).slower()).hasSize(1);
+    var before = List.of(run(1, 3, _ -> 1), run(2, 3, _ -> 1), run(3, 3, _ -> 1));
+    var same = List.of(odd, run(5, 3, _ -> 1), run(6, 3, _ -> 1));
+    assertThat(Changes.between(before, same, 100, text -> text).slower()).isEmpty();
+    var slowed = List.of(odd, run(5, 3, shape -> shape == 2 ? 1.2 : 1));
+    assertThat(Changes.between(before, slowed, 100, text -> text).slower())
+        .extracting(Comparison.Change::statement)
+        .containsExactly("s2");
+  }
+
+  @Test
   void runsWithNothingInCommonCompareNothing() {
     assertThat(between(run(1, 5, _ -> 1), List.of()).compared()).isZero();
   }
 
   private static Changes between(List<Timings.Shape> a, List<Timings.Shape> b) {
-    return Changes.between(a, b, 100, statement -> statement);
+    return Changes.between(List.of(a), List.of(b), 100, statement -> statement);
   }
 
   /** The run drifts by up to 15%, each shape by about 1%, and some requests meet a long pause. */

@@ -154,14 +154,14 @@ class OutputsTest {
   @Test
   void aMuchSlowerRunNeverPassesAThreshold() {
     var decoder = new Decoder(true);
-    Comparison same = timed(100).against(timed(100), 100, decoder);
+    Comparison same = EndedRun.compare(List.of(timed(100)), List.of(timed(100)), 100, decoder);
     assertThat(same.verdict(0)).isEqualTo(RunResult.Verdict.CONSISTENT);
     assertThat(HtmlPage.render("comparison.jte", same)).contains("no slower");
-    assertThat(timed(180).against(timed(100), 100, decoder).verdict(10))
+    assertThat(EndedRun.compare(List.of(timed(100)), List.of(timed(180)), 100, decoder).verdict(10))
         .isEqualTo(RunResult.Verdict.INCONCLUSIVE);
-    assertThat(timed(180).against(timed(100), 0, decoder).verdict(10))
+    assertThat(EndedRun.compare(List.of(timed(100)), List.of(timed(180)), 0, decoder).verdict(10))
         .isEqualTo(RunResult.Verdict.REGRESSIONS);
-    assertThat(timed(180).against(timed(100), 0, decoder).verdict(90))
+    assertThat(EndedRun.compare(List.of(timed(100)), List.of(timed(180)), 0, decoder).verdict(90))
         .isEqualTo(RunResult.Verdict.CONSISTENT);
   }
 

@@ -95,6 +95,8 @@ class ReportsIT {
             .max((a, b) -> Double.compare(a.get("ratio").asDouble(), b.get("ratio").asDouble()))
             .orElseThrow();
     assertThat(worst.get("statement").asString()).contains("t004");
+    assertThat(run("compare " + clean + " " + slow + "," + clean).expect(0).out())
+        .contains("averaged");
     assertThat(
             run("compare " + clean + " " + clean + " --threshold 0 --json")
                 .expect(0)

@@ -229,6 +229,9 @@ final class LiveTransaction {
   }
 
   private static SqlError storeFailure(Throwable error) {
+    if (Failure.unwrap(error) instanceof SqlError outOfMemory) {
+      return outOfMemory;
+    }
     return Failure.is(Failure.Kind.BAD_INPUT, error)
         ? new SqlError(SqlError.LIMIT_EXCEEDED, Failure.describe(error))
         : new SqlError("58000", "the store did not answer: " + Failure.describe(error));

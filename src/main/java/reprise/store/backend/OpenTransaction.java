@@ -88,6 +88,7 @@ final class OpenTransaction {
   /** Makes every later statement fail, as after any error. */
   void abort() {
     aborted = true;
+    dropChanges();
   }
 
   boolean aborted() {
@@ -121,6 +122,15 @@ final class OpenTransaction {
       storage.release(snapshot);
     }
     ended = true;
+    dropChanges();
+  }
+
+  private void dropChanges() {
+    if (statements != null) {
+      statements.close();
+    }
+    statements = null;
+    copy = null;
   }
 
   private CompletableFuture<Transaction> statements() {

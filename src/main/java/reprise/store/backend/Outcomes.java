@@ -38,10 +38,10 @@ final class Outcomes {
     return OutcomeBuilder.failed(error.sqlState, error.message(), micros);
   }
 
-  /** The error as a statement's result, or null if the store failed to give one. */
+  /** The error as a statement's result, or null if the store or the heap failed to give one. */
   static @Nullable SqlError asResult(Throwable error) {
     return switch (Failure.unwrap(error)) {
-      case SqlError result -> result;
+      case SqlError failure -> failure.sqlState.equals(SqlError.OUT_OF_MEMORY) ? null : failure;
       case Failure _ -> null;
       case Throwable bug -> {
         // Its message may quote a value.

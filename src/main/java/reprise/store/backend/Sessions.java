@@ -8,6 +8,7 @@ import reprise.store.kv.Snapshot;
 import reprise.store.kv.Storage;
 import reprise.store.sql.Settings;
 import reprise.store.sql.SqlEngine;
+import reprise.store.sql.table.Memory;
 
 /** What the live sessions of one gateway share. They all belong to one event loop. */
 public final class Sessions {
@@ -17,9 +18,9 @@ public final class Sessions {
   final Recordings recordings;
   private boolean probing;
 
-  public Sessions(Storage storage, Clock clock, Recordings recordings) {
+  public Sessions(Storage storage, Memory memory, Clock clock, Recordings recordings) {
     this.storage = storage;
-    this.engine = new SqlEngine(storage);
+    this.engine = new SqlEngine(storage, memory);
     this.clock = clock;
     this.recordings = recordings;
   }

@@ -15,6 +15,7 @@ import reprise.runtime.Env;
 import reprise.runtime.Node;
 import reprise.runtime.RpcServer;
 import reprise.store.cluster.StoreClient;
+import reprise.store.sql.table.Memory;
 import reprise.vault.Vault;
 import reprise.vault.Vaults;
 
@@ -28,14 +29,16 @@ public final class StoreBackend {
     Incarnation incarnation = Incarnation.begin(env, cluster, node);
     var store = new StoreClient(env, cluster, requireNonNull(node.side()), incarnation.name());
     Vault vault = Vaults.connect(env, cluster);
+    Memory memory = Memory.ofHeap();
     return new StoreGateway(
             env,
             store,
+            memory,
             incarnation,
             cluster.password(),
             folder -> Tape.of(new StreamWriter(env, vault, folder, incarnation.name())))
         .open(node, control, FrontDoor.sessionLimit(env, 1))
-        .thenApply(_ -> new StoreReplay(store, Clock.of(env)));
+        .thenApply(_ -> new StoreReplay(store, memory, Clock.of(env)));
   }
 
   public static CaptureSource captureSource(Env env, Cluster cluster) {

@@ -19,6 +19,7 @@ import reprise.runtime.Node;
 import reprise.runtime.RpcServer;
 import reprise.store.kv.Storage;
 import reprise.store.sql.Settings;
+import reprise.store.sql.table.Memory;
 
 /** A gateway in front of a store: logs clients in, passes cancels on and seals its streams. */
 final class StoreGateway implements FrontDoor.Service {
@@ -42,6 +43,7 @@ final class StoreGateway implements FrontDoor.Service {
   StoreGateway(
       Env env,
       Storage storage,
+      Memory memory,
       Incarnation incarnation,
       String password,
       Function<String, Tape> tapes) {
@@ -49,7 +51,7 @@ final class StoreGateway implements FrontDoor.Service {
     this.incarnation = incarnation;
     Clock clock = Clock.of(env);
     recordings = new Recordings(incarnation, clock, tapes);
-    sessions = new Sessions(storage, clock, recordings);
+    sessions = new Sessions(storage, memory, clock, recordings);
     scram = new Scram(password, env.random());
   }
 

@@ -26,6 +26,7 @@ import reprise.store.kv.Ticket;
 import reprise.store.kv.WriteSet;
 import reprise.store.sql.Result;
 import reprise.store.sql.SqlEngine;
+import reprise.store.sql.table.Memory;
 
 /**
  * Replays captured requests on a store. Transactions end as they did in production: only a captured
@@ -36,9 +37,9 @@ public final class StoreReplay implements ReplayBackend {
   private final SqlEngine engine;
   private final Clock clock;
 
-  public StoreReplay(Storage storage, Clock clock) {
+  public StoreReplay(Storage storage, Memory memory, Clock clock) {
     this.storage = storage;
-    this.engine = new SqlEngine(storage);
+    this.engine = new SqlEngine(storage, memory);
     this.clock = clock;
   }
 
@@ -144,7 +145,9 @@ public final class StoreReplay implements ReplayBackend {
             }
             SqlError failure = Outcomes.asResult(error);
             if (failure == null) {
-              throw new CompletionException(Failure.unwrap(error));
+              throw Failure.unwrap(error) instanceof SqlError outOfMemory
+                  ? Failure.failed(outOfMemory.message())
+                  : new CompletionException(Failure.unwrap(error));
             }
             open.abort();
             return ended(work, Outcomes.of(failure, micros));

@@ -17,6 +17,7 @@ import reprise.store.sql.syntax.Command;
 import reprise.store.sql.syntax.Literal;
 import reprise.store.sql.syntax.Node;
 import reprise.store.sql.table.Keys;
+import reprise.store.sql.table.Memory;
 
 /** An ORDER BY clause. Rows that tie stay in key order. */
 final class Ordering {
@@ -93,10 +94,12 @@ final class Ordering {
 
     private final List<Entry> entries = new ArrayList<>();
     private final long wanted;
+    private final Memory.Share memory;
     private long bytes;
 
-    Sorter(long wanted) {
+    Sorter(long wanted, Memory.Share memory) {
       this.wanted = wanted;
+      this.memory = memory;
     }
 
     void add(Scan.Match match, Frame frame) {
@@ -105,8 +108,11 @@ final class Ordering {
       for (int i = 0; i < values.length; i++) {
         values[i] = keys.get(i).value(frame);
       }
-      entries.add(new Entry(match, values, 64 + weight(values) + weight(match.values())));
+      entries.add(
+          new Entry(
+              match, values, 96 + match.key().length + weight(values) + weight(match.values())));
       bytes += entries.getLast().bytes;
+      memory.take(entries.getLast().bytes);
       if (entries.size() / 2 > wanted) {
         sortAndTrim();
       }
@@ -120,9 +126,14 @@ final class Ordering {
       return entries.stream().map(Entry::match).toList();
     }
 
+    void close() {
+      memory.giveBack(bytes);
+    }
+
     private void sortAndTrim() {
       entries.sort(this::compare);
       while (entries.size() > wanted) {
+        memory.giveBack(entries.getLast().bytes);
         bytes -= entries.removeLast().bytes;
       }
     }

@@ -138,13 +138,14 @@ final class SelectPlan implements Plan {
     }
 
     private CompletableFuture<Done> sort(Scan scan) {
-      Ordering.Sorter sorter = ordering.new Sorter(wanted);
+      Ordering.Sorter sorter = ordering.new Sorter(wanted, execution.transaction.workspace.memory);
       return scan.forEach(
               page -> {
                 page.forEach(match -> sorter.add(match, frame));
                 return Futures.done();
               })
-          .thenCompose(_ -> sendPaged(sorter.sorted()));
+          .thenCompose(_ -> sendPaged(sorter.sorted()))
+          .whenComplete((_, _) -> sorter.close());
     }
 
     private CompletableFuture<Done> sendPaged(List<Match> rows) {

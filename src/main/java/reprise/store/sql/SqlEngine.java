@@ -6,6 +6,7 @@ import reprise.model.Statement;
 import reprise.store.kv.Snapshot;
 import reprise.store.kv.Storage;
 import reprise.store.sql.table.Catalog;
+import reprise.store.sql.table.Memory;
 import reprise.store.sql.table.Workspace;
 
 /** Parses and plans each shape once. An engine and its transactions belong to one event loop. */
@@ -17,6 +18,7 @@ public final class SqlEngine {
   private static final int MAX_CATALOGS = 16;
 
   private final Storage storage;
+  private final Memory memory;
 
   /** In order of use. */
   private final LinkedHashMap<String, Shape> shapes = new LinkedHashMap<>(1024, 0.5f, true);
@@ -27,8 +29,9 @@ public final class SqlEngine {
   private final LinkedHashMap<Long, CompletableFuture<Catalog>> catalogs =
       new LinkedHashMap<>(MAX_CATALOGS, 0.5f, true);
 
-  public SqlEngine(Storage storage) {
+  public SqlEngine(Storage storage, Memory memory) {
     this.storage = storage;
+    this.memory = memory;
   }
 
   /** Parses one statement, or throws {@link reprise.pgtypes.SqlError}. */
@@ -36,9 +39,9 @@ public final class SqlEngine {
     return shape(statement.text()).parsed;
   }
 
-  /** The caller releases the snapshot, and commits the transaction's write set. */
+  /** The caller commits the transaction's write set, closes it, and releases the snapshot. */
   public Transaction begin(Snapshot snapshot) {
-    return new Transaction(this, snapshot, new Workspace(storage, snapshot));
+    return new Transaction(this, snapshot, new Workspace(storage, snapshot, memory));
   }
 
   Shape shape(String sql) {
@@ -65,7 +68,7 @@ public final class SqlEngine {
 
   private CompletableFuture<Catalog> load(Snapshot snapshot) {
     CompletableFuture<Catalog> loading =
-        Catalog.load(new Workspace(storage, snapshot).view(Storage.CATALOG));
+        Catalog.load(new Workspace(storage, snapshot, memory).view(Storage.CATALOG));
     catalogs.put(snapshot.schemaTimestamp(), loading);
     if (catalogs.size() > MAX_CATALOGS) {
       catalogs.pollFirstEntry();

@@ -118,6 +118,11 @@ public final class Transaction {
             });
   }
 
+  /** Drops its changes, and gives its memory back. */
+  public void close() {
+    workspace.close();
+  }
+
   public boolean hasWrites() {
     return workspace.hasWrites();
   }

@@ -32,10 +32,12 @@ import reprise.runtime.Env;
 import reprise.runtime.Progress;
 import reprise.sim.Simulation;
 import reprise.store.kv.MemoryStore;
+import reprise.store.sql.table.Memory;
 
 /** Replays one capture on fresh in-memory stores, in orders that only the graph restrains. */
 final class HostileReplays {
   final Manifest capture;
+  long memoryBytes = Long.MAX_VALUE;
   final List<Request> requests = new ArrayList<>();
 
   private final Simulation sim;
@@ -127,7 +129,7 @@ final class HostileReplays {
     sim.await(
         database.restore(capture, Progress.NONE).thenCompose(_ -> database.checkReady(capture)));
     change.accept(store);
-    var backend = new StoreReplay(store, Clock.of(env));
+    var backend = new StoreReplay(store, new Memory(memoryBytes), Clock.of(env));
     var random = new Random(order);
     String attempt = String.valueOf(sim.await(store.beginAttempt("run", true, fault)));
     List<String> mismatches = run(backend.join(attempt), random);

@@ -31,6 +31,7 @@ import reprise.store.kv.MemoryStore;
 import reprise.store.kv.Window;
 import reprise.store.sql.Result;
 import reprise.store.sql.Settings;
+import reprise.store.sql.table.Memory;
 import reprise.vault.MemoryVault;
 import reprise.vault.Vault;
 
@@ -49,6 +50,7 @@ final class Production {
 
   private final Map<Node, DistantStore> views = new HashMap<>();
   private final Map<String, Set<String>> rosters = new HashMap<>();
+  private final long memoryBytes;
   private long startedMicros;
 
   Production(long seed) {
@@ -56,6 +58,11 @@ final class Production {
   }
 
   Production(long seed, int maxSessions) {
+    this(seed, maxSessions, Long.MAX_VALUE);
+  }
+
+  Production(long seed, int maxSessions, long memoryBytes) {
+    this.memoryBytes = memoryBytes;
     sim = new Simulation(seed);
     env = sim.client("client");
     captures = new Captures(env, vault);
@@ -162,7 +169,11 @@ final class Production {
   Result run(MemoryStore other, String sql) {
     Clock clock = Clock.of(env);
     Session session =
-        new Sessions(other, clock, new Recordings(new Incarnation("other", 0), clock, _ -> null))
+        new Sessions(
+                other,
+                Memory.ofHeap(),
+                clock,
+                new Recordings(new Incarnation("other", 0), clock, _ -> null))
             .open(1, Settings.DEFAULTS);
     return sim.await(
         session
@@ -189,6 +200,7 @@ final class Production {
     return new StoreGateway(
             loop,
             view,
+            new Memory(memoryBytes),
             incarnation,
             PASSWORD,
             folder -> Tape.of(new StreamWriter(loop, vault, folder, incarnation.name())))

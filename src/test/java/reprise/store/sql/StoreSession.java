@@ -20,6 +20,7 @@ import reprise.sqltext.Template;
 import reprise.store.kv.MemoryStore;
 import reprise.store.kv.Snapshot;
 import reprise.store.kv.Storage;
+import reprise.store.sql.table.Memory;
 
 /** Drives the engine as a gateway would, on a storage that answers at once. */
 class StoreSession implements Inputs {
@@ -48,7 +49,7 @@ class StoreSession implements Inputs {
 
   StoreSession(Storage storage) {
     this.storage = storage;
-    this.engine = new SqlEngine(storage);
+    this.engine = new SqlEngine(storage, new Memory(Long.MAX_VALUE));
   }
 
   @Override

@@ -20,9 +20,6 @@ public final class TableView {
   private static final int REMEMBERED_ROWS = 128;
   private static final int REMEMBERED_ROW_BYTES = 8192;
 
-  /** What a buffered change costs in memory besides its bytes. */
-  private static final int CHANGE_OVERHEAD = 96;
-
   /** Rows in key order, and the key to go on from, or null at the end of the range. */
   public record Page(List<Row> rows, byte @Nullable [] next) {}
 
@@ -101,19 +98,21 @@ public final class TableView {
   /** Writes a row, or deletes it if the value is null. */
   public void put(byte[] key, byte @Nullable [] value) {
     var change = new Change(key, value);
+    int before = changes.size();
     Change replaced = cleared && value == null ? changes.remove(key) : changes.put(key, change);
     long growth = (cleared && value == null ? 0 : weight(change)) - weight(replaced);
     bufferedBytes += growth;
-    workspace.account(growth);
+    workspace.account(changes.size() - before, growth);
   }
 
   /** Removes every row. */
   public void clear() {
+    workspace.account(-changes.size(), -bufferedBytes);
     cleared = true;
     changes.clear();
     remembered.clear();
     rememberedCount = 0;
-    workspace.account(-bufferedBytes);
+
     bufferedBytes = 0;
   }
 
@@ -190,8 +189,6 @@ public final class TableView {
     if (change == null) {
       return 0;
     }
-    return CHANGE_OVERHEAD
-        + change.key().length
-        + (change.value() == null ? 0L : change.value().length);
+    return change.key().length + (change.value() == null ? 0L : change.value().length);
   }
 }

@@ -18,12 +18,20 @@ public final class Workspace {
 
   private static final long MAX_BUFFERED_BYTES = 1L << 30;
 
+  /** What a buffered change costs in memory besides its bytes. */
+  private static final int CHANGE_OVERHEAD = 96;
+
+  /** The bytes themselves, and the buffers that a commit grows and copies to send them. */
+  private static final int COPIES = 5;
+
+  public final Memory.Share memory;
   final Storage storage;
   final Snapshot snapshot;
   private final Map<String, TableView> views = new TreeMap<>();
   private long bufferedBytes;
 
-  public Workspace(Storage storage, Snapshot snapshot) {
+  public Workspace(Storage storage, Snapshot snapshot, Memory pool) {
+    this.memory = pool.new Share();
     this.storage = storage;
     this.snapshot = snapshot;
   }
@@ -77,10 +85,23 @@ public final class Workspace {
     return touches;
   }
 
-  void account(long bytes) {
-    bufferedBytes += bytes;
+  /** Drops the changes. A statement that is still running fails if it needs memory. */
+  public void close() {
+    views.clear();
+    memory.close();
+  }
+
+  /** Notes a growth of the changes, or with negative numbers a shrinking. */
+  void account(long changes, long bytes) {
+    bufferedBytes += changes * CHANGE_OVERHEAD + bytes;
     if (bufferedBytes > MAX_BUFFERED_BYTES) {
       throw new SqlError(SqlError.LIMIT_EXCEEDED, "a transaction can change at most 1 GiB of rows");
+    }
+    long growth = changes * CHANGE_OVERHEAD + bytes * COPIES;
+    if (growth > 0) {
+      memory.take(growth);
+    } else {
+      memory.giveBack(-growth);
     }
   }
 }
