@@ -87,3 +87,10 @@ The cluster simulation (seed 251) found that with a planted bug, the first cause
 commit that lost in production won in the replay and wrote its rows, though the plan orders it only as a read, so those
 rows raced with other sessions. Ordering it as a write would add edges to every clean replay. It is now a *trial*: the
 store checks it for conflicts and logs the answer under its ticket, with no rows.
+
+## A window's age
+
+A gateway timed its requests from the window's wall-clock start, bounded by its last snapshot outside the window. The
+cluster simulation (1 in 5,700 seeds) found one with no such snapshot and a wrong clock: it stamped a request at 2,777 s of
+a 0.1 s capture, and a replay at speed 1 waited for it. The sequencer now gives the age by its steady clock. After a change
+of sequencer it still compares two wall clocks, so the fault remains if those disagree and the gateway has been idle.

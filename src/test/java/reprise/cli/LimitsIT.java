@@ -25,7 +25,8 @@ class LimitsIT {
       LocalCluster.up("--gateways", "1", "--planners", "1", "--agents", "1");
 
   @Test
-  void aResultOfTwoGigabytesPassesThroughHeapsOf256MegabytesAndWhatCannotFitIsRefused() throws IOException, SQLException {
+  void aResultOfTwoGigabytesPassesThroughHeapsOf256MegabytesAndWhatCannotFitIsRefused()
+      throws IOException, SQLException {
     cluster.run("down").expect(0);
     Path settings = cluster.folder().resolve("cluster.toml");
     Files.writeString(
@@ -56,7 +57,8 @@ class LimitsIT {
     }
     cluster.psql(GATEWAY, "UPDATE big SET note = note || 'y'").expect(0);
     cluster.run("capture", "stop", "big").expect(0);
-    assertThat(cluster.json("replay", "big", "--speed", "max").get("reads_compared").asInt()).isEqualTo(1);
+    assertThat(cluster.json("replay", "big", "--speed", "max").get("reads_compared").asInt())
+        .isEqualTo(1);
   }
 
   @Test

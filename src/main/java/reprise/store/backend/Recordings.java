@@ -166,9 +166,10 @@ public final class Recordings {
   private Recording begin(Window window) {
     LOG.info("recording into {}", window.folder());
     long now = clock.micros();
-    // Wall clocks may disagree, but the window cannot be older than the last snapshot outside it.
+    // After a change of sequencer the age rests on wall clocks, but the window cannot be older than
+    // the last snapshot outside it.
     long oldest = lastSeenOutside == null ? Long.MAX_VALUE : now - lastSeenOutside;
-    long age = Math.clamp(clock.wallMicros() - window.wallMicros(), 0, oldest);
+    long age = Math.min(window.ageMicros(), oldest);
     var recording =
         new Recording(
             window, tapes.apply(window.folder()), new TieBreaks(incarnation), clock, now - age);

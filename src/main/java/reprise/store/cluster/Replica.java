@@ -54,7 +54,7 @@ final class Replica implements Voter.Listener {
     server.on(SequencerCalls.COMMIT, commit -> serving().commit(commit));
     server.answer(SequencerCalls.HOLD, hold -> serving().hold(hold));
     ask(SequencerCalls.NEXT_VALUES, (it, next) -> it.nextValues(next.sequence(), next.count()));
-    ask(SequencerCalls.SETTLE, (it, lost) -> it.settle(lost.snapshot(), lost.transaction()));
+    server.on(SequencerCalls.SETTLE, lost -> serving().settle(lost));
     ask(SequencerCalls.SEQUENCES, (it, _) -> it.sequences());
     tell(SequencerCalls.ADVANCE_SEQUENCES, Ledger::advanceSequences);
     ask(SequencerCalls.IDENTITY, (it, _) -> it.identity());

@@ -60,6 +60,10 @@ final class Sequencer {
   /** The last timestamp that is on two disks. Zero until this term has committed an entry. */
   private long confirmed;
 
+  /** The timestamp of the last window that this term opened, and when it did. */
+  private long openedWindow;
+
+  private long openedNanos;
   private long lastOrigin;
   private long ticksToCheckpoint;
   private boolean checkpointing;
@@ -115,7 +119,7 @@ final class Sequencer {
     } else if (gateway.isEmpty()) {
       return completedFuture(new Snapshot(snapshot.timestamp(), snapshot.schemaTimestamp(), null));
     } else if (window.equals(enrolled.get(gateway))) {
-      return completedFuture(snapshot);
+      return completedFuture(told(snapshot));
     }
     // If the window is closing, it is too late to join, and the second try falls after it.
     ledger.enroll(gateway);
@@ -125,7 +129,7 @@ final class Sequencer {
             _ -> {
               if (joined) {
                 enrolled.put(gateway, window);
-                return completedFuture(snapshot);
+                return completedFuture(told(snapshot));
               }
               return snapshot(begin);
             });
@@ -142,8 +146,33 @@ final class Sequencer {
                   commit.snapshot(), commit.writes(), commit.transaction(), commit.ticket());
           return commit.incarnation().isEmpty()
               ? new CommitResult(result.committed(), result.timestamp(), null)
-              : result;
+              : told(result);
         });
+  }
+
+  CompletableFuture<CommitResult> settle(SequencerCalls.Settle lost) {
+    return durably(() -> told(ledger.settle(lost.snapshot(), lost.transaction())));
+  }
+
+  private Snapshot told(Snapshot it) {
+    return new Snapshot(it.timestamp(), it.schemaTimestamp(), aged(it.window()));
+  }
+
+  private CommitResult told(CommitResult it) {
+    return it.window() == null
+        ? it
+        : new CommitResult(it.committed(), it.timestamp(), aged(it.window()));
+  }
+
+  /** Only for a window that another sequencer opened is there nothing better than wall clocks. */
+  private @Nullable Window aged(@Nullable Window window) {
+    if (window == null) {
+      return null;
+    }
+    return window.aged(
+        window.timestamp() == openedWindow
+            ? (env.nanoTime() - openedNanos) / 1000
+            : Math.max(0, env.wallMicros() - window.wallMicros()));
   }
 
   long hold(Hold hold) {
@@ -176,6 +205,10 @@ final class Sequencer {
     Records.write(record, batch);
     if (record instanceof LogRecord.Timed timed) {
       batchTimestamp = timed.timestamp();
+    }
+    if (record instanceof LogRecord.WindowOpened opened) {
+      openedWindow = opened.timestamp();
+      openedNanos = env.nanoTime();
     }
     if (record instanceof LogRecord.ImagesComplete
         || (record instanceof LogRecord.Origin it && it.empty())) {

@@ -148,12 +148,12 @@ final class SequencerCalls {
   private static void writeWindow(@Nullable Window window, ByteWriter out) {
     out.bool(window != null);
     if (window != null) {
-      out.value(window, Codecs.WINDOW);
+      out.value(window, Codecs.WINDOW).varint(window.ageMicros());
     }
   }
 
   private static @Nullable Window readWindow(ByteReader in) {
-    return in.bool() ? in.value(Codecs.WINDOW) : null;
+    return in.bool() ? in.value(Codecs.WINDOW).aged(in.varint()) : null;
   }
 
   private static void writeSnapshot(Snapshot snapshot, ByteWriter out) {

@@ -6,5 +6,16 @@ package reprise.store.kv;
  *
  * @param timestamp that of the base. Snapshots in the window are at it or later.
  * @param folder the capture's vault folder
+ * @param wallMicros when it opened, by the clock of the sequencer that opened it
+ * @param ageMicros how long it had been open when a gateway was told of it. A gateway's own wall
+ *     clock may be far from the sequencer's.
  */
-public record Window(long timestamp, String folder, long wallMicros) {}
+public record Window(long timestamp, String folder, long wallMicros, long ageMicros) {
+  public Window(long timestamp, String folder, long wallMicros) {
+    this(timestamp, folder, wallMicros, 0);
+  }
+
+  public Window aged(long micros) {
+    return new Window(timestamp, folder, wallMicros, micros);
+  }
+}

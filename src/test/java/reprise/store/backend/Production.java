@@ -28,7 +28,6 @@ import reprise.sim.Machine;
 import reprise.sim.SimCluster;
 import reprise.sim.Simulation;
 import reprise.store.kv.MemoryStore;
-import reprise.store.kv.Window;
 import reprise.store.sql.Result;
 import reprise.store.sql.Settings;
 import reprise.store.sql.table.Memory;
@@ -193,7 +192,7 @@ final class Production {
             store,
             window -> {
               roster(window.folder()).add(incarnation.name());
-              return new Window(window.timestamp(), window.folder(), startedMicros);
+              return window.aged(env.wallMicros() - startedMicros);
             });
     views.put(node, view);
     var control = new RpcServer(loop);

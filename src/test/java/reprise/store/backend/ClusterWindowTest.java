@@ -1,6 +1,7 @@
 package reprise.store.backend;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.LONG;
 
 import java.time.Duration;
 import java.util.List;
@@ -9,6 +10,7 @@ import reprise.capture.CaptureSource;
 import reprise.capture.Captures;
 import reprise.capture.Gap;
 import reprise.capture.Manifest;
+import reprise.model.Request;
 import reprise.pgwire.WireClient;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
@@ -20,8 +22,8 @@ import reprise.sim.SimCluster;
 import reprise.sim.Simulation;
 import reprise.vault.Vaults;
 
-/** Commits that the replicated store does not answer in time. */
-class UnknownCommitTest {
+/** Captures on the replicated store, mostly of commits that it does not answer in time. */
+class ClusterWindowTest {
   private final Simulation sim = new Simulation(1);
   private final SimCluster nodes = new SimCluster(sim, Shape.DEFAULT);
   private final Cluster cluster = nodes.cluster();
@@ -32,7 +34,7 @@ class UnknownCommitTest {
   private final Machine gateway;
   private final WireClient client;
 
-  UnknownCommitTest() {
+  ClusterWindowTest() {
     nodes.boot(node -> node.side() == Node.Side.PRODUCTION || node.role() == Node.Role.RECORDER);
     stores =
         cluster.nodes(Node.Role.STORE, Node.Side.PRODUCTION).stream().map(nodes::machine).toList();
@@ -94,6 +96,22 @@ class UnknownCommitTest {
         .extracting(Gap::cause)
         .asString()
         .contains("window: 1", "Recorded: 0");
+  }
+
+  @Test
+  void anIdleGatewayWithAWrongClockTimesItsFirstRequestByTheStoresWord() {
+    Node idle = cluster.nodes(Node.Role.GATEWAY, Node.Side.PRODUCTION).getLast();
+    nodes.machine(idle).jumpClock(Duration.ofHours(1));
+    stores.forEach(store -> store.jumpClock(Duration.ofHours(5)));
+    sim.runFor(Duration.ofSeconds(3));
+    sim.await(
+        WireClient.connect(env, idle.data(), cluster.password())
+            .thenCompose(late -> late.query("select v from t")));
+    assertThat(finish().requests)
+        .filteredOn(request -> request.kind() == Request.Kind.READ)
+        .singleElement()
+        .extracting(Request::startMicros, LONG)
+        .isBetween(3_000_000L, 4_000_000L);
   }
 
   private List<String> run(String sql) {
