@@ -19,6 +19,7 @@ public final class Leader {
   private static final Duration LEASE = Duration.ofMillis(700);
 
   private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(1);
+  private static final boolean EAGER = Boolean.getBoolean("reprise.eager");
   private static final Duration BATCH_PAUSE = Duration.ofMillis(2);
   private static final int TICKS_PER_HEARTBEAT = 2;
   private static final int SILENT_TICKS_TO_RESIGN = 30;
@@ -58,7 +59,7 @@ public final class Leader {
     }
 
     private long limit() {
-      return equals(quicker) ? log.lastIndex() : batchEnd;
+      return EAGER || equals(quicker) ? log.lastIndex() : batchEnd;
     }
 
     void beat() {
@@ -111,7 +112,7 @@ public final class Leader {
   public long append(boolean origin, byte[] payload) {
     log.append(new Entry(log.lastIndex() + 1, term, log.lastTerm(), origin, payload));
     Futures.detach(env, log.sync().thenRun(this::advance));
-    quicker.feed.pump();
+    followers.forEach(follower -> follower.feed.pump());
     if (log.lastIndex() == batchEnd + 1) {
       env.schedule(BATCH_PAUSE, this::endBatch);
     }
