@@ -134,6 +134,7 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
     } else {
       undelivered.add(bytes);
       loop.guard(this::deliver);
+      loop.afterInput();
     }
   }
 

@@ -18,6 +18,8 @@ final class HeldLane {
   /** The most unfinished steps. The oldest is always among them, so the bound cannot deadlock. */
   private static final int WINDOW = 64;
 
+  private static final int REFILL = Integer.getInteger("reprise.refill", 1);
+
   private final Scheduler scheduler;
   private final LaneResults results;
   private final Mark start;
@@ -69,7 +71,11 @@ final class HeldLane {
     held.outcome = outcome;
     unfinished--;
     idleSince = now;
-    admit();
+    if (unfinished <= WINDOW - REFILL) {
+      admit();
+    } else {
+      report();
+    }
   }
 
   /** True if it has run every step that it has, and its agent owes it more. */
@@ -115,6 +121,10 @@ final class HeldLane {
         scheduler.admit(held);
       }
     }
+    report();
+  }
+
+  private void report() {
     while (!unreported.isEmpty() && unreported.element().finished) {
       results.add(unreported.remove());
     }
