@@ -27,8 +27,6 @@ import reprise.runtime.Network;
 final class Loop implements Env {
   private static final long LONGEST_SLEEP_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private static final boolean EARLY = Boolean.getBoolean("reprise.early");
-
   /** Input is handed to receivers in this array. */
   final byte[] input = new byte[256 << 10];
 
@@ -79,12 +77,6 @@ final class Loop implements Env {
       } else {
         polling.idle(now);
       }
-    }
-  }
-
-  void afterInput() {
-    if (EARLY) {
-      finishTurn();
     }
   }
 

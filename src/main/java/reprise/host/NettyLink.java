@@ -134,7 +134,6 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
     } else {
       undelivered.add(bytes);
       loop.guard(this::deliver);
-      loop.afterInput();
     }
   }
 

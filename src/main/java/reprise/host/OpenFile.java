@@ -22,8 +22,6 @@ final class OpenFile implements Disk.File {
   /** Each thread keeps a native buffer as large as its largest transfer. */
   private static final int TRANSFER_BYTES = 1 << 20;
 
-  private static final long DISK_POLL = Long.getLong("reprise.diskPoll", 0) * 1000;
-
   private interface Change {
     void apply() throws IOException;
   }
@@ -165,18 +163,9 @@ final class OpenFile implements Disk.File {
           () -> {
             do {
               changes.remove().run();
-            } while (hasMore());
+            } while (queued.decrementAndGet() > 0);
           });
     }
-  }
-
-  @SuppressWarnings("ThreadPriorityCheck")
-  private boolean hasMore() {
-    long end = System.nanoTime() + DISK_POLL;
-    while (queued.get() == 1 && System.nanoTime() - end < 0) {
-      Thread.yield();
-    }
-    return queued.decrementAndGet() > 0;
   }
 
   private void requireOpen() {

@@ -13,7 +13,7 @@ final class Polling {
   private static final long CROWDED_NANOS = Duration.ofMillis(1).toNanos();
 
   /** After that, polling rests this many times as long, which bounds the share of time lost. */
-  private static final int REST_FACTOR = Integer.getInteger("reprise.rest", 50);
+  private static final int REST_FACTOR = 50;
 
   private static final long LONGEST_REST_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -23,7 +23,7 @@ final class Polling {
   private boolean on;
 
   Polling(Duration window) {
-    windowNanos = window.toNanos() * Integer.getInteger("reprise.window", 1);
+    windowNanos = window.toNanos();
   }
 
   boolean isOn() {

@@ -75,7 +75,7 @@ public record Sizing(List<Node> neighbours, int cores, long memoryMib) {
         switch (role) {
           case GATEWAY, STORE -> serving(heapMib);
           case RECORDER, PLANNER -> throughput(role);
-          case AGENT -> count(role) < MANY_AGENTS ? serving(heapMib) : frugal();
+          case AGENT -> count(role) < MANY_AGENTS ? throughput(role) : frugal();
         });
     return flags;
   }
@@ -83,7 +83,7 @@ public record Sizing(List<Node> neighbours, int cores, long memoryMib) {
   /** Polling pays only on a replay's critical path, and only with cores to spare. */
   public int pollMicros(NodeSettings entry) {
     Node.Role role = entry.node().role();
-    boolean pays = role != Node.Role.RECORDER && role != Node.Role.PLANNER && hasSpareCores();
+    boolean pays = (role == Node.Role.GATEWAY || role == Node.Role.STORE) && hasSpareCores();
     return entry.pollMicros().orElse(pays ? POLL_MICROS : 0);
   }
 

@@ -13,7 +13,6 @@ import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.plan.Plans;
 import reprise.plan.StatementCache;
-import reprise.replay.gate.AgentGate;
 import reprise.replay.protocol.PageQueue;
 import reprise.replay.protocol.Poll;
 import reprise.runtime.Cluster;
@@ -54,7 +53,6 @@ public final class Agent {
   /** Adds its handler to {@code control}. */
   public static CompletableFuture<Done> start(Env env, Cluster cluster, RpcServer control) {
     var agent = new Agent(env, cluster);
-    AgentGate.start(env, cluster, control);
     control.answer(Poll.METHOD, agent::poll);
     env.metrics()
         .counter(

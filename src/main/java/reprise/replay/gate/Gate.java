@@ -52,8 +52,6 @@ public final class Gate {
         .answer(GateControl.WISH, gate::wish)
         .answer(Exchange.METHOD, exchange -> gate.attempt(exchange.attempt()).exchange(exchange))
         .answer(Peers.NOTICES, notices -> gate.attempt(notices.attempt()).peers.hear(notices))
-        .answer(AgentGate.PERMITS, permits -> gate.attempt(permits.attempt()).peers.permit(permits))
-        .answer(Peers.WANT, wants -> gate.attempt(wants.attempt()).peers.wanted(wants))
         .answer(Peers.ASK, question -> gate.attempt(question.attempt()).peers.answer(question));
     env.metrics()
         .counter(

@@ -18,8 +18,6 @@ final class HeldLane {
   /** The most unfinished steps. The oldest is always among them, so the bound cannot deadlock. */
   private static final int WINDOW = 64;
 
-  private static final int REFILL = Integer.getInteger("reprise.refill", 1);
-
   private final Scheduler scheduler;
   private final LaneResults results;
   private final Mark start;
@@ -71,11 +69,7 @@ final class HeldLane {
     held.outcome = outcome;
     unfinished--;
     idleSince = now;
-    if (unfinished <= WINDOW - REFILL) {
-      admit();
-    } else {
-      report();
-    }
+    admit();
   }
 
   /** True if it has run every step that it has, and its agent owes it more. */
@@ -121,10 +115,6 @@ final class HeldLane {
         scheduler.admit(held);
       }
     }
-    report();
-  }
-
-  private void report() {
     while (!unreported.isEmpty() && unreported.element().finished) {
       results.add(unreported.remove());
     }

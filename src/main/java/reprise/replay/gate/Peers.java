@@ -1,6 +1,5 @@
 package reprise.replay.gate;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -9,7 +8,6 @@ import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
 import reprise.model.Codec;
 import reprise.model.Done;
-import reprise.plan.Step;
 import reprise.replay.protocol.GateControl;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
@@ -36,8 +34,6 @@ final class Peers {
                   out.string(notices.attempt).int64(notices.wallMicros).bytes(notices.pairs),
               in -> new Notices(in.string(), in.int64(), in.bytes())));
 
-  static final Method<Notices, Done> WANT = Method.of("trial.want", NOTICES.request());
-
   private static final Codec<long[]> LONGS =
       new Codec<>(
           (values, out) -> {
@@ -62,15 +58,6 @@ final class Peers {
   /** Wall clocks only time a notice's way. One that seems to have taken longer met a bad clock. */
   private static final long LONGEST_BELIEVED_MICROS = 10_000_000;
 
-  final SessionProgress permits;
-
-  private final int self;
-  private final List<RpcClient> agents;
-  private final List<Outbox> steps;
-  private final List<Outbox> wants;
-  private final List<Outbox> answers;
-  private final int[] gatewayOfLane = new int[Step.LANES];
-  private final LongOpenHashSet asked = new LongOpenHashSet();
   private final Env env;
   private final String attempt;
   private final SessionProgress progress;
@@ -124,86 +111,9 @@ final class Peers {
             .map(Peer::new)
             .toList();
     peers.forEach(Peer::askSoon);
-    permits = new SessionProgress(join.marks());
-    List<Node> gateways = cluster.nodes(Node.Role.GATEWAY, Node.Side.TEST);
-    self = (int) gateways.stream().takeWhile(node -> join.peers().contains(node.name())).count();
-    agents =
-        cluster.nodes(Node.Role.AGENT).stream().map(it -> new RpcClient(env, it.control())).toList();
-    steps = agents.stream().map(it -> new Outbox(env, it, AgentGate.STEPS, attempt)).toList();
-    wants = peers.stream().map(it -> new Outbox(env, it.client, WANT, attempt)).toList();
-    answers = peers.stream().map(it -> new Outbox(env, it.client, NOTICES, attempt)).toList();
-    // As the coordinator deals them: the plan's lanes in turn.
-    for (int lane = 0, dealt = 0; lane < Step.LANES; lane++) {
-      if (!join.marks().get(lane).equals(reprise.run.Mark.END)) {
-        gatewayOfLane[lane] = dealt++ % gateways.size();
-      }
-    }
-  }
-
-  private int peerIndex(int gateway) {
-    return gateway > self ? gateway - 1 : gateway;
-  }
-
-  /** Tells of a step well before its turn, so that this is not on the critical path. */
-  void admitted(Step step) {
-    long[] pairs = step.predecessors();
-    if (Trial.CHOSEN == Trial.AGENT) {
-      ByteWriter out = steps.get(Math.floorMod(step.session(), steps.size())).out();
-      out.signed(step.session()).varint(self).varint(step.position()).varint(pairs.length);
-      for (long value : pairs) {
-        out.signed(value);
-      }
-    }
-    for (int i = 0; Trial.CHOSEN == Trial.ASKED && i < pairs.length; i += 2) {
-      int owner = gatewayOfLane[Step.laneOf(pairs[i])];
-      if (owner != self
-          && progress.of(pairs[i]) < pairs[i + 1]
-          && asked.add(reprise.model.Hashes.of(pairs[i], pairs[i + 1]))) {
-        wants.get(peerIndex(owner)).out().varint(self).signed(pairs[i]).varint(pairs[i + 1]);
-      }
-    }
-    if (asked.size() > 20_000) {
-      asked.clear();
-    }
-  }
-
-  Done wanted(Notices wanted) {
-    for (var in = new ByteReader(wanted.pairs); in.hasMore(); ) {
-      Outbox asker = answers.get(peerIndex(in.smallVarint()));
-      long session = in.signed();
-      long position = in.varint();
-      var waiter =
-          new SessionProgress.Waiter() {
-            @Override
-            public long awaitedPosition() {
-              return position;
-            }
-
-            @Override
-            public void wake(long lagNanos) {
-              asker.out().signed(session).varint(progress.of(session));
-            }
-          };
-      if (progress.of(session) >= position) {
-        waiter.wake(0);
-      } else {
-        progress.await(session, waiter);
-      }
-    }
-    return Done.DONE;
-  }
-
-  Done permit(Notices permitted) {
-    for (var in = new ByteReader(permitted.pairs); in.hasMore(); ) {
-      permits.advance(in.signed(), in.varint(), 0);
-    }
-    return Done.DONE;
   }
 
   void announce(long session, long position) {
-    if (Trial.CHOSEN == Trial.ASKED) {
-      return;
-    }
     if (unsent.size() == 0) {
       firstUnsentMicros = env.wallMicros();
       env.execute(this::flush);
@@ -237,18 +147,8 @@ final class Peers {
   }
 
   private void flush() {
-    if (Trial.CHOSEN == Trial.RELAYED) {
-      unsent.int8(self);
-    }
     var notices = new Notices(attempt, firstUnsentMicros, unsent.toArray());
     unsent.truncate(0);
-    if (Trial.CHOSEN == Trial.RELAYED) {
-      agents.get(self % agents.size()).tell(AgentGate.RELAY, notices);
-      return;
-    } else if (Trial.CHOSEN == Trial.AGENT) {
-      agents.forEach(agent -> agent.tell(NOTICES, notices));
-      return;
-    }
     for (Peer peer : peers) {
       if (!closed && peer.misses == 0 && peer.client.writable()) {
         peer.client.tell(NOTICES, notices);

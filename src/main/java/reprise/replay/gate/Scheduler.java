@@ -57,7 +57,7 @@ final class Scheduler {
 
     @Override
     public long awaitedPosition() {
-      return Trial.CHOSEN == Trial.AGENT ? steps.element().step.position() : predecessors()[unmet + 1];
+      return predecessors()[unmet + 1];
     }
 
     @Override
@@ -89,7 +89,6 @@ final class Scheduler {
       session = new HeldSession(held.step.session());
       sessions.put(session.id, session);
     }
-    peers.admitted(held.step);
     session.steps.add(held);
     if (session.steps.size() == 1) {
       beginTurn(session, env.nanoTime());
@@ -173,13 +172,6 @@ final class Scheduler {
       return;
     }
     long[] predecessors = held.step.predecessors();
-    if (Trial.CHOSEN == Trial.AGENT) {
-      if (peers.permits.of(session.id) < held.step.position()) {
-        peers.permits.await(session.id, session);
-        return;
-      }
-      session.unmet = predecessors.length;
-    }
     for (; !unordered && session.unmet < predecessors.length; session.unmet += 2) {
       if (progress.of(predecessors[session.unmet]) < predecessors[session.unmet + 1]) {
         progress.await(predecessors[session.unmet], session);

@@ -9,18 +9,12 @@ import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.RpcClient;
 
-/**
- * One term of leading: it appends, replicates, finds what is committed and keeps the lease. A commit
- * needs one follower, so only the quicker is sent each entry at once. The other gets them in
- * batches, and takes the first's place whenever it is ahead all the same.
- */
+/** One term of leading: it appends, replicates, finds what is committed and keeps the lease. */
 public final class Leader {
   /** Shorter than {@link Voter#PROMISE}, with slack for clocks that run at different rates. */
   private static final Duration LEASE = Duration.ofMillis(700);
 
   private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(1);
-  private static final boolean EAGER = Boolean.getBoolean("reprise.eager");
-  private static final Duration BATCH_PAUSE = Duration.ofMillis(2);
   private static final int TICKS_PER_HEARTBEAT = 2;
   private static final int SILENT_TICKS_TO_RESIGN = 30;
   private static final long MAX_UNSYNCED_BYTES = 384 << 20;
@@ -37,11 +31,6 @@ public final class Leader {
   /** Entries of earlier terms are committed only along with one of this term. */
   private final long inherited;
 
-  private Follower quicker;
-
-  /** How far the other follower may be sent the log. */
-  private long batchEnd;
-
   private long commitIndex;
   private long leaseEnd;
   private int ticks;
@@ -55,11 +44,7 @@ public final class Leader {
 
     Follower(RpcClient control, Address address) {
       this.control = control;
-      this.feed = new Feed(env, Leader.this, log, address, this::limit);
-    }
-
-    private long limit() {
-      return EAGER || equals(quicker) ? log.lastIndex() : batchEnd;
+      this.feed = new Feed(env, Leader.this, log, address, log::lastIndex);
     }
 
     void beat() {
@@ -95,8 +80,6 @@ public final class Leader {
     this.inherited = log.lastIndex();
     this.leaseEnd = env.nanoTime();
     peers.forEach(peer -> followers.add(new Follower(peer.control(), peer.address())));
-    quicker = followers.getFirst();
-    batchEnd = inherited;
     followers.forEach(Follower::beat);
   }
 
@@ -113,15 +96,7 @@ public final class Leader {
     log.append(new Entry(log.lastIndex() + 1, term, log.lastTerm(), origin, payload));
     Futures.detach(env, log.sync().thenRun(this::advance));
     followers.forEach(follower -> follower.feed.pump());
-    if (log.lastIndex() == batchEnd + 1) {
-      env.schedule(BATCH_PAUSE, this::endBatch);
-    }
     return log.lastIndex();
-  }
-
-  private void endBatch() {
-    batchEnd = log.lastIndex();
-    followers.forEach(follower -> follower.feed.pump());
   }
 
   /** Drops the log before an origin, here and on the followers. */
@@ -168,9 +143,6 @@ public final class Leader {
   private void advance() {
     long one = followers.getFirst().feed.matched();
     long other = followers.getLast().feed.matched();
-    if (one != other) {
-      quicker = one > other ? followers.getFirst() : followers.getLast();
-    }
     long onTwoDisks = Math.clamp(log.syncedIndex(), Math.min(one, other), Math.max(one, other));
     if (!stopped && onTwoDisks > Math.max(commitIndex, inherited)) {
       commitIndex = onTwoDisks;
