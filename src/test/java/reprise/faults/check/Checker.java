@@ -130,8 +130,9 @@ public final class Checker {
       found.require(
           causes.equals(earlier),
           FIRST_CAUSES_ARE_STABLE,
-          "%s had the first causes %s, and then %s",
+          "%s (after these writes grew: %s) had the first causes %s, and then %s",
           run.bug(),
+          executions.grownWrites(),
           earlier,
           causes);
     }

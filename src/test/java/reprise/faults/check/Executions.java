@@ -59,6 +59,20 @@ final class Executions {
     return answers.getOrDefault(request, List.of());
   }
 
+  /**
+   * Writes that affected more rows than in production, and so some that the plan does not order.
+   */
+  List<Long> grownWrites() {
+    return capture.requests.stream()
+        .filter(it -> it.kind().equals("write"))
+        .filter(
+            it ->
+                answers(it.id()).stream().anyMatch(got -> got.rowCount() > it.answer().rowCount()))
+        .map(Captured::id)
+        .limit(5)
+        .toList();
+  }
+
   void check(Violations found) {
     var startedAt = new HashMap<Execution, Long>();
     var joins = new HashMap<Long, Long>();

@@ -194,6 +194,8 @@ final class Mayhem {
     for (DiskGroup group : groups) {
       if (group.members.contains(victim)) {
         if (!group.maySpoil(victim)) {
+          world.tell("withheld: another disk of its group is still wrong");
+          world.count("disk faults withheld");
           return;
         }
         group.spoil(victim, fault == Fault.FLIPPED_BYTE);

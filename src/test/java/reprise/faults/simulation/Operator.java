@@ -55,6 +55,11 @@ final class Operator {
 
   /** Types the command until it succeeds. Copies of it that were given up may still be running. */
   <T> T insist(String name, Function<Env, CompletableFuture<T>> command) {
+    return insist(name, 0, command);
+  }
+
+  /** For a command that is meant to take up to {@code dueMicros}. */
+  <T> T insist(String name, long dueMicros, Function<Env, CompletableFuture<T>> command) {
     long began = world.now();
     while (true) {
       Typed<T> latest = type(name, command);
@@ -66,7 +71,7 @@ final class Operator {
           () ->
               latest.hasEnded()
                   || (latest.process.isPaused() && world.now() > impatientAt)
-                  || world.now() - HANG_MICROS > Math.max(began, mayhem.calmSince()),
+                  || world.now() - HANG_MICROS - dueMicros > Math.max(began, mayhem.calmSince()),
           Duration.ofHours(1));
       if (latest.result.isCompletedExceptionally()) {
         acceptFailure(name, latest);

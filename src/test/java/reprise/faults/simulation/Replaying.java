@@ -12,6 +12,7 @@ import java.util.function.Supplier;
 import reprise.capture.Captures;
 import reprise.capture.Manifest;
 import reprise.faults.Witness;
+import reprise.faults.check.Fact;
 import reprise.model.Failure;
 import reprise.node.Roles;
 import reprise.plan.Plan;
@@ -65,7 +66,10 @@ final class Replaying {
     if (scope != Scope.NOTHING) {
       drawFaults();
     }
-    RunResult result = operator.insist("replay", this::command);
+    Fact.Window window = world.history.all(Fact.Window.class).getLast();
+    long pacedMicros =
+        speed == 0 ? 0 : (long) ((window.stopReturned() - window.startCalled()) / speed);
+    RunResult result = operator.insist("replay", pacedMicros, this::command);
     long ended = world.now();
     operator.killAll();
     world.tell(result);

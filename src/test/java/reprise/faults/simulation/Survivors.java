@@ -1,15 +1,18 @@
 package reprise.faults.simulation;
 
 import java.time.Duration;
-import reprise.capture.Captures;
+import java.util.List;
 import reprise.capture.Manifest;
+import reprise.capture.block.Block;
 import reprise.faults.Witness;
 import reprise.faults.check.Promise;
+import reprise.model.Request;
 import reprise.runtime.Env;
 import reprise.runtime.Node;
 import reprise.sim.Machine;
 import reprise.sim.SimCluster;
 import reprise.sim.Simulation;
+import reprise.vault.Vault;
 import reprise.vault.Vaults;
 
 /**
@@ -52,11 +55,16 @@ record Survivors(World world, DiskGroup recorders) {
       sim.await(new Witness(env, world.cluster, world.observer).capture(confirmed.name(), false));
       return;
     }
-    Manifest left =
-        sim.await(new Captures(env, Vaults.connect(env, world.cluster)).get(confirmed.name()));
-    if (left.requests() < confirmed.requests()) {
+    Vault vault = Vaults.connect(env, world.cluster);
+    long left = 0;
+    for (String key : sim.await(vault.keys(confirmed.folder(), "block/"))) {
+      List<Request> block =
+          Block.decode(sim.await(vault.get(confirmed.folder(), key)).orElseThrow());
+      left += block.stream().filter(it -> it.kind() != Request.Kind.AUXILIARY).count();
+    }
+    if (left < confirmed.requests()) {
       throw new IllegalStateException(
-          left.requests() + " requests are left of the " + confirmed.requests() + " shown");
+          left + " requests are left of the " + confirmed.requests() + " shown");
     }
   }
 }
