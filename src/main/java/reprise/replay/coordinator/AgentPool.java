@@ -212,12 +212,12 @@ final class AgentPool {
     }
   }
 
+  /** When a gateway is lost all agents rest, and the lanes must still be spread over them. */
   private @Nullable Member leastBusy() {
-    long now = env.nanoTime();
     return members.stream()
         .filter(member -> member.answering)
         .min(
-            Comparator.<Member>comparingLong(member -> Math.max(0, member.restsUntil - now))
+            Comparator.comparing(Member::isResting)
                 .thenComparingInt(member -> member.epochs.size()))
         .orElse(null);
   }
