@@ -204,7 +204,8 @@ public final class Witness {
         request.kind().name().toLowerCase(Locale.ROOT),
         request.opens(),
         request.closes(),
-        request.check() == Request.Check.INTERRUPTED,
+        request.check() == Request.Check.INTERRUPTED
+            || request.check() == Request.Check.UNDECIDABLE,
         sql,
         answer(request.outcome()),
         listsRows ? rows(ByteBuffer.wrap(request.outcome().sample())) : List.of());

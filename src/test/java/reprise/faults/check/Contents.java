@@ -25,6 +25,12 @@ final class Contents {
   /** The request that took each transaction's snapshot. */
   final Map<Work, Long> openers = new LinkedHashMap<>();
 
+  /**
+   * On PostgreSQL, auxiliary steps may come before the opener, to take the snapshot or to try a
+   * statement that raced. This is the first of them, or else the opener.
+   */
+  final Map<Work, Long> firstSteps = new HashMap<>();
+
   /** The request that made each transaction's writes take effect. */
   final Map<Work, Long> commits = new LinkedHashMap<>();
 
@@ -63,19 +69,29 @@ final class Contents {
     long counted = requests.stream().filter(it -> !it.kind().equals("auxiliary")).count();
     require(counted == claimedRequests, "it counts %s requests of %s", claimedRequests, counted);
     var open = new HashMap<Long, List<Captured>>();
+    var leadIns = new HashMap<Long, Long>();
     for (Captured request : requests) {
+      if (request.kind().equals("auxiliary") && !request.opens() && !request.closes()) {
+        if (request.sql().isEmpty() || !Lists.tags(request.sql()).isEmpty()) {
+          leadIns.putIfAbsent(request.session(), request.id());
+        }
+        continue;
+      }
       List<Captured> steps = open.computeIfAbsent(request.session(), _ -> new ArrayList<>());
       require(request.opens() == steps.isEmpty(), "a transaction is cut at %s", request);
       steps.add(request);
       if (request.closes()) {
-        match(open.remove(request.session()));
+        long opener = steps.getFirst().id();
+        match(steps, Math.min(opener, leadIns.getOrDefault(request.session(), opener)));
+        open.remove(request.session());
+        leadIns.remove(request.session());
       }
     }
     require(open.isEmpty(), "these transactions have no end: %s", open);
     clients.transactions.forEach(this::checkPresent);
   }
 
-  private void match(List<Captured> steps) {
+  private void match(List<Captured> steps, long firstStep) {
     List<Captured> tagged = steps.stream().filter(it -> !Lists.tags(it.sql()).isEmpty()).toList();
     if (tagged.isEmpty()) {
       return;
@@ -110,6 +126,7 @@ final class Contents {
           work);
     } else {
       openers.put(work, steps.getFirst().id());
+      firstSteps.put(work, firstStep);
       statementCounts.put(work, tagged.size());
       matchStatements(work, tagged, committed);
       matchEnd(work, steps);

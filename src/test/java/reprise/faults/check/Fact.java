@@ -83,6 +83,7 @@ public sealed interface Fact {
    * A request of a complete capture.
    *
    * @param kind read, write, commit, rollback or auxiliary
+   * @param interrupted or undecidable: another answer in a replay is no mismatch
    * @param sql as in {@link Statement}. For a commit that carries changed rows, their tags.
    * @param rows the first rows that it returned
    */

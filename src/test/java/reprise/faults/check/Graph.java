@@ -36,7 +36,7 @@ final class Graph {
               add(observed, capture.commits.get(sight.saw()), opener);
             }
             if (capture.commits.containsKey(sight.missed())) {
-              add(observed, opener, capture.commits.get(sight.missed()));
+              add(observed, capture.firstSteps.get(work), capture.commits.get(sight.missed()));
             }
           }
         });

@@ -6,6 +6,7 @@ import static reprise.host.TestHosts.on;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -15,7 +16,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import reprise.capture.Captures;
 import reprise.capture.Manifest;
 import reprise.faults.ListClient;
@@ -120,7 +120,11 @@ final class Driver implements AutoCloseable {
   /** Captures while {@code meanwhile} runs, and returns what {@code capture stop} printed. */
   JsonNode capture(String name, Runnable meanwhile) {
     long startCalled = observer.now();
-    commands.persist("capture", "start", name).expect(0);
+    Ran start = commands.persist("capture", "start", name);
+    // A start that was cut short may have succeeded, and then the next finds the name taken.
+    if (start.exitCode() != 0) {
+      assertThat(manifest(name).state()).as("%s", start).isEqualTo(Manifest.State.RECORDING);
+    }
     long startReturned = observer.now();
     try {
       meanwhile.run();
@@ -170,7 +174,12 @@ final class Driver implements AutoCloseable {
 
     Replay(String capture, List<String> flags) {
       this.capture = capture;
-      command = Stream.concat(Stream.of("replay", capture), flags.stream()).toList();
+      command = new ArrayList<>(List.of("replay", capture));
+      command.addAll(flags);
+      if (deployment.cluster().usesPostgres()) {
+        // An autocommit read that raced with a commit may be undecidable, faults or not.
+        command.add("--allow-undecidable=0.1");
+      }
       commands.start(command);
     }
 

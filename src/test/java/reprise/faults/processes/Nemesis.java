@@ -16,15 +16,19 @@ import reprise.harness.LocalCluster;
 import reprise.harness.Running;
 
 /**
- * Random, overlapping faults until it is closed. The seed fixes each thread's draws, and the
- * machine their interleaving. Its one restraint is the product's stated limit: of the recorders,
- * and of a side's voters, only one at a time is without its data.
+ * Random, overlapping faults until it is closed or its time is up, after which work must finish.
+ * The seed fixes each thread's draws, and the machine their interleaving. Its one restraint is the
+ * product's stated limit: of the recorders, and of a side's voters, only one at a time is without
+ * its data.
  */
 final class Nemesis implements AutoCloseable {
   /** A victim that stands for the driver's current command. */
   static final String COMMAND = "command";
 
   private static final int THREADS = 3;
+
+  /** A command that is killed faster than a JVM starts shows nothing. */
+  private static final Duration COMMAND_RESPITE = Duration.ofSeconds(8);
 
   enum Fault {
     KILL,
@@ -40,7 +44,9 @@ final class Nemesis implements AutoCloseable {
   private final List<CompletableFuture<?>> threads = new ArrayList<>();
 
   /** A group is the start of its nodes' names, or {@link #COMMAND}. */
-  Nemesis(Rig rig, SplittableRandom random, Map<String, List<Fault>> faultsOfGroup) {
+  Nemesis(Rig rig, SplittableRandom random, Duration time, Map<String, List<Fault>> faultsOfGroup) {
+    CompletableFuture.delayedExecutor(time.toMillis(), TimeUnit.MILLISECONDS)
+        .execute(closing::countDown);
     this.rig = rig;
     this.faultsOfGroup = new TreeMap<>(faultsOfGroup);
     for (int i = 0; i < THREADS; i++) {
@@ -91,11 +97,15 @@ final class Nemesis implements AutoCloseable {
     LocalCluster cluster = rig.cluster;
     if (victim.equals(COMMAND)) {
       Running command = rig.driver.commands.latest();
+      if (command == null) {
+        return;
+      }
       if (fault == Fault.PAUSE) {
         command.pauseFor(length);
       } else {
         command.close();
       }
+      waitFor(COMMAND_RESPITE);
       return;
     }
     switch (fault) {

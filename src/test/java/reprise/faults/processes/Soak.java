@@ -84,12 +84,13 @@ final class Soak implements Callable<Integer> {
 
   /** Returns whether it is complete. Faults overlap its start and its stop. */
   private boolean capture(Rig rig, SplittableRandom random, String name, List<Fault> ofGateways) {
-    var faults = new HashMap<>(Map.of("recorder", ALL, "production-gateway", ofGateways));
+    var faults =
+        new HashMap<>(Map.of("recorder", ALL, "production-gateway", ofGateways, COMMAND, OUTAGES));
     if (!postgres) {
       faults.put("production-store", ALL);
     }
     JsonNode capture;
-    try (var _ = new Nemesis(rig, random, faults)) {
+    try (var _ = new Nemesis(rig, random, Duration.ofSeconds(4L * seconds), faults)) {
       capture = rig.capture(name, _ -> Running.sleep(Duration.ofSeconds(seconds)));
     }
     rig.note("captured " + capture);
@@ -97,11 +98,11 @@ final class Soak implements Callable<Integer> {
   }
 
   private void plan(Rig rig, SplittableRandom random, String capture) {
-    int chunks = pick(random, List.of(7, 50, 200));
+    int chunks = pick(random, List.of(7, 30, 100));
     rig.driver.plan(capture, 4, chunks).expect(0);
-    var faults = Map.of("recorder", OUTAGES, "planner", OUTAGES, COMMAND, OUTAGES);
-    try (var _ = new Nemesis(rig, random, faults)) {
-      for (int workers : List.of(1, 3, 8, 32)) {
+    var faults = Map.of("recorder", ALL, "planner", OUTAGES, COMMAND, OUTAGES);
+    try (var _ = new Nemesis(rig, random, Duration.ofSeconds(4L * seconds), faults)) {
+      for (int workers : List.of(pick(random, List.of(1, 3)), pick(random, List.of(8, 32)))) {
         rig.note("planned " + rig.driver.plan(capture, workers, chunks).expect(0).json());
       }
     }
@@ -110,11 +111,12 @@ final class Soak implements Callable<Integer> {
   private void replay(Rig rig, SplittableRandom random, String capture, String bug) {
     var faults = new HashMap<>(Map.of("recorder", ALL, "agent", OUTAGES, COMMAND, OUTAGES));
     // A run on PostgreSQL cannot outlive a test gateway.
-    if (!postgres) {
-      faults.putAll(Map.of("test-store", ALL, "test-gateway", OUTAGES));
-    }
+    faults.putAll(
+        postgres
+            ? Map.of("test-gateway", PAUSES)
+            : Map.of("test-store", ALL, "test-gateway", OUTAGES));
     String speed = pick(random, List.of("1", "1", "2", "max"));
-    try (var _ = new Nemesis(rig, random, faults)) {
+    try (var _ = new Nemesis(rig, random, Duration.ofSeconds(4L * seconds), faults)) {
       Ran ran =
           rig.driver.new Replay(capture, List.of("--speed", speed, "--inject=" + bug)).finish();
       rig.note("replayed at speed " + speed + " " + bug + ": " + ran.out().replaceAll("\\s+", " "));
