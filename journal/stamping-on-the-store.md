@@ -94,3 +94,10 @@ A gateway timed its requests from the window's wall-clock start, bounded by its 
 cluster simulation (1 in 5,700 seeds) found one with no such snapshot and a wrong clock: it stamped a request at 2,777 s of
 a 0.1 s capture, and a replay at speed 1 waited for it. The sequencer now gives the age by its steady clock. After a change
 of sequencer it still compares two wall clocks, so the fault remains if those disagree and the gateway has been idle.
+
+## A write that finds more rows
+
+About 1 in 3,000 seeds showed the loser's race again: a planted wrong read made `INSERT ... ON CONFLICT DO NOTHING` write a
+row that is in no stamp. Such a transaction's commit is now a trial too. Its other writes vanish with it, which adds
+knock-ons but no first cause. A statement that writes other rows and no more of them still races: closing that would take
+each commit's stamp in the plan's pages.

@@ -76,6 +76,9 @@ public final class StoreReplay implements ReplayBackend {
     private @Nullable OpenTransaction transaction;
     private @Nullable ByteWriter rowChanges;
 
+    /** Whether a statement of the transaction has written more rows than it did in production. */
+    private boolean wroteMore;
+
     Replayed(Attempt attempt) {
       this.attempt = attempt;
     }
@@ -141,6 +144,9 @@ public final class StoreReplay implements ReplayBackend {
           (result, error) -> {
             long micros = clock.micros() - began;
             if (error == null) {
+              wroteMore |=
+                  work.kind() == Request.Kind.WRITE
+                      && result.rowCount() > work.expected().rowCount();
               return ended(work, digest.outcome(result, micros));
             }
             SqlError failure = Outcomes.asResult(error);
@@ -173,14 +179,15 @@ public final class StoreReplay implements ReplayBackend {
     private CompletableFuture<Outcome> commit(
         OpenTransaction open, WriteSet writes, long position, Step.Work work) {
       long began = clock.micros();
-      // The plan orders a commit that lost as a read, so it must not write even if it wins now.
-      boolean trial = !work.expected().sqlState().isEmpty();
+      // The plan orders only the writes that production committed. Any others would race.
+      boolean trial = wroteMore || !work.expected().sqlState().isEmpty();
       return open.commit(writes, new Ticket(attempt.number, position, trial))
           .thenApply(result -> ended(work, Outcomes.of(result, clock.micros() - began)));
     }
 
     private OpenTransaction begin(@Nullable Ticket snapshotTicket) {
       endTransaction();
+      wroteMore = false;
       transaction = new OpenTransaction(storage, engine, () -> storage.snapshot(snapshotTicket));
       return transaction;
     }

@@ -357,6 +357,21 @@ class StampsTest {
     }
   }
 
+  @Test
+  void rowsThatOnlyARegressionWritesNeverReachOtherSessions() {
+    a.run("update t set v = 0 where k = 1 and v = 11");
+    c.run("select count(*) from t where k = 1 and v = 0");
+    a.run("insert into u values (1, 1)");
+    HostileReplays replays = production.finish("it");
+    for (int order = 0; order < 20; order++) {
+      HostileReplays.Verdict verdict =
+          replays.replay(
+              order, "", store -> production.run(store, "update t set v = 11 where k = 1"));
+      assertThat(verdict.mismatches()).singleElement().asString().endsWith("/1, not /0");
+      assertThat(verdict.differentTables()).containsExactly("t");
+    }
+  }
+
   /** Sends the data in messages that end in the middle of rows. */
   private WireClient.Reply copy(Client client, String rows, Frontend end) {
     assertThat(client.attempt("copy u from stdin").types()).isEqualTo("G");
