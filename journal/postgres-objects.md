@@ -29,3 +29,7 @@ too, and no probe shows them. An ID is put down to a subtransaction only if it l
 have one, and no snapshot ever listed it as running. The server's count of its own vacuums and analyses covers the rest, unless
 a row carries one of those IDs. Other databases share the IDs, so a write there is a gap too. Counting sessions could prove
 that no stranger was connected and lift that limit. It is not built.
+
+The first version allowed one ID for every automatic vacuum or analysis. A test's direct UPDATE, overwritten through a gateway,
+then passed as complete: autovacuum had gone over the catalog in the window, and taken no ID. The allowance now counts only
+analyses of tables that have pages, and vacuums of tables that shrank or had rows updated or deleted in the window.

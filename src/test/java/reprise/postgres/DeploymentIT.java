@@ -53,7 +53,7 @@ class DeploymentIT {
               "" + cluster.basePort(),
               "--gateways",
               "1",
-              "--java-options=-Xmx256m",
+              "--java-options=-Xms32m -Xmn64m -Xmx256m",
               "--production",
               production.url() + verify,
               "--test",

@@ -14,6 +14,7 @@ import reprise.postgres.base.Beginning;
 import reprise.postgres.base.Digests;
 import reprise.postgres.base.Moment;
 import reprise.postgres.base.Shell;
+import reprise.postgres.base.Upkeep;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.objects.Schema;
 import reprise.postgres.proxy.Control;
@@ -78,11 +79,11 @@ public final class Production implements CaptureSource {
 
   private Opening open(Database database, String folder) {
     requireFit(database);
-    long chores = Moment.chores(url);
+
     Hints hints = new Schema(Catalog.read(database)).hints();
     var roster = new ArrayList<String>();
     Snapshot snapshot = beginRecording(database, folder, hints, roster);
-    var moment = new Moment(snapshot, Catalog.read(database), chores);
+    var moment = new Moment(snapshot, Catalog.read(database), Upkeep.at(url, snapshot.clock()));
     var beginning = new Beginning(Beginning.VERSION, moment, Shell.of(database), roster);
     loop.put(vault, folder, Captures.baseKey(0), Beginning.CODEC.encode(beginning));
     String exported = database.text("SELECT pg_export_snapshot()");

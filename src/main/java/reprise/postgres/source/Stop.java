@@ -24,6 +24,7 @@ import reprise.postgres.base.Beginning;
 import reprise.postgres.base.Digests;
 import reprise.postgres.base.Moment;
 import reprise.postgres.base.Needs;
+import reprise.postgres.base.Upkeep;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.objects.Schema;
 import reprise.postgres.objects.Survivors;
@@ -118,7 +119,7 @@ final class Stop {
     Snapshot snapshot = Moment.freeze(database);
     frozen = database;
     Map<String, String> answered = gateways.stop(folder);
-    var moment = new Moment(snapshot, Catalog.read(database), Moment.chores(url));
+    var moment = new Moment(snapshot, Catalog.read(database), Upkeep.at(url, snapshot.clock()));
     return new Ending(moment, database.serverIdentity(), Digests.of(database), answered);
   }
 
@@ -179,7 +180,10 @@ final class Stop {
     Ordering.Summary summary = ordering.finish();
     flush.run();
     loop.call(writer::seal);
-    Bypass.find(database, summary.ledger(), ending.moment.chores() - beginning.moment().chores())
+    Bypass.find(
+            database,
+            summary.ledger(),
+            ending.moment.upkeep().xidsSince(beginning.moment().upkeep()))
         .ifPresent(gap);
     var needs = new Needs(summary.connections(), List.copyOf(summary.users()));
     loop.put(vault, folder, Needs.KEY, Needs.CODEC.encode(needs));
