@@ -55,3 +55,5 @@ position rises.
 - **`--resume` said "already finished" with exit 2 when the verdict had been saved and never shown.** Always giving the last verdict
   would be wrong too: a command killed before it created its run would get an older run's "consistent". So a run is marked once its
   report has been written, and `--resume` gives the verdict only of a run that has no such mark.
+- **The same sleeper's late loads overwrote rows in mid-run** (1 of 10,000 seeds). They were counted as foreign writes, so the verdict
+  was inconclusive, but the run was spoiled. The store now takes no load between a run's first attempt and the next reset.

@@ -216,7 +216,12 @@ public final class Ledger {
     log.accept(origin(true));
   }
 
+  /** A restore that wakes from a pause must not write under the run that overtook it. */
   public void load(RowPage rows) {
+    if (run != null) {
+      throw Failure.failed(
+          "run " + run.name + " has begun on the test store since this restore did");
+    }
     decide(new LogRecord.Loaded(timestamp + 1, rows));
   }
 
@@ -296,9 +301,6 @@ public final class Ledger {
         conflicts.addExclusive(load.rows().table(), load.timestamp());
         noteWrite(load.rows().table(), load.timestamp());
         bulkBytes += load.rows().packed().length;
-        if (run != null) {
-          run.foreignCommits++;
-        }
       }
       case LogRecord.TicketLost lost ->
           run().remember(lost.position(), new Answer(Kind.LOST, lost.after()));

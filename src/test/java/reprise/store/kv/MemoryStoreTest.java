@@ -103,6 +103,14 @@ class MemoryStoreTest {
   }
 
   @Test
+  void aLateLoadCannotWriteUnderARun() {
+    store.beginAttempt("run", true, "").join();
+    List<Row> late = List.of(new Row(key(1), text("base")));
+    assertFails(store.load("t", late), Failure.Kind.FAILED, "has begun");
+    assertThat(store.digests(store.snapshot(null).join()).join().tables()).doesNotContainKey("t");
+  }
+
+  @Test
   void theSchemaTimestampFollowsTheCatalogAndIsNeverUsedAgain() {
     long created = commit(put(Storage.CATALOG, 1, "table")).timestamp();
     churn();
