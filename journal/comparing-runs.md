@@ -43,7 +43,7 @@ Two new captures, with ten pairs of each kind, showed that the search had flatte
 | `hot-table`, 400 tables, flat out | 3 false alarms, 10 found | 1, 10 |
 | pgbench, 8 clients, flat out | 7, 8 | 6, 8 |
 
-The last column is the current code. It was chosen after seeing these runs, so they no longer test it fairly. The planted
+The last column was chosen after seeing these runs, so they no longer test it fairly. The planted
 20% showed as 40 to 70% on the first capture, which makes it easier to find than it should be.
 
 pgbench misses the target at this load. Its three real statements moved against each other by about 1.5 times between
@@ -52,3 +52,40 @@ finds to 19%. Several runs a side would be the cure.
 
 Forgiving a drift of 100% could pass an upgrade that slows everything by 80%. So a drift of over half the allowance makes
 `--threshold` exit as inconclusive.
+
+## A slowdown of the size that was asked for
+
+A read takes 20 to 200 µs, so 20% is less than one turn of a busy gateway's loop, and a held answer came back a whole turn
+later. We tried four cures, 3 or 4 runs each, too few to rank them: releasing held answers at every answer of the store,
+spinning for delays under 20 µs or under 150 µs, and letting reads pass after an overrun. Spinning holds up every other
+table too, so we kept the first and the last. Over 15 slowed runs of each capture, `slow:TABLE:20` then showed as a median
+of +17% on pgbench and +24% on `hot-table`.
+
+That exposed the rule: it had found 100% on `hot-table` only because the slowdown was too large. It now found 66%.
+
+## Third version
+
+We chose on 15 clean and 15 slowed runs each of pgbench (8 clients) and `hot-table` (100 tables), flat out, at load
+averages of 50 to 90, pairing runs that were close in time.
+
+- Low percentiles, which should be free of queueing, did worse: the 1st to 10th found a quarter on `hot-table`. The 10th to
+  70th did best, by a little.
+- Between identical runs, a busy statement moves against the others with a standard deviation of 5 to 9%. The signal is
+  18%, so no threshold gives one false alarm and nine finds in ten from one run a side. None of 240 settings came near.
+- A statement with two round trips follows the drift more than one with one. A fifth of the drift now counts as noise.
+- Averaging three runs a side does separate them, so `compare` takes lists. Shrinking the threshold with the number of
+  runs brought the false alarms back, since some noise lasts for several runs. It stays fixed, at 10%.
+
+The rule was then frozen, and counted with the real command on two new captures. Each row is ten independent comparisons,
+with the sides' runs interleaved, at load averages of 80 to 150 on 32 cores and at low priority.
+
+| Capture | Runs a side | When choosing: false alarms, found | Fresh: false alarms, found |
+|---|---|---|---|
+| `hot-table` | 1 | 0%, 66% | 0 of 10, 4 of 10 |
+| `hot-table` | 3 | 15%, 100% | 0 of 10, 10 of 10 |
+| pgbench | 1 | 30%, 68% | 0 of 10, 5 of 10 |
+| pgbench | 3 | 5%, 93% | 1 of 10, 5 of 10 |
+
+The false-alarm target holds in every fresh row. Nine finds in ten holds only for `hot-table` with three runs a side. The
+second version was not run on the fresh captures, and on the chosen ones it differed little with one run a side (pgbench
+37% and 73%), so the fall from 6 false alarms in 10 is not all the rule's doing. There is still no count on a quiet machine.
