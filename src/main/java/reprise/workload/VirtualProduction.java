@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import reprise.gateway.Incarnation;
 import reprise.model.Done;
@@ -95,7 +96,15 @@ final class VirtualProduction {
       arguments.add(argument.toString().getBytes(UTF_8));
     }
     rows.digest = 0;
-    return session.execute(query.statement(), arguments, rows).join().rowCount();
+    try {
+      return session.execute(query.statement(), arguments, rows).join().rowCount();
+    } catch (CompletionException failure) {
+      if (failure.getCause() instanceof SqlError error
+          && error.sqlState.equals(SqlError.OUT_OF_MEMORY)) {
+        throw new OutOfMemoryError("Java heap space");
+      }
+      throw failure;
+    }
   }
 
   /** A client, its session, and when it acts next. */

@@ -231,6 +231,8 @@ final class LiveTransaction {
   private static SqlError storeFailure(Throwable error) {
     if (Failure.unwrap(error) instanceof SqlError outOfMemory) {
       return outOfMemory;
+    } else if (Failure.unwrap(error) instanceof OutOfMemoryError) {
+      return new SqlError(SqlError.OUT_OF_MEMORY, "out of memory");
     }
     return Failure.is(Failure.Kind.BAD_INPUT, error)
         ? new SqlError(SqlError.LIMIT_EXCEEDED, Failure.describe(error))

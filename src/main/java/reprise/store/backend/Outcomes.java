@@ -42,7 +42,7 @@ final class Outcomes {
   static @Nullable SqlError asResult(Throwable error) {
     return switch (Failure.unwrap(error)) {
       case SqlError failure -> failure.sqlState.equals(SqlError.OUT_OF_MEMORY) ? null : failure;
-      case Failure _ -> null;
+      case Failure _, OutOfMemoryError _ -> null;
       case Throwable bug -> {
         // Its message may quote a value.
         LOG.error(

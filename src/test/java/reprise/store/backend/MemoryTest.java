@@ -1,5 +1,6 @@
 package reprise.store.backend;
 
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -36,6 +37,13 @@ class MemoryTest {
     HostileReplays replays = production.finish("it");
     assertThat(replays.outline()).startsWith("[READ!] [WRITE! [WRITE COMMIT]");
     replays.assertConsistent(2);
+  }
+
+  @Test
+  void aHeapThatIsReallyFullIsNoResultEither() {
+    production.view(0).reads.answers = failedFuture(new OutOfMemoryError());
+    assertThat(a.attempt("select n from t where k = 1").sqlState()).isEqualTo("53200");
+    assertThat(production.finish("it").outline()).isEqualTo("[READ!]");
   }
 
   @Test
