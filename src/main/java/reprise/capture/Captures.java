@@ -72,6 +72,11 @@ public final class Captures {
                 .thenCompose(opening -> proof(folder, opening).soFar()));
   }
 
+  /** False once the capture in this folder has been stopped or deleted. */
+  public CompletableFuture<Boolean> isRecording(String folder) {
+    return new CaptureFolder(env, vault, folder).isRecording();
+  }
+
   /** Completes with the capture's one verdict: complete, or a gap. It may be repeated. */
   public CompletableFuture<Manifest> stop(String name, CaptureSource source, Progress progress) {
     return catalog

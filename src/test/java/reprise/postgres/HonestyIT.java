@@ -6,12 +6,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import reprise.harness.LocalCluster;
 import reprise.harness.Ran;
+import reprise.harness.Running;
 import tools.jackson.databind.JsonNode;
 
 /** What cannot be recorded is a gap, and what cannot be repeated is never a regression. */
@@ -126,6 +128,29 @@ class HonestyIT {
     while (!Rig.run(client, done, times).isEmpty()) {
       Rig.run(client, "SELECT pg_sleep(0.1)");
     }
+  }
+
+  @Test
+  void aStopWaitsForAGatewayThatIsPausedForSomeSeconds() {
+    String capture = rig.start();
+    rig.cluster.psql(Rig.OTHER_GATEWAY, "UPDATE t SET v = 1").expect(0);
+    rig.cluster.pause(Rig.OTHER_GATEWAY);
+    Running stop = rig.cluster.start("capture", "stop", capture);
+    Running.sleep(Duration.ofSeconds(14));
+    rig.cluster.resume(Rig.OTHER_GATEWAY);
+    stop.await().expect(0);
+  }
+
+  @Test
+  void aGatewayThatMissedTheStopEndsItsRecording() throws Exception {
+    String capture = rig.start();
+    rig.cluster.pause(Rig.OTHER_GATEWAY);
+    expectGap(capture, Rig.OTHER_GATEWAY);
+    rig.cluster.resume(Rig.OTHER_GATEWAY);
+    LocalCluster.awaitUntil(
+        "the gateway has stopped recording",
+        () -> rig.cluster.metric(Rig.OTHER_GATEWAY, "reprise_gateway_recording").orElse(1) == 0);
+    rig.capture(() -> rig.cluster.psql(Rig.OTHER_GATEWAY, "UPDATE t SET v = 1").expect(0));
   }
 
   @Test

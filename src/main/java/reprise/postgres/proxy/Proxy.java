@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reprise.capture.Captures;
 import reprise.capture.StreamWriter;
 import reprise.gateway.FrontDoor;
 import reprise.gateway.Incarnation;
@@ -35,6 +36,7 @@ import reprise.vault.Vault;
 public final class Proxy implements FrontDoor.Service {
   private static final Logger LOG = LoggerFactory.getLogger(Proxy.class);
   private static final Duration POLL = Duration.ofMillis(1);
+  private static final Duration ASK_IF_STOPPED = Duration.ofSeconds(2);
 
   /** The end of a hold is kept for the snapshot, and for telling every gateway to record. */
   private static final Duration DRAIN_LIMIT = Control.HOLD_LIMIT.multipliedBy(3).dividedBy(4);
@@ -189,11 +191,31 @@ public final class Proxy implements FrontDoor.Service {
     LOG.info("recording into {}", start.folder());
     String folder = Control.rawFolder(start.folder());
     recording = new Recording(env, start, new StreamWriter(env, vault, folder, incarnation.name()));
+    watchForMissedStop(recording);
     release();
     if (retired) {
       retire();
     }
     return Done.DONE;
+  }
+
+  /** A gateway that was away at the stop would otherwise record for ever, and refuse any start. */
+  private void watchForMissedStop(Recording mine) {
+    env.schedule(
+        ASK_IF_STOPPED,
+        () -> {
+          if (mine.equals(recording)) {
+            new Captures(env, vault)
+                .isRecording(mine.folder)
+                .whenComplete(
+                    (goesOn, error) -> {
+                      if (error == null && !goesOn) {
+                        abandon(mine.folder);
+                      }
+                      watchForMissedStop(mine);
+                    });
+          }
+        });
   }
 
   private CompletableFuture<Done> stop(String folder) {

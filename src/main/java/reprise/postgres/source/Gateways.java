@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import reprise.model.Failure;
 import reprise.postgres.proxy.Control;
 import reprise.postgres.server.OffLoop;
@@ -24,6 +24,7 @@ final class Gateways {
   private static final Duration ANSWER = Control.HOLD_LIMIT.multipliedBy(2);
   private static final Duration SEAL = Duration.ofSeconds(60);
   private static final Duration PATIENCE = Duration.ofSeconds(5);
+  private static final Duration PATIENCE_FOR_A_SEAL = Duration.ofSeconds(30);
 
   private final OffLoop loop;
   private final Map<String, RpcClient> clients = new LinkedHashMap<>();
@@ -46,14 +47,20 @@ final class Gateways {
 
   /** Tells those that can be reached. A hold ends by itself. */
   void abandon(String folder) {
-    each(client -> client.call(Control.ABANDON, folder, ANSWER));
+    each((_, client) -> client.call(Control.ABANDON, folder, ANSWER));
   }
 
-  /** Returns the incarnation that answers for each gateway. One that does not answer is missing. */
-  Map<String, String> stop(String folder) {
+  /**
+   * Returns the incarnation that answers for each gateway. One that does not answer is missing. The
+   * {@code unsealed} are waited for longer, since the capture is lost without them.
+   */
+  Map<String, String> stop(String folder, Set<String> unsealed) {
     return each(
-        client ->
-            Futures.retry(loop.env(), PATIENCE, () -> client.call(Control.STOP, folder, SEAL)));
+        (name, client) ->
+            Futures.retry(
+                loop.env(),
+                unsealed.contains(name) ? PATIENCE_FOR_A_SEAL : PATIENCE,
+                () -> client.call(Control.STOP, folder, SEAL)));
   }
 
   Set<String> names() {
@@ -77,14 +84,16 @@ final class Gateways {
     return all;
   }
 
-  private <R> Map<String, R> each(Function<RpcClient, CompletableFuture<R>> call) {
+  private <R> Map<String, R> each(BiFunction<String, RpcClient, CompletableFuture<R>> call) {
     var answers = new LinkedHashMap<String, CompletableFuture<Optional<R>>>();
     clients.forEach(
         (name, client) ->
             answers.put(
                 name,
                 loop.start(
-                    () -> call.apply(client).handle((reply, _) -> Optional.ofNullable(reply)))));
+                    () ->
+                        call.apply(name, client)
+                            .handle((reply, _) -> Optional.ofNullable(reply)))));
     var answered = new LinkedHashMap<String, R>();
     answers.forEach(
         (name, answer) -> OffLoop.await(answer).ifPresent(reply -> answered.put(name, reply)));

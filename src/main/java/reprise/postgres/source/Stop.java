@@ -93,7 +93,7 @@ final class Stop {
 
   private CaptureSource.Closing close(Database database) {
     Beginning beginning = Beginning.read(loop, vault, folder);
-    Ending ending = once(ENDING, Codec.json(Ending.class), () -> end(database));
+    Ending ending = once(ENDING, Codec.json(Ending.class), () -> end(database, beginning.roster()));
     long end = ending.moment.snapshot().clock();
     Consumer<String> gap =
         cause -> gaps.add(new Gap(instant(opening.wallMicros()), instant(end), cause));
@@ -115,10 +115,16 @@ final class Stop {
   }
 
   /** The gateways stop right after the snapshot, so that the digests cost production no probes. */
-  private Ending end(Database database) {
+  private Ending end(Database database, List<String> roster) {
+    var unsealed = new TreeSet<String>();
+    for (String incarnation : roster) {
+      if (!loop.call(() -> StreamWriter.isSealed(vault, Control.rawFolder(folder), incarnation))) {
+        unsealed.add(Incarnation.gatewayOf(incarnation));
+      }
+    }
     Snapshot snapshot = Moment.freeze(database);
     frozen = database;
-    Map<String, String> answered = gateways.stop(folder);
+    Map<String, String> answered = gateways.stop(folder, unsealed);
     var moment = new Moment(snapshot, Catalog.read(database), Upkeep.at(url, snapshot.clock()));
     return new Ending(moment, database.serverIdentity(), Digests.of(database), answered);
   }
