@@ -41,7 +41,10 @@ public record Request(
   /** How a replay's outcome is judged against the captured one. */
   public enum Check {
     EXACT,
-    /** Which rows come back is the database's choice, as with LIMIT and no order. */
+    /**
+     * Which rows come back is the database's choice, as with LIMIT and no order. Another number of
+     * rows is a mismatch, and as many other rows are undecidable.
+     */
     ROW_COUNT,
     /** It failed from outside the data, as by a cancel. Replay repeats the effect only. */
     INTERRUPTED,

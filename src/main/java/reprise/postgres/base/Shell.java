@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.ObjIntConsumer;
 import reprise.model.Failure;
+import reprise.postgres.objects.Remotes;
 import reprise.postgres.server.Database;
-import reprise.postgres.server.ServerUrl;
 
 /**
  * What a dump leaves out of a database, and the copying of the dump itself.
@@ -54,7 +54,7 @@ public record Shell(String options, String user, List<String> roles, List<List<S
   }
 
   /** Dumps the database as of an exported snapshot, and returns how many parts that took. */
-  public static int dump(ServerUrl url, String snapshot, ObjIntConsumer<byte[]> parts) {
+  public static int dump(Database source, String snapshot, ObjIntConsumer<byte[]> parts) {
     List<String> command =
         List.of(
             "pg_dump",
@@ -65,14 +65,18 @@ public record Shell(String options, String user, List<String> roles, List<List<S
             "--no-subscriptions",
             "--exclude-schema=reprise",
             "--snapshot=" + snapshot);
-    try (var dump = new Program(url, command);
+    Passwords passwords = Passwords.of(source);
+    try (var dump = new Program(source.url(), command);
         InputStream in = dump.process.getInputStream()) {
       int count = 0;
-      for (byte[] part = in.readNBytes(PART_BYTES);
-          part.length > 0;
-          part = in.readNBytes(PART_BYTES)) {
-        parts.accept(part, count++);
-      }
+      byte[] read;
+      do {
+        read = in.readNBytes(PART_BYTES);
+        byte[] part = passwords.blank(read);
+        if (part.length > 0) {
+          parts.accept(part, count++);
+        }
+      } while (read.length > 0);
       dump.await();
       return count;
     } catch (IOException error) {
@@ -87,6 +91,8 @@ public record Shell(String options, String user, List<String> roles, List<List<S
     try {
       load(server, name, count, parts);
       try (var database = new Database(server.url().withDatabase(name))) {
+        database.muteEventTriggers();
+        Remotes.cut(database);
         database.execute("VACUUM (ANALYZE)");
         for (List<String> setting : settings) {
           database.rows("SELECT set_config(?, ?, false)", setting.get(0), setting.get(1));

@@ -27,6 +27,12 @@ final class Analysis {
       Tokens.words("create alter drop truncate refresh");
   private static final Set<String> KEEPS_ROWS =
       Tokens.words("lock vacuum analyze analyse cluster reindex comment");
+  private static final Set<String> TEMPORARY = Tokens.words("temp temporary");
+  private static final Set<String> DEFAULTS =
+      Tokens.words("default including serial bigserial smallserial identity");
+  private static final Set<String> BEFORE_NEW_TABLE =
+      Tokens.words("table exists into temp temporary unlogged");
+  private static final Set<String> ONE_ROW = Tokens.words("strict count sum avg min max exists");
   private static final Set<String> CUTS = Tokens.words("limit offset");
 
   private final Schema schema;
@@ -68,6 +74,7 @@ final class Analysis {
     }
     effects.indirect |=
         !(sql.isAny(0, CHANGES) || sql.is(0, "select")) || sql.is(0, "merge") || effects.opaque;
+    effects.readsClock |= effects.opaque;
     return effects;
   }
 
@@ -83,6 +90,9 @@ final class Analysis {
         boolean accesses = effects.accesses.size() > before;
         effects.manySnapshots |= isVolatile && (accesses || effects.opaque);
         effects.indirect |= isVolatile && accesses && triggeredBy == null;
+      } else if (Remotes.isRoutine(name)) {
+        effects.opaque = true;
+        effects.doubts.add(Doubt.REMOTE);
       } else if (builtins.makesValues(name)) {
         effects.doubts.add(Doubt.VOLATILE);
       } else if (!routine.volatility().equals("i")) {
@@ -127,6 +137,11 @@ final class Analysis {
       Tokens sql = body.slice(from, to);
       boolean changesSchema = sql.hasAny(SCHEMA_WORDS) && !sql.is(0, "create", "or", "replace");
       effects.opaque |= sql.has("execute") || sql.has("lock") || changesSchema;
+      if (sql.has("execute") || (changesSchema && sql.hasAny(DEFAULTS))) {
+        effects.doubts.add(Doubt.UNREADABLE);
+      }
+      effects.makesTemporary |= changesSchema && sql.hasAny(TEMPORARY);
+      effects.unordered |= sql.has("loop") && readsTables(sql) && !sql.has("order", "by");
       effects.changesSession |= sql.is(0, "set");
       statement(sql, scope);
     }
@@ -153,18 +168,26 @@ final class Analysis {
         var mention = new Mention(schema.table(name), sql, i, scope.nested, scope.triggeredBy);
         lone.add(mention);
         access(mention, sql, lead, scope, locking);
+      } else if (sql.is(i - 1, ".")
+          && !schema.routines(name).isEmpty()
+          && !schema.hasColumn(name)) {
+        // A function of a row can be called as if it were a column.
+        routine(name, null);
       }
     }
-    if (sql.hasAny(CUTS) || sql.has("fetch", "first") || sql.has("fetch", "next")) {
+    boolean takesFirstRow =
+        scope.nested
+            && sql.has("select")
+            && sql.has("into")
+            && !sql.hasAny(CHANGES)
+            && !sql.hasAny(ONE_ROW);
+    if (takesFirstRow
+        || sql.hasAny(CUTS)
+        || sql.has("fetch", "first")
+        || sql.has("fetch", "next")) {
       cut(sql, lone, scope);
     }
-    if (sql.has("sum", "(") || sql.has("avg", "(")) {
-      boolean floats =
-          lone.stream().anyMatch(m -> (m.table.mentioned(sql) & m.table.floatMask()) != 0);
-      if (floats) {
-        effects.doubts.add(Doubt.ARBITRARY);
-      }
-    }
+    builtins.sums(sql, lone);
   }
 
   private boolean isTable(Tokens sql, int index, int lead) {
@@ -195,11 +218,15 @@ final class Analysis {
       writes.any(table);
     } else if (sql.is(lead, "into") || (sql.is(lead, "copy") && sql.has("from", "stdin"))) {
       effects.fixedOrder |= own && (sql.is(0, "copy") || !readsTables(sql.from(lead + 2)));
+      effects.unordered |= !own && readsTables(sql.from(lead + 2));
+      firstRowWins(sql.has("do", "nothing") && readsTables(sql.from(lead + 2)));
       writes.insert(mention, sql, own);
     } else if (sql.is(lead, "update")) {
       Tokens conditions = mention.updateConditions();
+      firstRowWins(conditions.is(0, "from") && readsTables(conditions));
       Rows rows = mention.selected(conditions);
       long exposed = exposed(mention, conditions, rows, own);
+      writes.firesInAnyOrder(table, !own && !mention.selectsOneRow(conditions));
       writes.update(table, rows, mention.columnsUsed(), exposed, mention.columnsAssigned(), own);
       if (mention.assignsDefault()) {
         writes.fills(table);
@@ -207,6 +234,7 @@ final class Analysis {
     } else if (sql.is(lead - 1, "delete")) {
       Rows rows = mention.selected(mention.rest());
       long exposed = exposed(mention, mention.rest(), rows, own);
+      writes.firesInAnyOrder(table, !own && !mention.selectsOneRow(mention.rest()));
       writes.delete(table, rows, mention.columnsUsed(), exposed, own);
     } else {
       read(mention, sql, lead, scope, locking);
@@ -214,7 +242,9 @@ final class Analysis {
     for (Catalog.Relation part : table.parts) {
       scan("access " + part.oid(), part.onAccess(), new Scope(true, locking, null));
       if (part.kind().equals("f")) {
-        effects.doubts.add(Doubt.SERVER_STATE);
+        effects.doubts.add(Doubt.REMOTE);
+      } else if (part.kind().equals("m")) {
+        effects.doubts.add(Doubt.MATERIALIZED);
       }
     }
   }
@@ -248,6 +278,13 @@ final class Analysis {
     return there ? columns & ~mention.table.keyMask() : columns | Table.EXISTENCE;
   }
 
+  /** Where several rows of a query may compete for one row of a write, their order decides. */
+  private void firstRowWins(boolean mayCompete) {
+    if (mayCompete) {
+      effects.doubts.add(Doubt.ARBITRARY);
+    }
+  }
+
   private boolean readsTables(Tokens sql) {
     return IntStream.range(0, sql.size())
         .anyMatch(
@@ -258,9 +295,7 @@ final class Analysis {
   private void cut(Tokens sql, List<Mention> mentions, Scope scope) {
     if (mentions.size() == 1) {
       Mention only = mentions.getFirst();
-      boolean oneRow =
-          only.selected(only.rest()) instanceof Rows.Keys(var keys) && keys.size() == 1;
-      if (oneRow || only.isTotallyOrdered()) {
+      if (only.selectsOneRow(only.rest()) || only.isTotallyOrdered()) {
         return;
       }
     }
@@ -273,9 +308,12 @@ final class Analysis {
   }
 
   private void schemaChange(Tokens sql) {
-    effects.makesTemporary = sql.hasAny(Set.of("temp", "temporary"));
+    effects.makesTemporary = sql.hasAny(TEMPORARY);
     effects.exclusive = !effects.makesTemporary;
     effects.hidesXid = effects.verb != Verb.SCHEMA;
+    if (effects.verb == Verb.SCHEMA && !sql.is(0, "truncate")) {
+      schema.catalog().eventTriggers().forEach(name -> routine(name, null));
+    }
     if (sql.isAny(0, KEEPS_ROWS) || sql.isAny(1, Set.of("index"))) {
       return;
     }
@@ -283,11 +321,23 @@ final class Analysis {
       effects.doubts.add(Doubt.SCHEMA_CHANGE);
     }
     effects.opaque |= sql.has("cascade") || sql.is(0, "refresh");
+    boolean runsCode = !sql.hasAny(CODE);
+    if (runsCode && sql.has("select")) {
+      statement(sql, new Scope(false, false, null));
+    }
+    if (sql.has("including")) {
+      effects.doubts.add(Doubt.GENERATED);
+    }
     for (int i = 0; i < sql.size(); i++) {
       builtins.token(sql, i);
-      if (schema.hasTable(sql.name(i)) || sql.is(lead(sql, i), "table")) {
+      if (runsCode && sql.is(i + 1, "(")) {
+        routine(sql.name(i), null);
+      }
+      if (schema.hasTable(sql.name(i)) || sql.isAny(lead(sql, i), BEFORE_NEW_TABLE)) {
         Table table = schema.table(sql.name(i));
-        boolean source = sql.isAny(lead(sql, i), Set.of("from", "join", ",")) && sql.has("select");
+        boolean source =
+            sql.is(lead(sql, i), "like")
+                || (sql.isAny(lead(sql, i), Set.of("from", "join", ",")) && sql.has("select"));
         effects.accesses.add(
             source
                 ? new Effects.Access(

@@ -1,9 +1,12 @@
 package reprise.postgres.objects;
 
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import reprise.postgres.raw.Hints;
 import reprise.postgres.text.Repeatable;
+import reprise.postgres.text.SortColumns;
 import reprise.postgres.text.Tokens;
 import reprise.sqltext.Token;
 
@@ -28,6 +31,11 @@ final class Builtins {
               + " json_objectagg any_value array");
   private static final Set<String> BY_POSITION =
       Tokens.words("row_number ntile lag lead first_value last_value nth_value");
+  private static final Pattern SUMS =
+      Pattern.compile("sum|avg|corr|variance|(stddev|var_|covar_|regr_).*");
+  private static final Set<String> MAKE_FLOATS =
+      Tokens.words("float float4 float8 real double sqrt cbrt exp ln log power pow date_part");
+  private static final Set<String> OBJECT_IDS = Tokens.words("regclass regtype regproc");
   private static final Set<String> RUNS_QUERIES =
       Tokens.words("query_to_xml table_to_xml schema_to_xml database_to_xml ts_stat");
   private static final Pattern EXTENSION_VALUES =
@@ -52,8 +60,8 @@ final class Builtins {
   }
 
   void sessionCommand(Tokens sql) {
-    effects.hidesXid |= sql.isAny(0, Set.of("notify", "discard"));
     effects.advisoryUnlocks |= sql.is(0, "discard", "all");
+    effects.hidesXid |= sql.is(0, "notify");
     if (sql.isAny(0, Set.of("fetch", "move"))) {
       effects.doubts.add(Doubt.CURSOR);
     } else if (sql.is(0, "show")) {
@@ -77,9 +85,32 @@ final class Builtins {
       effects.loose = true;
     } else if (sql.is(index, "tablesample") || isRelativeTime(sql.string(index))) {
       effects.doubts.add(Doubt.VOLATILE);
-    } else if (sql.is(index, "current", "of")) {
+    } else if (sql.is(index, "current", "of") || (sql.is(index, "rows") && sql.has("over"))) {
+      effects.doubts.add(Doubt.ARBITRARY);
+    } else if (sql.isAny(index, OBJECT_IDS) && sql.is(index + 1, "::")) {
+      effects.doubts.add(Doubt.SERVER_STATE);
+    }
+  }
+
+  /** A sum of floating-point numbers depends on the order of its rows. */
+  void sums(Tokens sql, List<Mention> tables) {
+    boolean sums =
+        IntStream.range(0, sql.size())
+            .anyMatch(i -> sql.is(i + 1, "(") && SUMS.matcher(sql.name(i)).matches());
+    if (sums
+        && (sql.hasAny(MAKE_FLOATS)
+            || tables.stream()
+                .anyMatch(m -> (m.table.mentioned(sql) & m.table.floatMask()) != 0))) {
       effects.doubts.add(Doubt.ARBITRARY);
     }
+  }
+
+  /** Whether an aggregate sorts by what it gathers, so that ties cannot show. */
+  private static boolean sortsItself(Tokens arguments) {
+    Tokens gathered = arguments.from(arguments.isAny(0, Set.of("distinct", "select")) ? 1 : 0);
+    String value =
+        gathered.slice(0, gathered.find(0, Set.of(",", "order", "from", "::"))).canonical();
+    return SortColumns.items(arguments).stream().map(Tokens::canonical).anyMatch(value::equals);
   }
 
   private boolean isServerName(String name) {
@@ -115,7 +146,7 @@ final class Builtins {
       effects.doubts.add(Doubt.SERVER_STATE);
     } else if (schema.volatileBuiltins.contains(name) || UNRECORDED.contains(name)) {
       effects.doubts.add(Doubt.VOLATILE);
-    } else if (BY_POSITION.contains(name) || (GATHERS.contains(name) && !arguments.has("order"))) {
+    } else if (BY_POSITION.contains(name) || (GATHERS.contains(name) && !sortsItself(arguments))) {
       effects.doubts.add(Doubt.ARBITRARY);
     } else if (name.equals("on") && sql.is(index - 1, "distinct")) {
       effects.doubts.add(Doubt.ARBITRARY);

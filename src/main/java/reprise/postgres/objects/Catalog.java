@@ -15,8 +15,12 @@ public record Catalog(
     List<Relation> relations,
     List<Routine> routines,
     List<Sequence> sequences,
+    List<Type> types,
+    List<String> eventTriggers,
     List<Setting> settings,
     List<String> volatileBuiltins) {
+  /** Lower OIDs are the same on every server. */
+  public static final int FIRST_USER_OID = 16_384;
 
   /**
    * A table or a view.
@@ -79,6 +83,9 @@ public record Catalog(
   /** {@code cached} is true if each session takes its values in batches. */
   public record Sequence(long oid, String name, String qualified, long increment, boolean cached) {}
 
+  /** One of the database's own types. {@code scalar} is false if its binary form holds OIDs. */
+  public record Type(long oid, String qualified, boolean scalar) {}
+
   /** A default from ALTER ROLE, or from ALTER DATABASE if the role is empty. */
   public record Setting(String role, String name, String value) {}
 
@@ -94,6 +101,8 @@ public record Catalog(
         union(relations, later.relations),
         union(routines, later.routines),
         union(sequences, later.sequences),
+        union(types, later.types),
+        union(eventTriggers, later.eventTriggers),
         settings,
         volatileBuiltins);
   }

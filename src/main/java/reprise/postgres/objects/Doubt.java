@@ -4,6 +4,9 @@ package reprise.postgres.objects;
 public enum Doubt {
   VOLATILE("calls a function whose result is not recorded, such as random() or clock_timestamp()"),
   SERVER_STATE("reads the catalog, or the state of the server or of its session"),
+  REMOTE("uses a foreign table or another server, which a replay never reaches"),
+  UNREADABLE("runs dynamic SQL or a rule, whose generated values are not recorded"),
+  MATERIALIZED("reads a materialized view, which a restore fills afresh"),
   ARBITRARY(
       "leaves the choice or order of rows to the database, as LIMIT with no total order does"),
   SKIPS_LOCKED("skips or tests locks that other sessions hold"),

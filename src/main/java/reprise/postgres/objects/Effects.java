@@ -86,6 +86,12 @@ public final class Effects {
   /** It handles its rows in the order of its text or its input. */
   boolean fixedOrder;
 
+  /** It makes up values for rows in an order that its row count says nothing about. */
+  boolean unordered;
+
+  /** How many rows its own INSERT lists. */
+  int listedRows;
+
   public Verb verb() {
     return verb;
   }
@@ -115,6 +121,10 @@ public final class Effects {
 
   public boolean makesTemporary() {
     return makesTemporary;
+  }
+
+  public boolean isUnreadable() {
+    return doubts.contains(Doubt.UNREADABLE);
   }
 
   public boolean defers() {

@@ -7,6 +7,8 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import reprise.model.Statement;
 import reprise.model.Touch;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.text.Verb;
@@ -55,6 +57,18 @@ public final class Footprint {
     doubts.addAll(effects.doubts);
     noteArguments();
     effects.accesses.forEach(this::add);
+    if (values.unknown.stream()
+        .anyMatch(made -> uses.stream().anyMatch(used -> used.isChangedBy(made)))) {
+      doubts.add(Doubt.GENERATED);
+    }
+    List<Integer> types = call.statement.columnTypes();
+    if (IntStream.range(0, types.size())
+        .anyMatch(
+            i ->
+                Statement.isBinary(call.statement.resultFormats(), i)
+                    && schema.showsTypeIds(types.get(i)))) {
+      doubts.add(Doubt.SERVER_STATE);
+    }
     if (effects.advisoryLocks) {
       lock(ADVISORY);
     } else if (effects.advisoryUnlocks) {

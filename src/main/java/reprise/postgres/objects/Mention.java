@@ -127,6 +127,21 @@ final class Mention {
     return new Rows.Keys(keys);
   }
 
+  /** Whether the WHERE at the start of these clauses fixes a primary or unique key. */
+  boolean selectsOneRow(Tokens clauses) {
+    Tokens where = unwrapped(clauses.slice(1, clauses.find(1, AFTER_WHERE)));
+    if (!clauses.is(0, "where") || where.find(0, Set.of("or")) < where.size()) {
+      return false;
+    }
+    List<Tokens> terms = conjuncts(where);
+    List<String> fixed =
+        table.all(Catalog.Relation::columns).stream()
+            .filter(column -> allowed(terms, column).size() == 1)
+            .map(Catalog.Column::name)
+            .toList();
+    return table.uniqueKeys().stream().anyMatch(fixed::containsAll);
+  }
+
   /** Whether the ORDER BY of a lone table leaves no ties. */
   boolean isTotallyOrdered() {
     List<String> sorted =
@@ -170,6 +185,14 @@ final class Mention {
     return rows.isEmpty()
         ? !hasColumnList() && !sql.is(0, "copy")
         : rows.stream().anyMatch(row -> index >= row.size() || row.get(index).is(0, "default"));
+  }
+
+  /** Whether some of an INSERT's rows give a column a value. */
+  boolean givesSometimes(Catalog.Column column) {
+    int index = insertedColumns().indexOf(column.name());
+    return index >= 0
+        && insertedRows().stream()
+            .anyMatch(row -> index < row.size() && !row.get(index).is(0, "default"));
   }
 
   Rows insertedKeys() {

@@ -20,6 +20,7 @@ import reprise.postgres.text.Tokens;
 /** A catalog, indexed by the names that statements use, and the effects of statements under it. */
 public final class Schema {
   private static final int MAX_CACHED = 20_000;
+  private static final long RECORD = 2249;
   private static final Pattern READ_SETTING =
       Pattern.compile("(?i)current_setting\\s*\\(\\s*'(\\w+\\.[\\w.]+)'");
 
@@ -122,6 +123,14 @@ public final class Schema {
       // A routine that calls one which was just removed goes in the next round.
     }
     return atomic;
+  }
+
+  /** Whether a type's binary form holds OIDs, which a restore changes. */
+  boolean showsTypeIds(int type) {
+    long oid = Integer.toUnsignedLong(type);
+    return oid == RECORD
+        || (oid >= Catalog.FIRST_USER_OID
+            && catalog.types().stream().noneMatch(own -> own.oid() == oid && own.scalar()));
   }
 
   boolean hasTable(String name) {

@@ -68,6 +68,24 @@ public final class Table {
     return key;
   }
 
+  /** The columns of its primary key, and of each unique index that is just a list of columns. */
+  List<List<String>> uniqueKeys() {
+    var keys = new ArrayList<List<String>>();
+    root()
+        .ifPresent(
+            root -> {
+              keys.add(root.key());
+              for (String definition : root.uniques()) {
+                Tokens index = Tokens.of(definition);
+                if (index.is(0, "using", "btree", "(") && !index.has("where")) {
+                  keys.add(index.inside(2).split(",").stream().map(Tokens::canonical).toList());
+                }
+              }
+            });
+    keys.removeIf(List::isEmpty);
+    return keys;
+  }
+
   boolean hasPrimaryKey() {
     return parts.stream().anyMatch(part -> !part.key().isEmpty());
   }
@@ -75,6 +93,15 @@ public final class Table {
   /** Whether it is at either end of a foreign key. */
   boolean isLinked() {
     return !children.isEmpty() || parts.stream().anyMatch(part -> !part.foreignKeys().isEmpty());
+  }
+
+  /** Whether a CHECK or a partition's bounds may turn a value of the column away. */
+  boolean mayReject(String column) {
+    return parts.stream()
+        .anyMatch(
+            part ->
+                part.kind().equals("p")
+                    || (mentioned(Tokens.of(part.checks())) & mask(List.of(column))) != 0);
   }
 
   boolean hasColumn(String column) {

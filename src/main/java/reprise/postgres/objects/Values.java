@@ -131,6 +131,8 @@ public final class Values {
   /** Values that are not known are replaced by spare ones, which no captured row has. */
   private void withhold(Effects.Generated value) {
     schema.sequences(value.sequence()).forEach(sequence -> give(sequence, List.of()));
+    Table table = value.table();
+    unknownInCode |= table != null && table.mayReject(value.column());
   }
 
   private void recover(Effects.Generated value) {
@@ -186,11 +188,11 @@ public final class Values {
 
   private boolean recoverDefault(Effects.Generated value) {
     Table table = value.table();
-    if (table == null || table.root().isEmpty() || !keepsOrder()) {
+    if (table == null || table.root().isEmpty()) {
       return false;
     }
     if (writer.givenWhole.contains(value) || (call.outcome.rowCount() == 0 && !effects.indirect)) {
-      return true;
+      return keepsOrder();
     }
     List<String> values = returned(value);
     List<Effects.Access> inserts =
@@ -211,12 +213,13 @@ public final class Values {
     }
     writer.asked.add(value);
     given.add(new Given(table.root().orElseThrow().qualified(), value.column(), values));
-    return !values.isEmpty();
+    return values.size() == 1 || (!values.isEmpty() && keepsOrder());
   }
 
   /** Whether a replay will ask for the values in the order in which production made them. */
   private boolean keepsOrder() {
-    return effects.fixedOrder || call.outcome.rowCount() <= 1 || effects.accesses.isEmpty();
+    return !effects.unordered
+        && (effects.fixedOrder || call.outcome.rowCount() <= 1 || effects.accesses.isEmpty());
   }
 
   private void give(Catalog.Sequence sequence, List<String> values) {
@@ -227,7 +230,8 @@ public final class Values {
   private List<String> returned(Effects.Generated value) {
     Table table = value.table();
     Catalog.Relation root = table == null ? null : table.root().orElse(null);
-    if (root == null || effects.skipsConflicts || !effects.fixedOrder) {
+    boolean skipped = effects.skipsConflicts && call.outcome.rowCount() != effects.listedRows;
+    if (root == null || skipped || !effects.fixedOrder) {
       return List.of();
     }
     int index =

@@ -38,11 +38,13 @@ final class Writes {
     long uses = Table.EXISTENCE | target.columnsReturned() | usedByTriggers(table);
     effects.loose |= skips && !own;
     effects.skipsConflicts |= skips && own;
+    effects.listedRows = own ? target.insertedRows().size() : effects.listedRows;
     long exposed = skips ? Table.EXISTENCE | table.uniqueMask() : 0;
     add(table, Effects.Mode.INSERT, rows, uses, exposed, Table.ALL, own);
     for (Catalog.Column column : table.all(Catalog.Relation::columns)) {
       if (!column.fill().isEmpty() && (column.derived() || target.mayOmit(column))) {
         analysis.fill(table, column);
+        effects.unordered |= target.givesSometimes(column);
       }
     }
     for (Catalog.ForeignKey key : table.all(Catalog.Relation::foreignKeys)) {
@@ -112,15 +114,25 @@ final class Writes {
         .forEach(column -> analysis.fill(table, column));
   }
 
+  /** Triggers fire for many rows in the order in which those lie on disk. */
+  void firesInAnyOrder(Table table, boolean manyRows) {
+    effects.unordered |= manyRows && !table.all(Catalog.Relation::triggers).isEmpty();
+  }
+
   /** What runs on a kind of write. */
   void follow(Table table, int event) {
+    // The defaults of a table that the catalog lacks, such as a temporary one, may read the clock.
+    effects.readsClock |= table.parts.isEmpty();
     for (Catalog.Relation part : table.parts) {
       effects.defers |= part.defers();
-      effects.opaque |= part.hasRules();
+      if (part.hasRules()) {
+        effects.opaque = true;
+        effects.doubts.add(Doubt.UNREADABLE);
+      }
       analysis.code("checks " + part.oid(), part.checks(), null);
       for (Catalog.Trigger trigger : part.triggers()) {
         if (trigger.is(event)) {
-          effects.indirect |= !trigger.is(Catalog.Trigger.ROW);
+          effects.indirect |= !trigger.is(Catalog.Trigger.ROW) || maySkipRow(trigger);
           effects.defers |= trigger.definition().contains(" DEFERRABLE");
           analysis.routine(trigger.routine(), table);
         }
@@ -134,11 +146,21 @@ final class Writes {
     }
   }
 
+  /** A row that a trigger handles in the statement's place is not counted. */
+  private boolean maySkipRow(Catalog.Trigger trigger) {
+    return trigger.is(Catalog.Trigger.BEFORE)
+        && schema.routines(trigger.routine()).stream()
+            .anyMatch(
+                routine ->
+                    !routine.isReadable() || Tokens.of(routine.body()).has("return", "null"));
+  }
+
   private void cascade(Table.Child child) {
     Table table = child.table();
     if (!child.key().acts()) {
       share(table, Rows.ANY);
     } else if (cascaded.add(table.name + child.key())) {
+      firesInAnyOrder(table, true);
       update(table, Rows.ANY, Table.EXISTENCE, 0, table.mask(child.key().columns()), false);
       delete(table, Rows.ANY, Table.EXISTENCE, 0, false);
     }

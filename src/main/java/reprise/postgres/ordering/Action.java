@@ -11,6 +11,9 @@ import reprise.postgres.text.Verb;
 final class Action {
   static final String CONFLICT = "40001";
 
+  /** What a prepared statement gives once its columns have changed. */
+  private static final String STALE_PLAN = "0A000";
+
   /**
    * Errors that came from outside the data, or from the state of a connection that a replay keeps
    * differently: a lost link, a deadlock, a cancel or timeout, a lack of resources, a server fault,
@@ -77,6 +80,7 @@ final class Action {
             || kind() == Request.Kind.AUXILIARY
             || verb.commitsUnseen()
             || OUTSIDE.matcher(call.outcome.sqlState()).matches()
+            || (call.is(Exchange.Flag.PREPARED) && call.outcome.sqlState().equals(STALE_PLAN))
             || isSerializationHazard());
   }
 
@@ -103,6 +107,9 @@ final class Action {
     }
     if (call.is(Exchange.Flag.PREPARED)) {
       directions.flags.add(Directions.Flag.PREPARED);
+    }
+    if (call.is(Exchange.Flag.NEWLY_PREPARED)) {
+      directions.flags.add(Directions.Flag.NEWLY_PREPARED);
     }
     directions.now = footprint.effects.readsClock() ? call.now : 0;
     directions.rowLimit = call.is(Exchange.Flag.SUSPENDED) ? (int) call.outcome.rowCount() : 0;

@@ -45,7 +45,7 @@ final class Assembler {
     List<Exchange> records = client.pending;
     Exchange last = records.getLast();
     transaction.committed = last.is(Exchange.Flag.COMMITS);
-    transaction.commitFailed = last.is(Exchange.Flag.COMMIT_FAILED);
+
     transaction.closing = transaction.committed ? last.closing : last.start;
     transaction.block = records.size() > 1;
     for (Exchange record : records) {
@@ -93,7 +93,9 @@ final class Assembler {
     Exchange subject = call;
     Tokens sql = effects.command();
     if (sql.is(0, "execute")) {
-      effects = schema.effects(client.prepared.getOrDefault(sql.name(1), ""));
+      effects =
+          schema.effects(
+              client.prepared.getOrDefault(sql.name(1), "SELECT") + "\n;" + call.statement.text());
       subject = withoutArguments(call);
     }
     if (!failed && !keep(call, verb, sql)) {
@@ -120,7 +122,7 @@ final class Assembler {
       transaction.lastRequest = action;
     }
     client.advisoryLocks |= effects.takesAdvisoryLocks();
-    client.temporaryTables |= effects.makesTemporary();
+    client.temporaryTables |= effects.makesTemporary() || effects.isUnreadable();
     aborted = failed;
   }
 

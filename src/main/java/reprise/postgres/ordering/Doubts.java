@@ -97,7 +97,8 @@ final class Doubts {
     }
     Doubt cause = doubts.iterator().next();
     boolean skipsChange =
-        doubts.contains(Doubt.UNREPLAYED) && statement.text().matches("copy.*|.* (index|unique)");
+        doubts.contains(Doubt.UNREPLAYED)
+            && statement.text().matches("do|copy.*|.* (index|unique)");
     if (doubts.contains(Doubt.SCHEMA_CHANGE) || skipsChange) {
       taint(Touch.EVERY_TABLE, Table.ALL, cause, statement);
     }

@@ -27,6 +27,7 @@ public final class Ledger {
   private final BitSet seenRunning = new BitSet();
   private final List<Claim> claims = new ArrayList<>();
   private Snapshot latest;
+  private long allowance;
 
   Ledger(Snapshot first) {
     this.first = first;
@@ -39,6 +40,15 @@ public final class Ledger {
     return LongStream.range(base, latest.xmax())
         .filter(xid -> latest.sees(xid) && !first.sees(xid) && !explained.get(bit(xid)))
         .filter(xid -> !maybeNested.get(bit(xid)) || seenRunning.get(bit(xid)));
+  }
+
+  /** How many of the unexplained IDs may be of recorded transactions that wrote no row. */
+  public long allowance() {
+    return allowance;
+  }
+
+  void allowOne() {
+    allowance++;
   }
 
   /** No transaction that begins now gets a lower ID. */

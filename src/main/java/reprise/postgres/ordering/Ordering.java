@@ -32,9 +32,6 @@ import reprise.postgres.text.Verb;
 public final class Ordering {
   private static final long CONNECT_AHEAD_MICROS = 100_000;
 
-  /** How long a server process may take to drop its temporary tables as it exits. */
-  private static final long EXIT_MICROS = 1_000_000;
-
   /**
    * What the pass found besides the order.
    *
@@ -182,6 +179,7 @@ public final class Ordering {
     Action only = transaction.actions.getFirst();
     return transaction.xid != 0
         && only.verb == Verb.DATA
+        && !only.call.is(Exchange.Flag.SERIALIZABLE)
         && only.kind() == Request.Kind.WRITE
         && only.call.before != null
         && only.footprint.exposed.isEmpty()
@@ -216,7 +214,7 @@ public final class Ordering {
     connected.remove(client);
     freeConnections.addLast(client.connection);
     if (client.temporaryTables) {
-      ledger.claim(ledger.lowestNext(), time + EXIT_MICROS, false);
+      ledger.allowOne();
     }
   }
 

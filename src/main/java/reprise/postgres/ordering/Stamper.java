@@ -251,7 +251,12 @@ final class Stamper {
       reasons.add(footprint.releases.isEmpty() ? Doubt.RACED : Doubt.RACED_WRITE);
     }
     boolean undone = !reasons.isEmpty() && action.mayBeTried() && action.transaction.block;
-    Directions.Action how = undone ? Directions.Action.LAST_TRY : Directions.Action.RUN;
+    // No probe may follow a LOCK, so the time of its grant is unknown. The graph keeps the order.
+    boolean omitted = action.verb == Verb.LOCK && !action.failed();
+    Directions.Action how =
+        omitted
+            ? Directions.Action.NOTHING
+            : undone ? Directions.Action.LAST_TRY : Directions.Action.RUN;
     Step step =
         counted(action, action.step(action.verb == Verb.UNREPLAYED ? Directions.Action.SKIP : how));
     if (step.kind != Request.Kind.AUXILIARY) {
@@ -333,10 +338,10 @@ final class Stamper {
       if (transaction.any(Effects::maySubcommit)) {
         ledger.claim(transaction.xid, 0, true);
       }
-    } else if (unseen
-        || (transaction.committed
-            && (transaction.any(Effects::hidesXid) || actions.stream().anyMatch(Action::failed)))) {
+    } else if (unseen || (transaction.hidesXid() && transaction.any(Effects::maySubcommit))) {
       ledger.claim(transaction.lowestXid, until + Ledger.SLACK_MICROS, false);
+    } else if (transaction.hidesXid()) {
+      ledger.allowOne();
     }
   }
 }

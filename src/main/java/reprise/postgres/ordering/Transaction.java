@@ -53,9 +53,15 @@ final class Transaction {
 
   /** Whether its end is a request. Otherwise its last statement closes it. */
   boolean endCounts() {
-    return end != null
-        || commitFailed
-        || (committed && actions.stream().anyMatch(Action::isCommittedWrite));
+    return end != null || (committed && actions.stream().anyMatch(Action::isCommittedWrite));
+  }
+
+  /** Whether it may have committed under an ID that it got after its last probe. */
+  boolean hidesXid() {
+    return committed
+        && (any(Effects::hidesXid)
+            || actions.stream().anyMatch(Action::failed)
+            || (client.temporaryTables && any(effects -> effects.command().is(0, "discard"))));
   }
 
   boolean any(Predicate<Effects> test) {

@@ -333,7 +333,7 @@ final class Execution {
     exchange.statement =
         new Statement(
             verb() == Verb.UNREPLAYED
-                ? shape.tokens().slice(0, 2).canonical()
+                ? shape.tokens().slice(0, shape.tokens().is(0, "do") ? 1 : 2).canonical()
                 : prepared.shapeText(),
             inline,
             prepared.parameterTypes,
@@ -351,6 +351,8 @@ final class Execution {
     }
     exchange.set(Exchange.Flag.FOREIGN_TEXT, prepared.sql.foreign());
     exchange.set(Exchange.Flag.PREPARED, prepared.named);
+    exchange.set(Exchange.Flag.NEWLY_PREPARED, prepared.named && !prepared.recorded);
+    prepared.recorded = true;
     exchange.sortColumns = prepared.sortColumns(shape.tokens());
     if (verb() == Verb.DATA) {
       exchange.origins =

@@ -15,6 +15,9 @@ final class Prepared {
   final List<Integer> parameterTypes;
   final boolean named;
 
+  /** Whether a capture has an execution of it. */
+  boolean recorded;
+
   /** The result's columns, once the server has described them. */
   @Nullable List<Backend.Column> columns;
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import reprise.model.Statement;
 import reprise.pgwire.Backend;
 import reprise.pgwire.Frame;
 import reprise.pgwire.Frontend;
@@ -14,6 +15,7 @@ import reprise.pgwire.Wire;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.server.Pipe;
+import reprise.postgres.server.ResultDigest;
 import reprise.postgres.text.Sql;
 import reprise.postgres.text.Verb;
 import reprise.sqltext.Template;
@@ -204,7 +206,11 @@ final class Tap {
     if (frame.type() == 'E') {
       showError(frame);
       if (last != null) {
-        last.set(Exchange.Flag.COMMIT_FAILED, true);
+        Exchange commit = newExchange(Exchange.Type.STATEMENT);
+        commit.start = Math.max(last.end, syncedAt);
+        commit.statement = Statement.COMMIT;
+        commit.outcome = ResultDigest.failure(frame, 0);
+        finished(commit);
       }
       return;
     }
@@ -221,7 +227,7 @@ final class Tap {
       return;
     }
     if (last != null) {
-      boolean failed = last.outcome.failed() || last.is(Exchange.Flag.COMMIT_FAILED);
+      boolean failed = last.outcome.failed();
       last.set(failed ? Exchange.Flag.ROLLS_BACK : Exchange.Flag.COMMITS, true);
       last.closing = Math.max(last.end, syncedAt);
     }

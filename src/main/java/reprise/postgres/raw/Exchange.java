@@ -59,8 +59,9 @@ public final class Exchange {
     COMMITS,
     /** Its transaction was rolled back with it. */
     ROLLS_BACK,
-    /** Its transaction failed at the commit that followed it. */
-    COMMIT_FAILED
+
+    /** It is the first execution under that name. */
+    NEWLY_PREPARED
   }
 
   /**

@@ -11,6 +11,7 @@ import reprise.model.Done;
 import reprise.model.Json;
 import reprise.model.Statement;
 import reprise.pgwire.Wire;
+import reprise.postgres.objects.Catalog;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.server.ServerUrl;
 import reprise.postgres.text.Repeatable;
@@ -31,15 +32,16 @@ public final class Attempt implements ReplayBackend.Sessions {
    * What gateways join a run with.
    *
    * @param settings those of the replay's own settings that the server has
+   * @param types the test database's OIDs for production's own types
    */
-  record Ticket(String database, String run, List<String> settings) {
+  record Ticket(String database, String run, List<String> settings, Map<Integer, Integer> types) {
     static Ticket parse(String attempt) {
       return Json.MAPPER.readValue(attempt, Ticket.class);
     }
   }
 
   /** A captured statement as replay sends it. */
-  record Shape(Statement statement, boolean copiesIn) {}
+  record Shape(Statement statement, boolean copiesIn, boolean resetsUser) {}
 
   private final Env env;
   private final Login login;
@@ -78,6 +80,15 @@ public final class Attempt implements ReplayBackend.Sessions {
     return login.open(ticket.database, SessionSetup.startup(state, ticket.run, ticket.settings));
   }
 
+  /** The server infers the type of a parameter whose own was made during the capture. */
+  List<Integer> typesOf(Statement captured) {
+    return captured.parameterTypes().stream()
+        .map(
+            oid ->
+                oid >= 0 && oid < Catalog.FIRST_USER_OID ? oid : ticket.types.getOrDefault(oid, 0))
+        .toList();
+  }
+
   Shape shapeOf(Statement captured) {
     Shape shape = shapes.get(captured.text());
     if (shape == null || shape.statement.inline() != captured.inline()) {
@@ -86,7 +97,8 @@ public final class Attempt implements ReplayBackend.Sessions {
       shape =
           new Shape(
               new Statement(text, captured.inline(), List.of(), List.of(), List.of(), List.of()),
-              sql.is(0, "copy") && sql.has("from", "stdin"));
+              sql.is(0, "copy") && sql.has("from", "stdin"),
+              SessionSetup.resetsUser(sql));
       if (shapes.size() == MAX_SHAPES) {
         shapes.clear();
       }

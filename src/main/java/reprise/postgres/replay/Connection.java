@@ -50,10 +50,18 @@ final class Connection implements Wire.Handler {
   }
 
   /** Sends a captured statement, under a name if its client had given it one. */
-  void send(Sql sql, Call call, Directions directions, Pipe.Listener listener) {
+  void send(
+      Sql sql, List<Integer> types, Call call, Directions directions, Pipe.Listener listener) {
     Statement statement = call.statement();
     boolean keep = directions.is(Directions.Flag.PREPARED);
-    String name = parse(sql, statement.parameterTypes(), keep, listener);
+    String stale =
+        directions.is(Directions.Flag.NEWLY_PREPARED)
+            ? prepared.remove(new Parsed(sql, types))
+            : null;
+    if (stale != null) {
+      pipe.send(new Frontend.Close(false, stale), listener);
+    }
+    String name = parse(sql, types, keep, listener);
     List<byte @Nullable []> arguments = statement.inline() ? List.of() : call.arguments();
     pipe.send(
         new Frontend.Bind(

@@ -40,7 +40,9 @@ public final class Directions {
     GUARD,
     TAKE_SNAPSHOT,
     FOREIGN_TEXT,
-    PREPARED
+    PREPARED,
+    /** An earlier statement with its text may have had other columns, and is not used again. */
+    NEWLY_PREPARED
   }
 
   /** A savepoint that lets a doomed transaction give up its locks and keep its snapshot. */

@@ -128,9 +128,9 @@ final class ReplaySession implements ReplayBackend.Session {
 
   private static void open(Connection link, Directions directions, Result result) {
     if (directions.is(Directions.Flag.BEGIN_READ_COMMITTED)) {
-      link.send("BEGIN ISOLATION LEVEL READ COMMITTED", List.of(), result::noteError);
+      link.send("BEGIN ISOLATION LEVEL READ COMMITTED, READ WRITE", List.of(), result::noteError);
     } else if (directions.is(Directions.Flag.BEGIN_REPEATABLE_READ)) {
-      link.send("BEGIN ISOLATION LEVEL REPEATABLE READ", List.of(), result::noteError);
+      link.send("BEGIN ISOLATION LEVEL REPEATABLE READ, READ WRITE", List.of(), result::noteError);
     }
     if (directions.is(Directions.Flag.GUARD)) {
       link.send("SAVEPOINT " + Directions.GUARD, List.of(), result::noteError);
@@ -190,7 +190,8 @@ final class ReplaySession implements ReplayBackend.Session {
         new Sql(
             Template.splice(shape.statement(), call.arguments()),
             directions.is(Directions.Flag.FOREIGN_TEXT));
-    link.send(sql, call, directions, result);
+    link.send(sql, attempt.typesOf(call.statement()), call, directions, result);
+    result.resetsUser = shape.resetsUser();
     if (shape.copiesIn()) {
       link.sendCopy(directions.copyData);
     }
@@ -210,10 +211,10 @@ final class ReplaySession implements ReplayBackend.Session {
     }
     if (result.tag.equals("DEALLOCATE ALL") || result.tag.equals("DISCARD ALL")) {
       link.forgetPrepared();
-      if (result.tag.equals("DISCARD ALL") && state != null) {
-        Outcome discarded = outcome;
-        return setUp(link, SessionSetup.login(state)).thenApply(_ -> discarded);
-      }
+    }
+    if (result.resetsUser && !outcome.failed() && state != null) {
+      Outcome reset = outcome;
+      return setUp(link, SessionSetup.login(state)).thenApply(_ -> reset);
     }
     return CompletableFuture.completedFuture(outcome);
   }
@@ -224,6 +225,7 @@ final class ReplaySession implements ReplayBackend.Session {
     private final long started = env.nanoTime();
     private @Nullable Outcome error;
     private String tag = "";
+    private boolean resetsUser;
 
     Result(List<Integer> sortColumns) {
       digest = new ResultDigest(sortColumns);

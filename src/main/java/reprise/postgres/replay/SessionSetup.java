@@ -64,6 +64,13 @@ public final class SessionSetup {
     return state.user().isEmpty() ? List.of() : List.of(set("session_authorization", state.user()));
   }
 
+  /** Whether a statement takes the connection back to the user who logged it in. */
+  static boolean resetsUser(Tokens sql) {
+    return sql.is(0, "discard", "all")
+        || sql.is(0, "reset", "session", "authorization")
+        || (sql.is(0, "set") && sql.has("authorization", "default"));
+  }
+
   private static String set(String name, String value) {
     return "SELECT pg_catalog.set_config(%s, %s, false)"
         .formatted(Database.literal(name), Database.literal(value));

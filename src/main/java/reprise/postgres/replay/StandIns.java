@@ -21,6 +21,7 @@ final class StandIns {
 
   static void install(Database database) {
     var standIns = new StandIns(database);
+    database.muteEventTriggers();
     database.execute("BEGIN; SET LOCAL check_function_bodies = off");
     database.execute(Database.script(StandIns.class, "stand-ins.sql"));
     standIns.identities();

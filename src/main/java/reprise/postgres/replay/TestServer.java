@@ -1,7 +1,10 @@
 package reprise.postgres.replay;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -15,6 +18,7 @@ import reprise.model.Json;
 import reprise.postgres.base.Beginning;
 import reprise.postgres.base.Digests;
 import reprise.postgres.base.Needs;
+import reprise.postgres.objects.Catalog;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.OffLoop;
 import reprise.postgres.server.ServerUrl;
@@ -106,14 +110,19 @@ public final class TestServer implements TestDatabase {
     return onServer(
         server -> {
           String name = newest(server);
+          Map<Integer, Integer> types;
           try (var database = new Database(url.withDatabase(name))) {
             StandIns.install(database);
+            types =
+                typeIds(
+                    Beginning.read(loop, vault, capture.folder()).moment().catalog(),
+                    Catalog.read(database));
           }
           List<String> settings =
               server.column("SELECT name FROM pg_settings").stream()
                   .filter(SessionSetup.OWN_SETTINGS::containsKey)
                   .toList();
-          return Json.MAPPER.writeValueAsString(new Attempt.Ticket(name, run, settings));
+          return Json.MAPPER.writeValueAsString(new Attempt.Ticket(name, run, settings, types));
         });
   }
 
@@ -147,6 +156,16 @@ public final class TestServer implements TestDatabase {
             return work.apply(server);
           }
         });
+  }
+
+  private static Map<Integer, Integer> typeIds(Catalog production, Catalog test) {
+    var byName = new HashMap<String, Integer>();
+    test.types().forEach(type -> byName.put(type.qualified(), (int) type.oid()));
+    var ids = new TreeMap<Integer, Integer>();
+    production
+        .types()
+        .forEach(type -> ids.put((int) type.oid(), byName.getOrDefault(type.qualified(), 0)));
+    return ids;
   }
 
   private static String newest(Database server) {

@@ -114,6 +114,12 @@ public final class Database implements AutoCloseable {
     return Long.parseLong(text(sql, arguments));
   }
 
+  /** Keeps a restored database's event triggers from seeing Reprise's own changes to it. */
+  public void muteEventTriggers() {
+    execute(
+        "SELECT set_config('session_replication_role', 'replica', false) FROM pg_event_trigger");
+  }
+
   /** Tells this running server from any other, even from a copy of its files. */
   public String serverIdentity() {
     return text(

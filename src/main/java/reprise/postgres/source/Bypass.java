@@ -18,13 +18,14 @@ final class Bypass {
    * shows that one of those was a client's.
    */
   static Optional<String> find(Database database, Ledger ledger, long chores) {
+    long allowed = Math.max(chores, 0) + ledger.allowance();
     List<String> committed =
         ledger
             .unexplained()
             .mapToObj(Long::toString)
             .gather(Gatherers.windowFixed(BATCH))
             .flatMap(xids -> notAborted(database, xids).stream())
-            .limit(Math.max(chores, 0) + 1)
+            .limit(allowed + 1)
             .toList();
     if (committed.isEmpty()) {
       return Optional.empty();
@@ -39,7 +40,7 @@ final class Bypass {
         return Optional.of("a transaction wrote to " + table.get(0) + " without passing a gateway");
       }
     }
-    return committed.size() <= chores
+    return committed.size() <= allowed
         ? Optional.empty()
         : Optional.of(
             "a transaction wrote to the server, in this or another database, without passing a"

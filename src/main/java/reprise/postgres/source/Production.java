@@ -89,7 +89,7 @@ public final class Production implements CaptureSource {
     String exported = database.text("SELECT pg_export_snapshot()");
     int parts =
         Shell.dump(
-            url,
+            database,
             exported,
             (bytes, part) -> loop.put(vault, folder, Captures.baseKey(part + 1), bytes));
     return new Opening(

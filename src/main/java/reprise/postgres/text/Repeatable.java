@@ -51,12 +51,14 @@ public final class Repeatable {
         boolean precision = sql.is(i + 1, "(") && sql.is(i + 3, ")");
         last += precision ? 3 : 0;
         replacement =
-            "CAST(reprise.now() AS %s%s)"
-                .formatted(KEYWORD_TYPES.get(token.name()), sql.slice(i + 1, last + 1).canonical());
+            "CAST(reprise.\"%s\"() AS %s%s)"
+                .formatted(
+                    token.name(),
+                    KEYWORD_TYPES.get(token.name()),
+                    sql.slice(i + 1, last + 1).canonical());
       } else if (readsClock(sql, i) || sql.is(i, "nextval", "(")) {
         first -= sql.is(i - 2, "pg_catalog", ".") ? 2 : 0;
-        String function = token.is("nextval") ? "reprise.nextval" : "reprise.now";
-        replacement = sql.is(first - 1, ".") ? null : function;
+        replacement = sql.is(first - 1, ".") ? null : "reprise." + token.name();
       } else {
         replacement = null;
       }

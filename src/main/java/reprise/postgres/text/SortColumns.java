@@ -52,14 +52,21 @@ public final class SortColumns {
     if (text.matches("[0-9]{1,4}")) {
       return Integer.parseInt(text) - 1;
     }
-    int named = columns.stream().map(Backend.Column::name).toList().indexOf(text);
+    List<String> names = columns.stream().map(Backend.Column::name).toList();
+    int named = names.indexOf(item.name(item.size() - 1));
     if (item.size() == 1 && named >= 0) {
       return named;
     }
     List<String> selected =
-        sql.slice(1, sql.find(0, Set.of("from"))).split(",").stream()
+        sql.slice(sql.is(1, "distinct") ? 2 : 1, sql.find(0, Set.of("from"))).split(",").stream()
             .map(Tokens::canonical)
             .toList();
+    boolean starred =
+        selected.contains(item.name(0) + " . *")
+            || (selected.contains("*") && !sql.has("using") && !sql.has("natural"));
+    if (item.size() == 3 && item.is(1, ".") && starred) {
+      return named == names.lastIndexOf(item.name(2)) ? named : -1;
+    }
     boolean oneToOne =
         sql.is(0, "select")
             && selected.size() == columns.size()

@@ -110,8 +110,8 @@ final class LaneJudge {
         .int64(shapes.hashOf(work.call().statement().text()))
         .varint(expected.micros())
         .varint(actual.micros());
-    boolean matches = matches(work.check(), expected, actual);
-    if (work.check() == Request.Check.UNDECIDABLE && !matches) {
+    boolean matches = actual.sameResultAs(expected);
+    if (!matches && mayDiffer(work.check(), expected, actual)) {
       counts = counts.plus(new Counts(1, read, 0, 0, 0, 1, 0));
     } else if (matches) {
       counts = counts.plus(new Counts(1, read, read, 1, 0, 0, 0));
@@ -124,9 +124,9 @@ final class LaneJudge {
     }
   }
 
-  private static boolean matches(Request.Check check, Outcome expected, Outcome actual) {
+  private static boolean mayDiffer(Request.Check check, Outcome expected, Outcome actual) {
     return check == Request.Check.ROW_COUNT
         ? actual.rowCount() == expected.rowCount() && actual.sqlState().equals(expected.sqlState())
-        : actual.sameResultAs(expected);
+        : check == Request.Check.UNDECIDABLE;
   }
 }

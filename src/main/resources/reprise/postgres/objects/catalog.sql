@@ -71,6 +71,14 @@ WITH RECURSIVE spaces AS (
   SELECT c.oid::bigint AS oid, relname AS name, format('%I.%I', nspname, relname) AS qualified,
     seqincrement AS increment, seqcache > 1 AS cached
   FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid JOIN spaces s ON s.oid = relnamespace
+), types AS (
+  SELECT t.oid::bigint AS oid, format('%I.%I', nspname, t.typname) AS qualified,
+         t.typtype <> 'c' AND t.typelem = 0 AS scalar
+  FROM pg_type t
+  JOIN spaces s ON s.oid = t.typnamespace
+  LEFT JOIN pg_type element ON element.oid = t.typelem
+  LEFT JOIN pg_class c ON c.oid = coalesce(element.typrelid, t.typrelid)
+  WHERE coalesce(c.relkind, 'c') = 'c'
 ), settings AS (
   SELECT CASE WHEN setrole = 0 THEN '' ELSE pg_get_userbyid(setrole) END AS role,
     split_part(setting, '=', 1) AS name, substring(setting FROM '=(.*)') AS value
@@ -83,6 +91,8 @@ SELECT json_build_object(
   'relations', (SELECT coalesce(json_agg(relations ORDER BY oid), '[]') FROM relations),
   'routines', (SELECT coalesce(json_agg(routines), '[]') FROM routines),
   'sequences', (SELECT coalesce(json_agg(sequences), '[]') FROM sequences),
+  'types', (SELECT coalesce(json_agg(types ORDER BY oid), '[]') FROM types),
+  'event_triggers', ARRAY(SELECT proname FROM pg_event_trigger JOIN pg_proc p ON p.oid = evtfoid),
   'settings', (SELECT coalesce(json_agg(settings), '[]') FROM settings),
   'volatile_builtins', ARRAY(SELECT DISTINCT proname FROM pg_proc
     WHERE pronamespace = 'pg_catalog'::regnamespace AND provolatile = 'v'))

@@ -11,6 +11,18 @@ CREATE OR REPLACE FUNCTION reprise.now() RETURNS timestamptz LANGUAGE sql STABLE
     pg_catalog.now())
 $$;
 
+-- A result's column is named after its function.
+DO $$
+DECLARE
+  name text;
+BEGIN
+  FOREACH name IN ARRAY ARRAY['transaction_timestamp', 'current_timestamp', 'localtimestamp',
+                              'current_date', 'current_time', 'localtime'] LOOP
+    EXECUTE format('CREATE OR REPLACE FUNCTION reprise.%I() RETURNS timestamptz'
+                   ' LANGUAGE sql STABLE PARALLEL SAFE AS %L', name, 'SELECT reprise.now()');
+  END LOOP;
+END $$;
+
 CREATE OR REPLACE FUNCTION reprise.slot(relation regclass, col text) RETURNS text
 LANGUAGE sql IMMUTABLE AS $$
   SELECT 'reprise.given' || relation::oid::text || '_' || pg_catalog.encode(col::bytea, 'hex')

@@ -1,0 +1,122 @@
+package reprise.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.util.PGobject;
+import reprise.harness.Ran;
+import tools.jackson.databind.JsonNode;
+
+/** What applications commonly do: no regression on an unchanged server, and none missed. */
+class ScriptsIT {
+  private static Rig rig;
+
+  @BeforeAll
+  static void start() {
+    rig = new Rig(false);
+  }
+
+  @AfterAll
+  static void stop() {
+    rig.close();
+  }
+
+  static List<Path> scripts() throws IOException {
+    try (Stream<Path> files = Files.list(Path.of("src/test/resources/reprise/postgres/scripts"))) {
+      return files.sorted().toList();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("scripts")
+  void getsItsVerdict(Path file) throws Exception {
+    var script = new Script(Files.readString(file));
+    Ran replay = script.captureAndReplay(rig);
+    assertThat(script.errors.keySet()).as("" + script.errors).isSubsetOf(script.allowedErrors());
+    assertThat(replay.json().get("verdict").asString())
+        .as(file + replay.out())
+        .matches(script.verdicts());
+  }
+
+  @Test
+  void parametersOfTheDatabasesOwnTypes() throws Exception {
+    rig.reset("CREATE TYPE mood AS ENUM ('sad'); CREATE TABLE t (one mood, many mood[])");
+    var sad = new PGobject();
+    sad.setType("mood");
+    sad.setValue("sad");
+    try (Connection client = rig.connect()) {
+      Rig.Work insert =
+          () ->
+              Rig.run(
+                  client,
+                  "INSERT INTO t VALUES (?, ?)",
+                  sad,
+                  client.createArrayOf("mood", new String[] {"sad"}));
+      // The first time, the driver looks the types up in the catalog.
+      insert.run();
+      rig.expectConsistent(rig.capture(insert));
+    }
+  }
+
+  @Test
+  void aReplayReachesNoOtherServerAndHasNoPasswordForOne() throws Exception {
+    try (Connection admin = rig.production.connect()) {
+      Rig.execute(admin, "CREATE DATABASE remote");
+    }
+    try (Connection remote = rig.production.connect("remote")) {
+      Rig.execute(remote, "CREATE TABLE ledger (v int); INSERT INTO ledger VALUES (1)");
+    }
+    rig.reset(
+        """
+        CREATE EXTENSION postgres_fdw; CREATE EXTENSION dblink;
+        CREATE SERVER s FOREIGN DATA WRAPPER postgres_fdw
+          OPTIONS (host '127.0.0.1', port '%d', dbname 'remote');
+        CREATE USER MAPPING FOR postgres SERVER s OPTIONS (user 'postgres', password '%s');
+        CREATE FOREIGN TABLE ledger (v int) SERVER s
+        """
+            .formatted(rig.production.port(), rig.production.password()));
+    String capture =
+        rig.capture(
+            () ->
+                rig.cluster
+                    .psql(
+                        Rig.GATEWAY,
+                        "TABLE ledger; SELECT * FROM dblink('s', 'TABLE ledger') AS (v int)")
+                    .expect(0));
+    JsonNode result = rig.replay(capture).expect(4).json();
+    assertThat(result.get("mismatches").asLong()).isZero();
+    assertThat(result.get("undecidable").asLong()).as("two queries and their commit").isEqualTo(3);
+    assertThat(rig.cluster.psql(Rig.TEST_GATEWAY, "TABLE ledger").err()).contains("no handler");
+    assertThat(rig.cluster.psql(Rig.TEST_GATEWAY, "SELECT dblink_exec('s', '')").err())
+        .contains("reaches no other server");
+    assertThat(rig.cluster.psql(Rig.TEST_GATEWAY, "TABLE pg_user_mappings").out())
+        .contains("password=xxx")
+        .doesNotContain(rig.production.password());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DISCARD ALL", "NOTIFY jobs"})
+  void aWritePastTheGatewaysIsAGapBeside(String command) throws Exception {
+    rig.reset("CREATE TABLE t (v int)");
+    String capture = rig.start();
+    try (Connection client = rig.connect();
+        Connection direct = rig.production.connect()) {
+      Rig.run(client, command);
+      Rig.run(direct, "INSERT INTO t VALUES (1)");
+      Rig.run(client, "TABLE t");
+    }
+    assertThat(rig.cluster.run("capture", "stop", capture).expect(3).out())
+        .contains("without passing a gateway");
+  }
+}

@@ -1,0 +1,15 @@
+\schema
+CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t SELECT i, 0 FROM generate_series(1, 20) i; CREATE TABLE r (total bigint);
+\clients 6 15
+UPDATE t SET v = v + 1 WHERE id = :any
+BEGIN
+LOCK TABLE t IN SHARE MODE
+TRUNCATE r
+INSERT INTO r SELECT sum(v) FROM t
+COMMIT
+BEGIN ISOLATION LEVEL REPEATABLE READ
+SELECT sum(v) FROM t
+SELECT * FROM r
+COMMIT
+SELECT * FROM r
+\expect consistent|inconclusive 40001 40P01 25P02
