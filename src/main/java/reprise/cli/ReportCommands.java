@@ -118,7 +118,9 @@ final class ReportCommands {
     @Option(
         names = "--threshold",
         paramLabel = "PERCENT",
-        description = "Exit with 1 if a statement is slower in B by more than this.")
+        description =
+            "Exit with 1 if a statement is slower in B by more than this, and with 4 if all of B"
+                + " is.")
     @Nullable Double threshold;
 
     @Option(

@@ -80,8 +80,6 @@ public record Comparison(
     if (slower.stream().anyMatch(change -> change.ratio > limit)) {
       return Verdict.REGRESSIONS;
     }
-    return compared == 0 || (inDoubt && overallRatio > limit)
-        ? Verdict.INCONCLUSIVE
-        : Verdict.CONSISTENT;
+    return compared == 0 || overallRatio > limit ? Verdict.INCONCLUSIVE : Verdict.CONSISTENT;
   }
 }

@@ -157,6 +157,8 @@ class OutputsTest {
     Comparison same = EndedRun.compare(List.of(timed(100)), List.of(timed(100)), 100, decoder);
     assertThat(same.verdict(0)).isEqualTo(RunResult.Verdict.CONSISTENT);
     assertThat(HtmlPage.render("comparison.jte", same)).contains("no slower");
+    assertThat(EndedRun.compare(List.of(timed(100)), List.of(timed(140)), 100, decoder).verdict(10))
+        .isEqualTo(RunResult.Verdict.INCONCLUSIVE);
     assertThat(EndedRun.compare(List.of(timed(100)), List.of(timed(180)), 100, decoder).verdict(10))
         .isEqualTo(RunResult.Verdict.INCONCLUSIVE);
     assertThat(EndedRun.compare(List.of(timed(100)), List.of(timed(180)), 0, decoder).verdict(10))

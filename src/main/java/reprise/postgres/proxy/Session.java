@@ -31,6 +31,7 @@ final class Session {
   private @Nullable Tap tap;
   private int waitingBytes;
   private int process;
+  private boolean challenged;
   private boolean started;
   private boolean used;
   private boolean clientGone;
@@ -135,8 +136,24 @@ final class Session {
     switch (Backend.parse(frame)) {
       case Backend.Authentication offer
           when offer.code() == Backend.Authentication.SASL && !client.encrypted() -> {
+        challenged = true;
         String plain = new String(offer.data(), US_ASCII).replace("SCRAM-SHA-256-PLUS\0", "");
         client.wire().send(new Backend.Authentication(offer.code(), plain.getBytes(US_ASCII)));
+        return;
+      }
+      case Backend.Authentication request when request.code() != Backend.Authentication.OK ->
+          challenged = true;
+      case Backend.Authentication _ when !challenged && !client.wire().isLoopback() -> {
+        // The server trusts the gateway's address, which says nothing of this client.
+        client
+            .wire()
+            .send(
+                Backend.Report.fatal(
+                    "28000",
+                    "the server asked for no password, which a gateway needs of clients on other"
+                        + " machines: change trust in pg_hba.conf"));
+        client.wire().close();
+        server.close();
         return;
       }
       case Backend.KeyData key -> process = key.process();
