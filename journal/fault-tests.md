@@ -42,7 +42,9 @@ Seeds hold only on the commit that they were found on.
 | `--resume` chose the run with the latest wall-clock start. After the clock stepped back, an unfinished run could never be resumed. | Seed 113 at a6c1356. | A run is dated after every earlier one (925f886). |
 | A command that was paused in its restore woke, and reset the store under its successor. No `--resume` could finish the run. | Seed 2319 at a6c1356. | The run starts over (ffea2b1). |
 | A gateway that had served nothing since its start took a window's age from the wall clocks, without a bound. A request of a 0.1 s capture was due after 2,777 s, and a paced replay waited for it. | Seed 1435, as a hang. | The sequencer tells the window's age, and uses wall clocks only after a change of sequencer. |
-| A wrong read made an `INSERT … ON CONFLICT DO NOTHING` write a row that it had skipped in production. That row is in no stamp, so its commit raced, and one run had a first cause more. | Seed 2745 at 005e06f, the only such seed in 3,000. | Open. Withholding such a commit would drop its other writes too, and a write of as many rows, but other ones, would still race. |
+| A wrong read made an `INSERT … ON CONFLICT DO NOTHING` write a row that it had skipped in production. That row is in no stamp, so its commit raced, and one run had a first cause more. | Seed 2745 at 005e06f, the only such seed in 3,000. | Such a commit is only tried (7d4e53b). A write of other rows, and no more of them, still races. |
+| A command that was paused in its restore woke, and its late loads overwrote rows in its successor's run, which ended inconclusive. | Seed 202267 at 398f001. | The store refuses them (665a3fc). |
+| The same command's reset landed between the last request and the final comparison. That path does not start over, so no `--resume` finishes the run. | Seed 4958 at b5c15d5, the only such seed in 17,000. | Open. |
 
 None of them gave a wrong verdict.
 
@@ -56,6 +58,19 @@ Two failing seeds were the test's own fault, and both checks were replaced:
   They now count the requests in their blocks.
 - A replay "hung" at speed 0.3 on a capture that an outage had stretched to 200 s. The limit on a hang now starts where
   the captured pace ends.
+
+## Sweeps
+
+On a shared machine, at a load of about 100 on 32 cores.
+
+| Seeds | Commit | Failed |
+|---|---|---|
+| 10,001 to 20,000, in 10 minutes on 11 threads | 24a64bc | 5: three writes that found more rows, and the test's two mistakes |
+| 1 to 7,000, in 4 minutes | b5c15d5 | 4: three writes that found more rows, and the late reset |
+
+The seeds of the first sweep that passed drew about 139,000 faults and replayed 8.2 million requests in 16,650 runs. They
+reached 1,354 gaps, 13,756 agent takeovers, 7,010 further attempts, 5,988 resumes, 1,051 replays typed beside a paused
+one, and 39,478 reads of a capture without one disk.
 
 ## Can the checks fail?
 
