@@ -67,8 +67,9 @@ On a shared machine, at a load of about 100 on 32 cores.
 |---|---|---|
 | 10,001 to 20,000, in 10 minutes on 11 threads | 24a64bc | 5: three writes that found more rows, and the test's two mistakes |
 | 1 to 7,000, in 4 minutes | b5c15d5 | 4: three writes that found more rows, and the late reset |
+| 20,001 to 24,000 | 1e40143 | none |
 
-The seeds of the first sweep that passed drew about 139,000 faults and replayed 8.2 million requests in 16,650 runs. They
+The seeds of the first sweep that passed drew about 137,000 faults and replayed 8.2 million requests in 16,650 runs. They
 reached 1,354 gaps, 13,756 agent takeovers, 7,010 further attempts, 5,988 resumes, 1,051 replays typed beside a paused
 one, and 39,478 reads of a capture without one disk.
 
