@@ -26,7 +26,7 @@ On a 32-core VM under a load of 60 to 75 from other work, so only the ratios mea
 | An idle agent among 100, without the cache | 60 MB proportional set size, 15 threads |
 | `up --agents 100` on 8 cores, without the cache | 20 s |
 
-The launcher makes the cache after a build. ZGC cannot use it, so gateways and store nodes on large machines go without.
+The launcher makes the cache after a build. ZGC cannot use it, so gateways and store nodes went without until they moved to G1 (replay-speed.md).
 The launcher builds in its own folder: sharing `target/classes` would let its unchecked classes pass `mvn verify` as up to date.
 
 ## When a link is TLS

@@ -31,3 +31,29 @@ that it is waiting for, which repairs any loss with no sequence numbers.
 
 Dependencies name a request's ID and not its number in the session. IDs grow within a session too, and they let one
 number per lane, the saved mark, stand for every session in it. So ended sessions can be forgotten.
+
+## The other sides, measured
+
+864f77f builds three of them, each chosen by `-Dreprise.trial`, and bf09fee removes them. They survive no fault, and each
+is its design's most favourable form: pages still go to the gateway ahead of time, and questions are asked when a step is
+admitted, up to 64 steps before its turn.
+
+The figures are requests a second over the later half of one run each, on an otherwise idle 32-core VM with 4 gateways, 2
+agents and 5,000 rows a table. hot-row has 2.5 million requests and hot-write 1 million. Every run was consistent.
+
+| Waits in | Learns from | `trial` | hot-row | hot-write |
+|---|---|---|---|---|
+| its gateway | every gateway, of every completion (chosen) | `NONE` | 229,000 (see below) | 98,000 |
+| its gateway | the gateway that it asked | `ASKED` | 240,000 | 102,000 |
+| its gateway | an agent, which relays the gateways' notices | `RELAYED` | 216,000 | 83,000 |
+| its agent, which permits each request | every gateway | `AGENT` | 185,000 | 85,000 |
+
+The first hot-row figure is not quite like the others. Its own run was cut off by the benchmark's time limit, so it comes
+from the run that also undid the batching of f776590 (replay-speed.md). That run did hot-write at 116,000.
+
+Waiting in the agent costs 13 to 19% on loopback, where a hop is cheapest. It adds two hops to every step inside a session,
+so on machines 1 ms apart it should cost about 1 ms a step more. That was not measured. Relaying costs 6 to 15%.
+
+Asking came out 4 to 5% ahead of telling everyone. That is inside the noise: like runs on other VMs differed by 15%.
+Broadcast stays, because it keeps no subscriptions that a lost connection would have to restore. Its cost grows with the
+number of gateways and asking's does not, so this is the first thing to revisit beyond about eight.

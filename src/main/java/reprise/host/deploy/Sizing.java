@@ -44,7 +44,7 @@ public record Sizing(List<Node> neighbours, int cores, long memoryMib) {
         case GATEWAY -> new Heap(4096, 32_768, 512);
         case STORE -> new Heap(8192, 65_536, 1024);
         case RECORDER -> new Heap(2048, 6144, 512);
-        case PLANNER -> new Heap(12_288, 12_288, 384);
+        case PLANNER -> new Heap(8192, 8192, 384);
         case AGENT -> new Heap(2048, 24_576, 128);
       };
     }
