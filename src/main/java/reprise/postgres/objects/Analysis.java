@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import reprise.postgres.text.Repeatable;
 import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
+import reprise.sqltext.Token;
 
 /**
  * Works out one statement's {@link Effects} from its tokens. It needs no grammar: every name that
@@ -47,8 +48,14 @@ final class Analysis {
    * @param nested true for code in the catalog or in a DO block
    * @param locking true if a FOR UPDATE outside it applies to its tables
    * @param triggeredBy the table whose trigger it is in
+   * @param firstRow true in a SQL function that returns only the first row of its query
    */
-  private record Scope(boolean nested, boolean locking, @Nullable Table triggeredBy) {}
+  private record Scope(
+      boolean nested, boolean locking, @Nullable Table triggeredBy, boolean firstRow) {
+    Scope(boolean nested, boolean locking, @Nullable Table triggeredBy) {
+      this(nested, locking, triggeredBy, false);
+    }
+  }
 
   Analysis(Schema schema) {
     this.schema = schema;
@@ -86,7 +93,7 @@ final class Analysis {
       if (routine.isReadable()) {
         int before = effects.accesses.size();
         String key = name + " " + i + (triggeredBy == null ? "" : " " + triggeredBy.name);
-        code(key, routine.body(), triggeredBy);
+        scan(key, routine.body(), new Scope(true, false, triggeredBy, routine.firstRow()));
         boolean accesses = effects.accesses.size() > before;
         effects.manySnapshots |= isVolatile && (accesses || effects.opaque);
         effects.indirect |= isVolatile && accesses && triggeredBy == null;
@@ -157,6 +164,9 @@ final class Analysis {
         code("block " + i, sql.string(i), null);
       }
       builtins.token(sql, i);
+      if (sql.is(i, Token.Kind.SYMBOL)) {
+        routine(sql.get(i).text(), null);
+      }
       int lead = lead(sql, i);
       boolean call = sql.is(i + 1, "(") && !sql.is(lead, "into") && !sql.is(lead, "copy");
       if (name.isEmpty() || sql.is(i + 1, ".") || sql.is(i, "only") || sql.is(i, "lateral")) {
@@ -178,7 +188,7 @@ final class Analysis {
     boolean takesFirstRow =
         scope.nested
             && sql.has("select")
-            && sql.has("into")
+            && (sql.has("into") || scope.firstRow)
             && !sql.hasAny(CHANGES)
             && !sql.hasAny(ONE_ROW);
     if (takesFirstRow

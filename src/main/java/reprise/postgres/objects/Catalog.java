@@ -74,7 +74,9 @@ public record Catalog(
     }
   }
 
-  public record Routine(String name, String language, String volatility, String body) {
+  /** An operator counts as one. {@code firstRow} is true for a SQL function that returns no set. */
+  public record Routine(
+      String name, String language, String volatility, boolean firstRow, String body) {
     boolean isReadable() {
       return language.equals("sql") || language.equals("plpgsql");
     }

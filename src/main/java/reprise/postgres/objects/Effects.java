@@ -131,6 +131,10 @@ public final class Effects {
     return defers;
   }
 
+  public boolean usesAdvisoryLocks() {
+    return advisoryLocks || advisoryUnlocks;
+  }
+
   public boolean takesAdvisoryLocks() {
     return advisoryLocks;
   }

@@ -42,6 +42,9 @@ final class Doubts {
   private final Map<String, Long> taintedColumns = new HashMap<>();
   private final Map<Doubt, Tally> tallies = new EnumMap<>(Doubt.class);
 
+  /** Whether a replay's sessions may hold other advisory locks than production's did. */
+  private boolean advisoryLocksInDoubt;
+
   Doubts(Schema schema) {
     this.schema = schema;
   }
@@ -64,7 +67,9 @@ final class Doubts {
     if (action.transaction.client.hiddenState) {
       doubts.add(Doubt.HIDDEN_STATE);
     }
-    if (action.transaction.doubtful || isTainted(footprint.uses)) {
+    if (action.transaction.doubtful
+        || isTainted(footprint.uses)
+        || (advisoryLocksInDoubt && footprint.effects.usesAdvisoryLocks())) {
       doubts.add(Doubt.INHERITED);
     }
     return doubts;
@@ -83,6 +88,7 @@ final class Doubts {
   void spread(Action action, Set<Doubt> doubts) {
     Footprint footprint = action.footprint;
     Statement statement = action.call.statement;
+    advisoryLocksInDoubt |= !doubts.isEmpty() && footprint.effects.usesAdvisoryLocks();
     if (!action.transaction.committed && !action.verb.commitsUnseen()) {
       boolean writes = !doubts.isEmpty() && !footprint.releases.isEmpty();
       action.transaction.doubtful |= writes || !footprint.values.unknown.isEmpty();

@@ -63,10 +63,13 @@ WITH RECURSIVE spaces AS (
   FROM pg_class c JOIN spaces s ON s.oid = relnamespace
   WHERE relkind IN ('r', 'p', 'v', 'm', 'f')
 ), routines AS (
-  SELECT proname AS name, lanname AS language, provolatile::text AS volatility,
+  SELECT name, lanname AS language, provolatile::text AS volatility,
+         lanname = 'sql' AND NOT proretset AS first_row,
     CASE WHEN prosrc = '' THEN pg_get_functiondef(p.oid) ELSE prosrc END
       || ';' || coalesce(pg_get_expr(proargdefaults, 0), '') AS body
-  FROM pg_proc p JOIN spaces s ON s.oid = pronamespace JOIN pg_language l ON l.oid = prolang
+  FROM pg_proc p JOIN spaces s ON s.oid = pronamespace JOIN pg_language l ON l.oid = prolang,
+  LATERAL (SELECT proname UNION SELECT oprname FROM pg_operator
+           WHERE oprcode = p.oid AND lanname IN ('sql', 'plpgsql')) AS names (name)
 ), sequences AS (
   SELECT c.oid::bigint AS oid, relname AS name, format('%I.%I', nspname, relname) AS qualified,
     seqincrement AS increment, seqcache > 1 AS cached

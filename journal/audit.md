@@ -1,0 +1,79 @@
+# Auditing the finished product
+
+The question was where Reprise still gives a wrong verdict, changes what production's clients get, loses data or leaks it.
+The audit was by a model that had written none of the code. The machine was shared (load average 50 to 105 on 32 cores),
+which helped: it widens races.
+
+## What was read and run
+
+- All of `reprise.postgres`, against PostgreSQL's known behaviour and excerpts of the protocol chapter's section on pipelining.
+- `host` (files, links, the handshake, the loop), `pgwire.Wire`, and the recorders' `Segment`, `Folder` and `BlobStore`,
+  against the contracts of `fsync`, `rename` and Netty. Nothing was confirmed there. The store's log and checkpoint files
+  were not read.
+- The warnings and safety options in the pages on commands, capture, replay, reports, operations and PostgreSQL.
+- 59 small applications, most written from a suspicion in the code, captured on PostgreSQL 15 and replayed on 15. Those that
+  found a fault are in `src/test/resources/reprise/postgres/scripts`, and `ScriptsIT` runs them.
+
+## Harm to others
+
+| Finding | Now |
+|---|---|
+| A replay wrote to the real remote server through `postgres_fdw` and `dblink`: it held 1, 2, 1, 2 afterwards, and the verdict was `consistent`. | A restore cuts both. Such statements are undecidable. |
+| The base held the passwords of user mappings. | Blanked in the dump. |
+| `DO` with `CREATE ROLE … PASSWORD` was recorded whole, made the role on the test server, and failed in the second replay. | Neither recorded nor replayed. |
+| A gateway lent a `trust` rule for its own address to clients on other machines. The docs only warned. | Such a client is refused. |
+| With production on 18, a `CALL` or `DO` that commits failed for the client: a probe before it opens an implicit block. | It gets no probe, and makes a gap. |
+| A function that called `setval(…, false)` made the `currval` probe fail the client's statement. | Fixed in the probe's hints. |
+
+## Silent matches and hidden gaps
+
+| Finding | Now |
+|---|---|
+| `DISCARD ALL` and `NOTIFY` explained every transaction ID of the next 100 ms, so a write past the gateways left the capture complete. | Each allows for one ID at most, and the rows are searched for it. |
+| `WHERE email = $1 LIMIT 1` was judged by its row count, so a changed value was `consistent`. | Exact under a unique key. Otherwise other rows are undecidable. |
+| `SELECT users.* … ORDER BY users.name` had no order checked, so a changed collation was `consistent`. | Checked. |
+| An autocommit write that failed at a deferred key counted as interrupted, so dropping the key was `consistent`. | The commit's error is recorded and compared. |
+| `compare --threshold 10` exited 0 when everything was 40% slower. | It exits 4. |
+
+## Regressions on an unchanged server
+
+| Pattern | False mismatches | Now |
+|---|---|---|
+| Autocommit writes under a SERIALIZABLE default | 1,178 of 5,000 | exact |
+| `LOCK TABLE`, whose grant has no probe to time it | 195 of 912 | exact: ordered and not run |
+| A function called as a column, `u.total` | 171 of 552 | exact |
+| A BEFORE trigger that writes and returns NULL: 0 rows was taken for no effect | 160 of 496 | exact |
+| `CREATE TEMP TABLE AS` from a view | 114 of 612 | exact |
+| Session advisory locks | 46 of 1,616 | exact |
+| A function behind an operator | 107 of 372 | exact |
+| A prepared statement whose columns changed, by DDL or `search_path` | 40 of 332 | exact |
+| `DEFAULT now()` in a temporary or short-lived table | 24 of 368 | exact |
+| Parameters of an enum type, whose OID a restore changes | 1 of 7 | exact |
+| `BEGIN READ WRITE` in a read-only session | 2 of 5 | exact |
+| `EXECUTE q (now())`, and the column name of `current_date` | 2 of 9, 2 of 7 | exact |
+| Event triggers, which logged Reprise's own DDL | 2 of 6 | exact |
+| `ON CONFLICT DO NOTHING RETURNING` a random default | 1 of 1,667 | exact |
+| A stale materialized view | 1 of 3 | undecidable |
+| Unlocking after `pg_try_advisory_lock` came out differently | 26 of 376 | undecidable |
+| Dynamic SQL, rules and `LIKE … INCLUDING DEFAULTS` that fill serial columns | 3 of 11, 3 of 11, 2 of 12 | undecidable |
+| `VALUES (given), (DEFAULT)` with a random default | 2 of 5 | undecidable |
+| Row order inside aggregates, `SELECT INTO`, SQL functions, `UPDATE … FROM` and trigger firing | up to 22 of 50 | undecidable |
+| A failed insert whose spare serial value broke a CHECK | 2 of 11 | undecidable |
+
+Three more were fixed from reading alone, with no failing run first: `SET SESSION AUTHORIZATION DEFAULT` left a replayed
+session as the superuser, `ADD COLUMN` did not follow an extension's default, and binary arrays of enums show an OID.
+
+Each new doubt has a price: a real regression on the tables that it taints gives `inconclusive`, not `regressions`. Dynamic SQL
+taints every table. Recording all sequences around such statements would narrow that.
+
+Suspicions that were wrong: semicolons inside `BEGIN ATOMIC` and rules, deferred keys under load, savepoints with deadlocks,
+partitions through views, `MERGE`, cursors, `COMMIT AND CHAIN`, clients' own lock timeouts and an exhausted sequence.
+
+## Left open
+
+- The order of a result is not checked on columns that it does not show.
+- A write past the gateways can hide beside a client's `VACUUM` or savepoints, or if it leaves no row and autovacuum ran.
+- Read in the code and not run: an `UPDATE` that breaks a unique key only in some orders; functions behind casts and
+  aggregates; `pg_terminate_backend` is replayed; a gateway that is paused for a slow client drops what it had read ahead
+  if the server then closes.
+- Towards a server beyond loopback, TLS does not verify the server unless the URL asks for it.
