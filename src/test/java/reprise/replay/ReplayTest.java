@@ -122,6 +122,16 @@ class ReplayTest {
   }
 
   @Test
+  void resumingStartsOverAfterARestoreBetweenTheLastRequestAndTheFinalState() {
+    var replay = new SimulatedReplay(11, 500, true);
+    replay.database.overwriteAtFinish = true;
+    replay.start(FLAT_OUT, false, ALL);
+    assertThat(replay.await().verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    replay.resume();
+    replay.awaitExactVerdict();
+  }
+
+  @Test
   void pausesAndGoesOn() {
     var replay = new SimulatedReplay(6, 3000, false);
     replay.start(1, false, ALL);

@@ -38,6 +38,7 @@ final class StrictDatabase implements TestDatabase {
   private int attempt;
   private long forgottenBelow;
   private boolean overwritten;
+  boolean overwriteAtFinish;
   long foreignWrites;
 
   StrictDatabase(Simulation sim, List<Request> history, boolean canRepeat) {
@@ -162,6 +163,13 @@ final class StrictDatabase implements TestDatabase {
 
   @Override
   public CompletableFuture<FinalState> finish(Manifest capture, String run, String name) {
+    if (overwriteAtFinish) {
+      overwriteAtFinish = false;
+      overwrite();
+    }
+    if (overwritten) {
+      return failedFuture(Failure.refused("it has been restored since"));
+    }
     assertThat(finished.cardinality()).isEqualTo(history.size());
     return completedFuture(new FinalState(TableDigests.NONE, foreignWrites));
   }

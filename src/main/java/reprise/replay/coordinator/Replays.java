@@ -256,7 +256,8 @@ public final class Replays {
   private CompletableFuture<RunResult> takeUp(
       Job job, Checkpoint last, Map<String, Holding> holdings) {
     Checkpoint.Standing standing = last.standing();
-    if (last.compared() == Mark.END.compared()) {
+    // Where it can, even a run with nothing left asks for an attempt, to learn of a restore since.
+    if (last.compared() == Mark.END.compared() && !database.canRepeat()) {
       return coordinator(job, last)
           .thenCompose(coordinator -> coordinator.endWith(new Ending.Complete()));
     }
