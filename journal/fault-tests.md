@@ -44,7 +44,7 @@ Seeds hold only on the commit that they were found on.
 | A gateway that had served nothing since its start took a window's age from the wall clocks, without a bound. A request of a 0.1 s capture was due after 2,777 s, and a paced replay waited for it. | Seed 1435, as a hang. | The sequencer tells the window's age, and uses wall clocks only after a change of sequencer. |
 | A wrong read made an `INSERT … ON CONFLICT DO NOTHING` write a row that it had skipped in production. That row is in no stamp, so its commit raced, and one run had a first cause more. | Seed 2745 at 005e06f, the only such seed in 3,000. | Such a commit is only tried (7d4e53b). A write of other rows, and no more of them, still races. |
 | A command that was paused in its restore woke, and its late loads overwrote rows in its successor's run, which ended inconclusive. | Seed 202267 at 398f001. | The store refuses them (665a3fc). |
-| The same command's reset landed between the last request and the final comparison. That path does not start over, so no `--resume` finishes the run. | Seed 4958 at b5c15d5, the only such seed in 17,000. | Open. |
+| The same command's reset landed between the last request and the final comparison. That path did not start over, so no `--resume` finished the run. | Seed 4958 at b5c15d5, the only such seed in 17,000. | A resumed run with nothing left also asks for an attempt, and so starts over (f7cbad1). |
 
 None of them gave a wrong verdict.
 
