@@ -52,3 +52,15 @@ only if it differs: in that workload, 0 to 3 requests a run.
 
 After the first three, 25 runs of the random workload, of about 7,300 requests each, from 15 to 18 on a busy shared machine, gave no
 mismatch.
+
+## A stop that is run again
+
+Killing `capture stop` in its ordering pass and running it again gave a complete capture, but the replay was
+`inconclusive`: 16,000 of 16,008 reads were undecidable. The first stop's snapshot had died with it, so eight
+`gen_random_uuid()` defaults could not be looked up, and they tainted their table.
+
+A repeated stop now reads the live tables, if the server and its relations are the same, and keeps only rows whose writer
+is older than every transaction that was open at the end. Those are as the lost snapshot saw them. Look-ups that need all
+the rows to be right (by transaction, or by a composite key's position) stay off. The same test then compared all 16,008.
+Saving the rows before ordering would also cover rows that change in between, but was not built: it needs a pass over
+every table with a generated default, and a kill during that pass loses them all the same.

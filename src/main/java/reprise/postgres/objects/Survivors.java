@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -31,6 +32,9 @@ public final class Survivors {
   private final Supplier<Set<String>> statements;
   private final Map<String, Stored> tables = new HashMap<>();
 
+  /** Set if {@link #last} is later than the capture: only older writers' rows are as they were. */
+  private OptionalLong writtenBefore = OptionalLong.empty();
+
   /** By table, the columns that some statement set itself, and whether any deleted rows. */
   private @Nullable Map<String, Long> overwritten;
 
@@ -44,6 +48,15 @@ public final class Survivors {
     this.last = last;
     this.lowestXid = lowestXid;
     this.statements = statements;
+  }
+
+  /**
+   * Reads from a later snapshot, where rows that have changed since the capture's end are missing.
+   * All transactions below {@code xid} had ended by then.
+   */
+  public Survivors onlyWrittenBefore(long xid) {
+    writtenBefore = OptionalLong.of(xid);
+    return this;
   }
 
   /** A sequence's values in a transaction's rows, between a draw's bounds, in their order. */
@@ -63,7 +76,12 @@ public final class Survivors {
   /** A column's values in the rows with these keys. Only keys that may recur need rows to stay. */
   List<String> byKey(Table table, String column, List<Touch> rows, boolean keysRecur) {
     long mask = table.mask(List.of(column)) | table.keyMask() | (keysRecur ? Table.EXISTENCE : 0);
-    if (rows.getFirst().isWholeTable() || (overwritten(table) & mask) != 0) {
+    // Other keys can share a position, which shows only if no row is missing.
+    boolean distinct =
+        table.key().size() == 1 && KeyValues.Family.of(table.key().getFirst()).isPresent();
+    if (rows.getFirst().isWholeTable()
+        || (writtenBefore.isPresent() && !distinct)
+        || (overwritten(table) & mask) != 0) {
       return List.of();
     }
     return complete(
@@ -74,7 +92,8 @@ public final class Survivors {
   /** A column's values in all that a transaction added to a table which is only added to. */
   List<String> byTransaction(Table table, String column, long xid) {
     if ((overwritten(table) & (table.mask(List.of(column)) | Table.EXISTENCE)) != 0
-        || isUpdated(table)) {
+        || isUpdated(table)
+        || writtenBefore.isPresent()) {
       return List.of();
     }
     List<Row> rows = stored(table).byXid.getOrDefault(xid & 0xFFFFFFFFL, List.of());
@@ -120,6 +139,9 @@ public final class Survivors {
                     MAX_ROWS),
             lowestXid & 0xFFFFFFFFL);
     for (List<String> cells : rows.size() < MAX_ROWS ? rows : List.<List<String>>of()) {
+      if (isLater(Long.parseLong(cells.get(0)))) {
+        continue;
+      }
       var row = new Row(cells.get(1), new HashMap<>());
       for (int i = 0; i < columns.size(); i++) {
         row.values.put(columns.get(i), cells.get(i + 2));
@@ -132,6 +154,11 @@ public final class Survivors {
           .ifPresent(position -> stored.byKey.merge(position, row, (_, _) -> AMBIGUOUS));
     }
     return stored;
+  }
+
+  /** A row holds only the low 32 bits of its writer's ID, which wrap around. */
+  private boolean isLater(long xmin) {
+    return writtenBefore.isPresent() && (int) (xmin - writtenBefore.getAsLong()) >= 0;
   }
 
   private static String list(List<String> columns, String form) {

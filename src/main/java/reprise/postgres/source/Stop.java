@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -161,8 +162,7 @@ final class Stop {
     String name = StreamWriter.DRAFT + UUID.randomUUID();
     var writer = new StreamWriter(env, vault, folder, name);
     Snapshot first = beginning.moment().snapshot();
-    var survivors =
-        new Survivors(schema, frozen, first.xmax(), () -> RawStream.statements(streams));
+    var survivors = survivors(database, schema, first, ending, () -> RawStream.statements(streams));
     var batch = new ArrayList<Request>();
     Runnable flush =
         () -> {
@@ -195,6 +195,25 @@ final class Stop {
     loop.put(vault, folder, Needs.KEY, Needs.CODEC.encode(needs));
     return new CaptureSource.Closing(
         List.of(name), ending.moment.snapshot().clock(), ending.digests, gaps, summary.caveats());
+  }
+
+  /** A repeated stop has lost the last snapshot, and makes do with the rows that are unchanged. */
+  private Survivors survivors(
+      Database database,
+      Schema schema,
+      Snapshot first,
+      Ending ending,
+      Supplier<Set<String>> statements) {
+    if (frozen != null) {
+      return new Survivors(schema, frozen, first.xmax(), statements);
+    }
+    boolean same =
+        database.serverIdentity().equals(ending.server)
+            && Set.copyOf(Catalog.read(database).relations())
+                .containsAll(ending.moment.catalog().relations());
+    Snapshot last = ending.moment.snapshot();
+    return new Survivors(schema, same ? database : null, first.xmax(), statements)
+        .onlyWrittenBefore(last.running().length == 0 ? last.xmax() : last.running()[0]);
   }
 
   private <T> T once(String key, Codec<T> codec, Supplier<T> work) {

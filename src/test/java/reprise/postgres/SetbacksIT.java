@@ -1,0 +1,204 @@
+package reprise.postgres;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import reprise.harness.LocalCluster;
+import reprise.harness.Running;
+import reprise.runtime.Node;
+
+/** Delays, damage, a killed command and a low limit, none of which may change a verdict. */
+class SetbacksIT {
+  /** Each commit of a change to t waits, for however long, while advisory lock 1 is held. */
+  private static final String HOLD_COMMITS =
+      """
+      CREATE FUNCTION hold() RETURNS trigger LANGUAGE plpgsql SET lock_timeout = 0
+        AS 'BEGIN PERFORM pg_advisory_xact_lock_shared(1); RETURN NULL; END';
+      CREATE CONSTRAINT TRIGGER hold AFTER UPDATE ON t INITIALLY DEFERRED
+        FOR EACH ROW EXECUTE FUNCTION hold();
+      SELECT pg_advisory_lock(1);
+      """;
+
+  private static final String WAITERS = "SELECT 1 FROM pg_locks WHERE NOT granted";
+
+  private static Rig rig;
+  private static LocalCluster cluster;
+
+  /** Of {@link #oneWaitsForAnother}. */
+  private static String capture;
+
+  @BeforeAll
+  static void start() throws Exception {
+    rig = new Rig(true);
+    cluster = rig.cluster;
+    rig.reset(
+        """
+        CREATE TABLE t (id int PRIMARY KEY, v bigint NOT NULL);
+        INSERT INTO t VALUES (1, 0);
+        CREATE TABLE tokens (id int PRIMARY KEY, token uuid DEFAULT gen_random_uuid());
+        """);
+    capture = rig.capture(SetbacksIT::oneWaitsForAnother);
+  }
+
+  @AfterAll
+  static void stop() {
+    rig.close();
+  }
+
+  @Test
+  void aWaiterStaysBehindADelayedCommitAndStatusNamesIt() throws Exception {
+    rig.withOwnPrograms("restore", capture).expect(0);
+    try (Connection holder = cluster.connect(Rig.TEST_GATEWAY)) {
+      Rig.execute(holder, HOLD_COMMITS);
+      Running replay = cluster.start("replay", capture, "--no-restore", "--json");
+      awaitRow(holder, WAITERS);
+      var lockTimeout = new CompletableFuture<>().completeOnTimeout(null, 3500, MILLISECONDS);
+      long commit =
+          cluster.run("capture", "export", capture).expect(0).jsonLines().stream()
+              .filter(it -> it.get("type").asString().equals("commit") && !it.has("kind"))
+              .findFirst()
+              .orElseThrow()
+              .get("ts")
+              .asLong();
+      lockTimeout.join();
+      assertThat(cluster.run("status").expect(0).out())
+          .containsPattern("replaying " + capture + " .* \\d+ of \\d+ requests")
+          .contains("request " + commit + " waits for the test database");
+      assertThat(Rig.run(holder, WAITERS)).as("only the commit has been sent").hasSize(1);
+
+      List<Node> agents = cluster.cluster().nodes(Node.Role.AGENT);
+      agents.forEach(agent -> cluster.pause(agent.name()));
+      Rig.execute(holder, "SELECT pg_advisory_unlock(1)");
+      Running.sleep(Duration.ofSeconds(1));
+      agents.forEach(agent -> cluster.resume(agent.name()));
+      rig.expectConsistent(replay.await());
+      assertThat(Rig.run(holder, "SELECT v FROM t")).containsExactly(12L);
+    }
+  }
+
+  @Test
+  void aFlippedByteInOneCopyIsRepaired() throws Exception {
+    LocalCluster.awaitUntil("all three have it", () -> verify("fewest_copies") == 3);
+    try (var files = Files.walk(cluster.dir("recorder-1").resolve("data/blobs"))) {
+      for (Path path :
+          files
+              .filter(it -> it.toString().matches(".*%2F" + capture + "%2F[^/]*/.*durable\\.data"))
+              .toList()) {
+        try (var file = new RandomAccessFile(path.toFile(), "rw")) {
+          file.seek(file.length() - 10);
+          int value = file.read();
+          file.seek(file.length() - 10);
+          file.write(~value);
+        }
+      }
+    }
+    assertThat(verify("repaired")).isPositive();
+    assertThat(verify("repaired")).isZero();
+    rig.expectConsistent(capture);
+  }
+
+  @Test
+  void aStopThatIsKilledWhileItOrdersCanBeRepeated() throws Exception {
+    String name = rig.start();
+    rig.clients(
+        8,
+        (connection, number) -> {
+          Rig.run(connection, "INSERT INTO tokens (id) VALUES (?)", number);
+          for (int i = 0; i < 2000; i++) {
+            Rig.run(connection, "SELECT token FROM tokens WHERE id = ?", number);
+          }
+        });
+    try (Connection direct = rig.production.connect();
+        Running stop = cluster.start("capture", "stop", name)) {
+      // The ordering pass looks up the tokens when it comes to the first INSERT.
+      awaitRow(direct, "SELECT 1 FROM pg_stat_activity WHERE query LIKE 'SELECT xmin, cmin%'");
+      assertThat(stop.isAlive()).isTrue();
+    }
+    try (Connection later = rig.connect()) {
+      Rig.execute(later, "UPDATE t SET v = 7; INSERT INTO tokens (id) VALUES (100)");
+    }
+    assertThat(cluster.json("capture", "stop", name).get("requests").asLong())
+        .isGreaterThanOrEqualTo(8 * 2001);
+    assertThat(rig.expectConsistent(name).get("reads_compared").asLong()).isEqualTo(8 * 2001);
+  }
+
+  @Test
+  void aReplayFitsTheGatewaysOpenFilesOrIsRefused() throws Exception {
+    cluster
+        .cluster()
+        .nodes(Node.Role.GATEWAY, Node.Side.TEST)
+        .forEach(gateway -> cluster.kill(gateway.name()));
+    var up = new ArrayList<>(List.of("sh", "-c", "ulimit -n 191 && exec \"$@\"", "sh"));
+    up.addAll(Running.reprise("up"));
+    cluster.startProgram(up).await().expect(0);
+
+    assertThat(rig.replay(sessionsAtOnce(80)).expect(3).toString())
+        .contains("80 sessions at once", "open-file limit of test-gateway-1 leaves room for 40");
+    rig.expectConsistent(sessionsAtOnce(40));
+  }
+
+  private static String sessionsAtOnce(int count) throws Exception {
+    var begun = new CountDownLatch(count);
+    return rig.capture(
+        () ->
+            rig.clients(
+                count,
+                (connection, _) -> {
+                  try {
+                    Rig.run(connection, "SELECT v FROM t");
+                  } finally {
+                    begun.countDown();
+                  }
+                  begun.await();
+                  Rig.run(connection, "UPDATE t SET v = v + 1 WHERE id = 1");
+                }));
+  }
+
+  private static void oneWaitsForAnother() throws Exception {
+    try (Connection first = rig.connect();
+        Connection second = cluster.connect(Rig.OTHER_GATEWAY);
+        Connection direct = rig.production.connect();
+        var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      String update = "UPDATE t SET v = v * 10 + ? WHERE id = 1 RETURNING v";
+      first.setAutoCommit(false);
+      second.setAutoCommit(false);
+      Rig.run(first, update, 1);
+      Future<List<Object>> waiter = threads.submit(() -> Rig.run(second, update, 2));
+      awaitRow(direct, WAITERS);
+      first.commit();
+      assertThat(waiter.get()).containsExactly(12L);
+      second.commit();
+    }
+  }
+
+  private static long verify(String field) {
+    return cluster.json("capture", "verify", capture).get(field).asLong();
+  }
+
+  private static void awaitRow(Connection connection, String query) {
+    LocalCluster.awaitUntil(
+        "there is a row in " + query,
+        () -> {
+          try {
+            return !Rig.run(connection, query).isEmpty();
+          } catch (SQLException error) {
+            throw new AssertionError(error);
+          }
+        });
+  }
+}
