@@ -25,7 +25,7 @@ class CaptureFaultsIT {
 
   @AfterEach
   void heal() {
-    rig.heal();
+    rig.endTest();
   }
 
   @AfterAll
@@ -36,6 +36,11 @@ class CaptureFaultsIT {
   @Test
   void recordersThatPauseOrReturnWithOldDisksMakeNoGapAndCatchUp() {
     Scenarios.recordersFail(rig);
+  }
+
+  @Test
+  void aGatewayThatIsPausedAcrossTheStopMakesNoGap() {
+    Scenarios.productionGatewayIsPausedAcrossTheStop(rig);
   }
 
   @Test

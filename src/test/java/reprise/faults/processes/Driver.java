@@ -123,7 +123,8 @@ final class Driver implements AutoCloseable {
     Ran start = commands.persist("capture", "start", name);
     // A start that was cut short may have succeeded, and then the next finds the name taken.
     if (start.exitCode() != 0) {
-      assertThat(manifest(name).state()).as("%s", start).isEqualTo(Manifest.State.RECORDING);
+      JsonNode shown = commands.persist("capture", "show", name).json();
+      assertThat(shown.path("state").asString("")).as("%s", start).isEqualTo("recording");
     }
     long startReturned = observer.now();
     try {

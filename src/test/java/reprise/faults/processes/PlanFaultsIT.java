@@ -24,7 +24,7 @@ class PlanFaultsIT {
 
   @AfterEach
   void heal() {
-    rig.heal();
+    rig.endTest();
   }
 
   @AfterAll

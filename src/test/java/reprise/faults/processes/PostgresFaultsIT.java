@@ -23,7 +23,7 @@ class PostgresFaultsIT {
 
   @AfterEach
   void heal() {
-    rig.heal();
+    rig.endTest();
   }
 
   @AfterAll
@@ -34,6 +34,11 @@ class PostgresFaultsIT {
   @Test
   void recordersThatPauseOrReturnWithOldDisksMakeNoGapAndCatchUp() {
     Scenarios.recordersFail(rig);
+  }
+
+  @Test
+  void aGatewayThatIsPausedAcrossTheStopMakesNoGap() {
+    Scenarios.productionGatewayIsPausedAcrossTheStop(rig);
   }
 
   @Test
@@ -49,6 +54,11 @@ class PostgresFaultsIT {
   @Test
   void killedAndPausedAgentsStallTheOthersForUnderTwoSeconds() {
     Scenarios.agentsFail(rig, CAPTURE);
+  }
+
+  @Test
+  void aCoordinatorThatWakesBesideItsSuccessorIsFenced() {
+    Scenarios.coordinatorWakesBesideItsSuccessor(rig, CAPTURE);
   }
 
   @Test

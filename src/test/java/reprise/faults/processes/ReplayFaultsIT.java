@@ -27,7 +27,7 @@ class ReplayFaultsIT {
 
   @AfterEach
   void heal() {
-    rig.heal();
+    rig.endTest();
   }
 
   @AfterAll
@@ -38,6 +38,11 @@ class ReplayFaultsIT {
   @Test
   void killedAndPausedAgentsStallTheOthersForUnderTwoSeconds() {
     Scenarios.agentsFail(rig, CAPTURE);
+  }
+
+  @Test
+  void aCoordinatorThatWakesBesideItsSuccessorIsFenced() {
+    Scenarios.coordinatorWakesBesideItsSuccessor(rig, CAPTURE);
   }
 
   @Test

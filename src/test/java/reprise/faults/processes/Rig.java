@@ -110,6 +110,12 @@ final class Rig implements AutoCloseable {
     LocalCluster.awaitUntil(node + " has caught up", () -> hasCaughtUp(node));
   }
 
+  /** Keeps one test's faults and failed commands from the next. */
+  void endTest() {
+    driver.commands.takeSetbacks();
+    heal();
+  }
+
   /** Wakes or starts every node, and waits until all have caught up. */
   void heal() {
     nodes("").stream().filter(cluster::hasProcess).forEach(cluster::resume);

@@ -8,6 +8,8 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import reprise.harness.LocalCluster;
 import reprise.harness.Running;
@@ -97,6 +99,24 @@ final class Scenarios {
     rig.assertOnlyTimeWasLost();
   }
 
+  /** The pause outlasts one try at connecting, and not the time that a stop waits. */
+  static void productionGatewayIsPausedAcrossTheStop(Rig rig) {
+    String gateway = "production-gateway-1";
+    JsonNode capture =
+        rig.capture(
+            "paused",
+            load -> {
+              awaitCommits(load, 100);
+              rig.cluster.pause(gateway);
+              CompletableFuture.delayedExecutor(10, TimeUnit.SECONDS)
+                  .execute(() -> rig.cluster.resume(gateway));
+            });
+    assertThat(capture.get("state").asString()).as("%s", capture).isEqualTo("complete");
+    rig.driver.plan("paused", 4, 7).expect(0);
+    rig.driver.new Replay("paused", List.of("--speed", "max")).finish().expect(0);
+    rig.assertOnlyTimeWasLost();
+  }
+
   /** Needs three planners. One stays paused to the end, so the plan cannot have waited for it. */
   static void planningFails(Rig rig, PlanBuild.Calm calm, int workers) {
     var build = new PlanBuild(rig, calm, workers);
@@ -145,6 +165,20 @@ final class Scenarios {
           replay.killAndResume();
         });
     replay.finish().expect(0);
+    rig.assertOnlyTimeWasLost();
+  }
+
+  /** Both commands must give the one verdict. */
+  static void coordinatorWakesBesideItsSuccessor(Rig rig, String capture) {
+    var replay = new PacedReplay(rig, capture);
+    long first = rig.driver.commands.latest().pid();
+    replay.at(15, () -> Running.signal(first, "STOP"));
+    Running successor = rig.cluster.start("replay", capture, "--resume", "--json");
+    LocalCluster.awaitUntil(
+        "the successor is at work",
+        () -> successor.errSoFar().contains("replay: ") || !successor.isAlive());
+    Running.signal(first, "CONT");
+    assertThat(replay.finish().expect(0).json()).isEqualTo(successor.await().expect(0).json());
     rig.assertOnlyTimeWasLost();
   }
 

@@ -66,9 +66,7 @@ final class Soak implements Callable<Integer> {
       rig.driver.plan(capture, 1, 1);
       rig.driver.new Replay(capture, List.of()).finish();
       capture = "second";
-      assertThat(capture(rig, random, capture, PAUSES))
-          .as("a capture with no gateway lost is complete")
-          .isTrue();
+      capture(rig, random, capture, PAUSES);
     }
     plan(rig, random, capture);
     replay(rig, random, capture, "");
@@ -94,7 +92,11 @@ final class Soak implements Callable<Integer> {
       capture = rig.capture(name, _ -> Running.sleep(Duration.ofSeconds(seconds)));
     }
     rig.note("captured " + capture);
-    return capture.get("state").asString().equals("complete");
+    boolean complete = capture.get("state").asString().equals("complete");
+    assertThat(complete || ofGateways.contains(Fault.KILL))
+        .as("a gap with no gateway lost")
+        .isTrue();
+    return complete;
   }
 
   private void plan(Rig rig, SplittableRandom random, String capture) {
