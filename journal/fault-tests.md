@@ -59,6 +59,8 @@ Two failing seeds were the test's own fault, and both checks were replaced:
 - A replay "hung" at speed 0.3 on a capture that an outage had stretched to 200 s. The limit on a hang now starts where
   the captured pace ends.
 
+[changed-checks.md](changed-checks.md) reviews each of these changes.
+
 ## Sweeps
 
 On a shared machine, at a load of about 100 on 32 cores.

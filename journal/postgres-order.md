@@ -19,7 +19,7 @@ one that took locks late, and both errors are safe.
 
 ## READ COMMITTED reads
 
-Options, from an earlier prototype's measurements: trying each candidate snapshot at replay gave 6 false mismatches in
+Options, as measured before this project and not repeated here: trying each candidate snapshot at replay gave 6 false mismatches in
 430,462 reads, and holding commits back cut throughput from 71,600 to 5,000 requests/s. Binding again until the probes on both
 sides agree gave none, so the proxy does that, and restates simple queries as extended messages to get at their Bind.
 Wrapping autocommit reads in REPEATABLE READ would save a round trip, but changes what a function that writes does.

@@ -60,7 +60,7 @@ rows, writes and stamp. 3,000 seeds found no fault.
 
 ## What the tests found
 
-The differential test talks to PostgreSQL with a hand-written client, so that binary values, inferred parameter types and
+The differential test talks to PostgreSQL with a client of its own, so that binary values, inferred parameter types and
 type modifiers are compared as bytes. It found:
 
 - `-9223372036854775808` was a numeric. PostgreSQL folds signs into a literal before it picks the type, even through
@@ -85,7 +85,7 @@ only one of the two at a time, so the binder now limits the depth of the tree it
 
 - pgbench 18 asks `pg_class` for each table's kind before it loads it, and stops if that fails. The parser knows that one
   query. Both versions put up with an error from their later query for partitions.
-- Row IDs of tables without a key come from a counter, and a restore does not bring counters back. A client of the restored
+- Row IDs of tables without a key come from a counter, and a restore did not then bring counters back. A client of the restored
   store would have replaced restored rows. The key now holds the transaction's time as well.
 - Most of a pgbench row is the padding of a `char(84)`, and its load is one transaction under a limit on a commit's
   size. Padding is now stored as a count.

@@ -39,9 +39,9 @@ cases for the gateway.
   snapshot has none. Nothing is read under that snapshot.
 - **Open at the stop.** It ends in a rollback. A commit that was sent before the seal may fall on either side, so the seal
   waits for it.
-- **Unknown outcome.** The store's client repeats a commit for 30 seconds. After that it is a gap. The commit could in theory
-  still arrive in a later window, so the doubt lasts a minute. That minute is a guess, not a proof. Counting a window's
-  commits against its timestamps would be one.
+- **Unknown outcome.** The store's client repeats a commit for 30 seconds. At first that made a gap, and the doubt lasted a
+  minute, which was a guess. Such a commit is now settled, and the window's commits are counted: see
+  [unknown-commits.md](unknown-commits.md).
 
 A gateway that sees a timestamp past a window seals by itself, so one that is cut off from the command still closes its stream.
 

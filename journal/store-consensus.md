@@ -9,7 +9,7 @@ About a third of a replay's critical path is synced commits, and the simulator m
 
 | Option | Evidence | Outcome |
 |---|---|---|
-| Ratis | An earlier trial took 3.9 ms a serial commit at its defaults, and it owns its threads. | Not tried again. |
+| Ratis | A trial before this project took 3.9 ms a serial commit at its defaults, and it owns its threads. | Not tried again. |
 | MicroRaft | Its page "Resiliency and Fault Tolerance" counts a restart with lost or corrupted state as a Byzantine failure, outside its guarantee. Its remedy is to remove the node and add a new one. That needs someone to know that the disk is wrong, and a rolled-back disk looks healthy. | Not built, so it was not timed. |
 | Raft that distrusts its disk | About 1,300 lines, with the log files. | Chosen. |
 

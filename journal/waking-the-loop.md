@@ -3,8 +3,8 @@
 ## The problem
 
 A replay's critical path is millions of serial steps, and each is a few hops between threads: gateway to store, store to
-its disk thread, and back. Earlier measurements put a loopback round trip at 60 to 70 µs when threads sleep and 8 to 12
-when they poll, so the time goes to waking threads, not to the work.
+its disk thread, and back. Measurements from before this project put a loopback round trip at 60 to 70 µs when threads
+sleep and 8 to 12 when they poll, so the time goes to waking threads, not to the work.
 
 ## Options
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The critical path of the reference workloads is 1.5 to 5.6 million steps, and each step is serial. Ten minutes for
+The critical path of the reference workloads was estimated at 1.5 to 5.6 million steps, and each step is serial. Ten minutes for
 hot-row leaves 400 µs a step, and three hours for hot-write on machines 1 ms apart leaves 1.9 ms. A store needs one round
 trip for a snapshot, one for a read, and one plus a replicated sync for a commit, so the replayer's own hops decide whether
 the targets can be met. The second problem is the paused agent: if it holds a predecessor, thousands of sessions wait for it.
