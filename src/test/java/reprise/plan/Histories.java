@@ -19,7 +19,7 @@ import reprise.model.Touch;
 /** Seeded random captures, in key order, so that a request's ID is its index plus one. */
 final class Histories {
   enum Style {
-    /** The brief's model: rows that are read or committed. */
+    /** Plain objects: rows that are read or committed. */
     PLAIN,
     /** Also ranges, scans, schema changes and amendments, of one table or of all. */
     EVERY_MODE

@@ -2,51 +2,18 @@ package reprise.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.Connection;
-import java.util.List;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.util.PGobject;
-import reprise.harness.Ran;
 import tools.jackson.databind.JsonNode;
 
 /** What applications commonly do: no regression on an unchanged server, and none missed. */
-class ScriptsIT {
-  private static Rig rig;
-
-  @BeforeAll
-  static void start() {
-    rig = new Rig(false);
-  }
-
-  @AfterAll
-  static void stop() {
-    rig.close();
-  }
-
-  static List<Path> scripts() throws IOException {
-    try (Stream<Path> files = Files.list(Path.of("src/test/resources/reprise/postgres/scripts"))) {
-      return files.sorted().toList();
-    }
-  }
-
-  @ParameterizedTest
-  @MethodSource("scripts")
-  void getsItsVerdict(Path file) throws Exception {
-    var script = new Script(Files.readString(file));
-    Ran replay = script.captureAndReplay(rig);
-    assertThat(script.errors.keySet()).as("" + script.errors).isSubsetOf(script.allowedErrors());
-    assertThat(replay.json().get("verdict").asString())
-        .as(file + replay.out())
-        .matches(script.verdicts());
+class ScriptsIT extends ScriptRuns {
+  @Override
+  int third() {
+    return 0;
   }
 
   @Test

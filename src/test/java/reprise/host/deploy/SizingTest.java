@@ -20,7 +20,8 @@ class SizingTest {
   @ValueSource(ints = {1, 2, 8, 32})
   void plannersShareOneBudget(int planners) {
     var sizing = new Sizing(nodes(new Shape(2, 3, planners, 2)), 32, LARGE_MIB);
-    assertThat(planners * sizing.heapMib(Node.Role.PLANNER)).isBetween(8 << 10, 12 << 10);
+    assertThat(planners * sizing.heapMib(Node.Role.PLANNER))
+        .isEqualTo(Math.max(8 << 10, planners * 384));
     assertThat(sizing.heapMib(Node.Role.STORE)).isEqualTo(8 << 10);
   }
 

@@ -1,0 +1,54 @@
+package reprise.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import reprise.harness.Ran;
+
+/**
+ * Runs a share of the application scripts. Three classes share them, so that they run side by side.
+ */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+abstract class ScriptRuns {
+  Rig rig;
+
+  /** Which third of the scripts, from 0. */
+  abstract int third();
+
+  @BeforeAll
+  void start() {
+    rig = new Rig(false);
+  }
+
+  @AfterAll
+  void stop() {
+    rig.close();
+  }
+
+  List<Path> scripts() throws IOException {
+    try (Stream<Path> files = Files.list(Path.of("src/test/resources/reprise/postgres/scripts"))) {
+      List<Path> all = files.sorted().toList();
+      return all.stream().filter(file -> all.indexOf(file) % 3 == third()).toList();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("scripts")
+  void getsItsVerdict(Path file) throws Exception {
+    var script = new Script(Files.readString(file));
+    Ran replay = script.captureAndReplay(rig);
+    assertThat(script.errors.keySet()).as("" + script.errors).isSubsetOf(script.allowedErrors());
+    assertThat(replay.json().get("verdict").asString())
+        .as(file + replay.out())
+        .matches(script.verdicts());
+  }
+}

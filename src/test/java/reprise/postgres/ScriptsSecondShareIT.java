@@ -1,0 +1,8 @@
+package reprise.postgres;
+
+class ScriptsSecondShareIT extends ScriptRuns {
+  @Override
+  int third() {
+    return 1;
+  }
+}

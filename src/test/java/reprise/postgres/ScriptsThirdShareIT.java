@@ -1,0 +1,8 @@
+package reprise.postgres;
+
+class ScriptsThirdShareIT extends ScriptRuns {
+  @Override
+  int third() {
+    return 2;
+  }
+}
