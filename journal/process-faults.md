@@ -51,6 +51,22 @@ autocommit statements.
 | With `lost-write`, a run under faults had other first causes: 255 against 256, with 7 not shared. | A commit that lost in production won in the replay, and wrote rows that the plan orders only as reads. It is now only tried. | `ReplayFaultsIT`, and store seed 2. The simulator had it first. |
 | On PostgreSQL, a gateway that was paused for 10 s across `capture stop` made a gap, and the next capture could not start. | The stop gave up after one try, and the gateway never heard of it. | PostgreSQL seed 106, and then a scripted test. The run on separate machines had it first. |
 
+## Results
+
+All of this ran at low priority on a shared 32-core machine, at load averages from 28 to 113.
+
+| Random faults | Jobs finished | Failed | Last round, at dd734f6 |
+|---|---|---|---|
+| store | 14 | 1, the first bug above | seeds 21 to 24 passed |
+| PostgreSQL | 15 | 1, the second bug above | seeds 201 to 203 passed |
+
+The two seeds that failed passed after the fixes, as did the scripted tests of both bugs. Jobs that were stopped for a
+newer build are not counted. At most 0.02% of a job's requests were undecidable on PostgreSQL.
+
+The 26 scripted tests passed at dd734f6. With agents killed and paused, the longest stall was between 151 and 1,007 ms
+over nine runs. The tests took 17 minutes in all, in classes that run side by side where there are cores for it. They
+have not been timed on a quiet machine.
+
 ## Mistakes in the tests
 
 - Closing a cluster once hung for minutes, in `Process.onExit()` on a command that had long ended. Called that late, it
