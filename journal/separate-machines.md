@@ -19,6 +19,8 @@ was set up from the archive as docs/operations.md says: `cluster.toml`, `reprise
 That sync is faster than many real disks', and a commit on the critical path pays for one. The round trip drifted: later in
 the hour some pairs measured 1.3 to 1.4 ms.
 
+A commit marked with a star was run as it stood before its last rebase.
+
 ## Replay
 
 Three recorders (2 cores each), three test store nodes (4 cores each) and the test gateways had a machine each. Two planners,
@@ -68,9 +70,9 @@ for the peak.
 
 | | Without | With |
 |---|---|---|
-| p50 at 8b9f51c (G1) | 2.57, 2.62, 2.88 ms | 2.80, 2.82, 2.92 ms |
-| p99 at 8b9f51c | 8.4, 8.4, 9.7 ms | 14.2, 9.8, 9.1 ms |
-| Peak at 8b9f51c | 56,700, 57,100, 61,800 /s | 58,800, 57,700, 54,200 /s |
+| p50 at 09722b1\* (G1) | 2.57, 2.62, 2.88 ms | 2.80, 2.82, 2.92 ms |
+| p99 at 09722b1\* | 8.4, 8.4, 9.7 ms | 14.2, 9.8, 9.1 ms |
+| Peak at 09722b1\* | 56,700, 57,100, 61,800 /s | 58,800, 57,700, 54,200 /s |
 | p99 at 1044fbe (ZGC) | 134.7, 10.3, 10.9 ms | 11.0, 74.3, 10.1 ms |
 | Peak at 1044fbe | 50,100, 51,800, 49,400 /s | 50,600, 45,000, 47,800 /s |
 
@@ -93,7 +95,7 @@ each replicated group could also be wiped, put back to an old copy, or have a by
 
 | Round | Commit | Besides those faults | Requests | Result |
 |---|---|---|---|---|
-| Store 1 | 8b9f51c | Power loss of all recorders. A slip in the fault script left out nodes' kills and pauses until the replays. | 162,058 | Kept. `stale-read`: 52,141 mismatches with and without faults |
+| Store 1 | 09722b1\* | Power loss of all recorders. A slip in the fault script left out nodes' kills and pauses until the replays. | 162,058 | Kept. `stale-read`: 52,141 mismatches with and without faults |
 | Store 2 | 6579f93 | Power loss of each whole tier, and of a production gateway during a first capture | 105,076 | Kept. The first capture had a gap, and plan and replay exited 3. `lost-write`: 19,913 both times |
 | Store 3 | 398f001 | A recorder's machine destroyed across the stop and replaced; full and slow disks; lost and reordered packets; power loss of all that a replay uses, twice | 117,683 | Kept, after the clock mapping below was corrected. `phantom`: 6,176 both times |
 | Agents | 3099b2f | Only agents' machines: paused, cut off or powered off every 10 s | 106,263 | Kept. Longest stall 303 and 152 ms in two replays |
