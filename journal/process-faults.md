@@ -72,7 +72,9 @@ have not been timed on a quiet machine.
 - Closing a cluster once hung for minutes, in `Process.onExit()` on a command that had long ended. Called that late, it
   waits for whatever has the process ID by then, and the machine had 32,768 IDs. The harness now asks at the start.
 - The first random faults killed `plan` about every 4 s, which was less than a JVM took to start and work on the busy
-  machine. A command now gets 8 s of peace after each fault, and the faults end after a set time.
+  machine. The faults now end after a set time. For a while commands also got 8 s of peace after each fault, and the
+  round built two plans in place of four, with fewer chunks. That was weaker (changed-checks.md) and is undone; the results
+  above were taken with it.
 - The test of a lost test gateway on PostgreSQL looked for the word "lost". The verdict was right, and said "no longer
   holds the run's sessions". The test now requires the gateway's name.
 

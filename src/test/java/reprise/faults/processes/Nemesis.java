@@ -27,9 +27,6 @@ final class Nemesis implements AutoCloseable {
 
   private static final int THREADS = 3;
 
-  /** A command that is killed faster than a JVM starts shows nothing. */
-  private static final Duration COMMAND_RESPITE = Duration.ofSeconds(8);
-
   enum Fault {
     KILL,
     PAUSE,
@@ -105,7 +102,7 @@ final class Nemesis implements AutoCloseable {
       } else {
         command.close();
       }
-      waitFor(COMMAND_RESPITE);
+
       return;
     }
     switch (fault) {

@@ -100,11 +100,11 @@ final class Soak implements Callable<Integer> {
   }
 
   private void plan(Rig rig, SplittableRandom random, String capture) {
-    int chunks = pick(random, List.of(7, 30, 100));
+    int chunks = pick(random, List.of(7, 50, 200));
     rig.driver.plan(capture, 4, chunks).expect(0);
     var faults = Map.of("recorder", ALL, "planner", OUTAGES, COMMAND, OUTAGES);
     try (var _ = new Nemesis(rig, random, Duration.ofSeconds(4L * seconds), faults)) {
-      for (int workers : List.of(pick(random, List.of(1, 3)), pick(random, List.of(8, 32)))) {
+      for (int workers : List.of(1, 3, 8, 32)) {
         rig.note("planned " + rig.driver.plan(capture, workers, chunks).expect(0).json());
       }
     }
