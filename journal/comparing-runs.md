@@ -4,8 +4,8 @@
 
 Of ten pairs of identical runs at most one may flag anything, and a 20% slowdown of one table must be found in nine.
 
-All runs below were 1 to 6 s long, on a 32-core machine shared with other work at load averages of 20 to 65. Identical
-runs differed as a whole by up to 2.4 times. Nothing has been measured on a quiet machine.
+Until the last section, runs were 1 to 6 s long, on a 32-core machine shared with other work at load averages of 20 to 65. Identical
+runs differed as a whole by up to 2.4 times.
 
 ## First version (commit 84df619)
 
@@ -88,4 +88,17 @@ with the sides' runs interleaved, at load averages of 80 to 150 on 32 cores and 
 
 The false-alarm target holds in every fresh row. Nine finds in ten holds only for `hot-table` with three runs a side. The
 second version was not run on the fresh captures, and on the chosen ones it differed little with one run a side (pgbench
-37% and 73%), so the fall from 6 false alarms in 10 is not all the rule's doing. There is still no count on a quiet machine.
+37% and 73%), so the fall from 6 false alarms in 10 is not all the rule's doing.
+
+## On a quiet machine
+
+`bench/compare` at eb4d7f6, on 32 idle AMD EPYC cores, with the rule unchanged and one run a side. A round is two identical runs
+and a slowed one, and the second run serves in both comparisons. The cluster's first, cold run counts too.
+
+| Capture | Slowed | A run takes | False alarms | Found | Largest ratio of a find |
+|---|---|---|---|---|---|
+| `hot-table`, 100 tables, 200,000 requests | `t000` | 2.0 to 2.9 s, the first 5.5 | 0 of 10 | 8 of 10 | 1.14 to 1.26 |
+| pgbench on the store, 8 clients | `pgbench_accounts` | 15 to 21 s | 0 of 5 | 3 of 5 | 1.12 to 1.16 |
+
+pgbench was stopped in its sixth round, when its time ran out. No slowed run flagged a statement of another table.
+**Nine finds in ten is missed on both**, so load was not the only cause. The weakest finds lie just above the allowance for scatter.

@@ -62,3 +62,16 @@ block index so that ordering and scanning are one task.
   with no path to it. It now looks for what conflicts with the stamp itself.
 - Plans with other options were kept in case a run needed them, and a few experiments filled 9 GB. `plan` now deletes those
   that no run uses.
+
+## On an idle machine
+
+`bench/plan 18000000` at eb4d7f6, on 32 AMD EPYC cores. The first round of each `plan` row is on newly started nodes.
+
+| Seconds | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| `plan`, 32 cores | 9.72 | 6.43 | 5.78 |
+| `plan --workers 1`, the whole cluster on one core | 72.44 | 55.38 | 51.29 |
+| Read and decode, and the plan that followed | 1.63, 6.00 | 1.06, 6.93 | 1.14, 6.42 |
+
+The six `plan` commands gave one digest. Both targets are missed at this size: 32 cores are 8.6 times as fast as one, not 12, and
+planning takes 5.6 times as long as reading, not 3. This capture has only 20 chunks, so it cannot give each core one.

@@ -64,3 +64,28 @@ is older than every transaction that was open at the end. Those are as the lost 
 the rows to be right (by transaction, or by a composite key's position) stay off. The same test then compared all 16,008.
 Saving the rows before ordering would also cover rows that change in between, but was not built: it needs a pass over
 every table with a generated default, and a kill during that pass loses them all the same.
+
+## What it costs
+
+`bench/postgres` ran first on 32 cores shared with other work (load average 55 to 95), and then at eb4d7f6 on an idle machine of the
+same size. [The manual](../docs/postgres.md#speed) has the method and the idle ranges.
+
+| Statements a second: pgreplay, Reprise | Shared, range of two | Idle, median of three |
+|---|---|---|
+| Read-only | 15,600 to 17,800, 29,800 to 35,600 | 31,760, 55,066 |
+| Half writes, on 100,000 rows | 12,100 to 12,200, 26,400 to 36,000 | 24,715, 45,641 |
+| Half writes, on 20 rows | 10,100 to 12,000, 9,900 to 10,600 | 22,761, 20,496 |
+| Wrong reads on 20 rows | 54.5%, none | 69%, none |
+
+**Twice pgreplay's speed is missed**, at 1.7 and 1.8 times. The shared machine had suggested that it was met. Reprise's runs last
+only 4 to 6 s, and its slowest read-only round made 40,571 a second. Longer runs have not been measured.
+
+| Transactions a second | `select-only`: shared, idle | `tpcb-like`: shared, idle |
+|---|---|---|
+| Direct | 147,300, 143,318 | 11,000, 11,792 |
+| PgBouncer | 19,500, 32,734 | 3,900, 4,518 |
+| Gateway | 23,200, 30,610 | 4,200, 3,948 |
+| Gateway, recording | 8,300, 14,460 | 2,900, 2,982 |
+
+The gateway's lead over PgBouncer did not last either: on the idle machine it is 6 to 13% behind. Recording takes 53% and 24% off
+its throughput, and raises its p99 from 1.6 to 3.7 ms and from 16.8 to 19.9 ms.
