@@ -74,3 +74,19 @@ The first 90 s of hot-row from cold, with both clusters on one VM at the same ti
 Both p99 targets (2 ms and 10 ms) are missed. The median shows that there is no drift. The likely cause is the first seconds, in which
 uncompiled code cannot make 25,000 requests a second: they are several percent of 90 s, and would be under 0.1% of two hours. No longer run has
 tested that.
+
+## The full size
+
+hot-row, 180 million requests, seed 7, on a machine that other work shared.
+
+| Commit | What happened |
+|---|---|
+| 667f412, then a build with G1 | At load averages of 30 to 90 it made 75,000 to 190,000 requests/s. At 58 million the command was killed and the whole cluster restarted on the newer build. `--resume` was under way again within 20 s, and the run was consistent after 1,637 s in all. |
+| f7cbad1 | 601 s in one attempt, consistent, with a longest stall of 513 ms. It made 238,000 a second at load 43, and 370,000 to 379,000 once the load fell to 23, most of which was its own. |
+
+So the 5-million runs understate the warm rate by a third, and an idle machine would probably meet the ten minutes. That was not run.
+The plan had the same digest from builds an hour apart with other heaps. Its peak memory was 16.3, 15.4 and 12.1 GiB with 14, 12 and 8 GiB of
+planner heap, and its time 37, 79 (hot-write) and 47 s at load averages of 30, 100 and 55.
+
+500 agents on an overloaded machine showed 808 takeovers for 70 faults. Reading the code then showed that when a lost gateway makes every
+agent rest, all lanes went to the one whose rest ended first. They are now spread.
