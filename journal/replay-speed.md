@@ -72,8 +72,8 @@ The first 90 s of hot-row from cold, with both clusters on one VM at the same ti
 | An agent killed after 45 s | 4 µs, 5.3 ms, 28 ms, 148 ms | 4 µs, 1.28 s, 1.47 s, 1.61 s |
 
 Both p99 targets (2 ms and 10 ms) are missed. The median shows that there is no drift. The likely cause is the first seconds, in which
-uncompiled code cannot make 25,000 requests a second: they are several percent of 90 s, and would be under 0.1% of two hours. No longer run has
-tested that.
+uncompiled code cannot make 25,000 requests a second: they are several percent of 90 s, and would be under 0.1% of two hours. A later run bears
+that out: on nodes that had first replayed 4 million requests, 150 s at speed 1 had p99s of 87 µs and 143 µs.
 
 ## The full size
 
