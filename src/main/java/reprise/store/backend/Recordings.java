@@ -35,7 +35,6 @@ public final class Recordings {
   private final SequencedMap<String, CompletableFuture<Done>> seals = new LinkedHashMap<>();
   final Unplaced unplaced = new Unplaced();
   private Calls calls = new Calls(Futures.done());
-  private @Nullable Long lastSeenOutside;
   private long spareSessions;
 
   /** The snapshots and commits that were asked for between two seals. */
@@ -98,9 +97,6 @@ public final class Recordings {
         window != null && seals.containsKey(window.folder())
             ? null
             : of(window, snapshot.timestamp());
-    if (window == null) {
-      lastSeenOutside = asked;
-    }
     unplaced.dropUpTo(asked);
     return recording;
   }
@@ -165,14 +161,10 @@ public final class Recordings {
 
   private Recording begin(Window window) {
     LOG.info("recording into {}", window.folder());
-    long now = clock.micros();
-    // After a change of sequencer the age rests on wall clocks, but the window cannot be older than
-    // the last snapshot outside it.
-    long oldest = lastSeenOutside == null ? Long.MAX_VALUE : now - lastSeenOutside;
-    long age = Math.min(window.ageMicros(), oldest);
+    long opened = clock.micros() - window.ageMicros();
     var recording =
         new Recording(
-            window, tapes.apply(window.folder()), new TieBreaks(incarnation), clock, now - age);
+            window, tapes.apply(window.folder()), new TieBreaks(incarnation), clock, opened);
     active.add(recording);
     unplaced.moveTo(recording);
     return recording;

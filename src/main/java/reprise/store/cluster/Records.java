@@ -38,6 +38,7 @@ final class Records {
       case LogRecord.Unpinned it -> out.int8(14).string(it.folder());
       case LogRecord.SequenceAdvanced it -> out.int8(15).string(it.sequence()).varint(it.last());
       case LogRecord.Fenced it -> out.int8(17).signed(it.transaction());
+      case LogRecord.WindowAged it -> out.int8(18).varint(it.window()).varint(it.micros());
       case LogRecord.Horizon it ->
           writeRetention(it.retention(), out.int8(16).varint(it.oldestWriter()));
     }
@@ -71,6 +72,7 @@ final class Records {
       case 15 -> new LogRecord.SequenceAdvanced(in.string(), in.varint());
       case 16 -> new LogRecord.Horizon(in.varint(), readRetention(in));
       case 17 -> new LogRecord.Fenced(in.signed());
+      case 18 -> new LogRecord.WindowAged(in.varint(), in.varint());
       default -> throw new IllegalStateException("the log holds a record of unknown type " + type);
     };
   }

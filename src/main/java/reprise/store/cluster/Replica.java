@@ -33,6 +33,7 @@ final class Replica implements Voter.Listener {
   private final ShardClient shards;
 
   private Ledger ledger = new Ledger(this::decided);
+  private WindowClock windowClock;
   private long appliedIndex;
   private long appliedTerm;
   private boolean reading;
@@ -44,6 +45,7 @@ final class Replica implements Voter.Listener {
     this.layout = layout;
     this.tuning = tuning;
     this.server = server;
+    this.windowClock = new WindowClock(env);
     this.shards = new ShardClient(env, layout);
     List<Address> others = layout.voters().stream().filter(it -> !it.equals(self)).toList();
     this.voter = new Voter(env, others, tuning.log(), this);
@@ -134,6 +136,7 @@ final class Replica implements Voter.Listener {
         || (appliedIndex >= log.firstIndex() && log.termAt(appliedIndex) != appliedTerm)) {
       // The ledger holds decisions that a later leader has dropped, so it is built again.
       ledger = new Ledger(this::decided);
+      windowClock = new WindowClock(env);
       appliedIndex = 0;
     }
     long target = leader == null ? voter.commitIndex() : log.lastIndex();
@@ -143,7 +146,7 @@ final class Replica implements Voter.Listener {
 
       Futures.detach(env, log.read(from, target).thenAcceptAsync(this::apply, env));
     } else if (leader != null) {
-      sequencer = new Sequencer(env, leader, ledger, log, shards, tuning);
+      sequencer = new Sequencer(env, leader, ledger, windowClock, log, shards, tuning);
       sequencer.start();
     }
   }
@@ -151,7 +154,12 @@ final class Replica implements Voter.Listener {
   private void apply(List<Entry> entries) {
     reading = false;
     for (Entry entry : entries) {
-      Records.forEach(entry, ledger::apply);
+      Records.forEach(
+          entry,
+          record -> {
+            ledger.apply(record);
+            windowClock.observe(record);
+          });
       appliedIndex = entry.index();
       appliedTerm = entry.term();
     }

@@ -44,6 +44,7 @@ final class Sequencer {
   private final Env env;
   private final Leader leader;
   private final Ledger ledger;
+  private final WindowClock windowClock;
   private final Log log;
   private final ShardClient shards;
   private final Tuning tuning;
@@ -60,10 +61,6 @@ final class Sequencer {
   /** The last timestamp that is on two disks. Zero until this term has committed an entry. */
   private long confirmed;
 
-  /** The timestamp of the last window that this term opened, and when it did. */
-  private long openedWindow;
-
-  private long openedNanos;
   private long lastOrigin;
   private long ticksToCheckpoint;
   private boolean checkpointing;
@@ -73,10 +70,18 @@ final class Sequencer {
   private record Unconfirmed(
       long index, long timestamp, long completedOrigin, CompletableFuture<Done> confirmed) {}
 
-  Sequencer(Env env, Leader leader, Ledger ledger, Log log, ShardClient shards, Tuning tuning) {
+  Sequencer(
+      Env env,
+      Leader leader,
+      Ledger ledger,
+      WindowClock windowClock,
+      Log log,
+      ShardClient shards,
+      Tuning tuning) {
     this.env = env;
     this.leader = leader;
     this.ledger = ledger;
+    this.windowClock = windowClock;
     this.log = log;
     this.shards = shards;
     this.tuning = tuning;
@@ -164,15 +169,8 @@ final class Sequencer {
         : new CommitResult(it.committed(), it.timestamp(), aged(it.window()));
   }
 
-  /** Only for a window that another sequencer opened is there nothing better than wall clocks. */
   private @Nullable Window aged(@Nullable Window window) {
-    if (window == null) {
-      return null;
-    }
-    return window.aged(
-        window.timestamp() == openedWindow
-            ? (env.nanoTime() - openedNanos) / 1000
-            : Math.max(0, env.wallMicros() - window.wallMicros()));
+    return window == null ? null : window.aged(windowClock.ageMicros(window.timestamp()));
   }
 
   long hold(Hold hold) {
@@ -206,10 +204,7 @@ final class Sequencer {
     if (record instanceof LogRecord.Timed timed) {
       batchTimestamp = timed.timestamp();
     }
-    if (record instanceof LogRecord.WindowOpened opened) {
-      openedWindow = opened.timestamp();
-      openedNanos = env.nanoTime();
-    }
+    windowClock.observe(record);
     if (record instanceof LogRecord.ImagesComplete
         || (record instanceof LogRecord.Origin it && it.empty())) {
       append(origin, lastOrigin);
@@ -271,6 +266,7 @@ final class Sequencer {
           && log.bytes() > tuning.spareLogBytes() + ledger.bulkBytes() * 3 / 2) {
         checkpoint();
       }
+      ledger.logWindowAge(windowClock::ageMicros);
     }
     flush();
   }

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
@@ -165,6 +166,15 @@ public final class Ledger {
     return snapshotAt(windows.latest().window.timestamp());
   }
 
+  /** Logs the age of the open window, if there is one. */
+  public void logWindowAge(LongUnaryOperator microsOfWindow) {
+    Windows.Span open = windows.current();
+    if (open != null) {
+      long window = open.window.timestamp();
+      decide(new LogRecord.WindowAged(window, microsOfWindow.applyAsLong(window)));
+    }
+  }
+
   /** Puts a gateway on the roster of the open window, if there is one. */
   public void enroll(String incarnation) {
     Windows.Span open = windows.current();
@@ -285,7 +295,7 @@ public final class Ledger {
     switch (record) {
       case LogRecord.Origin origin -> restore(origin);
       case LogRecord.Image image -> image.pages().forEach(it -> bulkBytes += it.packed().length);
-      case LogRecord.ImagesComplete _ -> {}
+      case LogRecord.ImagesComplete _, LogRecord.WindowAged _ -> {}
       case LogRecord.Elected _ -> attemptLive = false;
       case LogRecord.Committed commit -> {
         conflicts.add(commit);

@@ -51,6 +51,9 @@ public sealed interface LogRecord {
 
   record WindowOpened(long timestamp, String folder, long wallMicros) implements Timed {}
 
+  /** The window that opened at timestamp {@code window} is this old, for later sequencers. */
+  record WindowAged(long window, long micros) implements LogRecord {}
+
   /** A gateway incarnation joins the open window's roster. */
   record Enrolled(String incarnation) implements LogRecord {}
 

@@ -1,7 +1,6 @@
 package reprise.store.backend;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.InstanceOfAssertFactories.LONG;
 
 import java.time.Duration;
 import java.util.List;
@@ -104,14 +103,37 @@ class ClusterWindowTest {
     nodes.machine(idle).jumpClock(Duration.ofHours(1));
     stores.forEach(store -> store.jumpClock(Duration.ofHours(5)));
     sim.runFor(Duration.ofSeconds(3));
+    assertThat(timeOfAnIdleGatewaysFirstRequest()).isBetween(3_000_000L, 4_000_000L);
+  }
+
+  @Test
+  void aNewSequencerWithAWrongClockStillKnowsTheWindowsAge() {
+    sim.runFor(Duration.ofSeconds(3));
+    stores.forEach(store -> store.jumpClock(Duration.ofHours(5)));
+    stores.stream().filter(store -> store.metric("store_sequencer") == 1).forEach(Machine::kill);
+    sim.runFor(Duration.ofSeconds(5));
+    assertThat(timeOfAnIdleGatewaysFirstRequest()).isBetween(8_000_000L, 9_000_000L);
+  }
+
+  @Test
+  void aStoreThatRestartsWithWrongClocksGoesOnFromTheAgeInItsLog() {
+    sim.runFor(Duration.ofSeconds(10));
+    stores.forEach(store -> store.jumpClock(Duration.ofHours(-5)));
+    stores.forEach(Machine::restart);
+    sim.runFor(Duration.ofSeconds(5));
+    assertThat(timeOfAnIdleGatewaysFirstRequest()).isBetween(13_000_000L, 16_000_000L);
+  }
+
+  private long timeOfAnIdleGatewaysFirstRequest() {
+    Node idle = cluster.nodes(Node.Role.GATEWAY, Node.Side.PRODUCTION).getLast();
     sim.await(
         WireClient.connect(env, idle.data(), cluster.password())
             .thenCompose(late -> late.query("select v from t")));
-    assertThat(finish().requests)
-        .filteredOn(request -> request.kind() == Request.Kind.READ)
-        .singleElement()
-        .extracting(Request::startMicros, LONG)
-        .isBetween(3_000_000L, 4_000_000L);
+    return finish().requests.stream()
+        .filter(request -> request.kind() == Request.Kind.READ)
+        .findFirst()
+        .orElseThrow()
+        .startMicros();
   }
 
   private List<String> run(String sql) {
