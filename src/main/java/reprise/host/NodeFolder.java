@@ -30,6 +30,8 @@ public final class NodeFolder implements AutoCloseable {
             folder.resolve("lock"), LOCK_PATIENCE, folder + " is in use by another process");
     try {
       stamp("format 1: node " + nodeName + " of cluster " + clusterId);
+      // The last process may have been killed between making a file and syncing its name.
+      PrivateFiles.syncFolders(folder);
     } catch (RuntimeException error) {
       lock.close();
       throw error;

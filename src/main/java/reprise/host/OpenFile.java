@@ -22,6 +22,8 @@ final class OpenFile implements Disk.File {
   /** Each thread keeps a native buffer as large as its largest transfer. */
   private static final int TRANSFER_BYTES = 1 << 20;
 
+  private static final long ALL_SYNCED = Long.MAX_VALUE;
+
   private interface Change {
     void apply() throws IOException;
   }
@@ -40,7 +42,7 @@ final class OpenFile implements Disk.File {
   private boolean closed;
 
   // The disk thread's own. An earlier process may have left unsynced data.
-  private boolean dirty = true;
+  private long unsyncedFrom;
   private @Nullable IOException failure;
 
   OpenFile(Loop loop, Host host, FileChannel channel) throws IOException {
@@ -62,11 +64,15 @@ final class OpenFile implements Disk.File {
     }
     return inOrder(
         () -> {
-          dirty = true;
-          for (int done = 0; done < bytes.length; ) {
-            done += channel.write(part(bytes, done), position + done);
-          }
+          unsyncedFrom = Math.min(unsyncedFrom, position);
+          writeFully(position, bytes);
         });
+  }
+
+  private void writeFully(long position, byte[] bytes) throws IOException {
+    for (int done = 0; done < bytes.length; ) {
+      done += channel.write(part(bytes, done), position + done);
+    }
   }
 
   @Override
@@ -77,11 +83,23 @@ final class OpenFile implements Disk.File {
           if (failure != null) {
             throw failure;
           }
-          if (dirty) {
-            channel.force(false);
-            dirty = false;
+          if (unsyncedFrom != ALL_SYNCED) {
+            force();
+            unsyncedFrom = ALL_SYNCED;
           }
         });
+  }
+
+  private void force() throws IOException {
+    try {
+      channel.force(false);
+    } catch (IOException error) {
+      // The next process would read the lost pages from the cache, and its sync would skip them.
+      for (long at = unsyncedFrom; at < channel.size(); at += TRANSFER_BYTES) {
+        writeFully(at, readFully(at, TRANSFER_BYTES));
+      }
+      throw error;
+    }
   }
 
   @Override
@@ -89,7 +107,7 @@ final class OpenFile implements Disk.File {
     size = Math.min(size, newSize);
     return inOrder(
         () -> {
-          dirty = true;
+          unsyncedFrom = Math.min(unsyncedFrom, newSize);
           channel.truncate(newSize);
         });
   }

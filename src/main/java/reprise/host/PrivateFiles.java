@@ -65,8 +65,21 @@ public final class PrivateFiles {
     }
   }
 
+  /** Makes every name in a folder's tree durable. */
+  static void syncFolders(Path root) {
+    try (Stream<Path> tree = Files.walk(root.toRealPath())) {
+      tree.filter(Files::isDirectory).forEach(PrivateFiles::syncFolder);
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+  }
+
   static void syncFolderOf(Path path) {
-    try (var channel = FileChannel.open(parent(path))) {
+    syncFolder(parent(path));
+  }
+
+  private static void syncFolder(Path folder) {
+    try (var channel = FileChannel.open(folder)) {
       channel.force(true);
     } catch (IOException error) {
       throw new UncheckedIOException(error);

@@ -64,8 +64,8 @@ public final class Log {
   CompletableFuture<Done> open() {
     env.disk().list(TRASH).forEach(item -> deleteLater(TRASH + "/" + item));
     var found = new ArrayList<Segment>();
-    for (String folder : env.disk().list(FOLDER)) {
-      for (String file : env.disk().list(FOLDER + "/" + folder)) {
+    for (String folder : numbered(FOLDER)) {
+      for (String file : numbered(FOLDER + "/" + folder)) {
         found.add(new Segment(env.disk(), Long.parseLong(folder), Long.parseLong(file)));
       }
     }
@@ -80,6 +80,11 @@ public final class Log {
               dirty.addAll(segments.values());
               return sync();
             });
+  }
+
+  /** Leaves out what other programs put there. */
+  private List<String> numbered(String folder) {
+    return env.disk().list(folder).stream().filter(name -> name.matches("\\d{16}")).toList();
   }
 
   private boolean holds(Segment segment) {

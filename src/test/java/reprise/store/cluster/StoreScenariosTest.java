@@ -163,6 +163,16 @@ class StoreScenariosTest {
   }
 
   @Test
+  void aStrayFileBesideTheLogIsIgnored() {
+    for (Machine voter : store.voters) {
+      voter.env().disk().open("log/.DS_Store").close();
+    }
+    store.machines.forEach(Machine::losePower);
+    sim.healAll();
+    assertThat(read(1)).isEqualTo(text("first"));
+  }
+
+  @Test
   void aSequencerThatFindsDamageInItsLogGetsTheEntryAgain() {
     for (int i = 0; i < 100; i++) {
       sim.await(write(client, i, "%100d".formatted(i)));
