@@ -29,6 +29,34 @@ would hide every other on that table.
 Not tried: following wrong values through transactions that had no mismatch. It needs a pass over the whole capture, not
 only over the mismatches.
 
+## Rows outside the stamp
+
+A faulty database can lead a request to rows that are in no stamp. They then race with other sessions, and the mismatches
+differ from run to run. Counting rows caught only a statement that wrote *more* of them. Four histories of three statements, each
+replayed in 20 orders on a changed base, showed what was left:
+
+| History | Different lists of mismatches, before | After |
+|---|---|---|
+| `UPDATE ... WHERE v = 10` finds another row | 4, one of them empty | 1 |
+| `SET k = v` moves a row to another key, which another session inserts | 4 | 1 |
+| `LIMIT 1` scans past the key where production stopped | 2, one of them empty | 1 |
+| `SELECT k ... ORDER BY v`, after two rows have swapped their `v` | 1, and it was empty | 1 |
+
+The last is no race but a silent match. The digest held the rows as a multiset and the sort keys as a sequence, and nothing tied
+a row to its key. With the key among the columns that needs no tie, and the only test had it there.
+
+| Option | Why not |
+|---|---|
+| Copy each commit's stamp into the plan's pages | It covers commits only, and teaches the planner one back end's keys. |
+| Hash every statement's reads | 5 bytes on every request. It also makes the engine's way of stamping part of the stored format. |
+| Tie rows to keys in the digest | It changes the digests that old captures hold. |
+| **A witness in the request's context, only where the data chose the keys** | chosen |
+
+A witness costs 5 bytes on a commit that writes, which is a tenth of the reference workloads' requests. An older release refuses
+the flag by name. A commit that strays is no longer sent as a trial: the first history shows that a trial's answer races too. It is
+rolled back in the gateway. A hash cannot tell a subset from another set, so a transaction that writes fewer rows is rolled back as well.
+That adds knock-on effects and no first cause.
+
 ## Keeping the page small
 
 The tally keeps counts for 10,000 shapes and examples for the first 30. A shortened result keeps the rows that the other

@@ -99,5 +99,5 @@ of sequencer it still compares two wall clocks, so the fault remains if those di
 
 About 1 in 3,000 seeds showed the loser's race again: a planted wrong read made `INSERT ... ON CONFLICT DO NOTHING` write a
 row that is in no stamp. Such a transaction's commit is now a trial too. Its other writes vanish with it, which adds
-knock-ons but no first cause. A statement that writes other rows and no more of them still races: closing that would take
-each commit's stamp in the plan's pages.
+knock-ons but no first cause. A statement that wrote other rows and no more of them still raced, until
+requests got witnesses: see [first-causes.md](first-causes.md#rows-outside-the-stamp).

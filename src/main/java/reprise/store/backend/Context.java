@@ -11,11 +11,13 @@ import reprise.model.Failure;
  * reprise.model.Call#context}. It is no bytes at all, or a byte of flags and the flagged fields.
  *
  * @param sequenceValues the first value of each reservation, in the order of asking
+ * @param witness see {@link Witness}
  */
 record Context(
     @Nullable Long nowMicros,
     @Nullable ZoneId zone,
     long[] sequenceValues,
+    int witness,
     Payload payload,
     byte[] data) {
   /** The most data that one request carries. */
@@ -24,11 +26,12 @@ record Context(
   static final byte[] NO_BYTES = {};
   static final long[] NO_VALUES = {};
 
-  private static final Context EMPTY = new Context(null, null, NO_VALUES, Payload.NONE, NO_BYTES);
+  private static final Context EMPTY = witnessing(Witness.NONE);
   private static final int NOW = 1;
   private static final int ZONE = 2;
   private static final int VALUES = 4;
   private static final int PAYLOAD_SHIFT = 3;
+  private static final int WITNESS = 32;
 
   /** What the data is a piece of. Every piece but the last is an auxiliary request. */
   enum Payload {
@@ -39,7 +42,11 @@ record Context(
   }
 
   static Context rowChanges(byte[] piece) {
-    return new Context(null, null, NO_VALUES, Payload.ROW_CHANGES, piece);
+    return new Context(null, null, NO_VALUES, Witness.NONE, Payload.ROW_CHANGES, piece);
+  }
+
+  static Context witnessing(int witness) {
+    return new Context(null, null, NO_VALUES, witness, Payload.NONE, NO_BYTES);
   }
 
   byte[] encode() {
@@ -47,6 +54,7 @@ record Context(
         (nowMicros == null ? 0 : NOW)
             | (zone == null ? 0 : ZONE)
             | (sequenceValues.length == 0 ? 0 : VALUES)
+            | (witness == Witness.NONE ? 0 : WITNESS)
             | payload.ordinal() << PAYLOAD_SHIFT;
     if (flags == 0) {
       return NO_BYTES;
@@ -64,6 +72,9 @@ record Context(
         out.signed(value);
       }
     }
+    if (witness != Witness.NONE) {
+      out.int32(witness);
+    }
     return out.raw(data).toArray();
   }
 
@@ -73,7 +84,8 @@ record Context(
     }
     var in = new ByteReader(bytes);
     int flags = in.int8();
-    if (flags >>> PAYLOAD_SHIFT >= Payload.values().length) {
+    int payload = (flags & ~WITNESS) >>> PAYLOAD_SHIFT;
+    if (payload >= Payload.values().length) {
       throw Failure.refused("the capture was made by a newer version of Reprise");
     }
     Long now = (flags & NOW) == 0 ? null : in.int64();
@@ -82,7 +94,8 @@ record Context(
     for (int i = 0; i < values.length; i++) {
       values[i] = in.signed();
     }
+    int witness = (flags & WITNESS) == 0 ? Witness.NONE : in.int32();
     return new Context(
-        now, zone, values, Payload.values()[flags >>> PAYLOAD_SHIFT], in.raw(in.remaining()));
+        now, zone, values, witness, Payload.values()[payload], in.raw(in.remaining()));
   }
 }

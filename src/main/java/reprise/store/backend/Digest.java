@@ -8,6 +8,7 @@ import reprise.store.sql.RowSink;
 /** Turns a statement's rows into its outcome. */
 class Digest implements RowSink {
   private final OutcomeBuilder builder = new OutcomeBuilder();
+  private long witnessed;
 
   @Override
   public void row(byte[] body, int offset, int length) {
@@ -17,6 +18,15 @@ class Digest implements RowSink {
   @Override
   public void sortKey(long hash) {
     builder.sortKey(hash);
+  }
+
+  @Override
+  public void witness(long hash) {
+    witnessed += hash;
+  }
+
+  int witness() {
+    return Witness.of(witnessed);
   }
 
   Outcome outcome(Result result, long micros) {

@@ -201,7 +201,7 @@ final class LiveTransaction {
     Outcome outcome = Outcomes.of(result, gateway.clock.micros() - sent);
     Recording recording = gateway.recordings.of(result.window(), result.timestamp());
     if (stamper != null && stamper.recording == recording) {
-      stamper.committed(result, open.writes(), sent, outcome);
+      stamper.committed(result, open.writes(), Witness.of(writes), sent, outcome);
     } else {
       if (stamper != null) {
         stamper.rollback();
@@ -378,7 +378,8 @@ final class LiveTransaction {
       if (stamper == null && placed) {
         return;
       }
-      byte[] context = inputs == null ? Context.NO_BYTES : inputs.takeContext(payload, data);
+      byte[] context =
+          inputs == null ? Context.NO_BYTES : inputs.takeContext(witness(), payload, data);
       var call = new Call(statement, arguments, context);
       if (stamper != null) {
         stamp(stamper, as, call, read, outcome, check);

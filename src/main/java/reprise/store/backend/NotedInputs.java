@@ -48,12 +48,13 @@ final class NotedInputs implements Inputs {
   }
 
   /** The context of the request that has just ended. A COPY has one for each piece. */
-  byte[] takeContext(Context.Payload payload, byte[] data) {
+  byte[] takeContext(int witness, Context.Payload payload, byte[] data) {
     var context =
         new Context(
             nowAsked ? nowMicros : null,
             zoneAsked && !zone.normalized().equals(ZoneOffset.UTC) ? zone : null,
             values.isEmpty() ? Context.NO_VALUES : values.toLongArray(),
+            witness,
             payload,
             data);
     values.clear();

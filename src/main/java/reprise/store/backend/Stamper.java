@@ -72,7 +72,8 @@ final class Stamper {
   /**
    * The store's answer to a commit, in this window. One that lost reads what it would have written.
    */
-  void committed(CommitResult result, List<Touch> writes, long arrived, Outcome outcome) {
+  void committed(
+      CommitResult result, List<Touch> writes, int witness, long arrived, Outcome outcome) {
     footprint.read(writes);
     if (releaseOpener(false)) {
       OrderKey key =
@@ -80,13 +81,14 @@ final class Stamper {
               ? new OrderKey(result.timestamp(), 0)
               : recording.keyAfter(result.timestamp());
       List<Touch> stamp = result.committed() ? writes : Footprint.asReads(writes);
-      appendEnd(key, Kind.COMMIT, recording.sinceStart(arrived), stamp, outcome, Check.EXACT);
+      var call = new Call(Statement.COMMIT, List.of(), Context.witnessing(witness).encode());
+      appendEnd(key, call, recording.sinceStart(arrived), stamp, outcome, Check.EXACT);
     }
   }
 
   /** A commit with nothing to write. An autocommit read is a whole transaction by itself. */
   void committedNothing(boolean implicit) {
-    end(Kind.COMMIT, implicit && !several && opener != null && opener.kind() == Kind.READ);
+    end(COMMIT, implicit && !several && opener != null && opener.kind() == Kind.READ);
   }
 
   /** A commit that had no effect, for a reason outside the data. */
@@ -94,7 +96,7 @@ final class Stamper {
     if (releaseOpener(false)) {
       appendEnd(
           recording.keyAfter(recording.latest()),
-          Kind.COMMIT,
+          COMMIT,
           recording.sinceStart(arrived),
           List.of(),
           outcome,
@@ -104,18 +106,18 @@ final class Stamper {
 
   /** An error ended an implicit transaction. A failed autocommit statement needs no rollback. */
   void failedImplicitly() {
-    end(Kind.ROLLBACK, !several);
+    end(ROLLBACK, !several);
   }
 
   void rollback() {
-    end(Kind.ROLLBACK, false);
+    end(ROLLBACK, false);
   }
 
-  private void end(Kind kind, boolean openerCloses) {
+  private void end(Call call, boolean openerCloses) {
     if (releaseOpener(openerCloses) && !openerCloses) {
       appendEnd(
           recording.keyAfter(recording.latest()),
-          kind,
+          call,
           recording.now(),
           List.of(),
           Outcomes.done(0),
@@ -148,8 +150,8 @@ final class Stamper {
   }
 
   private void appendEnd(
-      OrderKey key, Kind kind, long startMicros, List<Touch> stamp, Outcome outcome, Check check) {
-    Call call = kind == Kind.COMMIT ? COMMIT : ROLLBACK;
+      OrderKey key, Call call, long startMicros, List<Touch> stamp, Outcome outcome, Check check) {
+    Kind kind = call.equals(ROLLBACK) ? Kind.ROLLBACK : Kind.COMMIT;
     recording.tape.append(
         new Request(
             key, session, kind, false, true, startMicros, call, stamp, List.of(), outcome, check));

@@ -111,9 +111,13 @@ public final class StoreReplay implements ReplayBackend {
           if (open.aborted()) {
             yield completedFuture(ended(work, Outcomes.of(Outcomes.aborted(), 0)));
           }
-          yield open.hasWrites()
-              ? commit(open, open.writeSet(), position, work)
-              : completedFuture(ended(work, Outcomes.done(0)));
+          if (!open.hasWrites()) {
+            yield completedFuture(ended(work, Outcomes.done(0)));
+          }
+          WriteSet writes = open.writeSet();
+          yield wroteMore || Witness.differs(context.witness(), Witness.of(writes))
+              ? completedFuture(ended(work, Outcomes.of(Witness.otherRows(), 0)))
+              : commit(open, writes, position, work);
         }
       };
     }
@@ -143,20 +147,26 @@ public final class StoreReplay implements ReplayBackend {
       return running.handle(
           (result, error) -> {
             long micros = clock.micros() - began;
-            if (error == null) {
+            boolean strayed = Witness.differs(context.witness(), digest.witness());
+            if (error == null && work.kind() == Request.Kind.READ && strayed) {
+              return ended(
+                  work, Witness.strayedRead(digest.outcome(result, micros), digest.witness()));
+            } else if (error == null && !strayed) {
               wroteMore |=
                   work.kind() == Request.Kind.WRITE
                       && result.rowCount() > work.expected().rowCount();
               return ended(work, digest.outcome(result, micros));
             }
-            SqlError failure = Outcomes.asResult(error);
+            SqlError failure = error == null ? Witness.otherRows() : Outcomes.asResult(error);
             if (failure == null) {
               throw Failure.unwrap(error) instanceof SqlError outOfMemory
                   ? Failure.failed(outOfMemory.message())
                   : new CompletionException(Failure.unwrap(error));
             }
             open.abort();
-            return ended(work, Outcomes.of(failure, micros));
+            // Whether a key outside the stamp is taken depends on timing.
+            boolean racy = strayed && failure.sqlState.equals(SqlError.UNIQUE_VIOLATION);
+            return ended(work, Outcomes.of(racy ? Witness.otherRows() : failure, micros));
           });
     }
 
@@ -180,7 +190,7 @@ public final class StoreReplay implements ReplayBackend {
         OpenTransaction open, WriteSet writes, long position, Step.Work work) {
       long began = clock.micros();
       // The plan orders only the writes that production committed. Any others would race.
-      boolean trial = wroteMore || !work.expected().sqlState().isEmpty();
+      boolean trial = work.expected().failed();
       return open.commit(writes, new Ticket(attempt.number, position, trial))
           .thenApply(result -> ended(work, Outcomes.of(result, clock.micros() - began)));
     }

@@ -26,12 +26,17 @@ final class Ordering {
   private final List<Expr> keys = new ArrayList<>();
   private final List<Comparator<@Nullable Object>> orders = new ArrayList<>();
 
+  /** Whether the rows alone do not tell which of them has which sort key. */
+  private boolean hidden;
+
   /** The column of each item, or -1 if it is descending or no plain column. */
   final List<Integer> ascendingColumns = new ArrayList<>();
 
   Ordering(Binder binder, List<Command.Ordering> items, Projection outputs, Scope scope) {
     for (Command.Ordering item : items) {
-      Expr key = binder.typed(resolve(item.value(), outputs), scope);
+      Node sorted = resolve(item.value(), outputs);
+      Expr key = binder.typed(sorted, scope);
+      hidden |= !outputs.nodes.contains(sorted);
       Comparator<Object> ascending = Values.order(key.type());
       Comparator<Object> order = item.descending() ? ascending.reversed() : ascending;
       keys.add(key);
@@ -40,12 +45,13 @@ final class Ordering {
     }
   }
 
-  /** Tells the sink the values that the frame's row is ordered by. */
+  /** Tells the sink what the frame's row, which is still in the buffer, is ordered by. */
   void emit(Execution execution) {
     if (keys.isEmpty()) {
       return;
     }
     ByteWriter out = execution.buffer;
+    long row = hidden ? Hashes.of(out.array(), 0, out.size()) : 0;
     out.truncate(0);
     for (Expr key : keys) {
       Object value = key.value(execution.frame);
@@ -54,7 +60,11 @@ final class Ordering {
         Keys.append(key.type(), value, out);
       }
     }
-    execution.sink.sortKey(Hashes.of(out.array(), 0, out.size()));
+    long sortKey = Hashes.of(out.array(), 0, out.size());
+    execution.sink.sortKey(sortKey);
+    if (hidden) {
+      execution.sink.witness(Hashes.of(row, sortKey));
+    }
   }
 
   /** A position or a name refers to the select list first. */

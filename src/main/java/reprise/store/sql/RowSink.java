@@ -19,6 +19,12 @@ public interface RowSink {
   /** Follows each row of a statement with ORDER BY: a hash of the values that it is ordered by. */
   void sortKey(long hash);
 
+  /**
+   * A hash of something that the data decided and the rows do not show: a row with its hidden sort
+   * key, the key at which a LIMIT stopped a scan, or a key that a row moves to.
+   */
+  default void witness(long hash) {}
+
   /** The engine waits for this between pages of rows. Failing it ends the statement. */
   default CompletableFuture<Done> ready() {
     return Futures.done();

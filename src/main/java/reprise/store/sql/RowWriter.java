@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
+import reprise.model.Hashes;
 import reprise.runtime.Futures;
 import reprise.store.sql.table.Keys;
 import reprise.store.sql.table.Table;
@@ -78,6 +79,7 @@ final class RowWriter {
                 table.checkNotNull(rows.get(i));
                 if (!oldKeys.isEmpty()) {
                   view.put(oldKeys.get(i), null);
+                  execution.sink.witness(Hashes.of(keys.get(i)));
                 }
                 byte[] existing = view.latest(keys.get(i), found.get(i));
                 if (existing == null) {

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
+import reprise.model.Hashes;
 import reprise.runtime.Futures;
 import reprise.store.kv.Row;
 import reprise.store.sql.expr.Expr;
@@ -115,6 +116,7 @@ final class Scan {
                 test(row.key(), row.value(), matches);
                 if (wanted == 0) {
                   execution.narrowLastRead(access.touchUpTo(current, row.key()));
+                  execution.sink.witness(Hashes.of(row.key()));
                   break;
                 }
               }

@@ -156,7 +156,7 @@ class StampsTest {
             + " commit");
     HostileReplays replays = production.finish("it");
     assertThat(replays.outline()).isEqualTo("[READ WRITE COMMIT]");
-    assertThat(replays.requests)
+    assertThat(replays.requests.subList(0, 2))
         .allSatisfy(request -> assertThat(request.call().context()).isEmpty());
     assertThat(replays.requests.getFirst().call().statement().text())
         .isEqualTo("select v from t where k = $1");
@@ -367,9 +367,72 @@ class StampsTest {
       HostileReplays.Verdict verdict =
           replays.replay(
               order, "", store -> production.run(store, "update t set v = 11 where k = 1"));
-      assertThat(verdict.mismatches()).singleElement().asString().endsWith("/1, not /0");
+      assertThat(verdict.mismatches())
+          .satisfiesExactly(
+              update -> assertThat(update).endsWith("/1, not /0"),
+              commit -> assertThat(commit).endsWith("COMMIT: 40000/0, not /0"));
       assertThat(verdict.differentTables()).containsExactly("t");
     }
+  }
+
+  @Test
+  void rowsThatSwapTheirHiddenSortKeysAreAMismatch() {
+    a.run("select k from t order by v");
+    a.run("copy (select k from t order by -v limit 3) to stdout");
+    a.run("select k from t order by v * 0");
+    HostileReplays replays = production.finish("it");
+    replays.assertConsistent(2);
+    assertThat(mismatchesAfter(replays, "update t set v = 40 - v")).hasSize(2);
+  }
+
+  @Test
+  void aLimitIsExactWithAndWithoutAnOrder() {
+    a.run("select k from t limit 2");
+    a.run("select k from t order by v * 0 limit 2");
+    a.run("select k from t order by v limit 1 offset 1");
+    HostileReplays replays = production.finish("it");
+    assertThat(replays.requests).allMatch(request -> request.check() == Request.Check.EXACT);
+    assertThat(mismatchesAfter(replays, "update t set k = 4 where k = 2")).hasSize(3);
+  }
+
+  @Test
+  void aTransactionThatWritesAsManyOtherRowsIsReportedAndWritesNothing() {
+    a.run("update t set v = v + 1 where v = 10");
+    c.run("select count(*) from t where k = 2 and v = 11");
+    b.run("update t set v = 0 where k = 2");
+    assertThat(mismatchesAfter(production.finish("it"), "update t set v = 30 - v where k < 3"))
+        .containsExactly("2 COMMIT: 40000/0, not /0");
+  }
+
+  @Test
+  void aRowThatMovesToAnotherKeyIsReportedWhetherOrNotThatKeyIsFree() {
+    a.run("update t set k = v where k = 1");
+    assertThat(a.attempt("update t set k = v / 10 + 1 where k = 2").sqlState()).isEqualTo("23505");
+    b.run("insert into t values (50, 0), (6, 0)");
+    assertThat(mismatchesAfter(production.finish("it"), "update t set v = 50"))
+        .containsExactly(
+            "1 update t set k = v where k = $1: 40000/0, not /1",
+            "2 COMMIT: 25P02/0, not /0",
+            "3 update t set k = v / $1 + $2 where k = $3: 40000/0, not 23505/0");
+  }
+
+  @Test
+  void aLimitThatScansPastItsStampIsReportedWhateverItFindsThere() {
+    a.run("select v from t limit 1");
+    b.run("update t set v = 10 where k = 2");
+    assertThat(mismatchesAfter(production.finish("it"), "delete from t where k = 1")).hasSize(1);
+  }
+
+  /** What a change to the base causes, which must be the same in every order of replay. */
+  private List<String> mismatchesAfter(HostileReplays replays, String change) {
+    List<List<String>> found =
+        IntStream.range(0, 20)
+            .mapToObj(order -> replays.replay(order, "", store -> production.run(store, change)))
+            .map(verdict -> verdict.mismatches().stream().sorted().toList())
+            .distinct()
+            .toList();
+    assertThat(found).hasSize(1);
+    return found.getFirst();
   }
 
   /** Sends the data in messages that end in the middle of rows. */
