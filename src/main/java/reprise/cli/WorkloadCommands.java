@@ -1,5 +1,10 @@
 package reprise.cli;
 
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -104,6 +109,12 @@ final class WorkloadCommands {
     @Option(names = "--init", description = "First create and fill the tables.")
     boolean init;
 
+    @Option(
+        names = "--latencies",
+        paramLabel = "FILE",
+        description = "Write the latencies of every 200 ms there, as JSON Lines.")
+    @Nullable Path latencies;
+
     @Mixin WorkloadOptions options;
 
     @Override
@@ -113,13 +124,26 @@ final class WorkloadCommands {
       }
       List<PostgresUrl> servers =
           urls.stream().map(url -> PostgresUrl.parse(url, "--url")).toList();
-      try (var progress = ProgressMeter.onStandardError()) {
-        var load = new LiveLoad(options.workload(), servers, progress);
+      try (var progress = ProgressMeter.onStandardError();
+          var log = openLatencies()) {
+        var load = new LiveLoad(options.workload(), servers, log, progress);
         if (init) {
           load.initialise();
         }
         LiveLoad.Measured measured = load.run(Duration.ofSeconds(seconds));
+        if (log.checkError()) {
+          throw Failure.failed("cannot write all latencies to " + latencies);
+        }
         return new Reply(0, measured, text(measured));
+      }
+    }
+
+    private PrintWriter openLatencies() {
+      try {
+        return new PrintWriter(
+            latencies == null ? Writer.nullWriter() : Files.newBufferedWriter(latencies));
+      } catch (IOException error) {
+        throw Failure.badInput("cannot write --latencies: " + error);
       }
     }
 

@@ -1,5 +1,6 @@
 package reprise.workload;
 
+import java.io.PrintWriter;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
@@ -56,13 +57,15 @@ public final class LiveLoad {
   private final Progress progress;
   private final Semaphore connecting = new Semaphore(CONNECTING_AT_ONCE);
   private final Map<String, String> jdbcSql = new ConcurrentHashMap<>();
-  private final Histogram latency = new AtomicHistogram(LONGEST_MICROS, 3);
+  private final LatencyLog latency;
   private final Histogram behindSchedule = new AtomicHistogram(LONGEST_MICROS, 3);
   private final LongAdder conflicts = new LongAdder();
   private volatile boolean failed;
 
   /** Sessions take the URLs in turn. They must all lead to one database. */
-  public LiveLoad(Workload workload, List<PostgresUrl> urls, Progress progress) {
+  public LiveLoad(
+      Workload workload, List<PostgresUrl> urls, PrintWriter latencies, Progress progress) {
+    this.latency = new LatencyLog(latencies);
     this.application = new Application(workload);
     this.servers = urls;
     this.progress = progress;
@@ -100,20 +103,23 @@ public final class LiveLoad {
       inParallel(
           count,
           n -> () -> session(n, connections, start, start + duration.toNanos()),
-          () ->
-              progress.update(
-                  "running seconds",
-                  Duration.ofNanos(System.nanoTime() - start).toSeconds(),
-                  duration.toSeconds(),
-                  latency.getTotalCount() + " requests"));
+          () -> {
+            latency.endInterval();
+            progress.update(
+                "running seconds",
+                Duration.ofNanos(System.nanoTime() - start).toSeconds(),
+                duration.toSeconds(),
+                latency.total.getTotalCount() + " requests");
+          });
+      latency.endInterval();
       double seconds = (double) Math.max(duration.toNanos(), System.nanoTime() - start) / 1e9;
-      long requests = latency.getTotalCount();
+      long requests = latency.total.getTotalCount();
       return new Measured(
           requests,
           seconds,
           (double) requests / seconds,
           conflicts.sum(),
-          Latency.of(latency),
+          Latency.of(latency.total),
           Latency.of(behindSchedule));
     } finally {
       inParallel(count, n -> () -> close(connections, n), () -> {});
@@ -139,7 +145,7 @@ public final class LiveLoad {
     Connection connection = Objects.requireNonNull(connections.get(number));
     long due = start + 1000 * client.thinkMicros();
     while (due < end && System.nanoTime() < end && sleepUntil(due)) {
-      record(behindSchedule, due);
+      behindSchedule.recordValue(microsSince(due));
       due = transaction(client, connection, due) + 1000 * client.thinkMicros();
       if (client.reconnects()) {
         connection.close();
@@ -160,7 +166,7 @@ public final class LiveLoad {
         Query query = client.next();
         sent = System.nanoTime();
         Answer answer = execute(connection, query);
-        record(latency, sent);
+        latency.record(microsSince(sent));
         client.answered(answer.rowCount, answer.digest);
         due += client.autocommit() ? 0 : 1000 * client.stepMicros();
         sleepUntil(due);
@@ -168,14 +174,14 @@ public final class LiveLoad {
       if (!client.autocommit()) {
         sent = System.nanoTime();
         connection.commit();
-        record(latency, sent);
+        latency.record(microsSince(sent));
       }
       client.ended(true);
     } catch (SQLException error) {
       if (!String.valueOf(error.getSQLState()).startsWith("40")) {
         throw error;
       }
-      record(latency, sent);
+      latency.record(microsSince(sent));
       conflicts.increment();
       connection.rollback();
       client.ended(false);
@@ -243,8 +249,8 @@ public final class LiveLoad {
     return !failed;
   }
 
-  private static void record(Histogram histogram, long since) {
-    histogram.recordValue(Math.clamp((System.nanoTime() - since) / 1000, 0, LONGEST_MICROS));
+  private static long microsSince(long nanos) {
+    return Math.clamp((System.nanoTime() - nanos) / 1000, 0, LONGEST_MICROS);
   }
 
   /** The first task to fail stops the others. {@code tick} runs now and then meanwhile. */

@@ -3,12 +3,15 @@ package reprise.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import reprise.harness.LocalCluster;
 import reprise.host.PostgresServer;
 import reprise.host.deploy.PostgresUrl;
+import reprise.model.Json;
 import reprise.runtime.Progress;
 import tools.jackson.databind.JsonNode;
 
@@ -37,12 +40,24 @@ class LiveLoadIT {
         var connection = postgres.connect()) {
       var url = PostgresUrl.parse(postgres.url(), "the URL").withPassword(postgres.password());
       var workload = new Workload(Mix.SESSION_CHURN, 10, 3, 260, 500, 1);
-      var load = new LiveLoad(workload, List.of(url), Progress.NONE);
+      var intervals = new StringWriter();
+      var load = new LiveLoad(workload, List.of(url), new PrintWriter(intervals), Progress.NONE);
       load.initialise();
       var count = connection.createStatement().executeQuery("SELECT count(*) FROM t002");
       assertThat(count.next()).isTrue();
       assertThat(count.getLong(1)).isEqualTo(260);
-      assertThat(load.run(Duration.ofSeconds(1)).requests()).isBetween(1L, 900L);
+      long logged = 0;
+      long requests = load.run(Duration.ofSeconds(1)).requests();
+      for (String line : intervals.toString().lines().toList()) {
+        logged +=
+            Json.MAPPER
+                .readTree(line)
+                .get("micros")
+                .valueStream()
+                .mapToLong(JsonNode::asLong)
+                .sum();
+      }
+      assertThat(requests).isBetween(1L, 900L).isEqualTo(logged);
       assertThatThrownBy(load::initialise).hasMessageContaining("already exists");
     }
   }

@@ -410,7 +410,9 @@ final class LiveTransaction {
 
     @Override
     public void row(byte[] body, int offset, int length) {
-      super.row(body, offset, length);
+      if (snapshotsRecording != null) {
+        super.row(body, offset, length);
+      }
       if (client != null) {
         client.row(body, offset, length);
       }
