@@ -17,7 +17,6 @@ Only the chosen side of these was built. The reasons are arguments, not measurem
   in-chunk edge is final only against object transitivity.
 - **The capture is read twice**, for stamps and then for calls. Keeping the calls as an intermediate would write two
   more copies of them.
-- **The critical path forgets edges longer than 2^24 requests.** Exact depths take 4 bytes a request, 720 MB at full size.
 
 ## Measurements
 

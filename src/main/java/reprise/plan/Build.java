@@ -60,18 +60,16 @@ final class Build {
   /** The critical path is serial, so it follows close behind the chunks as they are laid out. */
   private CompletableFuture<Plan> layOut() {
     List<CompletableFuture<Task.Result>> results = start(Stage.LAYOUT);
-    var path = new CriticalPath(job.chunks().requests());
-    return Prefetch.offloaded(
+    return CriticalPath.length(
             env,
-            results.size(),
-            4,
-            chunk -> results.get(chunk).thenCompose(_ -> graph(chunk, 0)),
-            path::add)
+            job.chunks(),
+            CriticalPath.SEGMENT_BITS,
+            chunk -> results.get(chunk).thenCompose(_ -> graph(chunk, 0)))
         .thenCompose(
-            _ -> {
+            criticalPath -> {
               List<Task.LaidOut> chunks =
                   results.stream().map(r -> Objects.requireNonNull(r.join().laidOut())).toList();
-              Plan plan = describe(chunks, path.length());
+              Plan plan = describe(chunks, criticalPath);
               byte[] index = PlanIndex.encode(chunks);
               return replaceLost(PlanIndex.decode(index), 0)
                   .thenCompose(_ -> folders.publish(plan, index))

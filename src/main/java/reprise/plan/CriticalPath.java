@@ -1,61 +1,120 @@
 package reprise.plan;
 
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import reprise.runtime.Env;
 
 /**
- * The longest chain of edges and session order, counted in requests. To keep memory flat, it does
- * not follow an edge that reaches back over more than {@link #WINDOW} requests.
+ * The longest chain of edges and session order, counted in requests.
+ *
+ * <p>A request's <em>depth</em> is the length of the longest chain that ends at it. To keep memory
+ * flat, only the latest segments of IDs keep their depths, and an older request counts as the
+ * deepest of its segment. So every depth is an upper bound, and its low bit says whether a real
+ * chain has that length. If the longest lacks the bit, a second pass keeps every segment.
  */
 final class CriticalPath {
-  private static final int WINDOW = 1 << 24;
+  static final int SEGMENT_BITS = 18;
+  private static final int KEPT_SEGMENTS = 64;
+  private static final int CHUNKS_AHEAD = 4;
+  private static final long REAL = 1;
+  private static final long ONE_REQUEST = 2;
+  private static final int[] FORGOTTEN = {};
 
-  /** The length of the longest chain that ends at each recent request, by ID modulo its size. */
-  private final int[] depths;
+  private final int segmentBits;
+  private final int keptSegments;
 
-  /** The same for each live session's latest request, and each chain's latest join. */
-  private final Long2IntOpenHashMap latest = new Long2IntOpenHashMap();
+  /** Unsigned, by segment and by ID within it. */
+  private final int[][] depths;
 
-  private int longest;
+  private final long[] deepestOfSegment;
 
-  CriticalPath(long requests) {
-    depths = new int[(int) Math.min(WINDOW, Long.highestOneBit(requests + 1) * 2)];
+  /** The depth of each live session's latest request, and of each chain's latest join. */
+  private final Long2LongOpenHashMap latest = new Long2LongOpenHashMap();
+
+  private long longest = REAL;
+
+  private CriticalPath(long requests, int segmentBits, int keptSegments) {
+    this.segmentBits = segmentBits;
+    this.keptSegments = keptSegments;
+    depths = new int[Math.toIntExact((requests >> segmentBits) + 1)][];
+    deepestOfSegment = new long[depths.length];
   }
 
-  /** Takes the next chunk. */
-  void add(ChunkGraph graph) {
+  /** A segment has 2 to the power of {@code segmentBits} IDs. */
+  static CompletableFuture<Long> length(
+      Env env, Chunks chunks, int segmentBits, IntFunction<CompletableFuture<ChunkGraph>> graphs) {
+    return new CriticalPath(chunks.requests(), segmentBits, KEPT_SEGMENTS)
+        .pass(env, chunks, graphs)
+        .thenCompose(
+            bound ->
+                (bound & REAL) != 0
+                    ? completedFuture(bound)
+                    : new CriticalPath(chunks.requests(), segmentBits, Integer.MAX_VALUE)
+                        .pass(env, chunks, graphs))
+        .thenApply(depth -> depth / ONE_REQUEST);
+  }
+
+  private CompletableFuture<Long> pass(
+      Env env, Chunks chunks, IntFunction<CompletableFuture<ChunkGraph>> graphs) {
+    return Prefetch.offloaded(env, chunks.count(), CHUNKS_AHEAD, graphs, this::add)
+        .thenApply(_ -> longest);
+  }
+
+  private void add(ChunkGraph graph) {
     int joins = 0;
     for (int i = 0; i < graph.size(); i++) {
       long id = graph.first + i;
       for (; joins < graph.joins.size() && graph.joins.get(joins).position() == id; joins++) {
         long[] pairs = graph.joins.get(joins).predecessors();
-        latest.put(graph.joins.get(joins).chain(), deepest(pairs, 0, pairs.length, id));
+        latest.put(graph.joins.get(joins).chain(), deepest(REAL, pairs, 0, pairs.length));
       }
       long session = graph.session[i];
-      int deepest = deepest(graph.predecessors, graph.pairsAt[i], graph.pairsAt[i + 1], id);
-      int depth = 1 + Math.max(latest.get(session), deepest);
+      long own = latest.getOrDefault(session, REAL);
+      long depth =
+          ONE_REQUEST + deepest(own, graph.predecessors, graph.pairsAt[i], graph.pairsAt[i + 1]);
       if (graph.has(i, ChunkGraph.LAST_OF_SESSION)) {
         latest.remove(session);
       } else {
         latest.put(session, depth);
       }
-      depths[(int) id & (depths.length - 1)] = depth;
-      longest = Math.max(longest, depth);
+      keep(id, depth);
     }
   }
 
-  long length() {
-    return longest;
+  private void keep(long id, long depth) {
+    int segment = (int) (id >> segmentBits);
+    if (depths[segment] == null) {
+      depths[segment] = new int[1 << segmentBits];
+      if (segment >= keptSegments) {
+        depths[segment - keptSegments] = FORGOTTEN;
+      }
+    }
+    depths[segment][offset(id)] = (int) depth;
+    deepestOfSegment[segment] = Math.max(deepestOfSegment[segment], depth);
+    longest = Math.max(longest, depth);
   }
 
-  private int deepest(long[] pairs, int from, int to, long id) {
-    int deepest = 0;
+  private long deepest(long least, long[] pairs, int from, int to) {
+    long deepest = least;
     for (int i = from; i < to; i += 2) {
+      int segment = (int) (pairs[i + 1] >> segmentBits);
       if (pairs[i] < 0) {
         deepest = Math.max(deepest, latest.get(pairs[i]));
-      } else if (id - pairs[i + 1] <= WINDOW) {
-        deepest = Math.max(deepest, depths[(int) pairs[i + 1] & (depths.length - 1)]);
+      } else if (deepestOfSegment[segment] > deepest) {
+        long depth =
+            depths[segment].length == 0
+                ? deepestOfSegment[segment] & ~REAL
+                : Integer.toUnsignedLong(depths[segment][offset(pairs[i + 1])]);
+        deepest = Math.max(deepest, depth);
       }
     }
     return deepest;
+  }
+
+  private int offset(long id) {
+    return (int) id & ((1 << segmentBits) - 1);
   }
 }

@@ -126,6 +126,12 @@ final class PlanRig {
     return edges;
   }
 
+  /** As if the plan were so long that the depths of all but 128 requests were forgotten. */
+  long criticalPathWithShortMemory(Plan plan) {
+    var blobs = new PlanBlobs(env, vault, plan, null);
+    return sim.await(CriticalPath.length(env, blobs.chunks, 1, blobs::graph));
+  }
+
   /** Each lane's steps. */
   Map<Integer, List<Step>> lanes(Plan plan) {
     var plans = new Plans(env, vault);

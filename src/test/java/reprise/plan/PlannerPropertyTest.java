@@ -57,6 +57,7 @@ class PlannerPropertyTest {
       assertThat(rig.edges(plan)).as("%d chunks", chunks).isEqualTo(edges);
       assertThat(plan.edges()).isEqualTo(edges.size());
       assertThat(plan.criticalPath()).isEqualTo(oracle.criticalPath());
+      assertThat(rig.criticalPathWithShortMemory(plan)).isEqualTo(plan.criticalPath());
       checkLanes(rig.lanes(plan), history, edges);
     }
     return edges.stream().anyMatch(edge -> edge.to() > history.size());

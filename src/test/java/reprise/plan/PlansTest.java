@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reprise.capture.Manifest;
 import reprise.model.Call;
@@ -54,6 +55,23 @@ class PlansTest {
     assertThat(edges(capture, Plan.Granularity.ROW)).isEqualTo("1>5 3>6");
     assertThat(edges(capture, Plan.Granularity.TABLE)).isEqualTo("1>2 2>3 3>5 3>6");
     assertThat(edges(capture, Plan.Granularity.DATABASE)).isEqualTo("1>2 2>3 3>4 4>5 4>6");
+  }
+
+  /** Request 10 is the deepest of its segment, and 11 shares that segment. */
+  @ParameterizedTest
+  @CsvSource({"10, 25", "11, 16"})
+  void theCriticalPathFollowsAnEdgeFromAForgottenRequest(long source, long length) {
+    for (int id = 1; id <= 11; id++) {
+      add(id <= 10 ? 1 : 2, Touch.row(WRITE, "t", id));
+    }
+    for (int session = 100; session < 400; session++) {
+      add(session, Touch.row(READ, "t", 0));
+    }
+    for (int i = 0; i < 15; i++) {
+      add(3, Touch.row(READ, "t", source));
+    }
+    assertThat(rig.criticalPathWithShortMemory(rig.plan(rig.capture("c", history), 5)))
+        .isEqualTo(length);
   }
 
   @Test
