@@ -11,6 +11,8 @@ package reprise.model;
  * @param micros how long the database took, timed in the gateway
  */
 public record Outcome(String sqlState, long rowCount, long digest, byte[] sample, long micros) {
+  private static final String UNDECIDED = "?";
+
   public static Outcome readFrom(ByteReader in) {
     return new Outcome(in.string(), in.varint(), in.int64(), in.bytes(), in.varint());
   }
@@ -21,6 +23,15 @@ public record Outcome(String sqlState, long rowCount, long digest, byte[] sample
 
   public boolean failed() {
     return !sqlState.isEmpty();
+  }
+
+  /** What a replay answers if it cannot tell whether a difference from production matters. */
+  public Outcome undecided() {
+    return new Outcome(UNDECIDED, rowCount, digest, sample, micros);
+  }
+
+  public boolean isUndecided() {
+    return sqlState.equals(UNDECIDED);
   }
 
   public boolean sameResultAs(Outcome other) {

@@ -22,6 +22,7 @@ import reprise.host.PostgresServer;
  *       line, with {@code :client}, {@code :round} and {@code :any} (1 to 20) filled in.
  *   <li>{@code \expect VERDICTS [SQLSTATE ...]} gives a pattern for the verdict, and the errors
  *       that clients may get.
+ *   <li>{@code \counts FIELD=N ...} gives counts of the replay's result.
  * </ul>
  */
 final class Script {
@@ -48,6 +49,10 @@ final class Script {
 
   List<String> allowedErrors() {
     return all("expect").getFirst().head.stream().skip(2).toList();
+  }
+
+  List<String> counts() {
+    return all("counts").stream().flatMap(section -> section.head.stream().skip(1)).toList();
   }
 
   Ran captureAndReplay(Rig rig) throws Exception {

@@ -50,5 +50,9 @@ abstract class ScriptRuns {
     assertThat(replay.json().get("verdict").asString())
         .as(file + replay.out())
         .matches(script.verdicts());
+    for (String count : script.counts()) {
+      String field = count.substring(0, count.indexOf('='));
+      assertThat(field + "=" + replay.json().get(field)).as(file + replay.out()).isEqualTo(count);
+    }
   }
 }

@@ -63,13 +63,58 @@ class ScriptsIT extends ScriptRuns {
                     .expect(0));
     JsonNode result = rig.replay(capture).expect(4).json();
     assertThat(result.get("mismatches").asLong()).isZero();
-    assertThat(result.get("undecidable").asLong()).as("two queries and their commit").isEqualTo(3);
+    assertThat(result.get("undecidable").asLong()).as("two queries").isEqualTo(2);
     assertThat(rig.cluster.psql(Rig.TEST_GATEWAY, "TABLE ledger").err()).contains("no handler");
     assertThat(rig.cluster.psql(Rig.TEST_GATEWAY, "SELECT dblink_exec('s', '')").err())
         .contains("reaches no other server");
     assertThat(rig.cluster.psql(Rig.TEST_GATEWAY, "TABLE pg_user_mappings").out())
         .contains("password=xxx")
         .doesNotContain(rig.production.password());
+  }
+
+  @Test
+  void whatActsOutsideTheDatabaseIsNeitherReplayedNorRecordedWithItsValues() throws Exception {
+    rig.reset(
+        """
+        CREATE EXTENSION dblink;
+        CREATE OR REPLACE LANGUAGE untrusted HANDLER plpgsql_call_handler INLINE plpgsql_inline_handler;
+        CREATE FUNCTION kick() RETURNS bigint LANGUAGE sql AS $$ SELECT count(pg_terminate_backend(pid))
+          FROM pg_stat_activity WHERE application_name = 'bystander' $$;
+        CREATE FUNCTION wild() RETURNS bigint LANGUAGE untrusted AS 'BEGIN RETURN kick(); END';
+        CREATE FUNCTION run(q text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE q; END';
+        CREATE FUNCTION ask(server text) RETURNS int LANGUAGE sql
+          AS $$ SELECT * FROM dblink(server, 'SELECT 1') AS (v int) $$;
+        """);
+    String secret = rig.production.password();
+    String server = "host=127.0.0.1 port=%d password=%s".formatted(rig.production.port(), secret);
+    String kick =
+        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name ="
+            + " 'bystander'";
+    String capture =
+        rig.capture(
+            () -> {
+              try (Connection client = rig.connect()) {
+                Rig.run(client, kick);
+                Rig.run(client, "SELECT kick()");
+                Rig.run(client, "SELECT wild()");
+                Rig.run(client, "SELECT run(?)", kick);
+                Rig.run(client, "DO LANGUAGE untrusted 'BEGIN PERFORM 1 FROM wild(); END'");
+                Rig.run(client, "SELECT ask(?)", server + " user=postgres");
+                Rig.run(client, "DO $$ BEGIN PERFORM ask('" + server + " user=postgres'); END $$");
+              }
+              rig.cluster
+                  .psql(Rig.GATEWAY, "SELECT dblink_connect('" + server + " user=postgres')")
+                  .expect(0);
+            });
+    try (Connection bystander = rig.test.connect()) {
+      Rig.execute(bystander, "SET application_name = bystander");
+      JsonNode result = rig.replay(capture).expect(4).json();
+      assertThat(result.get("mismatches").asLong()).isZero();
+      assertThat(Rig.run(bystander, "SELECT 1")).containsExactly(1);
+    }
+    assertThat(rig.cluster.run("capture", "export", capture).expect(0).out())
+        .contains("dblink_connect(")
+        .doesNotContain(secret);
   }
 
   @ParameterizedTest

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import reprise.postgres.text.Outside;
 import reprise.postgres.text.Repeatable;
 import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
@@ -66,6 +67,9 @@ final class Analysis {
   Effects of(Tokens sql) {
     effects.verb = Verb.of(sql);
     effects.command = sql;
+    if (Outside.isReachedBy(sql)) {
+      effects.doubts.add(Doubt.UNREPLAYED);
+    }
     switch (effects.verb) {
       case QUERY, DATA, COPY -> {
         if (sql.is(0, "explain") && !sql.hasAny(Set.of("analyze", "analyse"))) {
@@ -97,7 +101,9 @@ final class Analysis {
         boolean accesses = effects.accesses.size() > before;
         effects.manySnapshots |= isVolatile && (accesses || effects.opaque);
         effects.indirect |= isVolatile && accesses && triggeredBy == null;
-      } else if (Remotes.isRoutine(name)) {
+      } else if (Outside.REMOTE_ROUTINES.matcher(name).matches()) {
+        effects.doubts.add(Doubt.UNREPLAYED);
+      } else if (routine.isCutOff()) {
         effects.opaque = true;
         effects.doubts.add(Doubt.REMOTE);
       } else if (builtins.makesValues(name)) {
@@ -134,6 +140,9 @@ final class Analysis {
       return;
     }
     Tokens body = Tokens.of(text);
+    if (Outside.isInCode(text)) {
+      effects.doubts.add(Doubt.UNREPLAYED);
+    }
     boolean handles = body.has("exception", "when");
     effects.maySubcommit |= handles;
     effects.loose |= handles;

@@ -5,8 +5,8 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import reprise.postgres.raw.Hints;
+import reprise.postgres.text.OrderBy;
 import reprise.postgres.text.Repeatable;
-import reprise.postgres.text.SortColumns;
 import reprise.postgres.text.Tokens;
 import reprise.sqltext.Token;
 
@@ -110,7 +110,7 @@ final class Builtins {
     Tokens gathered = arguments.from(arguments.isAny(0, Set.of("distinct", "select")) ? 1 : 0);
     String value =
         gathered.slice(0, gathered.find(0, Set.of(",", "order", "from", "::"))).canonical();
-    return SortColumns.items(arguments).stream().map(Tokens::canonical).anyMatch(value::equals);
+    return OrderBy.items(arguments).stream().map(Tokens::canonical).anyMatch(value::equals);
   }
 
   private boolean isServerName(String name) {

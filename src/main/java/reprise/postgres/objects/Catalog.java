@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import reprise.model.Json;
 import reprise.postgres.server.Database;
+import reprise.postgres.text.Outside;
 
 /**
  * What a database's catalog says about which statement touches what.
@@ -79,6 +80,11 @@ public record Catalog(
       String name, String language, String volatility, boolean firstRow, String body) {
     boolean isReadable() {
       return language.equals("sql") || language.equals("plpgsql");
+    }
+
+    /** Whether {@link Remotes#cut} replaces it for its language. */
+    boolean isCutOff() {
+      return !Outside.SAFE_LANGUAGES.contains(language) && !volatility.equals("i");
     }
   }
 

@@ -2,13 +2,15 @@ package reprise.postgres.objects;
 
 /** Why a request may not be repeatable. */
 public enum Doubt {
+  UNREPLAYED("reaches outside the database or waits for all sessions, and is not replayed"),
   VOLATILE("calls a function whose result is not recorded, such as random() or clock_timestamp()"),
   SERVER_STATE("reads the catalog, or the state of the server or of its session"),
-  REMOTE("uses a foreign table or another server, which a replay never reaches"),
+  REMOTE("uses a foreign table or code in an untrusted language, which a restore cuts off"),
   UNREADABLE("runs dynamic SQL or a rule, whose generated values are not recorded"),
   MATERIALIZED("reads a materialized view, which a restore fills afresh"),
   ARBITRARY(
       "leaves the choice or order of rows to the database, as LIMIT with no total order does"),
+  ROW_ORDER("sorts on values that it does not show, and cannot be run again to find its ties"),
   SKIPS_LOCKED("skips or tests locks that other sessions hold"),
   GENERATED("stores a generated value that could not be recorded"),
   RACED("ran while another session changed what it depends on"),
@@ -16,7 +18,6 @@ public enum Doubt {
   CURSOR("fetches from a cursor, or only a part of its result"),
   HIDDEN_STATE("belongs to a session with a temporary table, cursor or lock from before the start"),
   SCHEMA_CHANGE("creates code or a sequence, whose effects the catalog does not show"),
-  UNREPLAYED("reaches outside the database or waits for all sessions, and is not replayed"),
   DEFERRED("depends on a constraint that is checked at commit"),
   INHERITED("depends on rows that an undecidable write may have changed");
 

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import reprise.model.Statement;
 import reprise.model.Touch;
 import reprise.postgres.raw.Exchange;
+import reprise.postgres.text.Outside;
 import reprise.postgres.text.Verb;
 
 /** What one execution of a statement touched: its {@link Effects}, given its arguments. */
@@ -95,16 +96,22 @@ public final class Footprint {
     if (call.outcome.failed()) {
       return true;
     }
-    boolean stateful =
-        effects.changesSession || effects.advisoryLocks || !effects.generated.isEmpty();
     if (releases.isEmpty()) {
-      return effects.verb == Verb.QUERY && !stateful;
+      return effects.verb == Verb.QUERY && changesNothing();
     }
     return call.outcome.rowCount() == 0
         && !effects.indirect
         && !effects.advisoryLocks
         && !effects.advisoryUnlocks
         && effects.accesses.stream().anyMatch(Effects.Access::own);
+  }
+
+  /** Whether it did no more than read and lock rows. */
+  public boolean changesNothing() {
+    return changes.isEmpty()
+        && !effects.changesSession
+        && !effects.usesAdvisoryLocks()
+        && effects.generated.isEmpty();
   }
 
   /** Whether it may have freed a lock, or waited for one that it did not keep. */
@@ -120,7 +127,16 @@ public final class Footprint {
   }
 
   private void noteArguments() {
+    if (call.is(Exchange.Flag.BLANKED)) {
+      doubts.add(Doubt.UNREPLAYED);
+    }
     for (byte[] argument : call.arguments) {
+      if (argument != null && effects.isUnreadable()) {
+        String text = new String(argument, ISO_8859_1);
+        if (Outside.isInCode("EXECUTE ;" + text)) {
+          doubts.add(Doubt.UNREPLAYED);
+        }
+      }
       if (argument != null && argument.length < 32 && argument.length > 2 && argument[1] >= 'A') {
         String text = new String(argument, ISO_8859_1);
         if (Builtins.isRelativeTime(text)) {
@@ -152,7 +168,7 @@ public final class Footprint {
               ? Touch.row(Touch.Mode.WRITE, table.name, read.low())
               : Touch.wholeTable(Touch.Mode.AMEND, table.name);
       uses.add(new Cells(read, access.uses() | keys));
-      if (access.exposed() != 0 && !keysHit) {
+      if (access.exposed() != 0 && (!keysHit || sortsBeforeLocking())) {
         exposed.add(new Cells(read, access.exposed()));
       }
       if (access.changes() != 0) {
@@ -168,6 +184,11 @@ public final class Footprint {
       }
     }
     addSideLocks(access);
+  }
+
+  /** Rows that change while a query waits for their locks keep their old places in its order. */
+  private boolean sortsBeforeLocking() {
+    return call.outcome.rowCount() > 1 && effects.command.has("order", "by");
   }
 
   /** Locks that no row's own key stands for. */

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import reprise.postgres.text.SortColumns;
+import reprise.postgres.text.OrderBy;
 import reprise.postgres.text.Tokens;
 
 /** A place where a statement names a table, and what the clauses around it say of its rows. */
@@ -129,7 +129,7 @@ final class Mention {
 
   /** Whether the WHERE at the start of these clauses fixes a primary or unique key. */
   boolean selectsOneRow(Tokens clauses) {
-    Tokens where = unwrapped(clauses.slice(1, clauses.find(1, AFTER_WHERE)));
+    Tokens where = clauses.slice(1, clauses.find(1, AFTER_WHERE)).unwrapped();
     if (!clauses.is(0, "where") || where.find(0, Set.of("or")) < where.size()) {
       return false;
     }
@@ -145,7 +145,7 @@ final class Mention {
   /** Whether the ORDER BY of a lone table leaves no ties. */
   boolean isTotallyOrdered() {
     List<String> sorted =
-        SortColumns.items(rest()).stream().map(item -> columnAt(item, item.size())).toList();
+        OrderBy.items(rest()).stream().map(item -> columnAt(item, item.size())).toList();
     List<String> unique = table.root().map(Catalog.Relation::key).orElse(List.of());
     return standsAlone() && !unique.isEmpty() && sorted.containsAll(unique);
   }
@@ -258,7 +258,7 @@ final class Mention {
   /** The values that a term confines a column to, or none. */
   private List<Rows.Value> allowed(List<Tokens> terms, Catalog.Column column) {
     for (Tokens whole : terms) {
-      Tokens term = unwrapped(whole);
+      Tokens term = whole.unwrapped();
       int operator = term.find(0, Set.of("=", "in"));
       if (!columnAt(term, operator).equals(column.name())) {
         continue;
@@ -312,7 +312,7 @@ final class Mention {
 
   /** Whether an operand is the same for every row: a constant, a parameter or a variable. */
   private boolean isOneValue(Tokens operand) {
-    Tokens value = unwrapped(operand.slice(0, operand.find(0, Set.of("::"))));
+    Tokens value = operand.slice(0, operand.find(0, Set.of("::"))).unwrapped();
     boolean castOnly = operand.size() - operand.find(0, Set.of("::")) <= 2;
     if (value.size() == 3 && value.is(1, ".")) {
       return castOnly && nested && isTriggerRow(value);
@@ -327,7 +327,7 @@ final class Mention {
 
   private Rows.Value constant(Tokens operand, Catalog.Column column) {
     Set<String> casts = KeyValues.Family.of(column).map(KeyValues.Family::casts).orElse(Set.of());
-    Tokens value = unwrapped(operand);
+    Tokens value = operand.unwrapped();
     if (value.is(value.size() - 2, "::") && value.isAny(value.size() - 1, casts)) {
       return constant(value.slice(0, value.size() - 2), column);
     }
@@ -353,11 +353,5 @@ final class Mention {
     return triggeredBy != null
         && triggeredBy.all(Catalog.Relation::foreignKeys).stream()
             .anyMatch(key -> key.parent().equals(table.name) && key.columns().contains(column));
-  }
-
-  private static Tokens unwrapped(Tokens value) {
-    return value.is(0, "(") && value.inside(0).size() == value.size() - 2
-        ? unwrapped(value.inside(0))
-        : value;
   }
 }

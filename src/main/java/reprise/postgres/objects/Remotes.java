@@ -1,20 +1,16 @@
 package reprise.postgres.objects;
 
-import java.util.regex.Pattern;
 import reprise.postgres.server.Database;
+import reprise.postgres.text.Outside;
 
 /** A database's ways to other servers. A replay that took them would write to production's data. */
 public final class Remotes {
-  /** The functions of the extensions dblink, http and pg_net. */
-  private static final Pattern ROUTINES = Pattern.compile("(dblink|http)(_.*)?");
-
   private Remotes() {}
 
-  static boolean isRoutine(String name) {
-    return ROUTINES.matcher(name).matches();
-  }
-
-  /** Makes foreign tables and remote calls fail in a restored database. */
+  /**
+   * Makes foreign tables, remote calls and code in untrusted languages fail in a restored database.
+   * An immutable function stays: it promises to have no effect, and indexes may need it.
+   */
   public static void cut(Database database) {
     database
         .column(
@@ -22,14 +18,17 @@ public final class Remotes {
             SELECT format('ALTER FOREIGN DATA WRAPPER %I NO HANDLER', fdwname)
             FROM pg_foreign_data_wrapper WHERE fdwhandler <> 0
             UNION ALL
-            SELECT format('CREATE OR REPLACE FUNCTION %s.%I(%s) RETURNS %s LANGUAGE plpgsql AS %L',
+            SELECT format('CREATE OR REPLACE %s %s.%I(%s) %s LANGUAGE plpgsql AS %L',
+                          CASE prokind WHEN 'p' THEN 'PROCEDURE' ELSE 'FUNCTION' END,
                           pronamespace::regnamespace, proname, pg_get_function_arguments(p.oid),
-                          pg_get_function_result(p.oid),
+                          'RETURNS ' || pg_get_function_result(p.oid),
                           'BEGIN RAISE ''a replay reaches no other server''; END')
             FROM pg_proc p JOIN pg_language l ON l.oid = prolang
             WHERE lanname = 'c' AND proname ~ ? AND proname NOT LIKE '%validator'
+              OR lanname <> ALL (string_to_array(?, ' ')) AND provolatile <> 'i'
             """,
-            "^" + ROUTINES.pattern() + "$")
+            "^(" + Outside.REMOTE_ROUTINES.pattern() + ")$",
+            String.join(" ", Outside.SAFE_LANGUAGES))
         .forEach(database::execute);
   }
 }

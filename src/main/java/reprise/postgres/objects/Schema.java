@@ -84,6 +84,7 @@ public final class Schema {
   public Hints hints() {
     var drawn = new TreeMap<String, List<Long>>();
     var peeking = new TreeSet<String>();
+    var outgoing = new TreeSet<String>();
     BiConsumer<String, String> notePeeks =
         (name, sql) -> {
           if (effects(sql).peeksAtSequences) {
@@ -105,14 +106,20 @@ public final class Schema {
       note.accept(name, "MERGE INTO " + Database.quote(name));
     }
     for (String name : routines.keySet()) {
-      note.accept(name, "SELECT " + Database.quote(name) + "()");
+      String call = "SELECT " + Database.quote(name) + "()";
+      note.accept(name, call);
+      if (effects(call).doubts.contains(Doubt.UNREPLAYED)) {
+        outgoing.add(name);
+      }
     }
     for (String name : sequences.keySet()) {
       note.accept(name, "SELECT nextval(" + Database.literal(Database.quote(name)) + ")");
     }
     drawn.values().removeIf(List::isEmpty);
     peeking.addAll(sequences.keySet());
-    return new Hints(drawn, settingsRead(), peeking, atomicRoutines());
+    boolean plainText =
+        tables.values().stream().allMatch(table -> table.maskWhere(c -> !c.deterministic()) == 0);
+    return new Hints(drawn, settingsRead(), peeking, atomicRoutines(), outgoing, plainText);
   }
 
   private Set<String> atomicRoutines() {

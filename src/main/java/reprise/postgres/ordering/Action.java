@@ -2,9 +2,11 @@ package reprise.postgres.ordering;
 
 import java.util.regex.Pattern;
 import reprise.model.Request;
+import reprise.postgres.objects.Doubt;
 import reprise.postgres.objects.Footprint;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.replay.Directions;
+import reprise.postgres.server.RowOrder;
 import reprise.postgres.text.Verb;
 
 /** One captured statement, and what other sessions did while it ran. */
@@ -79,9 +81,24 @@ final class Action {
         && (call.is(Exchange.Flag.ABANDONED)
             || kind() == Request.Kind.AUXILIARY
             || verb.commitsUnseen()
+            || isSkipped()
             || OUTSIDE.matcher(call.outcome.sqlState()).matches()
             || (call.is(Exchange.Flag.PREPARED) && call.outcome.sqlState().equals(STALE_PLAN))
             || isSerializationHazard());
+  }
+
+  /** Whether replay leaves it out. */
+  boolean isSkipped() {
+    return verb == Verb.UNREPLAYED || footprint.doubts.contains(Doubt.UNREPLAYED);
+  }
+
+  /** Whether its rows might come in another order with no way to tell if ties explain that. */
+  boolean hidesTies() {
+    return call.rowOrder.length > 0
+        && (!footprint.changesNothing()
+            || verb == Verb.COPY
+            || call.statement.text().stripLeading().regionMatches(true, 0, "execute", 0, 7)
+            || call.outcome.rowCount() > RowOrder.MAX_LISTED);
   }
 
   /** Whether it carries its transaction's one snapshot. */
@@ -96,7 +113,7 @@ final class Action {
 
   /** Whether it can be run in each state that it may have seen, and undone. */
   boolean mayBeTried() {
-    return footprint.hadNoEffect() && !isForced() && !tooLate;
+    return footprint.hadNoEffect() && !isForced() && !tooLate && !isSkipped();
   }
 
   /** The step that runs it in the given way. */
@@ -116,6 +133,10 @@ final class Action {
     directions.given = footprint.values.given;
     directions.sortColumns = call.sortColumns;
     directions.copyData = call.copyData;
+    directions.rowOrder = call.rowOrder;
+    if (call.rowOrder.length > 0 && footprint.changesNothing()) {
+      directions.flags.add(Directions.Flag.REPEATABLE);
+    }
     var step = new Step(transaction.client, transaction, call.start, directions);
     step.statement = call.statement;
     step.arguments = call.arguments;

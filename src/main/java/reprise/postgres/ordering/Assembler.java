@@ -14,6 +14,8 @@ import reprise.postgres.objects.Values;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.replay.Directions;
 import reprise.postgres.replay.SessionSetup;
+import reprise.postgres.server.RowOrder;
+import reprise.postgres.text.OrderBy;
 import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
 
@@ -72,6 +74,7 @@ final class Assembler {
       Exchange later = records.get(i);
       if (later.type == Exchange.Type.MORE_ROWS && later.number == first.number) {
         first.outcome = later.outcome;
+        first.rowOrder = later.rowOrder;
         first.set(Exchange.Flag.SUSPENDED, later.is(Exchange.Flag.SUSPENDED));
         more = true;
       }
@@ -93,9 +96,9 @@ final class Assembler {
     Exchange subject = call;
     Tokens sql = effects.command();
     if (sql.is(0, "execute")) {
-      effects =
-          schema.effects(
-              client.prepared.getOrDefault(sql.name(1), "SELECT") + "\n;" + call.statement.text());
+      String prepared = client.prepared.getOrDefault(sql.name(1), "SELECT");
+      effects = schema.effects(prepared + "\n;" + call.statement.text());
+      call.rowOrder = OrderBy.items(effects.command()).isEmpty() ? RowOrder.NONE : call.rowOrder;
       subject = withoutArguments(call);
     }
     if (!failed && !keep(call, verb, sql)) {
@@ -162,6 +165,7 @@ final class Assembler {
     var bare = new Exchange(call.type, call.session);
     bare.outcome = call.outcome;
     bare.draws = call.draws;
+    bare.set(Exchange.Flag.BLANKED, call.is(Exchange.Flag.BLANKED));
     return bare;
   }
 }

@@ -88,6 +88,9 @@ final class Doubts {
   void spread(Action action, Set<Doubt> doubts) {
     Footprint footprint = action.footprint;
     Statement statement = action.call.statement;
+    if (doubts.isEmpty() && action.hidesTies()) {
+      tally(Doubt.ROW_ORDER, statement).requests++;
+    }
     advisoryLocksInDoubt |= !doubts.isEmpty() && footprint.effects.usesAdvisoryLocks();
     if (!action.transaction.committed && !action.verb.commitsUnseen()) {
       boolean writes = !doubts.isEmpty() && !footprint.releases.isEmpty();
@@ -103,8 +106,9 @@ final class Doubts {
     }
     Doubt cause = doubts.iterator().next();
     boolean skipsChange =
-        doubts.contains(Doubt.UNREPLAYED)
-            && statement.text().matches("do|copy.*|.* (index|unique)");
+        action.verb == Verb.UNREPLAYED
+            ? statement.text().matches("copy.*|.* (index|unique)")
+            : action.isSkipped() && action.verb == Verb.SCHEMA;
     if (doubts.contains(Doubt.SCHEMA_CHANGE) || skipsChange) {
       taint(Touch.EVERY_TABLE, Table.ALL, cause, statement);
     }

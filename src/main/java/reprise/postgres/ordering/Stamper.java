@@ -257,8 +257,7 @@ final class Stamper {
         omitted
             ? Directions.Action.NOTHING
             : undone ? Directions.Action.LAST_TRY : Directions.Action.RUN;
-    Step step =
-        counted(action, action.step(action.verb == Verb.UNREPLAYED ? Directions.Action.SKIP : how));
+    Step step = counted(action, action.step(action.isSkipped() ? Directions.Action.SKIP : how));
     if (step.kind != Request.Kind.AUXILIARY) {
       step.check = doubts.judge(reasons, action.call.statement);
     }

@@ -16,6 +16,8 @@ import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.Snapshot;
 import reprise.postgres.server.Pipe;
 import reprise.postgres.server.ResultDigest;
+import reprise.postgres.text.OrderBy;
+import reprise.postgres.text.Outside;
 import reprise.postgres.text.Verb;
 import reprise.sqltext.Template;
 import reprise.sqltext.Token;
@@ -329,21 +331,24 @@ final class Execution {
   private void finish(Outcome outcome) {
     List<Backend.Column> columns = prepared.columnsOrNone();
     Template template = prepared.template;
-    boolean inline = template != null && template.statement().inline();
+    boolean unreplayed = verb() == Verb.UNREPLAYED;
+    // Such text may hold a password, so only its first words, or all but its values, are kept.
+    boolean secret = unreplayed || shape.secret();
+    boolean inline = !secret && template != null && template.statement().inline();
     exchange.statement =
         new Statement(
-            verb() == Verb.UNREPLAYED
+            unreplayed
                 ? shape.tokens().slice(0, shape.tokens().is(0, "do") ? 1 : 2).canonical()
-                : prepared.shapeText(),
+                : secret ? Outside.blanked(shape.tokens()) : prepared.shapeText(),
             inline,
             prepared.parameterTypes,
             parameterFormats,
             resultFormats,
             columns.stream().map(Backend.Column::type).toList());
     exchange.arguments = template == null ? exchange.arguments : template.arguments();
-    if (verb() == Verb.UNREPLAYED) {
-      // Such text may hold a password, so only its first words are kept.
-      exchange.set(Exchange.Flag.UNREPLAYED, true);
+    if (secret) {
+      exchange.set(unreplayed ? Exchange.Flag.UNREPLAYED : Exchange.Flag.BLANKED, true);
+      exchange.arguments = List.of();
       exchange.outcome =
           outcome.failed() ? OutcomeBuilder.failed(outcome.sqlState(), "", micros()) : outcome;
     } else {
@@ -353,7 +358,10 @@ final class Execution {
     exchange.set(Exchange.Flag.PREPARED, prepared.named);
     exchange.set(Exchange.Flag.NEWLY_PREPARED, prepared.named && !prepared.recorded);
     prepared.recorded = true;
-    exchange.sortColumns = prepared.sortColumns(shape.tokens());
+    exchange.sortColumns = orderBy().shown();
+    if (digest != null && !outcome.failed() && !exchange.is(Exchange.Flag.SUSPENDED)) {
+      exchange.rowOrder = digest.rowOrder();
+    }
     if (verb() == Verb.DATA) {
       exchange.origins =
           columns.stream().map(c -> new Exchange.Origin(c.table(), c.attribute())).toList();
@@ -368,9 +376,13 @@ final class Execution {
 
   private ResultDigest digest() {
     if (digest == null) {
-      digest = new ResultDigest(prepared.sortColumns(shape.tokens()));
+      digest = new ResultDigest(orderBy().shown(), orderBy().hides());
     }
     return digest;
+  }
+
+  private OrderBy orderBy() {
+    return prepared.orderBy(shape.tokens(), tap.recording.shapes.hints.plainText());
   }
 
   private long micros() {

@@ -4,7 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reprise.pgwire.Backend;
 import reprise.pgwire.Frame;
-import reprise.postgres.text.SortColumns;
+import reprise.postgres.text.OrderBy;
 import reprise.postgres.text.Sql;
 import reprise.postgres.text.Tokens;
 import reprise.sqltext.Template;
@@ -24,7 +24,7 @@ final class Prepared {
   /** For a simple query, the text's literals. */
   @Nullable Template template;
 
-  private @Nullable List<Integer> sortColumns;
+  private @Nullable OrderBy orderBy;
 
   Prepared(Sql sql, List<Integer> parameterTypes, boolean named) {
     this.sql = sql;
@@ -42,7 +42,7 @@ final class Prepared {
     if (frame.type() == 'T' || frame.type() == 'n') {
       columns =
           Backend.parse(frame) instanceof Backend.RowDescription row ? row.columns() : List.of();
-      sortColumns = null;
+      orderBy = null;
     }
   }
 
@@ -50,10 +50,10 @@ final class Prepared {
     return columns == null ? List.of() : columns;
   }
 
-  List<Integer> sortColumns(Tokens tokens) {
-    if (sortColumns == null) {
-      sortColumns = SortColumns.of(tokens, columnsOrNone());
+  OrderBy orderBy(Tokens tokens, boolean plainText) {
+    if (orderBy == null) {
+      orderBy = OrderBy.of(tokens, columnsOrNone(), plainText);
     }
-    return sortColumns;
+    return orderBy;
   }
 }

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import reprise.postgres.raw.Hints;
+import reprise.postgres.text.Outside;
 import reprise.postgres.text.Repeatable;
 import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
@@ -28,10 +29,11 @@ final class Shapes {
    *
    * @param sequences those to probe around it
    * @param mayCommit true for a CALL or DO that may end its own transaction
+   * @param secret true if its strings or arguments may hold a password
    */
-  record Shape(Tokens tokens, Verb verb, List<Long> sequences, boolean mayCommit) {}
+  record Shape(Tokens tokens, Verb verb, List<Long> sequences, boolean mayCommit, boolean secret) {}
 
-  private final Hints hints;
+  final Hints hints;
   private final Map<String, Shape> cache = new HashMap<>();
   private final LongOpenHashSet wellFormed = new LongOpenHashSet();
   private long cachedChars;
@@ -60,7 +62,8 @@ final class Shapes {
       boolean draws = verb.isProbed() && verb != Verb.SCHEMA && !peeks(tokens);
       boolean mayCommit =
           tokens.isAny(0, Set.of("call", "do")) && Hints.mayCommit(tokens, hints.atomic());
-      shape = new Shape(tokens, verb, draws ? sequences(tokens) : List.of(), mayCommit);
+      boolean secret = Outside.mayHoldPassword(tokens, hints.outgoing());
+      shape = new Shape(tokens, verb, draws ? sequences(tokens) : List.of(), mayCommit, secret);
       cachedChars += text.length() * 16L;
       if (cachedChars > MAX_CACHED_CHARS) {
         cache.clear();

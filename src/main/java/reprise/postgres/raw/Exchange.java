@@ -61,7 +61,9 @@ public final class Exchange {
     ROLLS_BACK,
 
     /** It is the first execution under that name. */
-    NEWLY_PREPARED
+    NEWLY_PREPARED,
+    /** Its strings and arguments were left out, and it is never replayed. */
+    BLANKED
   }
 
   /**
@@ -122,6 +124,7 @@ public final class Exchange {
   public List<Origin> origins = List.of();
   public List<Draw> draws = List.of();
   public byte[] copyData = NOTHING.sample();
+  public byte[] rowOrder = NOTHING.sample();
 
   public Exchange(Type type, long session) {
     this.type = type;
@@ -156,7 +159,7 @@ public final class Exchange {
       }
     }
     out.list(sortColumns, COLUMN).list(origins, Origin.CODEC).list(draws, Draw.CODEC);
-    var call = new Call(statement, arguments, out.bytes(copyData).toArray());
+    var call = new Call(statement, arguments, out.bytes(copyData).raw(rowOrder).toArray());
     return new Request(
         new OrderKey(place, 0),
         session,
@@ -195,6 +198,7 @@ public final class Exchange {
     exchange.origins = in.list(Origin.CODEC);
     exchange.draws = in.list(Draw.CODEC);
     exchange.copyData = in.bytes();
+    exchange.rowOrder = in.raw(in.remaining());
     return exchange;
   }
 }

@@ -14,12 +14,16 @@ import reprise.postgres.text.Tokens;
  * @param settings the custom settings that the database's own code reads
  * @param peeking the names that may lead to reading or setting a sequence, rather than drawing
  * @param atomic the routines that never end their caller's transaction
+ * @param outgoing the routines that may reach outside the database, and are not replayed
+ * @param plainText false if a column's collation counts different strings as equal
  */
 public record Hints(
     Map<String, List<Long>> sequences,
     List<String> settings,
     Set<String> peeking,
-    Set<String> atomic) {
+    Set<String> atomic,
+    Set<String> outgoing,
+    boolean plainText) {
   /** These touch a sequence without drawing from it, after which {@code currval} may fail. */
   public static final Set<String> PEEKS =
       Tokens.words("setval restart last_value pg_sequence_last_value pg_sequences");

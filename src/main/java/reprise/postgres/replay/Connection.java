@@ -67,7 +67,15 @@ final class Connection implements Wire.Handler {
         new Frontend.Bind(
             "", name, statement.parameterFormats(), arguments, statement.resultFormats()),
         listener);
+    if (directions.rowOrder.length > 0) {
+      pipe.send(new Frontend.Describe(true, ""), listener);
+    }
     pipe.send(new Frontend.Execute("", directions.rowLimit), listener);
+  }
+
+  /** Whether no transaction was open after the last batch. */
+  boolean isIdle() {
+    return pipe.status() == 'I';
   }
 
   /** Follows a COPY FROM. A server that has refused the statement ignores its data. */

@@ -7,6 +7,7 @@ import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
 import reprise.postgres.objects.Values;
 import reprise.postgres.raw.Exchange;
+import reprise.postgres.server.RowOrder;
 
 /** How to run one step: the context that the ordering pass gives each call. */
 public final class Directions {
@@ -42,7 +43,9 @@ public final class Directions {
     FOREIGN_TEXT,
     PREPARED,
     /** An earlier statement with its text may have had other columns, and is not used again. */
-    NEWLY_PREPARED
+    NEWLY_PREPARED,
+    /** It changes nothing, so it may be run again to find which of its rows tie. */
+    REPEATABLE
   }
 
   /** A savepoint that lets a doomed transaction give up its locks and keep its snapshot. */
@@ -64,6 +67,9 @@ public final class Directions {
   public List<Integer> sortColumns = List.of();
   public byte[] copyData = Exchange.NOTHING.sample();
 
+  /** Production's {@link RowOrder}, if the sort columns do not show all of it. */
+  public byte[] rowOrder = RowOrder.NONE;
+
   public Directions(Action action) {
     this.action = action;
   }
@@ -77,7 +83,7 @@ public final class Directions {
     out.int8(flags.stream().mapToInt(flag -> 1 << flag.ordinal()).sum());
     out.string(rollBackTo).varint(now).varint(rowLimit);
     out.list(given, Values.Given.CODEC).list(sortColumns, Exchange.COLUMN);
-    return out.bytes(copyData).toArray();
+    return out.bytes(copyData).raw(rowOrder).toArray();
   }
 
   public static Directions decode(byte[] context) {
@@ -95,6 +101,7 @@ public final class Directions {
     directions.given = in.list(Values.Given.CODEC);
     directions.sortColumns = in.list(Exchange.COLUMN);
     directions.copyData = in.bytes();
+    directions.rowOrder = in.raw(in.remaining());
     return directions;
   }
 }

@@ -5,14 +5,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Call;
 import reprise.model.Failure;
 import reprise.model.Outcome;
 import reprise.model.OutcomeBuilder;
+import reprise.model.Statement;
+import reprise.pgwire.Backend;
 import reprise.pgwire.Fields;
 import reprise.pgwire.Frame;
 import reprise.plan.Step;
@@ -22,7 +26,9 @@ import reprise.postgres.raw.SessionState;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.Pipe;
 import reprise.postgres.server.ResultDigest;
+import reprise.postgres.text.OrderBy;
 import reprise.postgres.text.Sql;
+import reprise.postgres.text.Tokens;
 import reprise.replay.ReplayBackend;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
@@ -75,14 +81,15 @@ final class ReplaySession implements ReplayBackend.Session {
         && directions.rollBackTo.isEmpty()) {
       return CompletableFuture.completedFuture(Exchange.NOTHING);
     }
-    var result = new Result(directions.sortColumns);
+    var result = new Result(directions.sortColumns, directions.rowOrder.length > 0, UNHEARD);
     open(link, directions, result);
     act(link, work, directions, result);
     if (!directions.rollBackTo.isEmpty()) {
       link.send("ROLLBACK TO " + Database.quote(directions.rollBackTo), List.of(), UNHEARD);
     }
     return link.finish(result::noteError)
-        .thenCompose(_ -> conclude(link, work, directions, result));
+        .thenCompose(_ -> judgeOrder(link, work, directions, result))
+        .thenCompose(outcome -> conclude(link, directions, work.expected(), outcome, result));
   }
 
   @Override
@@ -112,7 +119,7 @@ final class ReplaySession implements ReplayBackend.Session {
     if (statements.isEmpty()) {
       return CompletableFuture.completedFuture(Exchange.NOTHING);
     }
-    var result = new Result(List.of());
+    var result = new Result(List.of(), false, UNHEARD);
     statements.forEach(text -> link.send(text, List.of(), result::noteError));
     return link.finish(result::noteError)
         .thenApply(
@@ -148,12 +155,7 @@ final class ReplaySession implements ReplayBackend.Session {
       case RUN -> run(link, work.call(), directions, result);
       case TRY, LAST_TRY -> {
         if (matched == null) {
-          link.send("SAVEPOINT reprise_try", List.of(), result::noteError);
-          link.send(BRIEFLY, List.of(), result::noteError);
-          run(link, work.call(), directions, result);
-          link.sync(UNHEARD);
-          link.send("ROLLBACK TO reprise_try", List.of(), UNHEARD);
-          link.send("RELEASE reprise_try", List.of(), UNHEARD);
+          runAndUndo(link, work.call(), directions, result);
         }
       }
       case COMMIT -> link.send("COMMIT", List.of(), result::noteCommit);
@@ -174,6 +176,15 @@ final class ReplaySession implements ReplayBackend.Session {
     if (concludes && work.expected().failed()) {
       link.send(FAIL, List.of(), directions.action == Directions.Action.FAIL ? result : UNHEARD);
     }
+  }
+
+  private void runAndUndo(Connection link, Call call, Directions directions, Result result) {
+    link.send("SAVEPOINT reprise_try", List.of(), result::noteError);
+    link.send(BRIEFLY, List.of(), result::noteError);
+    run(link, call, directions, result);
+    link.sync(UNHEARD);
+    link.send("ROLLBACK TO reprise_try", List.of(), UNHEARD);
+    link.send("RELEASE reprise_try", List.of(), UNHEARD);
   }
 
   private void run(Connection link, Call call, Directions directions, Result result) {
@@ -197,14 +208,45 @@ final class ReplaySession implements ReplayBackend.Session {
     }
   }
 
-  private CompletableFuture<Outcome> conclude(
+  /** The step is not over yet, so a second query sees the rows that the first saw. */
+  private CompletableFuture<Outcome> judgeOrder(
       Connection link, Step.Work work, Directions directions, Result result) {
     Outcome outcome = result.outcome();
+    byte[] order = result.digest.rowOrder();
+    if (Arrays.equals(order, directions.rowOrder) || !outcome.sameResultAs(work.expected())) {
+      return CompletableFuture.completedFuture(outcome);
+    }
+    Statement sorted = work.call().statement();
+    Optional<String> query = OrderBy.tieQuery(Tokens.of(sorted.text()), result.columns);
+    if (query.isEmpty() || !directions.is(Directions.Flag.REPEATABLE)) {
+      return CompletableFuture.completedFuture(outcome.undecided());
+    }
+    var counting =
+        new Statement(
+            query.get(),
+            sorted.inline(),
+            sorted.parameterTypes(),
+            sorted.parameterFormats(),
+            List.of(),
+            List.of());
+    var call = new Call(counting, work.call().arguments(), work.call().context());
+    var ties = new Ties(directions.rowOrder, order, outcome);
+    var answer = new Result(List.of(), false, ties);
+    if (link.isIdle()) {
+      run(link, call, directions, answer);
+    } else {
+      runAndUndo(link, call, directions, answer);
+    }
+    return link.finish(UNHEARD).thenApply(_ -> ties.verdict());
+  }
+
+  private CompletableFuture<Outcome> conclude(
+      Connection link, Directions directions, Outcome expected, Outcome outcome, Result result) {
     switch (directions.action) {
       case TRY, LAST_TRY -> {
         outcome = matched != null ? matched : outcome;
         boolean more = directions.action == Directions.Action.TRY;
-        matched = more && outcome.sameResultAs(work.expected()) ? outcome : null;
+        matched = more && outcome.sameResultAs(expected) ? outcome : null;
       }
       case SKIP -> outcome = OutcomeBuilder.failed("0A000", "this statement is not replayed", 0);
       default -> {}
@@ -224,19 +266,25 @@ final class ReplaySession implements ReplayBackend.Session {
     private final ResultDigest digest;
     private final long started = env.nanoTime();
     private @Nullable Outcome error;
+    private final Pipe.Listener next;
+    private List<Backend.Column> columns = List.of();
     private String tag = "";
     private boolean resetsUser;
 
-    Result(List<Integer> sortColumns) {
-      digest = new ResultDigest(sortColumns);
+    Result(List<Integer> sortColumns, boolean listsRows, Pipe.Listener next) {
+      digest = new ResultDigest(sortColumns, listsRows);
+      this.next = next;
     }
 
     @Override
     public void reply(Frame frame) {
       noteError(frame);
       digest.add(frame);
+      next.reply(frame);
       if (frame.type() == 'C') {
         tag = Fields.string(frame.body());
+      } else if (frame.type() == 'T') {
+        columns = ((Backend.RowDescription) Backend.parse(frame)).columns();
       }
     }
 

@@ -1,6 +1,7 @@
 package reprise.postgres.server;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
 import reprise.model.Hashes;
@@ -14,10 +15,13 @@ import reprise.pgwire.Frame;
 public final class ResultDigest {
   private final OutcomeBuilder rows = new OutcomeBuilder();
   private final List<Integer> sortColumns;
+  private final @Nullable RowOrder order;
   private long rowCount;
 
-  public ResultDigest(List<Integer> sortColumns) {
+  /** {@code listsRows} is true if the sort columns alone do not show the order. */
+  public ResultDigest(List<Integer> sortColumns, boolean listsRows) {
     this.sortColumns = sortColumns;
+    order = listsRows ? new RowOrder() : null;
   }
 
   /** The outcome that an ErrorResponse stands for. */
@@ -30,14 +34,14 @@ public final class ResultDigest {
   public void add(Frame frame) {
     switch (frame.type()) {
       case 'D' -> {
-        rowCount++;
+        count(frame);
         rows.row(frame.bytes(), frame.bodyOffset(), frame.bodyLength());
         if (!sortColumns.isEmpty()) {
           rows.sortKey(sortKey(frame));
         }
       }
       case 'd' -> {
-        rowCount++;
+        count(frame);
         var row = new ByteWriter(frame.length() + 1).int16(1).int32(frame.bodyLength());
         row.raw(frame.bytes(), frame.bodyOffset(), frame.bodyLength());
         rows.row(row.array(), 0, row.size());
@@ -55,6 +59,18 @@ public final class ResultDigest {
   /** The outcome so far. */
   public Outcome outcome(long micros) {
     return rows.succeeded(rowCount, micros);
+  }
+
+  /** The {@link RowOrder} so far. */
+  public byte[] rowOrder() {
+    return order == null ? RowOrder.NONE : order.toArray();
+  }
+
+  private void count(Frame row) {
+    rowCount++;
+    if (order != null) {
+      order.add(Hashes.of(row.bytes(), row.bodyOffset(), row.bodyLength()));
+    }
   }
 
   private long sortKey(Frame frame) {

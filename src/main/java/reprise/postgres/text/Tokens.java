@@ -106,6 +106,16 @@ public record Tokens(List<Token> list) {
     return slice(open + 1, find(open + 1, Set.of()));
   }
 
+  /** Without any brackets that enclose all of it. */
+  public Tokens unwrapped() {
+    return is(0, "(") && inside(0).size() == size() - 2 ? inside(0).unwrapped() : this;
+  }
+
+  /** The source, from the first token to the last. */
+  public String text() {
+    return list.isEmpty() ? "" : get(0).sql().substring(get(0).start(), list.getLast().end());
+  }
+
   /** The parts between a separator, outside brackets. */
   public List<Tokens> split(String separator) {
     var parts = new ArrayList<Tokens>();

@@ -1,8 +1,6 @@
 package reprise.postgres.text;
 
 import java.util.Set;
-import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 
 /** The kinds of statement that recording and replay treat differently. */
 public enum Verb {
@@ -33,9 +31,6 @@ public enum Verb {
   private static final Set<String> SERVER_OBJECTS =
       Tokens.words("database tablespace role user group system subscription server");
 
-  private static final Pattern ROLE_CHANGE =
-      Pattern.compile("(?i)\\b(create|alter|drop)\\s+(role|user)\\s");
-
   public static Verb of(Tokens sql) {
     if (sql.size() == 0) {
       return BEGIN;
@@ -44,8 +39,7 @@ public enum Verb {
       case "select", "values", "table", "with" ->
           sql.hasAny(CHANGES) || sql.locksRows() ? DATA : sql.has("into") ? SCHEMA : QUERY;
       case "insert", "update", "delete", "merge", "call", "execute" -> DATA;
-      case "do" -> changesRoles(sql) ? UNREPLAYED : DATA;
-      case "explain", "declare" -> DATA;
+      case "do", "explain", "declare" -> DATA;
       case "copy" -> sql.has("stdin") || sql.has("stdout") ? COPY : UNREPLAYED;
       case "begin", "start" -> BEGIN;
       case "commit", "end" -> sql.is(1, "prepared") ? TWO_PHASE : COMMIT;
@@ -70,12 +64,6 @@ public enum Verb {
               : SCHEMA;
       default -> SCHEMA;
     };
-  }
-
-  /** Roles belong to the server, so such a block would fail in its second replay. */
-  private static boolean changesRoles(Tokens block) {
-    return IntStream.range(0, block.size())
-        .anyMatch(i -> ROLE_CHANGE.matcher(block.string(i)).find());
   }
 
   /** Whether it takes a snapshot, so that a probe beside it changes nothing. */

@@ -111,7 +111,7 @@ final class LaneJudge {
         .varint(expected.micros())
         .varint(actual.micros());
     boolean matches = actual.sameResultAs(expected);
-    if (!matches && mayDiffer(work.check(), expected, actual)) {
+    if (!matches && (actual.isUndecided() || mayDiffer(work.check(), expected, actual))) {
       counts = counts.plus(new Counts(1, read, 0, 0, 0, 1, 0));
     } else if (matches) {
       counts = counts.plus(new Counts(1, read, read, 1, 0, 0, 0));

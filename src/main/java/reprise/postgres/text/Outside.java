@@ -1,0 +1,113 @@
+package reprise.postgres.text;
+
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import reprise.sqltext.Token;
+
+/**
+ * Finds code that acts outside its database: on the server, its files or another server. A replay
+ * runs none of it, so a capture needs none of its values, which may be passwords.
+ */
+public final class Outside {
+  /** The languages that cannot reach files or the network, and those of compiled extensions. */
+  public static final Set<String> SAFE_LANGUAGES =
+      Tokens.words("c internal sql plpgsql plperl pltcl plv8 pllua pljava plrust");
+
+  /** The functions of dblink, and those of http and pg_net that send a request. */
+  public static final Pattern REMOTE_ROUTINES =
+      Pattern.compile("dblink(_.*)?|http(_(get|post|put|patch|delete|head))?");
+
+  private static final Pattern SERVER_ROUTINES =
+      Pattern.compile(
+          "lo_(export|import)|pg_((terminate|cancel)_backend|reload_conf|rotate_logfile|promote"
+              + "|switch_wal|create_restore_point|(start|stop)_backup|backup_(start|stop)"
+              + "|wal_replay_(pause|resume)|.*_replication_slots?|replication_(slot|origin)_.*"
+              + "|logical_(slot_.*|emit_message)|log_(backend_memory_contexts|standby_snapshot)"
+              + "|stat_(statements_)?reset.*|file_(write|sync|rename|unlink))");
+  private static final Set<String> CHANGES = Tokens.words("create alter drop");
+  private static final Set<String> SERVER_OBJECTS = Tokens.words("role user subscription server");
+  private static final Set<String> STREAMS = Tokens.words("stdin stdout");
+
+  private Outside() {}
+
+  /** Whether a statement does so itself, or in a string that it runs as code. */
+  public static boolean isReachedBy(Tokens sql) {
+    return IntStream.range(0, sql.size())
+        .anyMatch(i -> actsAt(sql, i) || (Repeatable.isBody(sql, i) && isInCode(sql.string(i))));
+  }
+
+  /**
+   * As {@link #isReachedBy}, for a routine's body. Where it runs dynamic SQL, any string counts.
+   */
+  public static boolean isInCode(String text) {
+    Tokens code = Tokens.of(text);
+    boolean dynamic = code.has("execute");
+    return IntStream.range(0, code.size())
+        .anyMatch(
+            i ->
+                actsAt(code, i)
+                    || (code.is(i, Token.Kind.STRING)
+                        && (dynamic || code.is(i - 1, "do"))
+                        && isInCode(code.string(i))));
+  }
+
+  /** {@code outgoing} are the database's own routines that reach outside. */
+  public static boolean mayHoldPassword(Tokens sql, Set<String> outgoing) {
+    return isReachedBy(sql)
+        || IntStream.range(0, sql.size())
+            .anyMatch(
+                i ->
+                    (sql.is(i, "password") && sql.is(i + 1, Token.Kind.STRING))
+                        || (sql.is(i + 1, "(") && outgoing.contains(sql.name(i)))
+                        || (Repeatable.isBody(sql, i)
+                            && mayHoldPassword(Tokens.of(sql.string(i)), outgoing)));
+  }
+
+  /** The statement with empty strings and no comments. What it touches can still be read. */
+  public static String blanked(Tokens sql) {
+    var out = new StringBuilder();
+    for (int i = 0; i < sql.size(); i++) {
+      Token token = sql.get(i);
+      out.append(i > 0 && sql.get(i - 1).end() < token.start() ? " " : "");
+      out.append(
+          switch (token.kind()) {
+            case STRING, PREFIXED, UNTERMINATED ->
+                Repeatable.isBody(sql, i)
+                    ? "'" + blanked(Tokens.of(sql.string(i))).replace("'", "''") + "'"
+                    : "''";
+            default -> token.text();
+          });
+    }
+    return out.toString();
+  }
+
+  private static boolean actsAt(Tokens sql, int index) {
+    String name = sql.name(index);
+    if (sql.is(index + 1, "(") && !name.equals("copy")) {
+      return !sql.isAny(index - 1, Set.of("into", "table", "references"))
+          && (SERVER_ROUTINES.matcher(name).matches() || REMOTE_ROUTINES.matcher(name).matches());
+    }
+    if (sql.isAny(index, CHANGES)) {
+      // ALTER TABLE has ALTER and DROP clauses of its own, which name a column.
+      return sql.isAny(index + 1, SERVER_OBJECTS) && !sql.has("alter", "table");
+    }
+    if (sql.is(index, "copy") && startsCommand(sql, index)) {
+      int direction = sql.find(index, Set.of("to", "from", ";"));
+      return sql.isAny(direction, Set.of("to", "from")) && !sql.isAny(direction + 1, STREAMS);
+    }
+    boolean namesLanguage = sql.is(index, "language") && runsCode(sql);
+    return namesLanguage
+        && !SAFE_LANGUAGES.contains(sql.name(index + 1) + sql.string(index + 1))
+        && !sql.is(index - 1, "(")
+        && !sql.is(index - 1, ",");
+  }
+
+  private static boolean startsCommand(Tokens sql, int index) {
+    return index == 0 || sql.isAny(index - 1, Tokens.words("; begin then else loop"));
+  }
+
+  private static boolean runsCode(Tokens sql) {
+    return IntStream.range(0, sql.size()).anyMatch(i -> Repeatable.isBody(sql, i));
+  }
+}
