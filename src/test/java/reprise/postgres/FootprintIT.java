@@ -98,10 +98,15 @@ class FootprintIT {
           SELECT count(*) FROM pg_class                   | SERVER_STATE
           SELECT xmin FROM t                              | SERVER_STATE
           SELECT id FROM t FOR UPDATE SKIP LOCKED         | SKIPS_LOCKED
+          REFRESH MATERIALIZED VIEW m                     |
+          INSERT INTO U&"\\00E9" DEFAULT VALUES            | UNREADABLE
+          SELECT pg_reload_conf()                         | UNREPLAYED SERVER_STATE
+          DO 'BEGIN COPY t TO PROGRAM ''cat''; END'       | UNREPLAYED
           CREATE VIEW other AS SELECT 1                   | SCHEMA_CHANGE
           """)
-  void doubts(String sql, Doubt doubt) {
-    assertThat(footprint(sql).doubts).isEqualTo(doubt == null ? Set.of() : Set.of(doubt));
+  void doubts(String sql, String doubts) {
+    assertThat(footprint(sql).doubts.stream().map(Doubt::name).collect(Collectors.joining(" ")))
+        .isEqualTo(doubts == null ? "" : doubts);
   }
 
   private static Footprint footprint(String sql) {

@@ -16,6 +16,7 @@ import reprise.harness.Ran;
 
 /**
  * Runs a share of the application scripts. Three classes share them, so that they run side by side.
+ * {@code -Dscripts=PATTERN} runs only those whose names begin so.
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 abstract class ScriptRuns {
@@ -36,12 +37,17 @@ abstract class ScriptRuns {
 
   List<Path> scripts() throws IOException {
     try (Stream<Path> files = Files.list(Path.of("src/test/resources/reprise/postgres/scripts"))) {
-      List<Path> all = files.sorted().toList();
+      String only = System.getProperty("scripts", "");
+      List<Path> all =
+          files
+              .filter(file -> file.getFileName().toString().matches("(" + only + ").*"))
+              .sorted()
+              .toList();
       return all.stream().filter(file -> all.indexOf(file) % 3 == third()).toList();
     }
   }
 
-  @ParameterizedTest
+  @ParameterizedTest(allowZeroInvocations = true)
   @MethodSource("scripts")
   void getsItsVerdict(Path file) throws Exception {
     var script = new Script(Files.readString(file));

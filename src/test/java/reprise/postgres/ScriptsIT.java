@@ -3,6 +3,8 @@ package reprise.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.Connection;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -77,7 +79,9 @@ class ScriptsIT extends ScriptRuns {
     rig.reset(
         """
         CREATE EXTENSION dblink;
-        CREATE OR REPLACE LANGUAGE untrusted HANDLER plpgsql_call_handler INLINE plpgsql_inline_handler;
+        CREATE FUNCTION calls() RETURNS language_handler LANGUAGE c AS 'plpgsql', 'plpgsql_call_handler';
+        CREATE FUNCTION blocks(internal) RETURNS void LANGUAGE c AS 'plpgsql', 'plpgsql_inline_handler';
+        CREATE LANGUAGE untrusted HANDLER calls INLINE blocks;
         CREATE FUNCTION kick() RETURNS bigint LANGUAGE sql AS $$ SELECT count(pg_terminate_backend(pid))
           FROM pg_stat_activity WHERE application_name = 'bystander' $$;
         CREATE FUNCTION wild() RETURNS bigint LANGUAGE untrusted AS 'BEGIN RETURN kick(); END';
@@ -111,10 +115,16 @@ class ScriptsIT extends ScriptRuns {
       JsonNode result = rig.replay(capture).expect(4).json();
       assertThat(result.get("mismatches").asLong()).isZero();
       assertThat(Rig.run(bystander, "SELECT 1")).containsExactly(1);
+      String explained =
+          IntStream.rangeClosed(1, 18)
+              .parallel()
+              .mapToObj(
+                  id -> rig.cluster.run("explain", result.get("run").asString(), "" + id).out())
+              .collect(Collectors.joining());
+      assertThat(explained)
+          .contains("ask($1)", "PERFORM ask(", "dblink_connect(")
+          .doesNotContain(secret);
     }
-    assertThat(rig.cluster.run("capture", "export", capture).expect(0).out())
-        .contains("dblink_connect(")
-        .doesNotContain(secret);
   }
 
   @ParameterizedTest

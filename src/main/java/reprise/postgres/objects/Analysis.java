@@ -28,7 +28,7 @@ final class Analysis {
   private static final Set<String> SCHEMA_WORDS =
       Tokens.words("create alter drop truncate refresh");
   private static final Set<String> KEEPS_ROWS =
-      Tokens.words("lock vacuum analyze analyse cluster reindex comment");
+      Tokens.words("lock vacuum analyze analyse cluster reindex comment refresh");
   private static final Set<String> TEMPORARY = Tokens.words("temp temporary");
   private static final Set<String> DEFAULTS =
       Tokens.words("default including serial bigserial smallserial identity");
@@ -64,9 +64,14 @@ final class Analysis {
     builtins = new Builtins(effects, schema);
   }
 
-  Effects of(Tokens sql) {
+  /** {@code foreign} is true if the text is not UTF-8, so that only its ASCII can be read. */
+  Effects of(Tokens sql, boolean foreign) {
     effects.verb = Verb.of(sql);
     effects.command = sql;
+    if (sql.list().stream().anyMatch(token -> isObscureName(token, foreign))) {
+      effects.opaque = true;
+      effects.doubts.add(Doubt.UNREADABLE);
+    }
     if (Outside.isReachedBy(sql)) {
       effects.doubts.add(Doubt.UNREPLAYED);
     }
@@ -122,7 +127,7 @@ final class Analysis {
 
   /** Takes in a column's default. What it makes up is that column's, and no other's. */
   void fill(Table table, Catalog.Column column) {
-    Effects made = new Analysis(schema).of(Tokens.of("SELECT " + column.fill()));
+    Effects made = new Analysis(schema).of(Tokens.of("SELECT " + column.fill()), false);
     String sequence = Writes.sequenceOf(column.fill());
     if (!sequence.isEmpty() || made.doubts.contains(Doubt.VOLATILE)) {
       effects.generated.add(new Effects.Generated(table, column.name(), sequence));
@@ -176,6 +181,7 @@ final class Analysis {
       if (sql.is(i, Token.Kind.SYMBOL)) {
         routine(sql.get(i).text(), null);
       }
+      routine("::" + name, null);
       int lead = lead(sql, i);
       boolean call = sql.is(i + 1, "(") && !sql.is(lead, "into") && !sql.is(lead, "copy");
       if (name.isEmpty() || sql.is(i + 1, ".") || sql.is(i, "only") || sql.is(i, "lateral")) {
@@ -209,6 +215,12 @@ final class Analysis {
     builtins.sums(sql, lone);
   }
 
+  private static boolean isObscureName(Token token, boolean foreign) {
+    return token.kind() == Token.Kind.PREFIXED
+        ? token.text().endsWith("\"")
+        : foreign && token.isName() && token.text().chars().anyMatch(c -> c > 0x7F);
+  }
+
   private boolean isTable(Tokens sql, int index, int lead) {
     if (sql.is(lead, "update")) {
       return !sql.isAny(lead - 1, Set.of("for", "do", "key", "then"))
@@ -235,6 +247,10 @@ final class Analysis {
     boolean own = !scope.nested && lead <= 1;
     if (sql.is(lead - 1, "merge")) {
       writes.any(table);
+      for (Tokens action : sql.split("when")) {
+        Tokens set = action.from(action.find(0, Set.of("set")) + 1);
+        collides(writes.mayCollide(table, Mention.computedNames(set)), own);
+      }
     } else if (sql.is(lead, "into") || (sql.is(lead, "copy") && sql.has("from", "stdin"))) {
       effects.fixedOrder |= own && (sql.is(0, "copy") || !readsTables(sql.from(lead + 2)));
       effects.unordered |= !own && readsTables(sql.from(lead + 2));
@@ -247,6 +263,10 @@ final class Analysis {
       long exposed = exposed(mention, conditions, rows, own);
       writes.firesInAnyOrder(table, !own && !mention.selectsOneRow(conditions));
       writes.update(table, rows, mention.columnsUsed(), exposed, mention.columnsAssigned(), own);
+      collides(
+          !mention.selectsOneRow(conditions)
+              && writes.mayCollide(table, Mention.computedNames(mention.set())),
+          own);
       if (mention.assignsDefault()) {
         writes.fills(table);
       }
@@ -304,6 +324,12 @@ final class Analysis {
     }
   }
 
+  /** The row count of the statement's own write may yet show that there was no such order. */
+  private void collides(boolean mayCollide, boolean own) {
+    effects.mayCollide |= mayCollide && own;
+    firstRowWins(mayCollide && !own);
+  }
+
   private boolean readsTables(Tokens sql) {
     return IntStream.range(0, sql.size())
         .anyMatch(
@@ -329,6 +355,7 @@ final class Analysis {
   private void schemaChange(Tokens sql) {
     effects.makesTemporary = sql.hasAny(TEMPORARY);
     effects.exclusive = !effects.makesTemporary;
+    effects.readsClock |= sql.is(0, "refresh");
     effects.hidesXid = effects.verb != Verb.SCHEMA;
     if (effects.verb == Verb.SCHEMA && !sql.is(0, "truncate")) {
       schema.catalog().eventTriggers().forEach(name -> routine(name, null));
@@ -339,7 +366,7 @@ final class Analysis {
     if (sql.hasAny(CODE) && !sql.is(0, "truncate") && !sql.is(0, "drop")) {
       effects.doubts.add(Doubt.SCHEMA_CHANGE);
     }
-    effects.opaque |= sql.has("cascade") || sql.is(0, "refresh");
+    effects.opaque |= sql.has("cascade");
     boolean runsCode = !sql.hasAny(CODE);
     if (runsCode && sql.has("select")) {
       statement(sql, new Scope(false, false, null));

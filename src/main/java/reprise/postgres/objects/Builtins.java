@@ -29,6 +29,7 @@ final class Builtins {
       Tokens.words(
           "string_agg array_agg json_agg jsonb_agg json_object_agg xmlagg json_arrayagg"
               + " json_objectagg any_value array");
+  private static final Set<String> ORDERLESS = Tokens.words("min max sum avg count");
   private static final Set<String> BY_POSITION =
       Tokens.words("row_number ntile lag lead first_value last_value nth_value");
   private static final Pattern SUMS =
@@ -78,6 +79,9 @@ final class Builtins {
     effects.changesSession |= name.equals("set_config");
     if (call && schema.routines(name).isEmpty()) {
       call(sql, index, name);
+    } else if (call) {
+      // The database's own routine may only overload a built-in one.
+      resultOf(sql, index, name);
     } else if (isServerName(name) || (index == 0 && sql.is(0, "explain"))) {
       effects.doubts.add(Doubt.SERVER_STATE);
     } else if (sql.is(index, "skip", "locked")) {
@@ -144,9 +148,19 @@ final class Builtins {
         || name.startsWith("pg_")
         || isServerSetting(name, arguments)) {
       effects.doubts.add(Doubt.SERVER_STATE);
-    } else if (schema.volatileBuiltins.contains(name) || UNRECORDED.contains(name)) {
+    } else {
+      resultOf(sql, index, name);
+    }
+  }
+
+  private void resultOf(Tokens sql, int index, String name) {
+    boolean gathers =
+        GATHERS.contains(name)
+            || (!ORDERLESS.contains(name)
+                && schema.routines(name).stream().anyMatch(Catalog.Routine::isAggregate));
+    if (schema.volatileBuiltins.contains(name) || UNRECORDED.contains(name)) {
       effects.doubts.add(Doubt.VOLATILE);
-    } else if (BY_POSITION.contains(name) || (GATHERS.contains(name) && !sortsItself(arguments))) {
+    } else if (BY_POSITION.contains(name) || (gathers && !sortsItself(sql.inside(index + 1)))) {
       effects.doubts.add(Doubt.ARBITRARY);
     } else if (name.equals("on") && sql.is(index - 1, "distinct")) {
       effects.doubts.add(Doubt.ARBITRARY);

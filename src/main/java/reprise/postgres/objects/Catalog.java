@@ -1,10 +1,13 @@
 package reprise.postgres.objects;
 
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reprise.model.Json;
 import reprise.postgres.server.Database;
 import reprise.postgres.text.Outside;
+import reprise.postgres.text.Tokens;
 
 /**
  * What a database's catalog says about which statement touches what.
@@ -73,13 +76,35 @@ public record Catalog(
     boolean is(int bits) {
       return (type & bits) == bits;
     }
+
+    /** Its WHEN clause, or nothing. */
+    Tokens condition() {
+      Tokens sql = Tokens.of(definition);
+      return sql.inside(sql.find(0, Set.of("when")) + 1);
+    }
+
+    /** The strings that its routine is given. */
+    List<String> arguments() {
+      Tokens sql = Tokens.of(definition);
+      Tokens call = sql.from(sql.find(0, Set.of("execute")));
+      return IntStream.range(0, call.size()).mapToObj(call::string).toList();
+    }
   }
 
-  /** An operator counts as one. {@code firstRow} is true for a SQL function that returns no set. */
+  /**
+   * An operator counts as one. So do an aggregate, whose body calls its parts, and a type's casts
+   * and checks, under the name {@code ::type}.
+   *
+   * @param firstRow true for a SQL function that returns no set
+   */
   public record Routine(
       String name, String language, String volatility, boolean firstRow, String body) {
     boolean isReadable() {
-      return language.equals("sql") || language.equals("plpgsql");
+      return language.equals("sql") || language.equals("plpgsql") || isAggregate();
+    }
+
+    boolean isAggregate() {
+      return language.equals("aggregate");
     }
 
     /** Whether {@link Remotes#cut} replaces it for its language. */

@@ -6,7 +6,9 @@ public enum Doubt {
   VOLATILE("calls a function whose result is not recorded, such as random() or clock_timestamp()"),
   SERVER_STATE("reads the catalog, or the state of the server or of its session"),
   REMOTE("uses a foreign table or code in an untrusted language, which a restore cuts off"),
-  UNREADABLE("runs dynamic SQL or a rule, whose generated values are not recorded"),
+  UNREADABLE(
+      "runs dynamic SQL or a rule, or has a name in another encoding, so its generated values are"
+          + " not recorded"),
   MATERIALIZED("reads a materialized view, which a restore fills afresh"),
   ARBITRARY(
       "leaves the choice or order of rows to the database, as LIMIT with no total order does"),

@@ -89,6 +89,9 @@ public final class Effects {
   /** It makes up values for rows in an order that its row count says nothing about. */
   boolean unordered;
 
+  /** Its own UPDATE may break a unique key in some orders of its rows, and not in others. */
+  boolean mayCollide;
+
   /** How many rows its own INSERT lists. */
   int listedRows;
 

@@ -18,6 +18,7 @@ import reprise.postgres.text.Verb;
 public final class Footprint {
   private static final Touch ADVISORY = Touch.row(Touch.Mode.WRITE, "#advisory locks", 0);
   private static final Touch EVERYTHING = Touch.wholeTable(Touch.Mode.WRITE, Touch.EVERY_TABLE);
+  private static final Set<String> COLLISIONS = Set.of("23505", "23P01");
   private static final Pattern SERVER_SETTING =
       Pattern.compile("(?i)'?(server_version.*|transaction_.*|port|data_directory)'?");
 
@@ -61,6 +62,10 @@ public final class Footprint {
     if (values.unknown.stream()
         .anyMatch(made -> uses.stream().anyMatch(used -> used.isChangedBy(made)))) {
       doubts.add(Doubt.GENERATED);
+    }
+    if (effects.mayCollide
+        && (call.outcome.rowCount() > 1 || COLLISIONS.contains(call.outcome.sqlState()))) {
+      doubts.add(Doubt.ARBITRARY);
     }
     List<Integer> types = call.statement.columnTypes();
     if (IntStream.range(0, types.size())

@@ -3,6 +3,7 @@ package reprise.postgres.objects;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.text.OrderBy;
@@ -21,6 +22,7 @@ final class Mention {
               + " values select default overriding returning union intersect except offset fetch"
               + " having window from to tablesample into loop with");
   private static final Set<String> AFTER_SET = Tokens.words("where from returning ;");
+  private static final Set<String> CONSTANTS = Tokens.words("null true false current_timestamp");
   private static final Set<String> BEFORE_STAR = Tokens.words("select distinct all returning , .");
 
   final Table table;
@@ -89,6 +91,29 @@ final class Mention {
     return assignments().stream()
         .mapToLong(item -> table.mentioned(item.slice(0, item.find(0, Set.of("=")))))
         .reduce(0, (a, b) -> a | b);
+  }
+
+  /** The names on the left of those assignments that may give each row another value. */
+  static List<String> computedNames(Tokens set) {
+    var names = new ArrayList<String>();
+    for (Tokens item : set.split(",")) {
+      int equals = item.find(0, Set.of("="));
+      if (IntStream.range(equals, item.size())
+          .anyMatch(
+              i ->
+                  !item.name(i).isEmpty()
+                      && !item.isAny(i, CONSTANTS)
+                      && !item.is(i + 1, "(")
+                      && !item.is(i - 1, "::"))) {
+        IntStream.range(0, equals).mapToObj(item::name).forEach(names::add);
+      }
+    }
+    return names;
+  }
+
+  /** What follows the SET of an UPDATE. */
+  Tokens set() {
+    return sql.slice(afterAlias + 1, sql.find(afterAlias, AFTER_SET));
   }
 
   /** The WHERE clause of an UPDATE, or all that follows its assignments if it joins. */
@@ -238,7 +263,7 @@ final class Mention {
   }
 
   private List<Tokens> assignments() {
-    return sql.slice(afterAlias + 1, sql.find(afterAlias, AFTER_SET)).split(",");
+    return set().split(",");
   }
 
   /** Splits at each AND but those of BETWEEN. */

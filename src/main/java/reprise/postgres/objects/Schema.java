@@ -62,10 +62,16 @@ public final class Schema {
   }
 
   public Effects effects(String text) {
+    return effects(text, false);
+  }
+
+  /** {@code foreign} is true if the client's text was not UTF-8. */
+  public Effects effects(String text, boolean foreign) {
     if (cache.size() > MAX_CACHED) {
       cache.clear();
     }
-    return cache.computeIfAbsent(text, _ -> new Analysis(this).of(Tokens.of(text)));
+    return cache.computeIfAbsent(
+        foreign ? "\0" + text : text, _ -> new Analysis(this).of(Tokens.of(text), foreign));
   }
 
   /** A name that the catalog lacks, as of a temporary table, is an object with no key. */

@@ -1,15 +1,13 @@
 package reprise.postgres.objects;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import reprise.postgres.text.Tokens;
 
 /** Follows a write to a table into its defaults, checks, triggers and foreign keys. */
 final class Writes {
-  private static final Set<String> BEFORE_ASSIGNMENT = Tokens.words("; begin then else loop");
-
   private final Analysis analysis;
   private final Effects effects;
   private final Schema schema;
@@ -134,16 +132,35 @@ final class Writes {
         if (trigger.is(event)) {
           effects.indirect |= !trigger.is(Catalog.Trigger.ROW) || maySkipRow(trigger);
           effects.defers |= trigger.definition().contains(" DEFERRABLE");
+          analysis.code(trigger.definition(), trigger.condition().text(), table);
           analysis.routine(trigger.routine(), table);
         }
       }
-      if (part.kind().equals("v")) {
-        Tokens query = Tokens.of(part.onAccess());
-        IntStream.range(0, query.size())
-            .filter(i -> schema.hasTable(query.name(i)))
-            .forEach(i -> any(schema.table(query.name(i))));
-      }
     }
+    tablesBehind(table).forEach(this::any);
+  }
+
+  /**
+   * Whether giving many rows values of their own in these columns may break a unique key, which is
+   * checked row by row, in some orders only.
+   */
+  boolean mayCollide(Table table, List<String> columns) {
+    long computed = table.mask(columns) | assignedByTriggers(table, Catalog.Trigger.UPDATE);
+    computed |= computed == 0 ? 0 : table.maskWhere(Catalog.Column::derived);
+    return (computed & (table.keyMask() | table.uniqueMask())) != 0
+        || tablesBehind(table).stream().anyMatch(base -> mayCollide(base, columns));
+  }
+
+  /** The tables that a view's query names. */
+  private List<Table> tablesBehind(Table view) {
+    return view.parts.stream()
+        .filter(part -> part.kind().equals("v"))
+        .flatMap(part -> Tokens.of(part.onAccess()).list().stream())
+        .filter(token -> token.isName() && schema.hasTable(token.name()))
+        .map(token -> schema.table(token.name()))
+        .filter(table -> table != view)
+        .distinct()
+        .toList();
   }
 
   /** A row that a trigger handles in the statement's place is not counted. */
@@ -182,8 +199,10 @@ final class Writes {
   }
 
   private long usedByTriggers(Table table) {
-    long used = 0;
-    for (Tokens body : triggerBodies(table, 0)) {
+    long used = builtInTriggers(table, 0).isEmpty() ? 0 : Table.ALL;
+    var bodies = new ArrayList<>(triggerBodies(table, 0));
+    table.all(Catalog.Relation::triggers).forEach(trigger -> bodies.add(trigger.condition()));
+    for (Tokens body : bodies) {
       used |= table.mentioned(body);
       for (int i = 0; i < body.size(); i++) {
         boolean row = body.isAny(i, Set.of("new", "old")) && !body.is(i - 1, "return");
@@ -194,14 +213,18 @@ final class Writes {
   }
 
   private long assignedByTriggers(Table table, int event) {
+    int type = event | Catalog.Trigger.BEFORE | Catalog.Trigger.ROW;
     long assigned = 0;
-    for (Tokens body : triggerBodies(table, event | Catalog.Trigger.BEFORE | Catalog.Trigger.ROW)) {
+    for (Catalog.Trigger trigger : builtInTriggers(table, type)) {
+      assigned |= table.mask(trigger.arguments());
+    }
+    for (Tokens body : triggerBodies(table, type)) {
       for (int i = 0; i < body.size(); i++) {
         if (body.is(i, "into")) {
           Tokens targets = body.slice(i, body.find(i, Set.of("from", ";", "values", "select")));
           assigned |=
               !targets.has("new") ? 0 : targets.has(".") ? table.mentioned(targets) : Table.ALL;
-        } else if (body.is(i, "new") && body.isAny(i - 1, BEFORE_ASSIGNMENT)) {
+        } else if (body.is(i, "new") && body.isAny(i - 1, Tokens.BEFORE_COMMAND)) {
           assigned |= body.is(i + 1, ".") ? table.mask(List.of(body.name(i + 2))) : Table.ALL;
         } else if (body.is(i, "return") && !body.isAny(i + 1, Set.of("new", "null", "old", ";"))) {
           assigned = Table.ALL;
@@ -209,6 +232,13 @@ final class Writes {
       }
     }
     return assigned;
+  }
+
+  /** Such as {@code tsvector_update_trigger}, whose arguments name the columns that it fills. */
+  private List<Catalog.Trigger> builtInTriggers(Table table, int type) {
+    return table.all(Catalog.Relation::triggers).stream()
+        .filter(trigger -> trigger.is(type) && schema.routines(trigger.routine()).isEmpty())
+        .toList();
   }
 
   private List<Tokens> triggerBodies(Table table, int type) {

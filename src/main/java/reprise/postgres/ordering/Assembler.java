@@ -84,7 +84,9 @@ final class Assembler {
 
   private void add(Exchange call, boolean fetchedLater) {
     Effects effects =
-        schema.effects(call.is(Exchange.Flag.UNREPLAYED) ? "" : call.statement.text());
+        schema.effects(
+            call.is(Exchange.Flag.UNREPLAYED) ? "" : call.statement.text(),
+            call.is(Exchange.Flag.FOREIGN_TEXT));
     Verb verb = call.is(Exchange.Flag.UNREPLAYED) ? Verb.UNREPLAYED : effects.verb();
     boolean failed = call.outcome.failed();
     if (verb.endsTransaction() && (!failed || call.is(Exchange.Flag.ROLLS_BACK))) {

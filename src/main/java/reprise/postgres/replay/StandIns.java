@@ -28,6 +28,7 @@ final class StandIns {
     standIns.defaults();
     standIns.code();
     standIns.policiesAndChecks();
+    standIns.triggersAndDomains();
     standIns.guards();
     database.execute("TRUNCATE reprise.foreign_writes; COMMIT");
   }
@@ -115,6 +116,25 @@ final class StandIns {
           conrelid::regclass, conname, pg_get_constraintdef(k.oid))
         FROM pg_constraint k JOIN pg_namespace n ON n.oid = connamespace
         WHERE contype = 'c' AND conrelid <> 0 AND coninhcount = 0 AND
+        """
+            + OURS);
+  }
+
+  private void triggersAndDomains() {
+    rewrite(
+        """
+        SELECT format('DROP TRIGGER %I ON %s; %s; ALTER TABLE %2$s %4$s TRIGGER %1$I',
+          tgname, tgrelid::regclass, pg_get_triggerdef(oid), CASE tgenabled WHEN 'D' THEN 'DISABLE'
+            WHEN 'R' THEN 'ENABLE REPLICA' WHEN 'A' THEN 'ENABLE ALWAYS' ELSE 'ENABLE' END)
+        FROM pg_trigger WHERE tgqual IS NOT NULL AND tgparentid = 0
+        """);
+    rewrite(
+        """
+        SELECT format('ALTER DOMAIN %1$s DROP CONSTRAINT %2$I;'
+          ' ALTER DOMAIN %1$s ADD CONSTRAINT %2$I %3$s NOT VALID',
+          contypid::regtype, conname, pg_get_constraintdef(k.oid))
+        FROM pg_constraint k JOIN pg_namespace n ON n.oid = connamespace
+        WHERE contype = 'c' AND contypid <> 0 AND
         """
             + OURS);
   }

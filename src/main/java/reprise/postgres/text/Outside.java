@@ -88,11 +88,11 @@ public final class Outside {
       return !sql.isAny(index - 1, Set.of("into", "table", "references"))
           && (SERVER_ROUTINES.matcher(name).matches() || REMOTE_ROUTINES.matcher(name).matches());
     }
-    if (sql.isAny(index, CHANGES)) {
-      // ALTER TABLE has ALTER and DROP clauses of its own, which name a column.
-      return sql.isAny(index + 1, SERVER_OBJECTS) && !sql.has("alter", "table");
+    boolean startsCommand = index == 0 || sql.isAny(index - 1, Tokens.BEFORE_COMMAND);
+    if (startsCommand && sql.isAny(index, CHANGES)) {
+      return sql.isAny(index + 1, SERVER_OBJECTS);
     }
-    if (sql.is(index, "copy") && startsCommand(sql, index)) {
+    if (startsCommand && sql.is(index, "copy")) {
       int direction = sql.find(index, Set.of("to", "from", ";"));
       return sql.isAny(direction, Set.of("to", "from")) && !sql.isAny(direction + 1, STREAMS);
     }
@@ -101,10 +101,6 @@ public final class Outside {
         && !SAFE_LANGUAGES.contains(sql.name(index + 1) + sql.string(index + 1))
         && !sql.is(index - 1, "(")
         && !sql.is(index - 1, ",");
-  }
-
-  private static boolean startsCommand(Tokens sql, int index) {
-    return index == 0 || sql.isAny(index - 1, Tokens.words("; begin then else loop"));
   }
 
   private static boolean runsCode(Tokens sql) {

@@ -12,6 +12,11 @@ import reprise.sqltext.Token;
 
 /** A run of tokens, with the searches that reading SQL by its shape needs. Any index is safe. */
 public record Tokens(List<Token> list) {
+  /** What a command follows in PL/pgSQL. */
+  public static final Set<String> BEFORE_COMMAND = words("; begin then else loop");
+
+  private static final int MAX_NAME = 63;
+
   public static Tokens of(String sql) {
     return new Tokens(Lexer.tokens(sql));
   }
@@ -48,9 +53,10 @@ public record Tokens(List<Token> list) {
         && words.contains(get(index).name());
   }
 
-  /** The keyword or name at the index, or empty if it is neither. */
+  /** The keyword or name at the index, cut as the server cuts it, or empty if it is neither. */
   public String name(int index) {
-    return index >= 0 && index < size() && get(index).isName() ? get(index).name() : "";
+    String name = index >= 0 && index < size() && get(index).isName() ? get(index).name() : "";
+    return name.substring(0, Math.min(name.length(), MAX_NAME));
   }
 
   /** Whether the words occur in a row, at any depth. */

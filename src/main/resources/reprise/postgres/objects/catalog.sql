@@ -6,8 +6,31 @@ WITH RECURSIVE spaces AS (
   SELECT inhrelid AS child, inhparent AS ancestor, 1 AS depth FROM pg_inherits
   UNION
   SELECT child, inhparent, depth + 1 FROM ancestry JOIN pg_inherits ON inhrelid = ancestor
+), type_parts AS (
+  SELECT oid AS type, oid AS part FROM pg_type
+  WHERE typnamespace IN (SELECT oid FROM spaces)
+    OR oid IN (SELECT castsource FROM pg_cast WHERE oid >= 16384 AND casttarget < 16384)
+  UNION
+  SELECT type, inner_type FROM type_parts JOIN pg_type t ON t.oid = part,
+    LATERAL (VALUES (typbasetype), (typelem) UNION ALL SELECT atttypid FROM pg_attribute
+      WHERE attrelid = typrelid AND attnum > 0 AND atttypid >= 16384) AS parts (inner_type)
+  WHERE inner_type >= 16384
+), type_code AS (
+  -- The casts and domain checks that a value may go through with no word of it in a statement.
+  SELECT type, string_agg(code, ';') FILTER (WHERE is_cast) AS casts,
+    string_agg(code, ';') FILTER (WHERE NOT is_cast) AS checks
+  FROM type_parts JOIN (
+    SELECT unnest(ARRAY[castsource, casttarget]), true, format('SELECT %I()', proname)
+    FROM pg_cast k JOIN pg_proc p ON p.oid = castfunc JOIN pg_language l ON l.oid = prolang
+    WHERE k.oid >= 16384 AND lanname NOT IN ('c', 'internal')
+    UNION
+    SELECT contypid, false, pg_get_constraintdef(oid) FROM pg_constraint
+    WHERE contypid <> 0 AND contype = 'c'
+  ) AS own (part, is_cast, code) USING (part)
+  GROUP BY type
 ), columns AS (
-  SELECT attrelid, attnum, attname, attgenerated, coalesce(nullif(t.typbasetype, 0), t.oid) AS type,
+  SELECT attrelid, attnum, attname, attgenerated, casts, checks,
+    coalesce(nullif(t.typbasetype, 0), t.oid) AS type,
     coalesce(o.collisdeterministic, true) AS deterministic,
     CASE WHEN attidentity <> ''
       THEN format('nextval(%L)', pg_get_serial_sequence(attrelid::regclass::text, attname))
@@ -15,6 +38,7 @@ WITH RECURSIVE spaces AS (
   FROM pg_attribute a
     JOIN pg_class c ON c.oid = attrelid AND c.relnamespace IN (SELECT oid FROM spaces)
     JOIN pg_type t ON t.oid = atttypid
+    LEFT JOIN type_code ON type_code.type = atttypid
     LEFT JOIN pg_collation o ON o.oid = attcollation
     LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
   WHERE attnum > 0 AND NOT attisdropped AND c.relkind IN ('r', 'p', 'v', 'm', 'f')
@@ -52,24 +76,35 @@ WITH RECURSIVE spaces AS (
       WHERE tgrelid = c.oid AND NOT tgisinternal) AS triggers,
     concat_ws(';', CASE WHEN relkind = 'v' THEN pg_get_viewdef(c.oid) END,
       (SELECT string_agg(concat_ws(';', pg_get_expr(polqual, polrelid),
-        pg_get_expr(polwithcheck, polrelid)), ';') FROM pg_policy WHERE polrelid = c.oid))
-      AS on_access,
-    coalesce((SELECT string_agg(pg_get_constraintdef(oid), ';') FROM pg_constraint
-      WHERE contype = 'c' AND (conrelid = c.oid
-        OR contypid IN (SELECT atttypid FROM pg_attribute WHERE attrelid = c.oid))), '') AS checks,
+        pg_get_expr(polwithcheck, polrelid)), ';') FROM pg_policy WHERE polrelid = c.oid),
+      (SELECT string_agg(DISTINCT casts, ';') FROM columns WHERE attrelid = c.oid)) AS on_access,
+    concat_ws(';', (SELECT string_agg(pg_get_constraintdef(oid), ';') FROM pg_constraint
+        WHERE contype = 'c' AND conrelid = c.oid),
+      (SELECT string_agg(DISTINCT checks, ';') FROM columns WHERE attrelid = c.oid)) AS checks,
     EXISTS (SELECT FROM pg_constraint WHERE condeferrable AND c.oid IN (conrelid, confrelid))
       AS defers,
     EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid AND rulename <> '_RETURN') AS has_rules
   FROM pg_class c JOIN spaces s ON s.oid = relnamespace
   WHERE relkind IN ('r', 'p', 'v', 'm', 'f')
 ), routines AS (
-  SELECT name, lanname AS language, provolatile::text AS volatility,
-         lanname = 'sql' AND NOT proretset AS first_row,
-    CASE WHEN prosrc = '' THEN pg_get_functiondef(p.oid) ELSE prosrc END
-      || ';' || coalesce(pg_get_expr(proargdefaults, 0), '') AS body
+  SELECT name, CASE WHEN prokind = 'a' THEN 'aggregate' ELSE lanname END AS language,
+    provolatile::text AS volatility, lanname = 'sql' AND NOT proretset AS first_row,
+    concat_ws(';',
+      CASE WHEN prokind = 'a' THEN (SELECT string_agg(format('SELECT %I()', s.proname), ';')
+          FROM pg_aggregate JOIN pg_proc s ON s.oid IN (aggtransfn, aggfinalfn, aggcombinefn,
+            aggmtransfn, aggminvtransfn, aggmfinalfn) WHERE aggfnoid = p.oid)
+        WHEN prosrc = '' THEN pg_get_functiondef(p.oid) ELSE prosrc END,
+      pg_get_expr(proargdefaults, 0),
+      (SELECT string_agg(concat_ws(';', casts, checks), ';') FROM type_code
+        WHERE type = prorettype OR type = ANY (coalesce(proallargtypes, proargtypes::oid[])))
+    ) AS body
   FROM pg_proc p JOIN spaces s ON s.oid = pronamespace JOIN pg_language l ON l.oid = prolang,
   LATERAL (SELECT proname UNION SELECT oprname FROM pg_operator
-           WHERE oprcode = p.oid AND lanname IN ('sql', 'plpgsql')) AS names (name)
+           WHERE oprcode = p.oid AND lanname NOT IN ('c', 'internal')) AS names (name)
+  UNION ALL
+  SELECT '::' || name, 'sql', 's', false, concat_ws(';', casts, checks)
+  FROM type_code JOIN pg_type t ON t.oid = type,
+    LATERAL (SELECT typname::text UNION SELECT format_type(type, NULL)) AS names (name)
 ), sequences AS (
   SELECT c.oid::bigint AS oid, relname AS name, format('%I.%I', nspname, relname) AS qualified,
     seqincrement AS increment, seqcache > 1 AS cached
