@@ -33,6 +33,13 @@ public interface TestDatabase {
   /** Ends the run. It may be repeated. */
   CompletableFuture<FinalState> finish(Manifest capture, String run, String attempt);
 
-  /** {@code foreignWrites} counts the commits that were not the replay's. */
-  record FinalState(TableDigests digests, long foreignWrites) {}
+  /**
+   * @param foreignWrites counts the commits that were not the replay's
+   * @param note sentences on what was not compared, and on what else a verdict should be read with
+   */
+  record FinalState(TableDigests digests, long foreignWrites, String note) {
+    public FinalState(TableDigests digests, long foreignWrites) {
+      this(digests, foreignWrites, "");
+    }
+  }
 }

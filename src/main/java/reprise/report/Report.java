@@ -12,7 +12,7 @@ import reprise.run.RunResult.Verdict;
  * mismatches + undecidable + interrupted}.
  *
  * @param version of this format
- * @param reason why the run is inconclusive, or empty
+ * @param reason why the run is inconclusive, or else a note to read the verdict with, or empty
  * @param pace how the run was paced, in words
  * @param fault what {@code --inject} planted, or empty
  * @param values false if parameters, literals, rows and error messages are left out
@@ -72,16 +72,18 @@ public record Report(
 
   /** The verdict's grounds, in a sentence. */
   public String headline() {
-    return switch (verdict) {
-      case CONSISTENT ->
-          undecidable == 0
-              ? "Every read returned what it did in production, and the final state is equal."
-              : "Every request that could be judged matched, and the final state is equal. "
-                  + Words.count(undecidable)
-                  + " could not be judged.";
-      case REGRESSIONS -> regressions();
-      case REFUSED, INCONCLUSIVE -> Words.visible(reason);
-    };
+    String grounds =
+        switch (verdict) {
+          case CONSISTENT ->
+              undecidable == 0
+                  ? "Every read returned what it did in production, and the final state is equal."
+                  : "Every request that could be judged matched, and the final state is equal. "
+                      + Words.count(undecidable)
+                      + " could not be judged.";
+          case REGRESSIONS -> regressions();
+          case REFUSED, INCONCLUSIVE -> "";
+        };
+    return (grounds + " " + Words.visible(reason)).strip();
   }
 
   private String regressions() {

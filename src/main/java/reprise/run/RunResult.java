@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * How a run ended.
  *
- * @param reason why it is inconclusive, or empty
+ * @param reason why it is inconclusive, or else a note to read the verdict with, or empty
  * @param captured the capture's count of requests
  * @param differingTables tables whose final state is not production's
  * @param seconds spent replaying, without plan and restore

@@ -5,8 +5,12 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.ObjIntConsumer;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import reprise.model.Failure;
 import reprise.postgres.objects.Remotes;
 import reprise.postgres.server.Database;
@@ -17,10 +21,22 @@ import reprise.postgres.server.Database;
  * @param options its encoding and locale, as CREATE DATABASE takes them
  * @param user who dumped it
  * @param roles the other roles that own or may use something in it
- * @param settings its own defaults, as ALTER DATABASE takes them
+ * @param settings its own defaults, as ALTER DATABASE takes them, after those of ALTER ROLE ALL
+ * @param server the server's defaults, or null in a capture that did not record them
  */
-public record Shell(String options, String user, List<String> roles, List<List<String>> settings) {
+public record Shell(
+    String options,
+    String user,
+    List<String> roles,
+    List<List<String>> settings,
+    @Nullable Map<String, String> server) {
   private static final int PART_BYTES = 4 << 20;
+
+  /** Settings that the catalog holds as lists of SQL names. */
+  private static final Pattern LISTS =
+      Pattern.compile("search_path|temp_tablespaces|.*_preload_libraries");
+
+  private static final Pattern NAME = Pattern.compile("\"((?:[^\"]|\"\")*)\"|[^\\s,]+");
 
   public static Shell of(Database database) {
     return new Shell(
@@ -34,6 +50,7 @@ public record Shell(String options, String user, List<String> roles, List<List<S
                 WHEN 'b' THEN format(' LOCALE_PROVIDER builtin BUILTIN_LOCALE %L',
                   row ->> 'datlocale')
                 ELSE '' END
+              || coalesce(' ICU_RULES ' || quote_literal(row ->> 'daticurules'), '')
             FROM pg_database d, to_jsonb(d) AS row WHERE datname = current_database()
             """),
         database.url().user(),
@@ -47,10 +64,12 @@ public record Shell(String options, String user, List<String> roles, List<List<S
         database.rows(
             """
             SELECT split_part(setting, '=', 1), substring(setting FROM '=(.*)')
-            FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase,
+            FROM pg_db_role_setting LEFT JOIN pg_database d ON d.oid = setdatabase,
               unnest(setconfig) AS setting
-            WHERE datname = current_database() AND setrole = 0
-            """));
+            WHERE (datname = current_database() OR setdatabase = 0) AND setrole = 0
+            ORDER BY setdatabase
+            """),
+        ServerSettings.of(database.url()));
   }
 
   /** Dumps the database as of an exported snapshot, and returns how many parts that took. */
@@ -94,17 +113,29 @@ public record Shell(String options, String user, List<String> roles, List<List<S
         database.muteEventTriggers();
         Remotes.cut(database);
         database.execute("VACUUM (ANALYZE)");
-        for (List<String> setting : settings) {
-          database.rows("SELECT set_config(?, ?, false)", setting.get(0), setting.get(1));
-          database.execute(
-              "ALTER DATABASE %s SET %s FROM CURRENT"
-                  .formatted(quoted, Database.quote(setting.get(0))));
-        }
+      }
+      for (List<String> setting : settings) {
+        String value = setting.get(1);
+        boolean list = LISTS.matcher(setting.get(0)).matches() && !value.isEmpty();
+        server.execute(
+            "ALTER DATABASE %s SET %s = %s"
+                .formatted(
+                    quoted,
+                    Database.quote(setting.get(0)),
+                    list ? literals(value) : Database.literal(value)));
       }
     } catch (Failure failure) {
       server.execute("DROP DATABASE " + quoted + " WITH (FORCE)");
       throw failure;
     }
+  }
+
+  private static String literals(String names) {
+    return NAME.matcher(names)
+        .results()
+        .map(name -> name.group(1) == null ? name.group() : name.group(1).replace("\"\"", "\""))
+        .map(Database::literal)
+        .collect(Collectors.joining(", "));
   }
 
   private void load(Database server, String name, int count, IntFunction<byte[]> parts) {

@@ -8,14 +8,12 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import reprise.capture.CaptureSource;
 import reprise.model.Request;
 import reprise.model.Statement;
 import reprise.model.Touch;
-import reprise.postgres.objects.Catalog;
 import reprise.postgres.objects.Footprint;
 import reprise.postgres.objects.Schema;
 import reprise.postgres.objects.Survivors;
@@ -191,16 +189,10 @@ public final class Ordering {
   private void connect(Client client, SessionState state, long time) {
     client.connection = freeConnections.isEmpty() ? connections++ : freeConnections.removeFirst();
     connected.add(client);
-    var startup = new TreeMap<String, String>();
-    for (Catalog.Setting setting : schema.catalog().settings()) {
-      if (setting.role().equals(state.user().isEmpty() ? schema.catalog().user() : state.user())) {
-        startup.put(setting.name(), setting.value());
-      }
-    }
-    startup.putAll(state.startup());
     var settings = new LinkedHashMap<>(state.settings());
     settings.remove("session_authorization", schema.catalog().user());
-    var whole = new SessionState(state.user(), startup, settings, state.prepared(), state.hidden());
+    var whole =
+        new SessionState(state.user(), state.startup(), settings, state.prepared(), state.hidden());
     Step step =
         connectionStep(client, time - CONNECT_AHEAD_MICROS, Directions.Action.CONNECT, List.of());
     step.arguments = List.of(SessionState.CODEC.encode(whole));

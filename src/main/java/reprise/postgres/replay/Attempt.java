@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import reprise.model.Codec;
@@ -33,15 +34,29 @@ public final class Attempt implements ReplayBackend.Sessions {
    *
    * @param settings those of the replay's own settings that the server has
    * @param types the test database's OIDs for production's own types
+   * @param defaults the settings that each user's sessions start with
+   * @param changes how those differ from production's, in words
    */
-  record Ticket(String database, String run, List<String> settings, Map<Integer, Integer> types) {
+  record Ticket(
+      String database,
+      String run,
+      List<String> settings,
+      Map<Integer, Integer> types,
+      Map<String, Map<String, String>> defaults,
+      List<String> changes) {
+    /** A run that an earlier release began has neither of the last two. */
+    Ticket {
+      defaults = Objects.requireNonNullElse(defaults, Map.of());
+      changes = Objects.requireNonNullElse(changes, List.of());
+    }
+
     static Ticket parse(String attempt) {
       return Json.MAPPER.readValue(attempt, Ticket.class);
     }
   }
 
   /** A captured statement as replay sends it. */
-  record Shape(Statement statement, boolean copiesIn, boolean resetsUser) {}
+  record Shape(Statement statement, boolean copiesIn, boolean resetsUser, boolean setsByName) {}
 
   private final Env env;
   private final Login login;
@@ -77,7 +92,12 @@ public final class Attempt implements ReplayBackend.Sessions {
   }
 
   CompletableFuture<Wire> logIn(SessionState state) {
-    return login.open(ticket.database, SessionSetup.startup(state, ticket.run, ticket.settings));
+    return login.open(ticket.database, SessionSetup.startup(state, ticket));
+  }
+
+  /** The statements that take back the replay's own settings, should code have changed them. */
+  List<String> resets() {
+    return ticket.settings.stream().map(name -> "RESET " + name).toList();
   }
 
   /** The server infers the type of a parameter whose own was made during the capture. */
@@ -98,7 +118,8 @@ public final class Attempt implements ReplayBackend.Sessions {
           new Shape(
               new Statement(text, captured.inline(), List.of(), List.of(), List.of(), List.of()),
               sql.is(0, "copy") && sql.has("from", "stdin"),
-              SessionSetup.resetsUser(sql));
+              SessionSetup.resetsUser(sql),
+              sql.has("set_config") || sql.is(0, "do"));
       if (shapes.size() == MAX_SHAPES) {
         shapes.clear();
       }

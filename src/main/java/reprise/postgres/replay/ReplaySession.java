@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Call;
 import reprise.model.Failure;
@@ -40,8 +41,12 @@ final class ReplaySession implements ReplayBackend.Session {
   private static final Pipe.Listener UNHEARD = _ -> {};
   private static final String SET_CLOCK = "SELECT pg_catalog.set_config('reprise.now', $1, true)";
   private static final String GIVE =
-      "SELECT pg_catalog.set_config(reprise.slot(pg_catalog.to_regclass($1), $2), $3, true)"
-          + " WHERE pg_catalog.to_regclass($1) IS NOT NULL";
+      """
+      SELECT pg_catalog.set_config(reprise.slot(relation, pg_catalog.convert_from($2, 'UTF8')),
+        pg_catalog.convert_from($3, 'UTF8'), true)
+      FROM pg_catalog.to_regclass(pg_catalog.convert_from($1, 'UTF8')) AS relation
+      WHERE relation IS NOT NULL
+      """;
   private static final String BRIEFLY = "SET LOCAL lock_timeout = 2";
   private static final String FAIL = "SELECT 'this statement failed in production'::int";
 
@@ -194,7 +199,10 @@ final class ReplaySession implements ReplayBackend.Session {
     }
     for (Values.Given given : directions.given) {
       String values = String.join("\u001F", given.values());
-      link.send(GIVE, List.of(given.relation(), given.column(), values), result::noteError);
+      link.send(
+          GIVE,
+          Stream.of(given.relation(), given.column(), values).map(SessionSetup::bytea).toList(),
+          result::noteError);
     }
     Attempt.Shape shape = attempt.shapeOf(call.statement());
     var sql =
@@ -206,6 +214,16 @@ final class ReplaySession implements ReplayBackend.Session {
     if (shape.copiesIn()) {
       link.sendCopy(directions.copyData);
     }
+    if (shape.setsByName() && mentionsTimeout(call)) {
+      attempt.resets().forEach(reset -> link.send(reset, List.of(), UNHEARD));
+    }
+  }
+
+  private static boolean mentionsTimeout(Call call) {
+    return Stream.concat(
+            Stream.of(call.statement().text()),
+            call.arguments().stream().filter(Objects::nonNull).map(it -> new String(it, UTF_8)))
+        .anyMatch(text -> text.contains("_timeout"));
   }
 
   /** The step is not over yet, so a second query sees the rows that the first saw. */

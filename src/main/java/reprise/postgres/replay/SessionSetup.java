@@ -1,10 +1,13 @@
 package reprise.postgres.replay;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.server.Database;
 import reprise.postgres.text.Repeatable;
@@ -26,15 +29,24 @@ public final class SessionSetup {
           "transaction_timeout", "0");
 
   private static final List<String> IDENTITY = List.of("session_authorization", "role");
+  private static final Pattern OPTION = Pattern.compile("(?:^|\\s)(?:-c\\s*|--)([\\w.-]+)=");
 
   private SessionSetup() {}
 
-  /** {@code known} are those of the own settings that the server's version has. */
-  static Map<String, String> startup(SessionState state, String run, List<String> known) {
-    var startup = new TreeMap<>(state.startup());
-    startup.keySet().removeAll(OWN_SETTINGS.keySet());
-    known.forEach(name -> startup.put(name, Objects.requireNonNull(OWN_SETTINGS.get(name))));
-    startup.put("reprise.run", run);
+  /** What the client asked for comes before its user's defaults. */
+  static Map<String, String> startup(SessionState state, Attempt.Ticket ticket) {
+    var startup = new TreeMap<String, String>(String.CASE_INSENSITIVE_ORDER);
+    startup.putAll(ticket.defaults().getOrDefault(state.user(), Map.of()));
+    OPTION
+        .matcher(state.startup().getOrDefault("options", ""))
+        .results()
+        .forEach(option -> startup.remove(option.group(1).replace('-', '_')));
+    startup.putAll(state.startup());
+    OWN_SETTINGS.keySet().forEach(startup::remove);
+    ticket
+        .settings()
+        .forEach(name -> startup.put(name, Objects.requireNonNull(OWN_SETTINGS.get(name))));
+    startup.put("reprise.run", ticket.run());
     return startup;
   }
 
@@ -72,7 +84,12 @@ public final class SessionSetup {
   }
 
   private static String set(String name, String value) {
-    return "SELECT pg_catalog.set_config(%s, %s, false)"
-        .formatted(Database.literal(name), Database.literal(value));
+    return "SELECT pg_catalog.set_config(%s, pg_catalog.convert_from(%s, 'UTF8'), false)"
+        .formatted(Database.literal(name), Database.literal(bytea(value)));
+  }
+
+  /** Text as its UTF-8 bytes, which no client encoding can change. */
+  static String bytea(String text) {
+    return "\\x" + HexFormat.of().formatHex(text.getBytes(StandardCharsets.UTF_8));
   }
 }

@@ -19,17 +19,17 @@ final class StandIns {
     this.database = database;
   }
 
-  static void install(Database database) {
+  static void install(Database database, String run) {
     var standIns = new StandIns(database);
     database.muteEventTriggers();
-    database.execute("BEGIN; SET LOCAL check_function_bodies = off");
+    database.execute("BEGIN READ WRITE; SET LOCAL check_function_bodies = off");
     database.execute(Database.script(StandIns.class, "stand-ins.sql"));
     standIns.identities();
     standIns.defaults();
     standIns.code();
     standIns.policiesAndChecks();
     standIns.triggersAndDomains();
-    standIns.guards();
+    standIns.guards(run);
     database.execute("TRUNCATE reprise.foreign_writes; COMMIT");
   }
 
@@ -139,20 +139,25 @@ final class StandIns {
             + OURS);
   }
 
-  /** Notes any write from a session that is not the replay's. */
-  private void guards() {
+  /**
+   * Notes any write from a session that is not this run's. Making the triggers waits for the writes
+   * that are under way, such as those that an earlier run left behind.
+   */
+  private void guards(String run) {
     database
         .column(
             """
-            SELECT format('CREATE TRIGGER reprise_guard'
-              ' BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %s'
-              ' WHEN (current_setting(''reprise.run'', true) IS NULL)'
-              ' EXECUTE FUNCTION reprise.note_foreign_write()', c.oid::regclass)
-            FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+            SELECT format('DROP TRIGGER IF EXISTS reprise_guard ON %1$s; CREATE TRIGGER reprise_guard'
+              ' BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %1$s'
+              ' WHEN (current_setting(''reprise.run'', true) IS DISTINCT FROM %2$L)'
+              ' EXECUTE FUNCTION reprise.note_foreign_write()', c.oid::regclass, run)
+            FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace, (SELECT ?::text) AS r (run)
             WHERE relkind IN ('r', 'p') AND NOT EXISTS
-              (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = 'reprise_guard') AND
+              (SELECT FROM pg_trigger g WHERE tgrelid = c.oid AND tgname = 'reprise_guard'
+                AND strpos(pg_get_triggerdef(g.oid), quote_literal(run)) > 0) AND
             """
-                + OURS)
+                + OURS,
+            run)
         .forEach(database::execute);
   }
 

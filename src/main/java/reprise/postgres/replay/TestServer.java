@@ -1,9 +1,11 @@
 package reprise.postgres.replay;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -16,8 +18,8 @@ import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.model.Json;
 import reprise.postgres.base.Beginning;
-import reprise.postgres.base.Digests;
 import reprise.postgres.base.Needs;
+import reprise.postgres.base.Sequences;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.OffLoop;
@@ -77,21 +79,10 @@ public final class TestServer implements TestDatabase {
         });
   }
 
+  /** The rows are checked as the attempt begins, once no write to them can go unnoticed. */
   @Override
   public CompletableFuture<Done> checkReady(Manifest capture) {
-    return onServer(
-        server -> {
-          accept(server, capture);
-          try (var database = new Database(url.withDatabase(newest(server)))) {
-            List<String> differing = Digests.of(database).differences(capture.opening().digests());
-            if (!differing.isEmpty()) {
-              throw Failure.refused(
-                  "the rows of %s are not the capture's base, in %s: restore it first"
-                      .formatted(database.url(), String.join(", ", differing)));
-            }
-          }
-          return Done.DONE;
-        });
+    return onServer(server -> accept(server, capture)).thenApply(_ -> Done.DONE);
   }
 
   @Override
@@ -109,21 +100,36 @@ public final class TestServer implements TestDatabase {
     }
     return onServer(
         server -> {
-          String name = newest(server);
-          Map<Integer, Integer> types;
-          try (var database = new Database(url.withDatabase(name))) {
-            StandIns.install(database);
-            types =
-                typeIds(
-                    Beginning.read(loop, vault, capture.folder()).moment().catalog(),
-                    Catalog.read(database));
+          try (var database = new Database(url.withDatabase(newest(server)))) {
+            StandIns.install(database, run);
+            List<String> differing =
+                new Contents(database, capture.opening().digests()).differingRows();
+            if (!differing.isEmpty()) {
+              throw Failure.refused(
+                  "the rows of %s are not the capture's base, in %s: restore it first"
+                      .formatted(database.url(), String.join(", ", differing)));
+            }
+            return Json.MAPPER.writeValueAsString(ticket(database, capture, run));
           }
-          List<String> settings =
-              server.column("SELECT name FROM pg_settings").stream()
-                  .filter(SessionSetup.OWN_SETTINGS::containsKey)
-                  .toList();
-          return Json.MAPPER.writeValueAsString(new Attempt.Ticket(name, run, settings, types));
         });
+  }
+
+  private Attempt.Ticket ticket(Database database, Manifest capture, String run) {
+    Beginning beginning = Beginning.read(loop, vault, capture.folder());
+    Catalog catalog = Catalog.read(database);
+    var defaults = new Defaults(beginning, database, catalog);
+    List<String> users = Needs.read(loop, vault, capture.folder()).users();
+    var startups = new TreeMap<>(Map.of("", defaults.startupOf("")));
+    users.forEach(user -> startups.put(user, defaults.startupOf(user)));
+    return new Attempt.Ticket(
+        database.url().database(),
+        run,
+        database.column("SELECT name FROM pg_settings").stream()
+            .filter(SessionSetup.OWN_SETTINGS::containsKey)
+            .toList(),
+        typeIds(beginning.moment().catalog(), catalog),
+        startups,
+        defaults.differences(users));
   }
 
   @Override
@@ -140,13 +146,36 @@ public final class TestServer implements TestDatabase {
   public CompletableFuture<FinalState> finish(Manifest capture, String run, String attempt) {
     return env.offload(
         () -> {
-          try (var database =
-              new Database(url.withDatabase(Attempt.Ticket.parse(attempt).database()))) {
-            return new FinalState(
-                Digests.of(database),
-                database.number("SELECT count(DISTINCT xmin::text) FROM reprise.foreign_writes"));
+          Attempt.Ticket ticket = Attempt.Ticket.parse(attempt);
+          try (var database = new Database(url.withDatabase(ticket.database()))) {
+            database.execute("SET default_transaction_read_only = off");
+            return finalState(database, capture, ticket);
           }
         });
+  }
+
+  private FinalState finalState(Database database, Manifest capture, Attempt.Ticket ticket) {
+    var contents = new Contents(database, Objects.requireNonNull(capture.closing()).digests());
+    contents.excuseStaleViews(capture.opening().digests());
+    var notes = new ArrayList<String>();
+    if (!contents.uncompared.isEmpty()) {
+      notes.add("Not compared: " + String.join(", ", contents.uncompared) + ".");
+    }
+    loop.call(() -> vault.get(capture.folder(), Sequences.KEY))
+        .map(Sequences.CODEC::decode)
+        .filter(sequences -> !sequences.positions().isEmpty())
+        .ifPresent(
+            sequences -> {
+              sequences.applyTo(database);
+              notes.add("The values of sequences are copied from production, not compared.");
+            });
+    if (!ticket.changes().isEmpty()) {
+      notes.add("Unlike on production, " + String.join("; ", ticket.changes()) + ".");
+    }
+    return new FinalState(
+        contents.digests(),
+        database.number("SELECT count(DISTINCT xmin::text) FROM reprise.foreign_writes"),
+        String.join(" ", notes));
   }
 
   private <T> CompletableFuture<T> onServer(Function<Database, T> work) {

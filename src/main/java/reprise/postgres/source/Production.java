@@ -97,7 +97,7 @@ public final class Production implements CaptureSource {
         database.serverIdentity(),
         snapshot.clock(),
         parts + 1,
-        Digests.of(database));
+        Digests.ofBase(database));
   }
 
   /** Production pauses here: from the hold until the gateways are told to record. */

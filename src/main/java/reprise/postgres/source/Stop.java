@@ -25,6 +25,7 @@ import reprise.postgres.base.Beginning;
 import reprise.postgres.base.Digests;
 import reprise.postgres.base.Moment;
 import reprise.postgres.base.Needs;
+import reprise.postgres.base.Sequences;
 import reprise.postgres.base.Upkeep;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.objects.Schema;
@@ -126,6 +127,7 @@ final class Stop {
     Snapshot snapshot = Moment.freeze(database);
     frozen = database;
     Map<String, String> answered = gateways.stop(folder, unsealed);
+    loop.put(vault, folder, Sequences.KEY, Sequences.CODEC.encode(Sequences.of(database)));
     var moment = new Moment(snapshot, Catalog.read(database), Upkeep.at(url, snapshot.clock()));
     return new Ending(moment, database.serverIdentity(), Digests.of(database), answered);
   }

@@ -43,12 +43,12 @@ final class Verdicts {
         closing.caveats().stream().flatMap(caveat -> caveat.tables().stream()).toList();
     if (counts.mismatches() > 0
         || !(doubtful.contains(Touch.EVERY_TABLE) || doubtful.containsAll(differing))) {
-      return result(Verdict.REGRESSIONS, "", capture, standing, finalState, differing);
+      return result(Verdict.REGRESSIONS, state.note(), capture, standing, finalState, differing);
     }
     String unsure = unsure(info, counts, differing);
     return result(
         unsure.isEmpty() ? Verdict.CONSISTENT : Verdict.INCONCLUSIVE,
-        unsure,
+        unsure.isEmpty() ? state.note() : unsure,
         capture,
         standing,
         finalState,

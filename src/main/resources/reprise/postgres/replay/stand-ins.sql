@@ -52,9 +52,11 @@ BEGIN
   IF coalesce(current_setting('reprise.run', true), '') = '' THEN
     RETURN fresh;
   ELSIF value IS NULL THEN
-    RETURN (SELECT CASE WHEN seqincrement > 0 THEN least(seqmax, 2147483647) - nextval('reprise.spare')
-      ELSE greatest(seqmin, -2147483648) + nextval('reprise.spare') END
-      FROM pg_sequence WHERE seqrelid = seq);
+    -- The column may be an integer, unless the sequence has outgrown that.
+    RETURN (SELECT CASE WHEN seqincrement > 0 THEN least(seqmax, bound) - nextval('reprise.spare')
+      ELSE greatest(seqmin, -bound - 1) + nextval('reprise.spare') END
+      FROM pg_sequence, (SELECT CASE WHEN abs(fresh) <= 2147483647 THEN 2147483647 END) AS b (bound)
+      WHERE seqrelid = seq);
   ELSIF current_setting(reprise.slot(seq, '')) = '' THEN
     ignored := set_config(reprise.slot(seq, ''),
       (SELECT value::numeric + seqincrement FROM pg_sequence WHERE seqrelid = seq)::text, true);

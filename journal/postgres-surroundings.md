@@ -1,0 +1,50 @@
+# What lies around the tables on PostgreSQL
+
+The final state covered only tables, and sessions got only some of production's defaults. `SurroundingsIT` has a test for each
+finding. All five failed before the change.
+
+## Sequences
+
+A replay hands out captured values with `setval`, in the graph's order, so a sequence ended wherever its last draw happened to
+be. The next `INSERT` by a person could then hit a duplicate key.
+
+| Option | Outcome, on paper |
+|---|---|
+| Compare last values | Not exact. Sequences ignore snapshots, and production goes on drawing after the stop. An exact reading needs a second pause. |
+| Never let the stand-in lower a sequence | Needs a second `setval` in every draw, since the first is what makes `currval` right. |
+| Copy production's values at the end | Chosen. They are no earlier than any captured value. |
+
+So the values are copied, and the verdict says that they were not compared. The increment is compared, because given values
+would hide a change to it. A run that is cancelled leaves its sequences as they are.
+
+## Materialized views
+
+A restore fills them afresh, and no SQL puts stale rows into one. Calling each stale view a doubt would make most databases that
+have one `inconclusive` for ever. A view that differs is therefore named and left out if production's was the same at both ends.
+
+`REFRESH` and `TRUNCATE` do not respect older snapshots, so a digest that runs after one sees the wrong rows. The snapshot's
+`pg_class` still names the old file, which gives that away with no lock. This was found by reading, and has no test.
+
+## Defaults
+
+Every replayed session logs in as the test URL's user and then changes its identity, which does not change its defaults.
+
+| Finding | Now |
+|---|---|
+| `ALTER DATABASE … SET DateStyle = SQL` made the restore fail: the driver closes a connection whose `DateStyle` is not ISO. | Defaults are stored without being taken on. |
+| The test user's own role defaults reached every other user's sessions. | Each is overridden with the database's or the server's value. |
+| `ALTER ROLE ALL SET` was lost, and a role's default beat the client's `options`. | Both are in PostgreSQL's order. |
+| Production's role defaults were recorded as the client's, so changing one on the test server changed nothing. | The test server's value wins unless it is one that production had. |
+| Generated values and names went as UTF-8 text to sessions with another client encoding. | They go as bytes. |
+
+Forcing production's server-wide `TimeZone` on the test server was rejected. It would hide just the kind of change that a replay is
+for. The verdict names the difference.
+
+## Killed and paused nodes
+
+Reading found no way for an agent to cause a double write: only the gate starts a request, and it keeps the results. It found two
+other faults.
+
+- A cancelled run's last write could commit after the next `--no-restore` run had checked the rows. The guard trigger took it for the
+  replay's own, and the verdict was `consistent`. The guard now names its run, and is made before the check, which waits for open writers.
+- `set_config('idle_session_timeout', …)` passed the filter for `SET`, so a session that waited for a paused agent was ended.

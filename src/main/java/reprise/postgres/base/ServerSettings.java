@@ -1,0 +1,39 @@
+package reprise.postgres.base;
+
+import java.util.Map;
+import java.util.TreeMap;
+import reprise.postgres.server.Database;
+import reprise.postgres.server.ServerUrl;
+
+/** What a server gives a session for which no database, role or client has set anything. */
+public final class ServerSettings {
+  private static final String FROM_FILES =
+      """
+      coalesce((SELECT setting FROM pg_file_settings f
+        WHERE lower(f.name) = lower(s.name) AND applied ORDER BY seqno DESC LIMIT 1), boot_val)
+      """;
+
+  private ServerSettings() {}
+
+  /** Only a superuser learns those that its own session overrides. */
+  public static Map<String, String> of(ServerUrl url) {
+    try (var database = new Database(url)) {
+      database.execute("RESET ALL");
+      boolean superuser = database.text("SHOW is_superuser").equals("on");
+      var settings = new TreeMap<String, String>();
+      database
+          .rows(
+              """
+              SELECT * FROM (
+                SELECT name, CASE WHEN name = 'client_encoding' THEN getdatabaseencoding()
+                  WHEN source IN ('default', 'environment variable', 'configuration file', 'command line')
+                  THEN reset_val ELSE %s END AS value
+                FROM pg_settings s WHERE context IN ('user', 'superuser')) AS known
+              WHERE value IS NOT NULL
+              """
+                  .formatted(superuser ? FROM_FILES : "NULL"))
+          .forEach(row -> settings.put(row.get(0), row.get(1)));
+      return settings;
+    }
+  }
+}

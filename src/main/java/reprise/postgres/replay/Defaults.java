@@ -1,0 +1,96 @@
+package reprise.postgres.replay;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import reprise.postgres.base.Beginning;
+import reprise.postgres.base.ServerSettings;
+import reprise.postgres.objects.Catalog;
+import reprise.postgres.server.Database;
+import reprise.postgres.text.Tokens;
+
+/** The settings that sessions start with, on production and in the test database. */
+final class Defaults {
+  /** Server settings that alter results. Most others differ between versions, or only in speed. */
+  private static final Set<String> ALTER_RESULTS =
+      Tokens.words(
+          "TimeZone DateStyle IntervalStyle timezone_abbreviations extra_float_digits bytea_output"
+              + " lc_monetary lc_numeric lc_time search_path default_text_search_config xmlbinary"
+              + " xmloption standard_conforming_strings array_nulls transform_null_equals"
+              + " quote_all_identifiers row_security statement_timeout");
+
+  private static final String EVERYONE = "";
+
+  private final Beginning beginning;
+  private final Catalog production;
+  private final Catalog test;
+  private final Map<String, String> testServer;
+
+  Defaults(Beginning beginning, Database database, Catalog test) {
+    this.beginning = beginning;
+    this.test = test;
+    production = beginning.moment().catalog();
+    testServer = ServerSettings.of(database.url());
+  }
+
+  /**
+   * What makes a session of the test URL's user start as one of this user's would. The empty user
+   * is that of production's URL.
+   */
+  Map<String, String> startupOf(String user) {
+    String role = user.isEmpty() ? production.user() : user;
+    var startup = new TreeMap<String, String>();
+    for (String name : of(test, test.user()).keySet()) {
+      String plain = of(test, EVERYONE).getOrDefault(name, testServer.get(name));
+      if (plain != null || name.contains(".")) {
+        startup.put(name, Objects.requireNonNullElse(plain, ""));
+      }
+    }
+    startup.putAll(of(production, role));
+    startup.putAll(changed(role));
+    return startup;
+  }
+
+  /** Each setting that the test database has otherwise than production, in words. */
+  List<String> differences(List<String> users) {
+    var before = new TreeMap<>(Objects.requireNonNullElse(beginning.shell().server(), Map.of()));
+    before.keySet().retainAll(ALTER_RESULTS);
+    var after = new TreeMap<>(testServer);
+    after.keySet().retainAll(before.keySet());
+    before.putAll(of(production, EVERYONE));
+    after.putAll(of(test, EVERYONE));
+    after.entrySet().removeIf(it -> it.getValue().equalsIgnoreCase(before.get(it.getKey())));
+    var differences = new ArrayList<String>();
+    after.forEach((name, value) -> differences.add(name + " is " + value));
+    for (String role : Stream.concat(Stream.of(production.user()), users.stream()).toList()) {
+      changed(role)
+          .forEach((name, value) -> differences.add(name + " of " + role + " is " + value));
+    }
+    return differences;
+  }
+
+  /** The role's defaults on the test server that are not copies of production's. */
+  private Map<String, String> changed(String role) {
+    Map<String, String> changed = of(test, role);
+    changed
+        .entrySet()
+        .removeIf(
+            it ->
+                production
+                    .settings()
+                    .contains(new Catalog.Setting(role, it.getKey(), it.getValue())));
+    return changed;
+  }
+
+  private static Map<String, String> of(Catalog catalog, String role) {
+    var settings = new TreeMap<String, String>();
+    catalog.settings().stream()
+        .filter(setting -> setting.role().equals(role))
+        .forEach(setting -> settings.put(setting.name(), setting.value()));
+    return settings;
+  }
+}

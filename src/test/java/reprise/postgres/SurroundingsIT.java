@@ -1,0 +1,187 @@
+package reprise.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import reprise.harness.LocalCluster;
+import reprise.harness.Ran;
+import reprise.harness.Running;
+import reprise.host.PostgresServer;
+import tools.jackson.databind.JsonNode;
+
+/** What lies around a database's tables: settings, sequences, materialized views, large objects. */
+class SurroundingsIT {
+  private static final String PRINT =
+      "SELECT '2020-03-04 05:06+00'::timestamptz, '1 day'::interval, 'ab'::bytea, 1 / 3::float8";
+
+  private static Rig rig;
+
+  @BeforeAll
+  static void start() throws SQLException {
+    rig = new Rig(true);
+    onBoth("CREATE ROLE clerk LOGIN PASSWORD '%s'".formatted(rig.production.password()));
+  }
+
+  @AfterAll
+  static void stop() {
+    rig.close();
+  }
+
+  @AfterEach
+  void forgetDefaults() throws SQLException {
+    onBoth(
+        "ALTER ROLE clerk RESET ALL; ALTER ROLE postgres RESET ALL; ALTER ROLE ALL RESET ALL;"
+            + " ALTER DATABASE postgres RESET ALL");
+  }
+
+  @Test
+  void sequencesEndWhereProductionsDidAndTheRestIsComparedOrNamed() throws Exception {
+    rig.reset(
+        """
+        CREATE TABLE t (id serial PRIMARY KEY, other int GENERATED ALWAYS AS IDENTITY UNIQUE);
+        CREATE FUNCTION rate() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 1';
+        CREATE MATERIALIZED VIEW stale AS SELECT count(*) FROM t;
+        CREATE MATERIALIZED VIEW total AS SELECT rate() * count(*) FROM t;
+        CREATE MATERIALIZED VIEW unfilled AS TABLE t WITH NO DATA;
+        INSERT INTO t DEFAULT VALUES;
+        SELECT lo_from_bytea(7000, 'contents');
+        """);
+    String capture =
+        rig.capture(
+            () -> {
+              try (Connection client = rig.connect()) {
+                Rig.run(client, "INSERT INTO t DEFAULT VALUES");
+                Rig.run(client, "REFRESH MATERIALIZED VIEW total");
+              }
+              // Sequences are not transactional: a draw from anywhere moves them.
+              rig.cluster.psql(Rig.GATEWAY, "INSERT INTO t (id) VALUES (5)").expect(0);
+              try (Connection direct = rig.production.connect()) {
+                Rig.execute(direct, "BEGIN; SELECT setval('t_id_seq', 5); ROLLBACK");
+              }
+            });
+    assertThat(rig.expectConsistent(capture).get("reason").asString())
+        .contains("view public.stale", "sequences")
+        .doesNotContain("total");
+    assertThat(onTest("INSERT INTO t DEFAULT VALUES RETURNING *")).isEqualTo("6|4");
+
+    rig.withOwnPrograms("restore", capture).expect(0);
+    onTest(
+        "CREATE OR REPLACE FUNCTION rate() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 2';"
+            + " ALTER SEQUENCE t_id_seq INCREMENT 10");
+    String reason = rig.replay(capture, "--no-restore").expect(4).json().get("reason").asString();
+    assertThat(reason).contains("materialized view public.total", "sequence public.t_id_seq");
+
+    rig.withOwnPrograms("restore", capture).expect(0);
+    onTest("SELECT lo_put(7000, 0, 'C')");
+    assertThat(rig.replay(capture, "--no-restore").expect(3).toString()).contains("large objects");
+  }
+
+  @Test
+  void defaultsOfEveryLevelComeBackAndAChangedOneIsNamed() throws Exception {
+    rig.reset(
+        "CREATE TABLE t (id serial, \"ü\" text DEFAULT 'ö' || random()); GRANT ALL ON SCHEMA"
+            + " public TO clerk");
+    onBoth("ALTER ROLE postgres SET bytea_output = escape");
+    onBoth("ALTER ROLE clerk SET TimeZone = 'Asia/Tokyo'");
+    execute(
+        rig.production,
+        """
+        ALTER ROLE ALL SET IntervalStyle = iso_8601;
+        ALTER DATABASE postgres SET DateStyle = SQL, DMY;
+        ALTER DATABASE postgres SET search_path = 'a b', public;
+        ALTER ROLE clerk IN DATABASE postgres SET extra_float_digits = -3
+        """);
+    String capture =
+        rig.capture(
+            () -> {
+              psql("postgres", PRINT);
+              psql("clerk", PRINT);
+              psql("clerk", PRINT, "PGOPTIONS=-c timezone=America/Lima --extra-float-digits=-5");
+              psql("postgres", "INSERT INTO t DEFAULT VALUES", "PGCLIENTENCODING=LATIN1");
+            });
+    rig.expectConsistent(capture);
+
+    execute(rig.test, "ALTER ROLE clerk SET TimeZone = 'Europe/Oslo'");
+    JsonNode changed = rig.replay(capture).expect(1).json();
+    assertThat(changed.get("mismatches").asLong()).isEqualTo(1);
+    assertThat(changed.get("reason").asString()).contains("TimeZone of clerk", "Europe/Oslo");
+  }
+
+  @Test
+  void aServersOwnChangedSettingIsNamed() throws Exception {
+    String capture = rig.capture(() -> psql("postgres", PRINT));
+    execute(rig.test, "ALTER SYSTEM SET DateStyle = German");
+    execute(rig.test, "SELECT pg_reload_conf()");
+    Ran replay = rig.replay(capture);
+    execute(rig.test, "ALTER SYSTEM RESET DateStyle");
+    execute(rig.test, "SELECT pg_reload_conf()");
+    assertThat(replay.expect(1).json().get("reason").asString()).contains("DateStyle is german");
+  }
+
+  @Test
+  void aWriteLeftOverFromAnEarlierRunIsNoticed() throws Exception {
+    rig.reset("CREATE TABLE t (v int)");
+    String capture = rig.capture(() -> psql("postgres", "SELECT count(*) FROM t"));
+    rig.expectConsistent(capture);
+    try (Connection leftover = rig.cluster.connect(Rig.TEST_GATEWAY);
+        Connection watcher = rig.test.connect()) {
+      Rig.execute(leftover, "SET reprise.run = earlier; BEGIN; INSERT INTO t VALUES (1)");
+      Running replay = rig.cluster.start("replay", capture, "--no-restore");
+      LocalCluster.awaitUntil("the replay waits", () -> !replay.isAlive() || isBlocked(watcher));
+      Rig.execute(leftover, "COMMIT");
+      assertThat(replay.await().expect(3).toString()).contains("not the capture's base");
+    }
+  }
+
+  @Test
+  void aSessionsOwnIdleTimeoutDoesNotEndAReplayThatWaits() throws Exception {
+    String capture =
+        rig.capture(
+            () -> {
+              try (Connection client = rig.connect()) {
+                Rig.run(client, "SELECT set_config(?, '400', false)", "idle_session_timeout");
+                Rig.run(client, "SELECT pg_sleep(0.1)");
+                Rig.run(client, "SELECT 1");
+              }
+            });
+    rig.expectConsistent(rig.withOwnPrograms("replay", capture, "--speed", "0.1", "--json"));
+  }
+
+  private static boolean isBlocked(Connection watcher) {
+    try {
+      return !Rig.run(watcher, "SELECT 1 FROM pg_locks WHERE NOT granted").isEmpty();
+    } catch (SQLException error) {
+      throw new AssertionError(error);
+    }
+  }
+
+  private static void psql(String user, String sql, String... environment) {
+    var command = new ArrayList<>(List.of("env", "PGPASSWORD=" + rig.production.password()));
+    command.addAll(List.of(environment));
+    String url = rig.cluster.url(Rig.GATEWAY).replaceFirst("//.*@", "//" + user + "@");
+    command.addAll(List.of("psql", "-Xw", "-c", sql, url));
+    rig.cluster.startProgram(command).await().expect(0);
+  }
+
+  private static String onTest(String sql) {
+    return rig.cluster.psql(Rig.TEST_GATEWAY, sql).expect(0).out().strip();
+  }
+
+  private static void onBoth(String sql) throws SQLException {
+    execute(rig.production, sql);
+    execute(rig.test, sql);
+  }
+
+  private static void execute(PostgresServer server, String sql) throws SQLException {
+    try (Connection direct = server.connect()) {
+      Rig.execute(direct, sql);
+    }
+  }
+}
