@@ -244,11 +244,11 @@ final class CaptureCommands {
     return Vaults.connect(context.env(), context.cluster());
   }
 
-  private static Captures captures(ClusterCommand.Context context) {
+  static Captures captures(ClusterCommand.Context context) {
     return new Captures(context.env(), vault(context));
   }
 
-  private static CaptureSource source(ClusterCommand.Context context) {
+  static CaptureSource source(ClusterCommand.Context context) {
     return Roles.captureSource(context.env(), context.cluster());
   }
 }

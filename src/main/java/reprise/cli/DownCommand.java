@@ -4,7 +4,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
+import reprise.capture.Captures;
+import reprise.capture.Manifest;
+import reprise.cli.ClusterCommand.Context;
 import reprise.host.deploy.ClusterFolder;
 import reprise.host.deploy.NodeProcesses;
 import reprise.model.Done;
@@ -15,9 +20,10 @@ import reprise.runtime.Node;
 import reprise.runtime.NodeStatus;
 import reprise.runtime.RpcClient;
 
-@Command(name = "down", description = "Stop every node, and keep its data.")
+@Command(name = "down", description = "Stop any capture and then every node, and keep the data.")
 final class DownCommand extends BaseCommand {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final Logger LOG = LoggerFactory.getLogger(DownCommand.class);
 
   /**
    * @param silent nodes of other machines that did not answer, and so may or may not be running
@@ -27,6 +33,7 @@ final class DownCommand extends BaseCommand {
   @Override
   Reply reply() {
     ClusterFolder folder = clusterFolder();
+    endRecording(folder);
     List<String> here = folder.pidFiles().stop(folder.pidFiles().nodes());
     Stopped result;
     try {
@@ -44,6 +51,39 @@ final class DownCommand extends BaseCommand {
         result.silent.isEmpty()
             ? text
             : text + " No answer from " + String.join(", ", result.silent) + ".");
+  }
+
+  /** Stopped gateways would cost the whole capture. The nodes must stop even if this fails. */
+  private static void endRecording(ClusterFolder folder) {
+    try {
+      var processes = new NodeProcesses(folder, folder.settings());
+      if (folder.settings().nodes().stream()
+          .anyMatch(node -> node.role() == Node.Role.RECORDER && !processes.isStopped(node))) {
+        CommandLoop.run(folder.load(), DownCommand::stopCaptures);
+      }
+    } catch (RuntimeException error) {
+      LOG.warn("a capture that is recording gets a gap: {}", Failure.describe(error));
+    }
+  }
+
+  private static CompletableFuture<Done> stopCaptures(Context context) {
+    Captures captures = CaptureCommands.captures(context);
+    CompletableFuture<List<Manifest>> listed = captures.list();
+    context
+        .env()
+        .schedule(
+            PATIENCE,
+            () -> listed.completeExceptionally(Failure.failed("the recorders do not answer")));
+    return listed.thenCompose(
+        all ->
+            Futures.forEach(
+                all.stream().filter(it -> it.state() == Manifest.State.RECORDING).toList(),
+                1,
+                recording ->
+                    captures
+                        .stop(recording.name(), CaptureCommands.source(context), context.progress())
+                        .thenAccept(
+                            stopped -> System.err.println(CaptureText.details(stopped).strip()))));
   }
 
   /** Signals the nodes that run here, and asks the others. */

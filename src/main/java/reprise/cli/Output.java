@@ -3,6 +3,7 @@ package reprise.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedWriter;
+import java.io.Console;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.FilterOutputStream;
@@ -11,6 +12,7 @@ import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 import reprise.cli.BaseCommand.Reply;
 import reprise.model.Failure;
@@ -28,6 +30,11 @@ final class Output {
   record Problem(String error, Failure.Kind kind, int exitCode) {}
 
   private Output() {}
+
+  /** Java tells only whether input and output both are. */
+  static boolean isTerminal() {
+    return Stream.ofNullable(System.console()).anyMatch(Console::isTerminal);
+  }
 
   /** Returns the reply's exit code. */
   static int print(Reply reply, boolean json) {

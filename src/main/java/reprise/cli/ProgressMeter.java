@@ -1,6 +1,5 @@
 package reprise.cli;
 
-import java.io.Console;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
@@ -9,7 +8,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Locale;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import reprise.runtime.Progress;
 
 /** Shows progress, rate and time left: in place on a terminal, and as plain lines otherwise. */
@@ -109,8 +107,7 @@ final class ProgressMeter implements Progress, AutoCloseable {
   /** Java tells only whether input and output are a terminal, so error is compared with input. */
   private static boolean standardErrorIsTerminal() {
     try {
-      return Stream.ofNullable(System.console()).anyMatch(Console::isTerminal)
-          && Files.isSameFile(Path.of("/dev/fd/0"), Path.of("/dev/fd/2"));
+      return Output.isTerminal() && Files.isSameFile(Path.of("/dev/fd/0"), Path.of("/dev/fd/2"));
     } catch (IOException _) {
       return false;
     }

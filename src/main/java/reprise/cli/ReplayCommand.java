@@ -21,7 +21,9 @@ import reprise.model.Failure;
 import reprise.plan.Plan;
 import reprise.plan.Planning;
 import reprise.replay.coordinator.Replays;
+import reprise.report.Report;
 import reprise.report.Reports;
+import reprise.report.TerminalText;
 import reprise.run.Counts;
 import reprise.run.RunInfo;
 import reprise.run.RunResult;
@@ -273,16 +275,14 @@ final class ReplayCommand extends ClusterCommand {
                     .thenApply(_ -> reply(info, result, written)));
   }
 
-  private static Reply reply(RunInfo info, RunResult result, Reports.Written<?> written) {
+  private static Reply reply(RunInfo info, RunResult result, Reports.Written<Report> written) {
     String advice =
-        !result.finished()
-            ? "\nTo go on: reprise replay " + info.capture() + " --resume"
-            : result.captured() == 0
-                ? "\nThe capture is empty. Did the clients connect through the production gateways?"
-                : "";
+        result.finished() ? "" : "\nTo go on: reprise replay " + info.capture() + " --resume";
+    // Output that is no terminal often ends in a build log.
+    String text = TerminalText.of(written.content(), Output.isTerminal()).stripTrailing();
     return new Reply(
         result.verdict().exitCode,
         Summary.of(info.run(), result, written.html()),
-        written.text() + advice + "\nReport: " + written.html());
+        text + advice + "\nReport: " + written.html());
   }
 }

@@ -25,22 +25,43 @@ record Decoder(boolean values) {
   Mismatch mismatch(Trace trace, @Nullable Outcome actual, @Nullable Long cause) {
     Call call = trace.request().call();
     Statement statement = call.statement();
-    String shape = sql(statement.text());
+    return shown(
+        new Mismatch(
+            trace.id(),
+            trace.request().session(),
+            Template.splice(statement, call.arguments()),
+            statement.text(),
+            statement.inline()
+                ? List.of()
+                : texts(call.arguments(), statement.parameterFormats(), statement.parameterTypes()),
+            trace.request().check(),
+            result(statement, trace.request().outcome()),
+            actual == null ? null : result(statement, actual),
+            trace.path().stream().map(Trace.Hop::id).toList(),
+            trace.fromBase(),
+            cause,
+            trace.path()));
+  }
+
+  /** As much of a mismatch as may be shown. */
+  Mismatch shown(Mismatch whole) {
+    if (values) {
+      return whole;
+    }
+    String shape = sql(whole.shape());
     return new Mismatch(
-        trace.id(),
-        trace.request().session(),
-        values ? Template.splice(statement, call.arguments()) : shape,
+        whole.request(),
+        whole.session(),
         shape,
-        values && !statement.inline()
-            ? texts(call.arguments(), statement.parameterFormats(), statement.parameterTypes())
-            : List.of(),
-        trace.request().check(),
-        result(statement, trace.request().outcome()),
-        actual == null ? null : result(statement, actual),
-        trace.path().stream().map(Trace.Hop::id).toList(),
-        trace.fromBase(),
-        cause,
-        trace.path().stream()
+        shape,
+        List.of(),
+        whole.check(),
+        whole.expected().withoutValues(),
+        whole.actual() == null ? null : whole.actual().withoutValues(),
+        whole.path(),
+        whole.fromBase(),
+        whole.cause(),
+        whole.hops().stream()
             .map(hop -> new Trace.Hop(hop.id(), hop.session(), sql(hop.statement())))
             .toList());
   }
@@ -69,13 +90,12 @@ record Decoder(boolean values) {
     return masked.toString();
   }
 
-  private Result result(Statement statement, Outcome outcome) {
+  private static Result result(Statement statement, Outcome outcome) {
     if (outcome.failed()) {
-      String message = values ? new String(outcome.sample(), UTF_8) : null;
-      return new Result(outcome.sqlState(), message, 0, List.of());
+      return new Result(outcome.sqlState(), new String(outcome.sample(), UTF_8), 0, List.of());
     }
     var rows = new ArrayList<List<@Nullable String>>();
-    for (var in = new ByteReader(outcome.sample()); values && in.hasMore(); ) {
+    for (var in = new ByteReader(outcome.sample()); in.hasMore(); ) {
       rows.add(texts(Fields.values(in), statement.resultFormats(), statement.columnTypes()));
     }
     return new Result(null, null, outcome.rowCount(), rows);

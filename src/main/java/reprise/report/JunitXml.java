@@ -11,9 +11,13 @@ import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamWriter;
 import reprise.run.RunResult.Verdict;
 
-/** A report for CI servers: one case for the verdict, one for the final state, one a bad shape. */
+/**
+ * A report for CI servers: one case for the verdict, one for the final state, one a bad shape. It
+ * never holds captured values, since those servers show it to many people.
+ */
 final class JunitXml {
   private static final int MAX_SHAPES = 200;
+  private static final Decoder NO_VALUES = new Decoder(false);
 
   private JunitXml() {}
 
@@ -56,7 +60,8 @@ final class JunitXml {
     String wrong = report.verdict() == Verdict.REGRESSIONS ? "failure" : "error";
     var cases = new ArrayList<Case>();
     String verdict = report.verdict() == Verdict.CONSISTENT ? "" : wrong;
-    cases.add(new Case("run", "verdict", verdict, report.headline(), TerminalText.of(report)));
+    cases.add(
+        new Case("run", "verdict", verdict, report.headline(), TerminalText.of(report, false)));
     String finalState =
         switch (report.finalState()) {
           case EQUAL -> "";
@@ -76,12 +81,15 @@ final class JunitXml {
             group ->
                 new Case(
                     "statements",
-                    Words.label(group.statement(), 200),
+                    Words.label(NO_VALUES.label(group.statement()), 200),
                     wrong,
                     Words.count(group.count(), "first cause", "first causes")
                         + ", from request "
                         + group.firstRequest(),
-                    group.examples().stream().map(TerminalText::brief).collect(joining("\n"))))
+                    group.examples().stream()
+                        .map(NO_VALUES::shown)
+                        .map(TerminalText::brief)
+                        .collect(joining("\n"))))
         .forEach(cases::add);
     return cases;
   }

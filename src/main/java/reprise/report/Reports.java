@@ -206,7 +206,7 @@ public final class Reports {
     PrivateFiles.write(html.resolveSibling("report.json"), json(report));
     PrivateFiles.write(html.resolveSibling("junit.xml"), JunitXml.of(report));
     PrivateFiles.write(html, HtmlPage.render("report.jte", report));
-    return new Written<>(report, html, TerminalText.of(report).stripTrailing());
+    return new Written<>(report, html, TerminalText.of(report, true).stripTrailing());
   }
 
   private Written<Comparison> save(Comparison comparison) {

@@ -26,7 +26,14 @@ public record Result(
     return Words.visible("error " + sqlState + (message == null ? "" : ": " + message));
   }
 
-  /** With at most that many rows: if there are more, those that the other result lacks. */
+  Result withoutValues() {
+    return new Result(sqlState, null, rowCount, List.of());
+  }
+
+  /**
+   * With at most that many rows. If there are more, it keeps those that the other result lacks, or
+   * else those that are in another place there.
+   */
   Result shortened(int limit, @Nullable Result other) {
     if (rows.size() <= limit) {
       return this;
@@ -34,6 +41,13 @@ public record Result(
     var kept = new ArrayList<>(rows);
     if (other != null && !other.rows.containsAll(rows)) {
       kept.removeAll(other.rows);
+    } else if (other != null && !other.rows.equals(rows)) {
+      int alike = 0;
+      while (alike < Math.min(rows.size() - 1, other.rows.size())
+          && rows.get(alike).equals(other.rows.get(alike))) {
+        alike++;
+      }
+      kept.subList(0, alike).clear();
     }
     return new Result(
         sqlState, message, rowCount, List.copyOf(kept.subList(0, Math.min(limit, kept.size()))));

@@ -17,7 +17,8 @@ public final class TerminalText {
 
   private TerminalText() {}
 
-  static String of(Report report) {
+  /** Without {@code values}, it leaves out those that the report holds. */
+  public static String of(Report report, boolean values) {
     var out = new StringBuilder();
     line(out, "%s: %s", report.verdict(), report.headline());
     line(
@@ -55,7 +56,7 @@ public final class TerminalText {
         .firstCauseExamples()
         .sorted(Comparator.comparingLong(Mismatch::request))
         .limit(SHOWN_MISMATCHES)
-        .forEach(mismatch -> out.append('\n').append(brief(mismatch)));
+        .forEach(mismatch -> out.append('\n').append(brief(new Decoder(values).shown(mismatch))));
     if (report.mismatches() > 0) {
       line(out, "%nEvery mismatch: reprise mismatches %s", report.run());
       line(out, "One in full:    reprise explain %s REQUEST", report.run());

@@ -145,10 +145,11 @@ class CaptureIT {
   }
 
   @Test
-  void anEmptyCaptureReplaysAndAFileOfTheWrongKindGetsAReason() {
+  void anEmptyCaptureIsInconclusiveAndAFileOfTheWrongKindGetsAReason() {
     cluster.json("capture", "start", "empty");
     assertThat(cluster.json("capture", "stop", "empty").get("requests").asLong()).isZero();
-    assertThat(cluster.json("replay", "empty").get("verdict").asString()).isEqualTo("consistent");
+    assertThat(cluster.run("replay", "empty").expect(4).out())
+        .contains("INCONCLUSIVE", "no request to compare", "Final state: equal");
     assertThat(cluster.run("capture", "import", "wrong", "cluster.toml").expect(2).err())
         .contains("line 1: expected a JSON object");
     assertThat(cluster.run("capture", "import", "wrong", "missing.jsonl").expect(2).err())

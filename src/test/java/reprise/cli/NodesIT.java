@@ -85,6 +85,11 @@ class NodesIT {
     try (var cluster = LocalCluster.up("--gateways", "1", "--planners", "1", "--agents", "1")) {
       cluster.run("capture", "start", "c").expect(0);
       assertThat(cluster.run("capture", "stop", "c").expect(0).err()).contains("c is empty");
+      cluster.run("capture", "start", "d").expect(0);
+      cluster.psql("production-gateway-1", "select 1");
+      assertThat(cluster.run("down").expect(0).err()).contains("Capture d is complete");
+      cluster.run("up").expect(0);
+      assertThat(cluster.json("capture", "show", "d").get("requests").asLong()).isOne();
       cluster.kill("recorder-1");
       cluster.kill("recorder-3");
       assertThat(cluster.run("capture", "list").expect(4).err())

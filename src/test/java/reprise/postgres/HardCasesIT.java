@@ -215,8 +215,9 @@ class HardCasesIT {
   }
 
   @Test
-  void anEmptyCaptureReplays() throws Exception {
-    assertThat(rig.expectConsistent(rig.capture(() -> {})).get("requests").asLong()).isZero();
+  void anEmptyCaptureReplaysAndShowsNothing() throws Exception {
+    assertThat(rig.cluster.run("replay", rig.capture(() -> {})).expect(4).out())
+        .contains("INCONCLUSIVE", "no request to compare", "Final state: equal");
   }
 
   @ParameterizedTest

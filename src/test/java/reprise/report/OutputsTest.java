@@ -47,13 +47,13 @@ class OutputsTest {
     String html = HtmlPage.render("report.jte", report);
     assertThat(html).contains("&lt;/script&gt;&lt;img").doesNotContain("<img", "\033", "\u202e");
     assertThat(html).containsOnlyOnce("</script>").doesNotContain(" src=\"", " href=\"");
-    assertThat(TerminalText.of(report))
+    assertThat(TerminalText.of(report, true))
         .contains("\\u001b[2J")
         .doesNotContain("\033", "\0", "\nCONSISTENT", "\u202e");
     Element suite = parse(JunitXml.of(report));
     assertThat(suite.getAttribute("failures")).isEqualTo("3");
     assertThat(suite.getElementsByTagName("failure").getLength()).isEqualTo(3);
-    assertThat(suite.getTextContent()).contains("</script><img src=x");
+    assertThat(suite.getTextContent()).contains("SELECT ?, $1", "</script><img src=x");
     var json = Json.MAPPER.readTree(Json.MAPPER.writeValueAsString(report));
     assertThat(json.at("/first_causes/0/examples/0/expected/rows/0/0").asString())
         .isEqualTo(HOSTILE);
@@ -62,7 +62,24 @@ class OutputsTest {
 
   @Test
   void valuesCanBeLeftOutOfEveryOutput() throws Exception {
-    var decoder = new Decoder(false);
+    Report report = withSecrets(new Decoder(false));
+    Report whole = withSecrets(new Decoder(true));
+    assertThat(TerminalText.of(whole, true)).contains("other secret");
+    for (String output :
+        List.of(
+            HtmlPage.render("report.jte", report),
+            JunitXml.of(report),
+            TerminalText.of(report, true),
+            JunitXml.of(whole),
+            TerminalText.of(whole, false),
+            Json.MAPPER.writeValueAsString(report))) {
+      assertThat(output)
+          .contains("SELECT a FROM t WHERE b = $1")
+          .doesNotContain("secret", "987654");
+    }
+  }
+
+  private static Report withSecrets(Decoder decoder) {
     var tally = new Tally(decoder);
     Template inline = Template.of("SELECT a FROM t WHERE b = 'secret' /* secret */");
     String constants = "SELECT a FROM t WHERE b = $1 AND c = $$secret$$ AND d = 987654";
@@ -70,19 +87,16 @@ class OutputsTest {
     tally.add(trace(20, first, row("secret")), row("other secret"), 20);
     Outcome error = OutcomeBuilder.failed("23505", "secret exists", 0);
     tally.add(trace(30, prepared(constants, "secret"), row("secret")), error, 20);
-    EndedRun run = run(2, constants, "t");
-    Report report = run.report(List.of(), tally, decoder);
+    return run(2, constants, "t").report(List.of(), tally, decoder);
+  }
 
-    for (String output :
-        List.of(
-            HtmlPage.render("report.jte", report),
-            JunitXml.of(report),
-            TerminalText.of(report),
-            Json.MAPPER.writeValueAsString(report))) {
-      assertThat(output)
-          .contains("SELECT a FROM t WHERE b = $1")
-          .doesNotContain("secret", "987654");
-    }
+  @Test
+  void aShortenedResultShowsWhereTheOrderDiffers() {
+    var expected =
+        new Result(null, null, 4, List.of(List.of("a"), List.of("b"), List.of("c"), List.of("d")));
+    var actual =
+        new Result(null, null, 4, List.of(List.of("a"), List.of("b"), List.of("d"), List.of("c")));
+    assertThat(actual.shortened(2, expected).rows()).containsExactly(List.of("d"), List.of("c"));
   }
 
   @Test
@@ -130,7 +144,7 @@ class OutputsTest {
     Report report =
         new EndedRun(run.info(), run.result(), starved)
             .report(List.of(), new Tally(decoder), decoder);
-    assertThat(TerminalText.of(report)).contains("The replayer was the limit");
+    assertThat(TerminalText.of(report, true)).contains("The replayer was the limit");
     assertThat(HtmlPage.render("report.jte", report)).contains("The replayer was the limit");
   }
 

@@ -77,7 +77,10 @@ final class Verdicts {
       return "writes that cannot be repeated exactly may be why these tables differ: "
           + String.join(", ", differing);
     }
-    double percent = 100.0 * counts.undecidable() / Math.max(1, counts.requests());
+    if (counts.requests() == counts.interrupted()) {
+      return "the capture has no request to compare. Did the clients use the production gateways?";
+    }
+    double percent = 100.0 * counts.undecidable() / counts.requests();
     return percent <= info.allowUndecidable()
         ? ""
         : String.format(
