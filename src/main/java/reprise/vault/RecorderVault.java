@@ -62,6 +62,11 @@ final class RecorderVault implements Vault {
   }
 
   @Override
+  public boolean isOutOfReach() {
+    return remotes.stream().filter(Remote::isSilent).count() > RECORDERS - QUORUM;
+  }
+
+  @Override
   public CompletableFuture<Done> delete(String folder) {
     return patiently(new QuorumWrite<>(remotes, Protocol.DELETE, folder, 0)::attempt);
   }

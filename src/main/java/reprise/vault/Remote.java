@@ -1,5 +1,6 @@
 package reprise.vault;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.time.Duration;
@@ -22,6 +23,7 @@ final class Remote {
   static final Duration TIMEOUT = Duration.ofSeconds(6);
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(2);
   private static final long PING_PAUSE_NANOS = Duration.ofMillis(50).toNanos();
+  private static final long SILENT_NANOS = Duration.ofMillis(400).toNanos();
   private static final long AVOID_NANOS = Duration.ofSeconds(3).toNanos();
 
   /** A call may take this many times the allowed silence while other calls are answered. */
@@ -35,6 +37,9 @@ final class Remote {
   private long nextPing;
   private long avoidUntil;
   private long lastHeard;
+
+  /** When the first ping went out that nothing from the recorder has followed. */
+  private @Nullable Long silentSince;
 
   /** Bytes sent to it that the other two have confirmed already. */
   long laggingBytes;
@@ -63,6 +68,10 @@ final class Remote {
     return order;
   }
 
+  boolean isSilent() {
+    return silentSince != null && env.nanoTime() - silentSince > SILENT_NANOS;
+  }
+
   private boolean isHealthy(long now) {
     return down == null && now - avoidUntil >= 0;
   }
@@ -83,6 +92,7 @@ final class Remote {
                 suspect();
               } else {
                 lastHeard = env.nanoTime();
+                silentSince = null;
               }
             });
   }
@@ -124,11 +134,13 @@ final class Remote {
       return;
     }
     pinging = true;
+    silentSince = requireNonNullElse(silentSince, env.nanoTime());
     long heard = lastHeard;
     rpc.call(Protocol.PING, Done.DONE, PING_TIMEOUT)
         .whenComplete(
             (_, error) -> {
               pinging = false;
+              silentSince = error == null ? null : silentSince;
               nextPing = env.nanoTime() + PING_PAUSE_NANOS;
               down =
                   error == null || lastHeard != heard

@@ -36,6 +36,11 @@ public interface Vault {
    */
   CompletableFuture<List<Copies>> verify(String folder, List<String> keys);
 
+  /** Whether calls are waiting because most recorders say nothing at all, not even to a ping. */
+  default boolean isOutOfReach() {
+    return false;
+  }
+
   /**
    * @param good the verified copies, after repair. Under two only if every copy is lost.
    * @param repaired how many of them had been damaged or missing

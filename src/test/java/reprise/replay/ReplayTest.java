@@ -1,5 +1,6 @@
 package reprise.replay;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -56,6 +57,34 @@ class ReplayTest {
     RunResult result = replay.awaitExactVerdict();
     assertThat(result.takeovers()).isEqualTo(1);
     assertThat(result.longestStallMs()).isLessThan(2000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"recorder, true", "recorder, false", "test-gateway, true", "test-gateway, false", "coordinator, true", "coordinator, false"})
+  void anAgentThatIsCutOffOneWayStallsNobodyForTwoSeconds(String from, boolean deaf) {
+    var replay = new SimulatedReplay(1, 6000, false);
+    replay.start(1, false, ALL);
+    replay.runUntilStarted(100);
+    Machine agent = replay.agents.getFirst();
+    if (from.equals("recorder")) {
+      // It has fetched all its pages by now.
+      agent.restart();
+    }
+    replay.sim.machines().stream()
+        .filter(other -> other.host().startsWith(from))
+        .forEach(other -> replay.sim.network().cutOneWay(deaf ? other : agent, deaf ? agent : other));
+    RunResult result = replay.awaitExactVerdict();
+    assertThat(result.takeovers()).isPositive();
+    assertThat(result.longestStallMs()).isLessThan(2000);
+    assertThat(result.seconds()).isLessThan(8);
+  }
+
+  @Test
+  void slowRecordersMoveNoLanes() {
+    var replay = new SimulatedReplay(1, 6000, false);
+    replay.recorders.forEach(recorder -> recorder.disk().setDelay(Duration.ofMillis(900)));
+    replay.start(FLAT_OUT, false, ALL);
+    assertThat(replay.awaitExactVerdict().takeovers()).isZero();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package reprise.replay.agent;
 
+import reprise.vault.Vault;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -32,6 +33,7 @@ public final class Agent {
   private static final Duration ABANDONED = Duration.ofSeconds(10);
 
   private final Env env;
+  private final Vault vault;
   private final Plans plans;
   private final Map<String, GatewayFeeder> gateways = new TreeMap<>();
   private final StatementCache statements = new StatementCache();
@@ -44,7 +46,8 @@ public final class Agent {
 
   private Agent(Env env, Cluster cluster) {
     this.env = env;
-    plans = new Plans(env, Vaults.connect(env, cluster));
+    vault = Vaults.connect(env, cluster);
+    plans = new Plans(env, vault);
     for (Node gateway : cluster.nodes(Node.Role.GATEWAY, Node.Side.TEST)) {
       gateways.put(gateway.name(), new GatewayFeeder(env, gateway));
     }
@@ -83,7 +86,8 @@ public final class Agent {
             .map(lease -> requireNonNull(leased.get(lease.lane())).takeNews())
             .toList();
     judged += news.stream().mapToLong(lane -> lane.counts().requests()).sum();
-    boolean cutOff = leased.values().stream().anyMatch(LaneFeed::isCutOff);
+    boolean recordersSilent = vault.isOutOfReach();
+    boolean cutOff = leased.values().stream().anyMatch(feed -> feed.isCutOff(recordersSilent));
     boolean planLost = leased.values().stream().anyMatch(LaneFeed::isPageLost);
     return new Poll.Answer(news, shapes.takeUnsent(), cutOff, planLost);
   }

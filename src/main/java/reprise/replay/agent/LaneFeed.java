@@ -25,6 +25,7 @@ final class LaneFeed {
   private static final int MAX_PAGES_AHEAD = 64;
   private static final int MIN_BYTES_AHEAD = 32 << 10;
   private static final Duration FETCH_PAUSE = Duration.ofMillis(500);
+  private static final Duration FETCH_PATIENCE = Duration.ofMillis(300);
 
   final String attempt;
 
@@ -42,6 +43,7 @@ final class LaneFeed {
   private int resultByte;
   private @Nullable Failure failure;
   private boolean fetching;
+  private long askedNanos;
   private boolean vaultAway;
   private boolean pageLost;
   private boolean gatewayAway;
@@ -83,8 +85,10 @@ final class LaneFeed {
     return gatewayHas == Long.MAX_VALUE || pages.lastNumber() > gatewayHas;
   }
 
-  boolean isCutOff() {
-    return vaultAway || gatewayAway || closed;
+  /** A page that has only just been asked for may yet show that the recorders are back. */
+  boolean isCutOff(boolean recordersSilent) {
+    boolean overdue = fetching && env.nanoTime() - askedNanos > FETCH_PATIENCE.toNanos();
+    return vaultAway || gatewayAway || closed || (overdue && recordersSilent);
   }
 
   boolean isPageLost() {
@@ -164,6 +168,7 @@ final class LaneFeed {
       return;
     }
     fetching = true;
+    askedNanos = env.nanoTime();
     long number = Math.max(lease.mark().page(), pages.lastNumber() + 1);
     Futures.detach(env, source.apply(number).handleAsync(this::fetched, env));
   }
