@@ -94,6 +94,7 @@ public final class NodeMain {
     var control =
         new RpcServer(env)
             .answer(NodeStatus.METHOD, _ -> status)
+            .answer(NodeStatus.SAME_BUILD, done -> done)
             .answer(
                 NodeStatus.STOP,
                 done -> {

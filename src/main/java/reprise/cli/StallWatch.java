@@ -11,49 +11,66 @@ import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Progress;
 
-/** Commands wait patiently for nodes. This names the missing ones, once, when a command stalls. */
+/**
+ * Commands wait patiently. This says for what, soon after a command stalls and then each minute.
+ */
 final class StallWatch implements Progress {
-  private static final Duration PATIENCE = Duration.ofSeconds(4);
+  private static final Duration TICK = Duration.ofSeconds(4);
+  private static final int TICKS_TO_REPEAT = 15;
   private static final int NAMED = 8;
 
   private record Position(String phase, long done) {}
 
+  private final Env env;
+  private final Deployment deployment;
   private final Progress meter;
-  private volatile Position position = new Position("", 0);
+  private volatile Position position = new Position("starting", 0);
+  private volatile String detail = "";
 
   StallWatch(Env env, Deployment deployment, Progress meter) {
+    this.env = env;
+    this.deployment = deployment;
     this.meter = meter;
-    watch(env, deployment);
+    watch(0);
   }
 
   @Override
   public void update(String phase, long done, long total, String detail) {
     position = new Position(phase, done);
+    this.detail = detail;
     meter.update(phase, done, total, detail);
   }
 
-  private void watch(Env env, Deployment deployment) {
+  private void watch(int ticksBefore) {
     Position before = position;
     env.schedule(
-        PATIENCE,
+        TICK,
         () -> {
-          if (position.equals(before)) {
-            Futures.detach(env, StatusCommand.survey(env, deployment).thenAccept(StallWatch::warn));
-          } else {
-            watch(env, deployment);
+          int ticks = position.equals(before) ? ticksBefore + 1 : 0;
+          if (ticks == 1 || (ticks > 0 && ticks % TICKS_TO_REPEAT == 0)) {
+            Futures.detach(
+                env, StatusCommand.survey(env, deployment).thenAccept(nodes -> warn(nodes, ticks)));
           }
+          watch(ticks);
         });
   }
 
-  private static void warn(List<Line> nodes) {
+  private void warn(List<Line> nodes, int ticks) {
     List<Line> missing =
         nodes.stream().filter(node -> node.state() != StatusCommand.State.RUNNING).toList();
+    var log = LoggerFactory.getLogger(StallWatch.class);
     if (!missing.isEmpty()) {
-      LoggerFactory.getLogger(StallWatch.class)
-          .warn(
-              "no answer from {}{}; `reprise up` starts stopped nodes",
-              missing.stream().limit(NAMED).map(Line::name).collect(joining(", ")),
-              missing.size() > NAMED ? " and " + (missing.size() - NAMED) + " more" : "");
+      log.warn(
+          "no answer from {}{}; `reprise up` starts stopped nodes",
+          missing.stream().limit(NAMED).map(Line::name).collect(joining(", ")),
+          missing.size() > NAMED ? " and " + (missing.size() - NAMED) + " more" : "");
+    } else if (ticks > 1) {
+      log.warn(
+          "still at \"{}\" after {} s{}; every node answers, and `reprise status` shows what each"
+              + " is doing",
+          position.phase,
+          ticks * TICK.toSeconds(),
+          detail.isEmpty() ? "" : " (" + detail + ")");
     }
   }
 }

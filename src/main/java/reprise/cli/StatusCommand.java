@@ -61,7 +61,7 @@ final class StatusCommand extends BaseCommand {
   @Override
   Reply reply() {
     Deployment deployment = clusterFolder().load();
-    return CommandLoop.run(
+    return CommandLoop.runWithAnyBuild(
         deployment,
         context ->
             survey(context.env(), deployment)
@@ -85,7 +85,7 @@ final class StatusCommand extends BaseCommand {
     return client
         .call(NodeStatus.METHOD, Done.DONE, PATIENCE)
         .thenCombine(
-            client.call(NodeStatus.DETAIL, Done.DONE, PATIENCE).exceptionally(_ -> ""),
+            detail(client),
             (status, detail) ->
                 line(deployment, node, State.RUNNING, status.pid(), status.dir(), detail))
         .exceptionally(
@@ -96,6 +96,15 @@ final class StatusCommand extends BaseCommand {
               return line(deployment, node, state, pid, dir, why);
             })
         .whenComplete((_, _) -> client.close());
+  }
+
+  private static CompletableFuture<String> detail(RpcClient client) {
+    return client
+        .call(NodeStatus.SAME_BUILD, Done.DONE, PATIENCE)
+        .thenCombine(
+            client.call(NodeStatus.DETAIL, Done.DONE, PATIENCE).exceptionally(_ -> ""),
+            (_, detail) -> detail)
+        .exceptionally(Failure::describe);
   }
 
   private static Line line(

@@ -92,8 +92,9 @@ final class UpCommand extends BaseCommand {
       return CommandLoop.run(
           deployment,
           context ->
-              startup
-                  .run(context)
+              // The first survey refuses to start nodes beside those of another build.
+              StatusCommand.survey(context.env(), deployment)
+                  .thenCompose(_ -> startup.run(context))
                   .thenCompose(_ -> StatusCommand.survey(context.env(), deployment))
                   .thenApply(lines -> summary(deployment, lines)));
     }

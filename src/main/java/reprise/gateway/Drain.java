@@ -16,5 +16,5 @@ public record Drain(int sessions, boolean finished) {
 
   /** Makes the gateway turn new clients away. It answers at once: repeat it until finished. */
   public static final Method<Done, Drain> METHOD =
-      Method.of("gateway.drain", Codec.DONE, Codec.json(Drain.class));
+      Method.ofAnyBuild("gateway.drain", Codec.json(Drain.class));
 }

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ForkJoinPool;
 import reprise.model.Done;
+import reprise.runtime.Address;
 import reprise.runtime.Env;
 
 /** What the event loops of one process share: threads, credentials, the data folder and metrics. */
@@ -31,6 +32,7 @@ public final class Host implements AutoCloseable {
   final ForkJoinPool diskWriters = pool("disk-write", DISK_THREADS);
   private final List<Loop> loops = new CopyOnWriteArrayList<>();
   private final CompletableFuture<Throwable> crashed = new CompletableFuture<>();
+  private final CompletableFuture<Address> otherBuild = new CompletableFuture<>();
 
   /**
    * @param polling how long a busy loop polls for more input before it sleeps
@@ -52,6 +54,11 @@ public final class Host implements AutoCloseable {
   /** Completes with the first exception that escapes a task. From then on no loop runs logic. */
   public CompletableFuture<Throwable> crashed() {
     return crashed;
+  }
+
+  /** Completes with the first node that was called and is of another build. */
+  public CompletableFuture<Address> otherBuild() {
+    return otherBuild;
   }
 
   /** Stops the loops and closes their sockets. */

@@ -30,7 +30,7 @@ final class Loop implements Env {
   /** Input is handed to receivers in this array. */
   final byte[] input = new byte[256 << 10];
 
-  private final Host host;
+  final Host host;
   private final Thread thread;
   private final ManualIoEventLoop io;
   private final Network network;

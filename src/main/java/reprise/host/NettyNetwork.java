@@ -130,6 +130,11 @@ final class NettyNetwork implements Network {
   }
 
   @Override
+  public void metOtherBuild(Address node) {
+    loop.host.otherBuild().complete(node);
+  }
+
+  @Override
   public long socketLimit() {
     return ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
         .getMaxFileDescriptorCount();

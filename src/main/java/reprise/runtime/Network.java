@@ -22,6 +22,9 @@ public interface Network {
   /** Fails as unreachable within a few seconds. */
   CompletableFuture<Link> connect(Address address, Trust trust);
 
+  /** Tells the process that a node does not know this build's requests. */
+  default void metOtherBuild(Address node) {}
+
   /** How many sockets and files the process may have open. */
   default long socketLimit() {
     return Long.MAX_VALUE;

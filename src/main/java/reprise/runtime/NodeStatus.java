@@ -6,16 +6,17 @@ import reprise.model.Done;
 /** What {@code reprise status} and {@code down} ask of a node's process. */
 public record NodeStatus(long pid, String dir) {
   public static final Method<Done, NodeStatus> METHOD =
-      Method.of(
+      Method.ofAnyBuild(
           "node.status",
-          Codec.DONE,
           new Codec<>(
               (status, out) -> out.varint(status.pid).string(status.dir),
               in -> new NodeStatus(in.varint(), in.string())));
 
   /** A role may answer this with one short line on what it is doing, such as "catching up". */
-  public static final Method<Done, String> DETAIL =
-      Method.of("node.detail", Codec.DONE, Codec.STRING);
+  public static final Method<Done, String> DETAIL = Method.ofAnyBuild("node.detail", Codec.STRING);
 
-  public static final Method<Done, Done> STOP = Method.of("node.stop", Codec.DONE);
+  public static final Method<Done, Done> STOP = Method.ofAnyBuild("node.stop", Codec.DONE);
+
+  /** Every node answers it, if it is of the caller's build. */
+  public static final Method<Done, Done> SAME_BUILD = Method.of("node.same-build", Codec.DONE);
 }

@@ -9,7 +9,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
-import reprise.model.Codec;
 import reprise.model.Failure;
 
 /**
@@ -18,9 +17,15 @@ import reprise.model.Failure;
  * that times out or loses its connection fails as {@link Failure.Kind#UNREACHABLE}.
  */
 public final class RpcClient {
+  public static final String OTHER_BUILD = "runs another build of Reprise";
+
   private static final Duration SWEEP = Duration.ofMillis(50);
 
-  /** A connection that is this silent when a call times out is replaced. */
+  /**
+   * A connection that is this silent when a call times out is replaced. One that is still being
+   * made is not: that takes several turns of both loops, so with a busy peer no new one would get
+   * further.
+   */
   private static final long SILENCE_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final Env env;
@@ -28,9 +33,9 @@ public final class RpcClient {
   private @Nullable Connection connection;
   private long lastCall;
 
-  private record Pending<R>(Codec<R> codec, CompletableFuture<R> reply, long deadline) {
+  private record Pending<R>(Method<?, R> method, CompletableFuture<R> reply, long deadline) {
     void complete(ByteReader in) {
-      reply.complete(codec.reader().apply(in));
+      reply.complete(method.reply().reader().apply(in));
     }
   }
 
@@ -45,7 +50,7 @@ public final class RpcClient {
     Connection current = connection();
     try {
       current.send(call, method, request);
-      current.await(call, new Pending<>(method.reply(), reply, env.nanoTime() + timeout.toNanos()));
+      current.await(call, new Pending<>(method, reply, env.nanoTime() + timeout.toNanos()));
     } catch (Failure tooLarge) {
       reply.completeExceptionally(tooLarge);
     }
@@ -83,7 +88,7 @@ public final class RpcClient {
     private final List<byte[]> unsent = new ArrayList<>();
     private @Nullable Link link;
     private @Nullable Frames frames;
-    private long lastHeard = env.nanoTime();
+    private long lastHeard;
     private boolean sweeping;
     private boolean dropped;
 
@@ -105,6 +110,7 @@ public final class RpcClient {
     private void start(Link opened) {
       var started = new Frames(opened, this::received, () -> drop("the connection was lost"));
       link = opened;
+      lastHeard = env.nanoTime();
       frames = started;
       unsent.forEach(message -> started.send(out -> out.raw(message)));
       unsent.clear();
@@ -139,8 +145,17 @@ public final class RpcClient {
         waiting.complete(in);
       } else {
         waiting.reply.completeExceptionally(
-            new Failure(Failure.Kind.values()[status - 1], in.string()));
+            failure(waiting.method, Failure.Kind.values()[status - 1], in.string()));
       }
+    }
+
+    /** Nodes wait for one of another build as for one that is down, until it is upgraded. */
+    private Failure failure(Method<?, ?> method, Failure.Kind kind, String why) {
+      if (method.anyBuild() || !why.equals(RpcServer.UNKNOWN)) {
+        return new Failure(kind, why);
+      }
+      env.network().metOtherBuild(address);
+      return Failure.unreachable(address + " " + OTHER_BUILD);
     }
 
     private void keepSweeping() {
@@ -155,7 +170,10 @@ public final class RpcClient {
       long now = env.nanoTime();
       var expired = new ArrayList<Pending<?>>();
       pending.values().removeIf(waiting -> now - waiting.deadline >= 0 && expired.add(waiting));
-      if (!expired.isEmpty() && pending.isEmpty() && now - lastHeard > SILENCE_NANOS) {
+      if (!expired.isEmpty()
+          && pending.isEmpty()
+          && link != null
+          && now - lastHeard > SILENCE_NANOS) {
         drop("no answer in time");
       }
       fail(expired, "no answer in time");

@@ -21,6 +21,9 @@ public final class RpcServer {
   /** A reply's status byte. Otherwise it is a failure's kind plus one. */
   static final int SUCCESS = 0;
 
+  /** Every build gives these words, and callers know them. */
+  static final String UNKNOWN = "the node does not know this request: check its role and version";
+
   private static final Logger LOG = LoggerFactory.getLogger(RpcServer.class);
 
   private final Env env;
@@ -60,9 +63,7 @@ public final class RpcServer {
       long call = in.varint();
       Handler<?, ?> handler = handlers.get(in.int32());
       if (handler == null) {
-        fail(
-            call,
-            Failure.failed("the node does not know this request: check its role and version"));
+        fail(call, Failure.failed(UNKNOWN));
       } else {
         run(handler, call, in);
       }

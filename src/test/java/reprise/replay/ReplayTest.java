@@ -1,17 +1,19 @@
 package reprise.replay;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import reprise.replay.protocol.GateControl.Wish;
 import reprise.run.RunResult;
 import reprise.run.RunResult.Verdict;
@@ -60,7 +62,14 @@ class ReplayTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"recorder, true", "recorder, false", "test-gateway, true", "test-gateway, false", "coordinator, true", "coordinator, false"})
+  @CsvSource({
+    "recorder, true",
+    "recorder, false",
+    "test-gateway, true",
+    "test-gateway, false",
+    "coordinator, true",
+    "coordinator, false"
+  })
   void anAgentThatIsCutOffOneWayStallsNobodyForTwoSeconds(String from, boolean deaf) {
     var replay = new SimulatedReplay(1, 6000, false);
     replay.start(1, false, ALL);
@@ -72,11 +81,54 @@ class ReplayTest {
     }
     replay.sim.machines().stream()
         .filter(other -> other.host().startsWith(from))
-        .forEach(other -> replay.sim.network().cutOneWay(deaf ? other : agent, deaf ? agent : other));
+        .forEach(
+            other -> replay.sim.network().cutOneWay(deaf ? other : agent, deaf ? agent : other));
     RunResult result = replay.awaitExactVerdict();
     assertThat(result.takeovers()).isPositive();
     assertThat(result.longestStallMs()).isLessThan(2000);
     assertThat(result.seconds()).isLessThan(8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2, 3, 5})
+  void anAgentsSecondOutageInARowGetsNoSecondTimeout(long seed) {
+    var replay = new SimulatedReplay(seed, 6000, false);
+    Machine agent = replay.agents.getFirst();
+    // So that it has offered only its first pages when the run starts.
+    replay.recorders.forEach(recorder -> recorder.disk().setDelay(Duration.ofMillis(30)));
+    replay.start(FLAT_OUT, false, ALL);
+    replay.runUntilStarted(1);
+    replay.sim.network().partition(List.of(agent), replay.gateways);
+    replay.sim.runFor(Duration.ofSeconds(1));
+    replay.sim.network().isolate(agent);
+    assertThat(replay.awaitExactVerdict().longestStallMs()).isLessThan(1700);
+  }
+
+  @Test
+  void aGatewayThatIsBusyForSecondsKeepsItsAttempt() {
+    var replay = new SimulatedReplay(1, 6000, true);
+    replay.start(1, false, ALL);
+    replay.runUntilStarted(100);
+    Machine busy = replay.gateways.getFirst();
+    busy.pause();
+    replay.sim.after(Duration.ofSeconds(6), busy::resume);
+    assertThat(replay.awaitExactVerdict().attempts()).isOne();
+  }
+
+  @Test
+  void aDeadGatewayIsGivenUpSoonerThanASilentOne() {
+    assertThat(stallAfter(Machine::kill)).isLessThan(3000);
+    assertThat(stallAfter(Machine::pause)).isLessThan(13_000);
+  }
+
+  private static long stallAfter(Consumer<Machine> faultOfAGateway) {
+    var replay = new SimulatedReplay(1, 6000, true);
+    replay.start(FLAT_OUT, false, ALL);
+    replay.runUntilStarted(100);
+    faultOfAGateway.accept(replay.gateways.getFirst());
+    RunResult result = replay.awaitExactVerdict();
+    assertThat(result.attempts()).isEqualTo(2);
+    return result.longestStallMs();
   }
 
   @Test

@@ -1,6 +1,5 @@
 package reprise.replay.agent;
 
-import reprise.vault.Vault;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -21,6 +20,7 @@ import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Node;
 import reprise.runtime.RpcServer;
+import reprise.vault.Vault;
 import reprise.vault.Vaults;
 
 /** A node that feeds its lanes to the test gateways and judges their results. */
@@ -87,7 +87,9 @@ public final class Agent {
             .toList();
     judged += news.stream().mapToLong(lane -> lane.counts().requests()).sum();
     boolean recordersSilent = vault.isOutOfReach();
-    boolean cutOff = leased.values().stream().anyMatch(feed -> feed.isCutOff(recordersSilent));
+    boolean cutOff =
+        leased.values().stream().anyMatch(feed -> feed.isCutOff(recordersSilent))
+            || gateways.values().stream().anyMatch(GatewayFeeder::isOverdue);
     boolean planLost = leased.values().stream().anyMatch(LaneFeed::isPageLost);
     return new Poll.Answer(news, shapes.takeUnsent(), cutOff, planLost);
   }

@@ -18,7 +18,11 @@ import reprise.runtime.RpcClient;
  * are only as frequent as it takes to keep the busiest lane's pages ahead.
  */
 final class GatewayFeeder {
-  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration OVERDUE = Duration.ofSeconds(1);
+
+  /** Long, since hundreds of agents that all connect and offer again keep a busy gateway busy. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
   private static final int OFFER_BYTES = 1 << 20;
   private static final int BRISK_MILLIS = 4;
   private static final int SLOWEST_MILLIS = 128;
@@ -31,6 +35,9 @@ final class GatewayFeeder {
   private Env.@Nullable Timer slowTimer;
   private boolean active;
 
+  /** When the trade that is under way began. */
+  private @Nullable Long sentNanos;
+
   GatewayFeeder(Env env, Node node) {
     this.env = env;
     gateway = new RpcClient(env, node.control());
@@ -42,6 +49,13 @@ final class GatewayFeeder {
       active = true;
       env.execute(this::trade);
     }
+  }
+
+  /** Whether a lane waits for a trade that the gateway should have answered by now. */
+  boolean isOverdue() {
+    return sentNanos != null
+        && env.nanoTime() - sentNanos > OVERDUE.toNanos()
+        && !feeds.stream().allMatch(LaneFeed::isClosed);
   }
 
   /** Cuts a long pause short, because a page has arrived. */
@@ -73,6 +87,7 @@ final class GatewayFeeder {
       room -= offers.getLast().pages().stream().mapToInt(page -> page.bytes().length).sum();
     }
     var exchange = new Exchange(trading.getFirst().attempt, offers);
+    sentNanos = env.nanoTime();
     Futures.detach(
         env,
         gateway
@@ -82,6 +97,7 @@ final class GatewayFeeder {
 
   private Done traded(
       List<LaneFeed> trading, List<Exchange.Answer> answers, @Nullable Throwable error) {
+    sentNanos = null;
     if (error != null) {
       trading.forEach(LaneFeed::missedGateway);
       pause(SLOWEST_MILLIS);

@@ -28,6 +28,8 @@ final class AgentPool {
   private static final Logger LOG = LoggerFactory.getLogger(AgentPool.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
   private static final Duration INTERVAL = Duration.ofMillis(100);
+  private static final Duration LONG_STALL = Duration.ofMillis(1200);
+  private static final Duration LATE = Duration.ofMillis(300);
   private static final int LONGEST_REST_SECONDS = 32;
 
   /** Time for the agents to ask again, so that their old complaints start no second build. */
@@ -55,6 +57,9 @@ final class AgentPool {
     /** The epoch of each lane that it holds. */
     final TreeMap<Integer, Long> epochs = new TreeMap<>();
 
+    /** When the poll that is under way was sent. */
+    @Nullable Long polledNanos;
+
     boolean tried;
     boolean answering;
 
@@ -66,6 +71,12 @@ final class AgentPool {
     Member(Node node) {
       name = node.name();
       client = new RpcClient(env, node.control());
+    }
+
+    boolean isLate() {
+      return polledNanos != null
+          && !epochs.isEmpty()
+          && env.nanoTime() - polledNanos > LATE.toNanos();
     }
 
     boolean isResting() {
@@ -89,6 +100,16 @@ final class AgentPool {
   /** True if there are lanes, and no agent to hold them. */
   boolean isDeserted() {
     return yetToAnswer == 0 && !unheld.isEmpty();
+  }
+
+  /**
+   * Two outages in a row would each get the whole timeout. So once the run has stalled for longer
+   * than one, an agent with a late answer gets no more time.
+   */
+  void noteStall(Duration stall) {
+    if (stall.compareTo(LONG_STALL) > 0) {
+      members.stream().filter(Member::isLate).forEach(member -> member.client.close());
+    }
   }
 
   /** Takes the lanes back. Nothing reaches the ledger after this. */
@@ -123,6 +144,7 @@ final class AgentPool {
       return;
     }
     Poll poll = nextPoll(member);
+    member.polledNanos = env.nanoTime();
     Futures.detach(
         env,
         member
@@ -135,6 +157,7 @@ final class AgentPool {
     if (closed) {
       return Done.DONE;
     }
+    member.polledNanos = null;
     member.answering = error == null;
     if (!member.tried) {
       member.tried = true;

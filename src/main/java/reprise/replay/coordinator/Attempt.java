@@ -26,13 +26,17 @@ import reprise.runtime.Futures;
 /** Drives an attempt that its gateways have joined, until it is complete, lost or stopped. */
 final class Attempt {
   private static final Duration BEAT_INTERVAL = Duration.ofMillis(50);
+  private static final Duration BEAT_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration CHECKPOINT_INTERVAL = Duration.ofMillis(500);
 
   /** How far past the last checkpoint requests may run. It bounds what gateways and store keep. */
   private static final long RUN_AHEAD = 4_000_000;
 
-  /** Where a new attempt is cheap, a gateway is given up after this long and two missed beats. */
-  private static final Duration BRIEF_PATIENCE = Duration.ofMillis(1500);
+  /** Where a new attempt is possible, a gateway whose port is closed is given up after this. */
+  private static final Duration DEAD_PATIENCE = Duration.ofMillis(1500);
+
+  /** And a silent one after this. It may only be busy, as when hundreds of agents call at once. */
+  private static final Duration SILENT_PATIENCE = Duration.ofSeconds(10);
 
   private final Job job;
   private final Env env;
@@ -52,6 +56,9 @@ final class Attempt {
     @Nullable Checkpoint told;
     long healthyNanos;
     int misses;
+
+    /** The latest misses that were no timeouts. One alone can be a connection that was given up. */
+    int refusals;
 
     Heartbeat(String gateway, long now) {
       this.gateway = gateway;
@@ -113,15 +120,16 @@ final class Attempt {
             horizon,
             saved.equals(link.told) ? List.of() : saved.marks(),
             watch.status());
+    long sent = env.nanoTime();
     return job.gateways()
-        .call(link.gateway, GateControl.BEAT, beat)
+        .call(link.gateway, GateControl.BEAT, beat, BEAT_TIMEOUT)
         .handle(
             (report, error) -> {
               if (error == null) {
                 link.told = saved;
                 heard(link, report);
               } else {
-                missed(link, error);
+                missed(link, error, env.nanoTime() - sent >= BEAT_TIMEOUT.toNanos());
               }
               return Done.DONE;
             });
@@ -130,6 +138,7 @@ final class Attempt {
   private void heard(Heartbeat link, Report report) {
     link.report = report;
     link.misses = 0;
+    link.refusals = 0;
     ledger.tally.add(GateTimes.CODEC.decode(report.times()), ledger.elapsedMillis());
     Broken broken = report.broken();
     if (broken != null) {
@@ -139,7 +148,7 @@ final class Attempt {
               broken.cutOff() ? List.of(link.gateway) : List.of()));
     } else if (report.silentPeers().isEmpty()) {
       link.healthyNanos = env.nanoTime();
-    } else if (isOutOfPatience(link)) {
+    } else if (isOutOfPatience(link, SILENT_PATIENCE)) {
       ended.complete(
           new Ending.Lost(
               link.gateway + " cannot reach " + String.join(", ", report.silentPeers()),
@@ -153,20 +162,24 @@ final class Attempt {
     }
   }
 
-  private void missed(Heartbeat link, Throwable error) {
+  private void missed(Heartbeat link, Throwable error, boolean timedOut) {
     if (Failure.is(Failure.Kind.REFUSED, error)) {
       ended.complete(
           new Ending.Lost(link.gateway + " no longer holds the run's sessions", List.of()));
     } else if (!Failure.is(Failure.Kind.UNREACHABLE, error)) {
       ended.completeExceptionally(error);
-    } else if (++link.misses > 1 && isOutOfPatience(link)) {
-      ended.complete(new Ending.Lost(link.gateway + " does not answer", List.of(link.gateway)));
+    } else {
+      link.refusals = timedOut ? 0 : link.refusals + 1;
+      if (++link.misses > 1
+          && isOutOfPatience(link, link.refusals > 1 ? DEAD_PATIENCE : SILENT_PATIENCE)) {
+        ended.complete(new Ending.Lost(link.gateway + " does not answer", List.of(link.gateway)));
+      }
     }
   }
 
-  private boolean isOutOfPatience(Heartbeat link) {
+  private boolean isOutOfPatience(Heartbeat link, Duration ifRepeatable) {
     return env.nanoTime() - link.healthyNanos
-        > (job.database().canRepeat() ? BRIEF_PATIENCE : Job.PATIENCE).toNanos();
+        > (job.database().canRepeat() ? ifRepeatable : Job.PATIENCE).toNanos();
   }
 
   private CompletableFuture<Done> supervise() {
@@ -182,6 +195,7 @@ final class Attempt {
               .min(Comparator.comparingLong(Oldest::position))
               .orElseThrow());
     }
+    agents.noteStall(watch.stall());
     if (!agents.isDeserted()) {
       agentsSeenNanos = env.nanoTime();
     }

@@ -86,10 +86,15 @@ public final class TestGateways {
   }
 
   <Q, R> CompletableFuture<R> call(String gateway, Method<Q, R> method, Q request) {
+    return call(gateway, method, request, TIMEOUT);
+  }
+
+  <Q, R> CompletableFuture<R> call(
+      String gateway, Method<Q, R> method, Q request, Duration timeout) {
     RpcClient client = clients.get(gateway);
     return client == null
         ? failedFuture(Failure.refused(gateway + " is no longer in the cluster"))
-        : client.call(method, request, TIMEOUT);
+        : client.call(method, request, timeout);
   }
 
   /** The answers of those that can be reached, by name. */

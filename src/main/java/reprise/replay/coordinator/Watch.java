@@ -1,5 +1,6 @@
 package reprise.replay.coordinator;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import reprise.replay.protocol.GateControl.Oldest;
 import reprise.replay.protocol.RunStatus;
@@ -57,6 +58,11 @@ final class Watch {
         status.replayed(),
         requests,
         status.mismatches() + " mismatches" + (waiting ? "; " + status.waitingFor() : ""));
+  }
+
+  /** How long the oldest request has been due and unfinished. */
+  Duration stall() {
+    return Duration.ofMillis(ledger.elapsedMillis() - movedMillis);
   }
 
   RunStatus status() {
