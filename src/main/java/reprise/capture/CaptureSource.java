@@ -37,6 +37,8 @@ public interface CaptureSource {
    * @param caveats what cannot be replayed exactly, named before a replay starts
    * @param commits how many commits the database made in the window, if it can tell. The streams
    *     must hold as many requests whose keys are commits' own.
+   * @param doubt why the capture may lack a write, if that was neither found nor ruled out. A
+   *     replay that differs then proves no regression.
    */
   record Closing(
       List<String> streams,
@@ -44,18 +46,19 @@ public interface CaptureSource {
       TableDigests digests,
       List<Gap> gaps,
       List<Caveat> caveats,
-      @Nullable Long commits) {
+      @Nullable Long commits,
+      @Nullable String doubt) {
     public Closing(
         List<String> streams,
         long wallMicros,
         TableDigests digests,
         List<Gap> gaps,
         List<Caveat> caveats) {
-      this(streams, wallMicros, digests, gaps, caveats, null);
+      this(streams, wallMicros, digests, gaps, caveats, null, null);
     }
 
     Closing withStreams(List<String> all) {
-      return new Closing(all, wallMicros, digests, gaps, caveats, commits);
+      return new Closing(all, wallMicros, digests, gaps, caveats, commits, doubt);
     }
   }
 

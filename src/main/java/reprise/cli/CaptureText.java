@@ -29,7 +29,8 @@ final class CaptureText {
         .put("bytes", capture.bytes())
         .put("row_bytes", capture.rowBytes())
         .putPOJO("gaps", capture.gaps())
-        .putPOJO("caveats", closing == null ? List.of() : closing.caveats());
+        .putPOJO("caveats", closing == null ? List.of() : closing.caveats())
+        .put("doubt", closing == null ? null : closing.doubt());
   }
 
   static String details(Manifest capture) {
@@ -54,6 +55,9 @@ final class CaptureText {
             capture.bytes(),
             capture.rowBytes()));
     capture.gaps().forEach(gap -> lines.add("  gap       " + gap));
+    if (closing != null && closing.doubt() != null) {
+      lines.add("  doubt     " + closing.doubt());
+    }
     if (closing != null) {
       closing
           .caveats()

@@ -243,7 +243,11 @@ final class ReplayCommand extends ClusterCommand {
   }
 
   private static void nameCaveats(Manifest capture) {
-    for (CaptureSource.Caveat caveat : requireNonNull(capture.closing()).caveats()) {
+    CaptureSource.Closing closing = requireNonNull(capture.closing());
+    if (closing.doubt() != null) {
+      LOG.warn("any difference will be inconclusive: {}", closing.doubt());
+    }
+    for (CaptureSource.Caveat caveat : closing.caveats()) {
       LOG.warn("up to {} requests may be undecidable. Each {}", caveat.requests(), caveat.reason());
     }
   }

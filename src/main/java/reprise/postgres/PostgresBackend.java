@@ -12,12 +12,14 @@ import reprise.postgres.replay.TestServer;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.ServerUrl;
 import reprise.postgres.source.Production;
+import reprise.postgres.wal.Watch;
 import reprise.replay.ReplayBackend;
 import reprise.replay.TestDatabase;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Node;
 import reprise.runtime.RpcServer;
+import reprise.vault.Vault;
 import reprise.vault.Vaults;
 
 /** The parts that put Reprise in front of PostgreSQL. */
@@ -31,18 +33,20 @@ public final class PostgresBackend {
     ServerUrl url = ServerUrl.of(cluster, side);
     Incarnation incarnation = Incarnation.begin(env, cluster, node);
     boolean production = side == Node.Side.PRODUCTION;
+    Vault vault = Vaults.connect(env, cluster);
     var proxy =
         new Proxy(
             env,
             url,
             incarnation,
-            Vaults.connect(env, cluster),
+            vault,
             () ->
                 production
                     ? CompletableFuture.completedFuture(url.database())
                     : env.offload(() -> testDatabaseName(url)));
     if (production) {
       proxy.answer(control);
+      Watch.answer(env, url, vault, control);
     } else {
       control.answer(Attempt.CAPACITY, _ -> (long) FrontDoor.sessionLimit(env, 1));
     }

@@ -93,44 +93,6 @@ class HonestyIT {
   }
 
   @Test
-  void aWritePastTheGatewaysIsAGapAndAReadIsNot() throws Exception {
-    String capture = rig.start();
-    try (Connection direct = rig.production.connect();
-        Connection client = rig.connect()) {
-      Rig.run(direct, "UPDATE t SET v = 1 WHERE id = 1");
-      Rig.run(client, "UPDATE t SET v = 2 WHERE id = 1");
-      expectGap(capture, "without passing a gateway");
-      rig.replay(capture).expect(3);
-      rig.capture(() -> Rig.run(direct, "SELECT * FROM t"));
-    }
-  }
-
-  @Test
-  void autovacuumNeitherMakesAGapNorHidesAWrite() throws Exception {
-    try (Connection direct = rig.production.connect();
-        Connection client = rig.connect()) {
-      Rig.execute(direct, "ALTER SYSTEM SET autovacuum_naptime = 1");
-      Rig.execute(direct, "SELECT pg_reload_conf()");
-      rig.capture(() -> fillUntilVacuumed(client, 1));
-      String capture = rig.start();
-      Rig.run(direct, "UPDATE t SET v = 1 WHERE id = 1");
-      Rig.run(client, "UPDATE t SET v = 2 WHERE id = 1");
-      fillUntilVacuumed(client, 2);
-      expectGap(capture, "without passing a gateway");
-    }
-  }
-
-  private static void fillUntilVacuumed(Connection client, int times) throws SQLException {
-    Rig.run(client, "INSERT INTO copied SELECT i, 0 FROM generate_series(1, 5000) i");
-    String done =
-        "SELECT pg_stat_force_next_flush() FROM pg_stat_user_tables WHERE relname = 'copied'"
-            + " AND least(autovacuum_count, autoanalyze_count) < ?";
-    while (!Rig.run(client, done, times).isEmpty()) {
-      Rig.run(client, "SELECT pg_sleep(0.1)");
-    }
-  }
-
-  @Test
   void aStopWaitsForAGatewayThatIsPausedForSomeSeconds() {
     String capture = rig.start();
     rig.cluster.psql(Rig.OTHER_GATEWAY, "UPDATE t SET v = 1").expect(0);

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 import reprise.harness.LocalCluster;
 import reprise.harness.Ran;
 import reprise.harness.Running;
@@ -45,9 +46,14 @@ final class Rig implements AutoCloseable {
   }
 
   Rig(Path productionBin, Path testBin) {
+    this(productionBin, testBin, PostgresServer::url);
+  }
+
+  /** {@code login} gives the URL under which Reprise knows production. */
+  Rig(Path productionBin, Path testBin, Function<PostgresServer, String> login) {
     production = PostgresServer.start(productionBin, SETTINGS);
     test = PostgresServer.start(testBin, SETTINGS);
-    cluster = LocalCluster.up("--production", production.url(), "--test", test.url());
+    cluster = LocalCluster.up("--production", login.apply(production), "--test", test.url());
   }
 
   /** The newer version's programs, or the installed ones if there is none. */

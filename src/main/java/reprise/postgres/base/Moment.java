@@ -9,11 +9,16 @@ import reprise.postgres.server.Database;
  *
  * @param snapshot with a clock from just before it was taken
  */
-public record Moment(Snapshot snapshot, Catalog catalog, Upkeep upkeep) {
+public record Moment(Snapshot snapshot, Catalog catalog) {
   /** Opens a transaction that keeps seeing the database as it is now. */
   public static Snapshot freeze(Database database) {
-    long clock = database.number("SELECT (extract(epoch FROM clock_timestamp()) * 1e6)::bigint");
+    long clock = clock(database);
     database.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
     return Snapshot.parse(database.text("SELECT pg_current_snapshot()"), clock);
+  }
+
+  /** The server's, in microseconds since 1970. */
+  public static long clock(Database database) {
+    return database.number("SELECT (extract(epoch FROM clock_timestamp()) * 1e6)::bigint");
   }
 }

@@ -161,7 +161,6 @@ final class Analysis {
       if (sql.has("execute") || (changesSchema && sql.hasAny(DEFAULTS))) {
         effects.doubts.add(Doubt.UNREADABLE);
       }
-      effects.makesTemporary |= changesSchema && sql.hasAny(TEMPORARY);
       effects.unordered |= sql.has("loop") && readsTables(sql) && !sql.has("order", "by");
       effects.changesSession |= sql.is(0, "set");
       statement(sql, scope);
@@ -353,10 +352,8 @@ final class Analysis {
   }
 
   private void schemaChange(Tokens sql) {
-    effects.makesTemporary = sql.hasAny(TEMPORARY);
-    effects.exclusive = !effects.makesTemporary;
     effects.readsClock |= sql.is(0, "refresh");
-    effects.hidesXid = effects.verb != Verb.SCHEMA;
+    effects.exclusive = !sql.hasAny(TEMPORARY);
     if (effects.verb == Verb.SCHEMA && !sql.is(0, "truncate")) {
       schema.catalog().eventTriggers().forEach(name -> routine(name, null));
     }

@@ -62,7 +62,6 @@ final class Builtins {
 
   void sessionCommand(Tokens sql) {
     effects.advisoryUnlocks |= sql.is(0, "discard", "all");
-    effects.hidesXid |= sql.is(0, "notify");
     if (sql.isAny(0, Set.of("fetch", "move"))) {
       effects.doubts.add(Doubt.CURSOR);
     } else if (sql.is(0, "show")) {
@@ -75,7 +74,6 @@ final class Builtins {
     boolean call = sql.is(index + 1, "(");
     effects.readsClock |= Repeatable.readsClock(sql, index);
     effects.peeksAtSequences |= Hints.PEEKS.contains(name) || !schema.sequences(name).isEmpty();
-    effects.hidesXid |= name.equals("pg_notify") || sql.is(index, "notify");
     effects.changesSession |= name.equals("set_config");
     if (call && schema.routines(name).isEmpty()) {
       call(sql, index, name);

@@ -72,12 +72,10 @@ public final class Effects {
 
   boolean defers;
   boolean maySubcommit;
-  boolean hidesXid;
 
   /** It takes table locks that keep readers out. */
   boolean exclusive;
 
-  boolean makesTemporary;
   boolean changesSession;
 
   /** Only the number of its rows is defined. */
@@ -113,21 +111,12 @@ public final class Effects {
     return maySubcommit || opaque;
   }
 
-  /** Whether its transaction may get an ID after the last probe. */
-  public boolean hidesXid() {
-    return hidesXid;
-  }
-
   public boolean isExclusive() {
     return exclusive;
   }
 
-  public boolean makesTemporary() {
-    return makesTemporary;
-  }
-
-  public boolean isUnreadable() {
-    return doubts.contains(Doubt.UNREADABLE);
+  public boolean isOpaque() {
+    return opaque;
   }
 
   public boolean defers() {

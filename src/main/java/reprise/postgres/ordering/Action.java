@@ -1,12 +1,15 @@
 package reprise.postgres.ordering;
 
+import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import reprise.model.Request;
 import reprise.postgres.objects.Doubt;
 import reprise.postgres.objects.Footprint;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.replay.Directions;
 import reprise.postgres.server.RowOrder;
+import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
 
 /** One captured statement, and what other sessions did while it ran. */
@@ -23,6 +26,10 @@ final class Action {
    */
   private static final Pattern OUTSIDE =
       Pattern.compile("(08|53|57|58|XX|26|34|2D).*|40P01|55P03|25(?!P02).*|42P0[235]|428C9");
+
+  private static final Set<String> KEEPS_CATALOG =
+      Tokens.words("vacuum analyze analyse checkpoint");
+  private static final Set<String> KEEPS_ROWS = Tokens.words("create alter drop grant revoke reindex cluster");
 
   final Transaction transaction;
   final Exchange call;
@@ -68,6 +75,22 @@ final class Action {
 
   boolean isCommittedWrite() {
     return kind() == Request.Kind.WRITE && !verb.commitsUnseen();
+  }
+
+  /** What it may have done in transactions of its own, which no probe can see. */
+  Ledger.@Nullable Unseen unseenWork() {
+    if (!verb.commitsUnseen()) {
+      return null;
+    }
+    Tokens sql = Tokens.of(call.statement.text());
+    if (sql.isAny(0, KEEPS_CATALOG)) {
+      return sql.has("full") ? Ledger.Unseen.CHANGES_CATALOG : null;
+    }
+    return sql.isAny(0, KEEPS_ROWS) ? Ledger.Unseen.CHANGES_CATALOG : Ledger.Unseen.WRITES_ROWS;
+  }
+
+  boolean mayDrop() {
+    return verb == Verb.SCHEMA ? footprint.effects.isExclusive() : footprint.effects.isOpaque();
   }
 
   boolean failed() {

@@ -43,7 +43,6 @@ final class Assembler {
   /** Takes the client's pending records. If the last does not end them, they were rolled back. */
   static Transaction assemble(Schema schema, Survivors survivors, Client client) {
     var transaction = new Transaction(client);
-    boolean nests = false;
     List<Exchange> records = client.pending;
     Exchange last = records.getLast();
     transaction.committed = last.is(Exchange.Flag.COMMITS);
@@ -53,9 +52,10 @@ final class Assembler {
     for (Exchange record : records) {
       transaction.xid = Math.max(transaction.xid, record.xid);
       transaction.oneSnapshot |= record.is(Exchange.Flag.ONE_SNAPSHOT);
-      nests |= schema.effects(record.statement.text()).maySubcommit();
+      transaction.nests |= schema.effects(record.statement.text()).maySubcommit();
     }
-    var writer = new Values.Writer(survivors, transaction.xid, transaction.committed, nests);
+    var writer =
+        new Values.Writer(survivors, transaction.xid, transaction.committed, transaction.nests);
     var assembler = new Assembler(schema, transaction, writer);
     for (int i = 0; i < records.size(); i++) {
       if (records.get(i).type == Exchange.Type.STATEMENT) {
@@ -127,7 +127,6 @@ final class Assembler {
       transaction.lastRequest = action;
     }
     client.advisoryLocks |= effects.takesAdvisoryLocks();
-    client.temporaryTables |= effects.makesTemporary() || effects.isUnreadable();
     aborted = failed;
   }
 

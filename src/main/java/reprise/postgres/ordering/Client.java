@@ -23,7 +23,6 @@ final class Client {
   final List<Exchange> pending = new ArrayList<>();
 
   boolean advisoryLocks;
-  boolean temporaryTables;
 
   /** Which of the replay's connections it has, once it has connected. */
   int connection;

@@ -1,83 +1,123 @@
 package reprise.postgres.ordering;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import reprise.postgres.raw.Snapshot;
 
-/** Accounts for the window's transaction IDs, so that a write past the gateways stands out. */
+/** Which of the window's transaction IDs are those of recorded transactions, or may be. */
 public final class Ledger {
   /** Covers the time from a statement's last reply to the end of its commit. */
-  static final long SLACK_MICROS = 100_000;
+  private static final long SLACK_MICROS = 100_000;
 
-  /**
-   * A stretch in which a recorded transaction may have used IDs that no probe showed.
-   *
-   * @param until the server's clock when it had ended
-   * @param nested true if those can only be subtransactions, which no snapshot lists as running
-   */
-  private record Claim(long lowest, long until, boolean nested) {}
+  /** What a recorded transaction may have done under IDs that no probe showed. */
+  public enum Unseen {
+    SUBTRANSACTIONS,
+    /** As VACUUM FULL and CREATE INDEX CONCURRENTLY do. */
+    CHANGES_CATALOG,
+    /** As COPY from a file does. */
+    WRITES_ROWS
+  }
+
+  /** {@code until} is the server's clock when the transaction had ended. */
+  private record Claim(Unseen work, long lowest, long until) {}
 
   private final Snapshot first;
   private final long base;
-  private final BitSet explained = new BitSet();
-  private final BitSet maybeNested = new BitSet();
-  private final BitSet seenRunning = new BitSet();
+  private final BitSet recorded = new BitSet();
+  private final Map<Unseen, BitSet> claimed = new EnumMap<>(Unseen.class);
   private final List<Claim> claims = new ArrayList<>();
+
+  /** By time, an ID below which no later transaction gets one. */
+  private final TreeMap<Long, Long> lowestNext = new TreeMap<>();
+
+  private long notedAt;
   private Snapshot latest;
-  private long allowance;
+  private boolean drops;
 
   Ledger(Snapshot first) {
     this.first = first;
     latest = first;
     base = first.running().length == 0 ? first.xmax() : first.running()[0];
-  }
-
-  /** The IDs that ended in the window and that no recorded transaction explains. */
-  public LongStream unexplained() {
-    return LongStream.range(base, latest.xmax())
-        .filter(xid -> latest.sees(xid) && !first.sees(xid) && !explained.get(bit(xid)))
-        .filter(xid -> !maybeNested.get(bit(xid)) || seenRunning.get(bit(xid)));
-  }
-
-  /** How many of the unexplained IDs may be of recorded transactions that wrote no row. */
-  public long allowance() {
-    return allowance;
-  }
-
-  void allowOne() {
-    allowance++;
-  }
-
-  /** No transaction that begins now gets a lower ID. */
-  long lowestNext() {
-    return latest.xmax();
-  }
-
-  void explain(long xid) {
-    if (xid >= base) {
-      explained.set(bit(xid));
+    lowestNext.put(Long.MIN_VALUE, first.xmax());
+    for (Unseen work : Unseen.values()) {
+      claimed.put(work, new BitSet());
     }
   }
 
-  void claim(long lowest, long until, boolean nested) {
-    claims.add(new Claim(Math.max(lowest, base), until, nested));
+  /** No ID of the window is lower. */
+  public long base() {
+    return base;
+  }
+
+  /** The whole ID that has these low 32 bits. */
+  public long widen(int xid) {
+    return base + (xid - (int) base);
+  }
+
+  /** Whether the ID ended in the window, and no probe showed it as a recorded commit's. */
+  public boolean isStray(long xid) {
+    return latest.sees(xid) && !first.sees(xid) && !recorded.get(bit(xid));
+  }
+
+  public LongStream strays() {
+    return LongStream.range(base, latest.xmax()).filter(this::isStray);
+  }
+
+  public boolean mayBe(Unseen work, long stray) {
+    return claimed(work).get(bit(stray));
+  }
+
+  /** Whether a recorded transaction may have dropped something from the schema. */
+  public boolean drops() {
+    return drops;
+  }
+
+  /** Takes a transaction as it ends. */
+  void account(Transaction transaction) {
+    if (transaction.committed && transaction.xid != 0) {
+      recorded.set(bit(transaction.xid));
+      for (Action action : transaction.actions) {
+        drops |= action.mayDrop();
+      }
+      if (transaction.nests) {
+        claims.add(new Claim(Unseen.SUBTRANSACTIONS, transaction.xid, 0));
+      }
+      return;
+    }
+    for (Action action : transaction.actions) {
+      Unseen work = action.unseenWork();
+      if (work != null) {
+        long until = Math.max(transaction.closing, transaction.actions.getLast().call.end);
+        until = Math.max(until, transaction.end == null ? 0 : transaction.end.end);
+        long lowest = Objects.requireNonNull(lowestNext.floorEntry(action.call.start)).getValue();
+        claims.add(new Claim(work, lowest, until + SLACK_MICROS));
+      }
+    }
   }
 
   /** Takes the snapshots in their order, up to the capture's last. */
   void observe(Snapshot snapshot) {
-    if (snapshot.finished() != latest.finished()) {
-      Arrays.stream(snapshot.running()).forEach(xid -> seenRunning.set(bit(xid)));
-    }
     latest = snapshot;
+    if (snapshot.clock() - notedAt > SLACK_MICROS) {
+      notedAt = snapshot.clock();
+      lowestNext.put(notedAt, snapshot.xmax());
+    }
     for (Claim claim : claims) {
       if (claim.lowest < snapshot.xmax()) {
-        (claim.nested ? maybeNested : explained).set(bit(claim.lowest), bit(snapshot.xmax()));
+        claimed(claim.work).set(bit(claim.lowest), bit(snapshot.xmax()));
       }
     }
     claims.removeIf(claim -> claim.until < snapshot.clock());
+  }
+
+  private BitSet claimed(Unseen work) {
+    return Objects.requireNonNull(claimed.get(work));
   }
 
   private int bit(long xid) {

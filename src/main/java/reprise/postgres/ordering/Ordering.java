@@ -110,7 +110,6 @@ public final class Ordering {
     SessionState state =
         SessionState.CODEC.decode(Objects.requireNonNull(record.arguments.getFirst()));
     var client = new Client(record.session, state);
-    client.temporaryTables = state.hidden();
     clients.put(client.id, client);
     if (!state.user().isEmpty()) {
       users.add(state.user());
@@ -205,9 +204,6 @@ public final class Ordering {
     stamper.freedAtExit(client, locks);
     connected.remove(client);
     freeConnections.addLast(client.connection);
-    if (client.temporaryTables) {
-      ledger.allowOne();
-    }
   }
 
   private static Step connectionStep(

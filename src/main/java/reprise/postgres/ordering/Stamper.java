@@ -96,7 +96,7 @@ final class Stamper {
       output.add(step);
     }
     release(transaction, held, transaction.committed ? transaction.changes : List.of());
-    account(transaction);
+    ledger.account(transaction);
   }
 
   /** Lets statements that are running know of locks freed by a session's end. */
@@ -127,9 +127,7 @@ final class Stamper {
   }
 
   private Transaction open(Transaction transaction) {
-    if (open.put(transaction.client, transaction) == null) {
-      transaction.lowestXid = ledger.lowestNext();
-    }
+    open.put(transaction.client, transaction);
     return transaction;
   }
 
@@ -325,22 +323,5 @@ final class Stamper {
       step.check = doubts.judge(EnumSet.of(Doubt.INHERITED), step.statement);
     }
     return step;
-  }
-
-  private void account(Transaction transaction) {
-    List<Action> actions = transaction.actions;
-    long until = actions.isEmpty() ? 0 : actions.getLast().call.end;
-    until = Math.max(until, transaction.end == null ? transaction.closing : transaction.end.end);
-    boolean unseen = actions.stream().anyMatch(action -> action.verb.commitsUnseen());
-    if (transaction.committed && transaction.xid != 0) {
-      ledger.explain(transaction.xid);
-      if (transaction.any(Effects::maySubcommit)) {
-        ledger.claim(transaction.xid, 0, true);
-      }
-    } else if (unseen || (transaction.hidesXid() && transaction.any(Effects::maySubcommit))) {
-      ledger.claim(transaction.lowestXid, until + Ledger.SLACK_MICROS, false);
-    } else if (transaction.hidesXid()) {
-      ledger.allowOne();
-    }
   }
 }

@@ -40,8 +40,8 @@ final class Transaction {
 
   final List<Footprint.Cells> changes = new ArrayList<>();
 
-  /** The lowest ID that it can have been given. */
-  long lowestXid;
+  /** Whether it may have written under the IDs of subtransactions. */
+  boolean nests;
 
   boolean begun;
   boolean opened;
@@ -54,14 +54,6 @@ final class Transaction {
   /** Whether its end is a request. Otherwise its last statement closes it. */
   boolean endCounts() {
     return end != null || (committed && actions.stream().anyMatch(Action::isCommittedWrite));
-  }
-
-  /** Whether it may have committed under an ID that it got after its last probe. */
-  boolean hidesXid() {
-    return committed
-        && (any(Effects::hidesXid)
-            || actions.stream().anyMatch(Action::failed)
-            || (client.temporaryTables && any(effects -> effects.command().is(0, "discard"))));
   }
 
   boolean any(Predicate<Effects> test) {

@@ -82,24 +82,25 @@ public final class Database implements AutoCloseable {
 
   /** Every row as text, with NULL as the empty string. */
   public List<List<String>> rows(String sql, Object... arguments) {
-    try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      for (int i = 0; i < arguments.length; i++) {
-        statement.setObject(i + 1, arguments[i]);
-      }
-      var rows = new ArrayList<List<String>>();
-      try (ResultSet result = statement.executeQuery()) {
-        while (result.next()) {
-          var row = new ArrayList<String>();
-          for (int i = 1; i <= result.getMetaData().getColumnCount(); i++) {
-            row.add(Objects.requireNonNullElse(result.getString(i), ""));
+    return query(
+        sql,
+        arguments,
+        result -> {
+          var rows = new ArrayList<List<String>>();
+          while (result.next()) {
+            var row = new ArrayList<String>();
+            for (int i = 1; i <= result.getMetaData().getColumnCount(); i++) {
+              row.add(Objects.requireNonNullElse(result.getString(i), ""));
+            }
+            rows.add(row);
           }
-          rows.add(row);
-        }
-      }
-      return rows;
-    } catch (SQLException error) {
-      throw failure(error);
-    }
+          return rows;
+        });
+  }
+
+  /** The one value of a query, which is a {@code bytea}. */
+  public byte[] bytes(String sql, Object... arguments) {
+    return query(sql, arguments, result -> result.next() ? result.getBytes(1) : new byte[0]);
   }
 
   public List<String> column(String sql, Object... arguments) {
@@ -131,6 +132,23 @@ public final class Database implements AutoCloseable {
   public void close() {
     try {
       connection.close();
+    } catch (SQLException error) {
+      throw failure(error);
+    }
+  }
+
+  private interface Reader<T> {
+    T read(ResultSet result) throws SQLException;
+  }
+
+  private <T> T query(String sql, Object[] arguments, Reader<T> reader) {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      for (int i = 0; i < arguments.length; i++) {
+        statement.setObject(i + 1, arguments[i]);
+      }
+      try (ResultSet result = statement.executeQuery()) {
+        return reader.read(result);
+      }
     } catch (SQLException error) {
       throw failure(error);
     }

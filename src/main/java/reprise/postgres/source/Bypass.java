@@ -1,56 +1,179 @@
 package reprise.postgres.source;
 
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import reprise.postgres.base.Digests;
+import reprise.postgres.objects.Catalog;
 import reprise.postgres.ordering.Ledger;
+import reprise.postgres.ordering.Ledger.Unseen;
 import reprise.postgres.server.Database;
+import reprise.postgres.wal.Trail;
+import reprise.postgres.wal.Writer;
+import reprise.postgres.wal.Writer.Mark;
 
-/** Finds writes that passed no gateway, from the transaction IDs that no gateway explains. */
+/**
+ * Looks for writes that passed no gateway. It finds one, or proves that there is none, or says why
+ * it can do neither. The server's log decides. Where that is silent, only rows can show a write.
+ */
 final class Bypass {
   private static final int BATCH = 50_000;
-
-  private Bypass() {}
+  private static final String PAST = " without passing a gateway";
 
   /**
-   * The cause of a gap, if there is one. The server's own chores account for some IDs, unless a row
-   * shows that one of those was a client's.
+   * @param gap set if there was such a write
+   * @param doubt set if there may have been one
    */
-  static Optional<String> find(Database database, Ledger ledger, long chores) {
-    long allowed = Math.max(chores, 0) + ledger.allowance();
-    List<String> committed =
-        ledger
-            .unexplained()
-            .mapToObj(Long::toString)
-            .gather(Gatherers.windowFixed(BATCH))
-            .flatMap(xids -> notAborted(database, xids).stream())
-            .limit(allowed + 1)
-            .toList();
-    if (committed.isEmpty()) {
-      return Optional.empty();
-    }
-    String wrote =
-        " WHERE xmin::text::bigint IN (SELECT xid % 4294967296 FROM unnest(string_to_array(?,"
-            + " ',')::bigint[]) AS xid) LIMIT 1";
-    for (List<String> table : Digests.tables(database)) {
-      if (!database
-          .rows("SELECT FROM " + table.get(1) + table.get(0) + wrote, String.join(",", committed))
-          .isEmpty()) {
-        return Optional.of("a transaction wrote to " + table.get(0) + " without passing a gateway");
-      }
-    }
-    return committed.size() <= allowed
-        ? Optional.empty()
-        : Optional.of(
-            "a transaction wrote to the server, in this or another database, without passing a"
-                + " gateway");
+  record Finding(@Nullable String gap, @Nullable String doubt) {}
+
+  private final Database database;
+  private final boolean frozen;
+  private final Ledger ledger;
+  private final BitSet early = new BitSet();
+  private final BitSet traceless = new BitSet();
+  private @Nullable String gap;
+  private @Nullable String doubt;
+
+  /** {@code frozen} is true if the connection sees the capture's last snapshot. */
+  Bypass(Database database, boolean frozen, Ledger ledger) {
+    this.database = database;
+    this.frozen = frozen;
+    this.ledger = ledger;
   }
 
-  private static List<String> notAborted(Database database, List<String> xids) {
-    return database.column(
-        "SELECT xid FROM unnest(string_to_array(?, ',')::xid8[]) AS xid"
-            + " WHERE pg_xact_status(xid) IS DISTINCT FROM 'aborted'",
-        String.join(",", xids));
+  /** {@code unread} says why the trail ends before the capture does, or is empty. */
+  Finding find(Trail trail, String unread, Catalog first, Catalog last) {
+    boolean dropped = !new HashSet<>(ids(last)).containsAll(ids(first));
+    trail.forEach(writer -> judge(writer, dropped));
+    if (!unread.isEmpty()) {
+      var strays = new BitSet();
+      ledger.strays().forEach(xid -> strays.set(bit(xid)));
+      search(strays, tables(), "the server's log could not be read (" + unread + ")");
+    }
+    search(early, tables(), "a transaction of another client was open at the start");
+    List<String> unlogged =
+        database.column(
+            "SELECT format('%I.%I', nspname, relname)"
+                + " FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace"
+                + " WHERE relkind = 'r' AND relpersistence = 'u'");
+    if (!unlogged.isEmpty()) {
+      search(traceless, unlogged, "writes to " + unlogged.getFirst() + " are not logged");
+    }
+    return new Finding(gap, gap == null ? doubt : null);
+  }
+
+  private void judge(Writer writer, boolean dropped) {
+    long xid = ledger.widen(writer.xid());
+    if (gap != null || !ledger.isStray(xid)) {
+      return;
+    }
+    boolean catalog = writer.has(Mark.CATALOG) && !writer.dropsNoData();
+    if (writer.has(Mark.EARLY)) {
+      early.set(bit(xid));
+    } else if (writer.marks() == 0) {
+      traceless.set(bit(xid));
+    } else if (catalog || writer.has(Mark.ROWS)) {
+      if (ledger.mayBe(Unseen.WRITES_ROWS, xid)
+          || (catalog && ledger.mayBe(Unseen.CHANGES_CATALOG, xid))) {
+        doubt(
+            "it would look like a client's VACUUM FULL, REINDEX or statement that is not replayed");
+      } else {
+        gap = "a transaction " + (catalog ? "changed the catalog" : wrote(writer.file())) + PAST;
+      }
+    } else if (writer.has(Mark.CATALOG) && dropped) {
+      if (ledger.drops()) {
+        doubt("dropping a view would look like the end of a session with temporary tables");
+      } else {
+        gap = "a transaction dropped a view or a type" + PAST;
+      }
+    } else if (writer.has(Mark.ACCESS)) {
+      doubt("roles' memberships or default settings changed on the server");
+    }
+  }
+
+  private String wrote(int file) {
+    return "wrote to "
+        + database.text(
+            """
+            SELECT coalesce(min(coalesce(owner.oid, c.oid)::regclass::text), 'a table')
+            FROM pg_class c LEFT JOIN pg_class owner ON owner.reltoastrelid = c.oid
+            WHERE c.relfilenode = ?::bigint::oid
+            """,
+            Integer.toUnsignedLong(file));
+  }
+
+  /** The log does not tell whether these transactions wrote to these tables. */
+  private void search(BitSet suspects, List<String> tables, String why) {
+    if (gap != null || !anyCommitted(suspects)) {
+      return;
+    }
+    doubt(why);
+    // Once IDs have wrapped around, an old row may show the same 32 bits as a new transaction.
+    if (!frozen || ledger.base() + suspects.length() > 1L << 32) {
+      return;
+    }
+    var foreign = new BitSet();
+    xids(suspects)
+        .filter(xid -> !ledger.mayBe(Unseen.SUBTRANSACTIONS, xid))
+        .filter(xid -> !ledger.mayBe(Unseen.WRITES_ROWS, xid))
+        .forEach(xid -> foreign.set(bit(xid)));
+    String query =
+        """
+        SELECT FROM %s r WHERE CASE WHEN r.xmin::text::bigint - %d BETWEEN 0 AND %d
+          THEN get_bit(?, r.xmin::text::bigint - %2$d) = 1 END LIMIT 1
+        """;
+    byte[] bits = foreign.toByteArray();
+    for (String table : foreign.isEmpty() ? List.<String>of() : tables) {
+      if (!database
+          .rows(query.formatted(table, ledger.base(), foreign.length() - 1), bits)
+          .isEmpty()) {
+        gap = "a transaction wrote to " + table.replaceFirst("^ONLY ", "") + PAST;
+        return;
+      }
+    }
+  }
+
+  private boolean anyCommitted(BitSet suspects) {
+    return xids(suspects)
+        .mapToObj(Long::toString)
+        .gather(Gatherers.windowFixed(BATCH))
+        .anyMatch(
+            xids ->
+                !database
+                    .rows(
+                        "SELECT FROM unnest(string_to_array(?, ',')::xid8[]) AS xid"
+                            + " WHERE pg_xact_status(xid) IS DISTINCT FROM 'aborted' LIMIT 1",
+                        String.join(",", xids))
+                    .isEmpty());
+  }
+
+  private void doubt(String why) {
+    doubt = doubt == null ? "a write past the gateways cannot be ruled out, as " + why : doubt;
+  }
+
+  private List<String> tables() {
+    return Digests.tables(database).stream().map(table -> table.get(1) + table.get(0)).toList();
+  }
+
+  /** Of the things that have no file. */
+  private static List<Long> ids(Catalog catalog) {
+    var ids = new ArrayList<Long>();
+    catalog.relations().stream()
+        .filter(relation -> !relation.kind().matches("[rm]"))
+        .forEach(relation -> ids.add(relation.oid()));
+    catalog.types().forEach(type -> ids.add(type.oid()));
+    return ids;
+  }
+
+  private LongStream xids(BitSet bits) {
+    return bits.stream().mapToLong(bit -> ledger.base() + bit);
+  }
+
+  private int bit(long xid) {
+    return (int) (xid - ledger.base());
   }
 }

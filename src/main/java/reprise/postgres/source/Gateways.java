@@ -12,6 +12,7 @@ import java.util.function.BiFunction;
 import reprise.model.Failure;
 import reprise.postgres.proxy.Control;
 import reprise.postgres.server.OffLoop;
+import reprise.postgres.wal.Watch;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
@@ -43,6 +44,14 @@ final class Gateways {
 
   void record(Control.Start start) {
     all(Control.RECORD, start);
+  }
+
+  /** Has those that can be reached follow the server's log. */
+  void watch(String folder) {
+    String leader = names().iterator().next();
+    each(
+        (name, client) ->
+            client.call(Watch.START, new Watch.Start(folder, name.equals(leader)), ANSWER));
   }
 
   /** Tells those that can be reached. A hold ends by itself. */

@@ -14,7 +14,6 @@ import reprise.postgres.base.Beginning;
 import reprise.postgres.base.Digests;
 import reprise.postgres.base.Moment;
 import reprise.postgres.base.Shell;
-import reprise.postgres.base.Upkeep;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.objects.Schema;
 import reprise.postgres.proxy.Control;
@@ -23,6 +22,7 @@ import reprise.postgres.raw.Snapshot;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.OffLoop;
 import reprise.postgres.server.ServerUrl;
+import reprise.postgres.wal.Trail;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
@@ -79,11 +79,11 @@ public final class Production implements CaptureSource {
 
   private Opening open(Database database, String folder) {
     requireFit(database);
-
+    followLog(database, folder);
     Hints hints = new Schema(Catalog.read(database)).hints();
     var roster = new ArrayList<String>();
     Snapshot snapshot = beginRecording(database, folder, hints, roster);
-    var moment = new Moment(snapshot, Catalog.read(database), Upkeep.at(url, snapshot.clock()));
+    var moment = new Moment(snapshot, Catalog.read(database));
     var beginning = new Beginning(Beginning.VERSION, moment, Shell.of(database), roster);
     loop.put(vault, folder, Captures.baseKey(0), Beginning.CODEC.encode(beginning));
     String exported = database.text("SELECT pg_export_snapshot()");
@@ -98,6 +98,17 @@ public final class Production implements CaptureSource {
         snapshot.clock(),
         parts + 1,
         Digests.ofBase(database));
+  }
+
+  private void followLog(Database database, String folder) {
+    try {
+      new Trail(loop, vault, Control.rawFolder(folder)).begin(database);
+      gateways.watch(folder);
+    } catch (Failure failure) {
+      LOG.warn(
+          "the server's log cannot be read, so mismatches may be inconclusive: {}",
+          failure.getMessage());
+    }
   }
 
   /** Production pauses here: from the hold until the gateways are told to record. */

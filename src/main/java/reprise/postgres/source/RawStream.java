@@ -34,14 +34,14 @@ final class RawStream {
     fetch();
   }
 
-  /** Always reads on from the stream that is furthest behind. */
-  static void merge(List<RawStream> streams, Ordering ordering) {
+  /** Always reads on from the stream that is furthest behind, until all are past the end. */
+  static void merge(List<RawStream> streams, Ordering ordering, long end) {
     var behind = new PriorityQueue<RawStream>(Comparator.comparingLong(stream -> stream.horizon));
     behind.addAll(streams);
     while (!behind.isEmpty()) {
       RawStream stream = behind.remove();
       CompletableFuture<List<Exchange>> block = stream.next;
-      if (block != null) {
+      if (block != null && stream.horizon <= end) {
         ordering.advance(stream.horizon);
         stream.fetch();
         for (Exchange record : OffLoop.await(block)) {

@@ -26,7 +26,6 @@ import reprise.postgres.base.Digests;
 import reprise.postgres.base.Moment;
 import reprise.postgres.base.Needs;
 import reprise.postgres.base.Sequences;
-import reprise.postgres.base.Upkeep;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.objects.Schema;
 import reprise.postgres.objects.Survivors;
@@ -36,6 +35,7 @@ import reprise.postgres.raw.Snapshot;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.OffLoop;
 import reprise.postgres.server.ServerUrl;
+import reprise.postgres.wal.Trail;
 import reprise.runtime.Env;
 import reprise.vault.Vault;
 
@@ -44,19 +44,27 @@ import reprise.vault.Vault;
  * in order as the capture's one stream. Each stage saves its result, so a stop may be repeated.
  */
 final class Stop {
-  private static final String ENDING = "postgres/ending";
+  private static final String ENDING = "postgres/end";
+  private static final String ANSWERS = "postgres/answers";
   private static final String CLOSING = "postgres/closing";
   private static final int BATCH = 4096;
 
   /**
-   * The database as the capture left it, and the incarnation that then answered for each gateway.
+   * The database as the capture left it.
+   *
+   * @param after the server's clock just after the last snapshot
+   * @param unread why the server's log could not be followed that far, or empty
    */
-  record Ending(Moment moment, String server, TableDigests digests, Map<String, String> gateways) {}
+  record Ending(Moment moment, long after, String server, TableDigests digests, String unread) {}
+
+  /** The incarnation that answered for each gateway when it was told to stop. */
+  record Answers(Map<String, String> gateways) {}
 
   private final OffLoop loop;
   private final ServerUrl url;
   private final Vault vault;
   private final Gateways gateways;
+  private final Trail trail;
   private final String folder;
   private final CaptureSource.Opening opening;
   private final List<Gap> gaps = new ArrayList<>();
@@ -77,6 +85,7 @@ final class Stop {
     this.gateways = gateways;
     this.folder = folder;
     this.opening = opening;
+    trail = new Trail(loop, vault, Control.rawFolder(folder));
   }
 
   CaptureSource.Closing run() {
@@ -95,14 +104,17 @@ final class Stop {
 
   private CaptureSource.Closing close(Database database) {
     Beginning beginning = Beginning.read(loop, vault, folder);
-    Ending ending = once(ENDING, Codec.json(Ending.class), () -> end(database, beginning.roster()));
+    Ending ending = once(ENDING, Codec.json(Ending.class), () -> end(database));
+    Answers answers =
+        once(ANSWERS, Codec.json(Answers.class), () -> stopGateways(beginning.roster()));
+    once(Sequences.KEY, Sequences.CODEC, () -> Sequences.of(database));
     long end = ending.moment.snapshot().clock();
     Consumer<String> gap =
         cause -> gaps.add(new Gap(instant(opening.wallMicros()), instant(end), cause));
     if (!ending.server.equals(opening.database())) {
       gap.accept("PostgreSQL was restarted or replaced, so some commits may not be recorded");
     }
-    List<RawStream> streams = sealedStreams(beginning.roster(), ending, gap);
+    List<RawStream> streams = sealedStreams(beginning.roster(), answers, gap);
     if (gaps.isEmpty()) {
       try {
         return order(database, beginning, ending, streams, gap);
@@ -116,23 +128,44 @@ final class Stop {
     return new CaptureSource.Closing(List.of(), end, ending.digests, gaps, List.of());
   }
 
-  /** The gateways stop right after the snapshot, so that the digests cost production no probes. */
-  private Ending end(Database database, List<String> roster) {
+  /**
+   * The gateways record on until this is saved. So a stop that is killed before then has ended
+   * nothing, and the next one takes a later snapshot.
+   */
+  private Ending end(Database database) {
+    Snapshot snapshot = Moment.freeze(database);
+    long after = Moment.clock(database);
+    frozen = database;
+    var moment = new Moment(snapshot, Catalog.read(database));
+    return new Ending(moment, after, database.serverIdentity(), Digests.of(database), catchUp());
+  }
+
+  private String catchUp() {
+    try (var database = new Database(url)) {
+      try {
+        trail.catchUp(database);
+        return "";
+      } catch (Failure failure) {
+        if (failure.kind == Failure.Kind.UNREACHABLE) {
+          throw failure;
+        }
+        return Failure.describe(failure);
+      }
+    }
+  }
+
+  private Answers stopGateways(List<String> roster) {
     var unsealed = new TreeSet<String>();
     for (String incarnation : roster) {
       if (!loop.call(() -> StreamWriter.isSealed(vault, Control.rawFolder(folder), incarnation))) {
         unsealed.add(Incarnation.gatewayOf(incarnation));
       }
     }
-    Snapshot snapshot = Moment.freeze(database);
-    frozen = database;
-    Map<String, String> answered = gateways.stop(folder, unsealed);
-    loop.put(vault, folder, Sequences.KEY, Sequences.CODEC.encode(Sequences.of(database)));
-    var moment = new Moment(snapshot, Catalog.read(database), Upkeep.at(url, snapshot.clock()));
-    return new Ending(moment, database.serverIdentity(), Digests.of(database), answered);
+    return new Answers(gateways.stop(folder, unsealed));
   }
 
-  private List<RawStream> sealedStreams(List<String> roster, Ending ending, Consumer<String> gap) {
+  private List<RawStream> sealedStreams(
+      List<String> roster, Answers answers, Consumer<String> gap) {
     var streams = new ArrayList<RawStream>();
     String raw = Control.rawFolder(folder);
     var joined = new TreeSet<>(gateways.names());
@@ -142,7 +175,7 @@ final class Stop {
       Optional<SealedStream> sealed = loop.call(() -> SealedStream.read(vault, raw, incarnation));
       if (sealed.isEmpty()) {
         gap.accept(name + " never sealed its stream: it was stopped, restarted or cut off");
-      } else if (!ending.gateways.getOrDefault(name, incarnation).equals(incarnation)) {
+      } else if (!answers.gateways.getOrDefault(name, incarnation).equals(incarnation)) {
         gap.accept(name + " was started again after it was drained, and did not record");
       } else {
         gaps.addAll(sealed.get().gaps());
@@ -184,19 +217,24 @@ final class Stop {
                 flush.run();
               }
             });
-    RawStream.merge(streams, ordering);
+    RawStream.merge(streams, ordering, ending.after);
     Ordering.Summary summary = ordering.finish();
     flush.run();
     loop.call(writer::seal);
-    Bypass.find(
-            database,
-            summary.ledger(),
-            ending.moment.upkeep().xidsSince(beginning.moment().upkeep()))
-        .ifPresent(gap);
+    Bypass.Finding bypass =
+        new Bypass(database, frozen != null, summary.ledger())
+            .find(trail, ending.unread, beginning.moment().catalog(), ending.moment.catalog());
+    Optional.ofNullable(bypass.gap()).ifPresent(gap);
     var needs = new Needs(summary.connections(), List.copyOf(summary.users()));
     loop.put(vault, folder, Needs.KEY, Needs.CODEC.encode(needs));
     return new CaptureSource.Closing(
-        List.of(name), ending.moment.snapshot().clock(), ending.digests, gaps, summary.caveats());
+        List.of(name),
+        ending.moment.snapshot().clock(),
+        ending.digests,
+        gaps,
+        summary.caveats(),
+        null,
+        bypass.doubt());
   }
 
   /** A repeated stop has lost the last snapshot, and makes do with the rows that are unchanged. */

@@ -39,6 +39,10 @@ final class Verdicts {
     if (!spoiled.isEmpty()) {
       return result(Verdict.INCONCLUSIVE, spoiled, capture, standing, finalState, differing);
     }
+    if (closing.doubt() != null && (counts.mismatches() > 0 || !differing.isEmpty())) {
+      return result(
+          Verdict.INCONCLUSIVE, closing.doubt(), capture, standing, finalState, differing);
+    }
     List<String> doubtful =
         closing.caveats().stream().flatMap(caveat -> caveat.tables().stream()).toList();
     if (counts.mismatches() > 0

@@ -126,7 +126,7 @@ public final class StoreSource implements CaptureSource {
             admin.digests(window.end()),
             (streams, tables) ->
                 new Closing(
-                    streams, closed, rowData(tables), List.of(), List.of(), window.commits()))
+                    streams, closed, rowData(tables), List.of(), List.of(), window.commits(), null))
         .thenCompose(
             closing -> Agreement.decide(env, vault, folder, CLOSING_KEY, CLOSING.encode(closing)))
         .thenApply(CLOSING::decode);

@@ -1,0 +1,187 @@
+package reprise.postgres.wal;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import reprise.postgres.server.Database;
+import reprise.postgres.wal.Writer.Mark;
+
+/**
+ * Sums up the log's records by transaction. It reads only which file a record changes, and never
+ * the rows. The constants are those of PostgreSQL's xlogrecord.h, heapam_xlog.h and xact.h.
+ */
+final class Decoder {
+  private static final int XID_AT = 4;
+  private static final int OPERATION = 0x70;
+
+  private static final int TRANSACTION_MANAGER = 1;
+  private static final int COMMIT = 0x00;
+  private static final int ABORT = 0x20;
+  private static final int COMMIT_PREPARED = 0x30;
+  private static final int ABORT_PREPARED = 0x40;
+  private static final int HAS_INFO = 0x80;
+  private static final int HAS_DATABASE = 1;
+  private static final int HAS_CHILDREN = 1 << 1;
+  private static final int HAS_FILES = 1 << 2;
+  private static final int HAS_INVALIDATIONS = 1 << 3;
+  private static final int HAS_PREPARED_XID = 1 << 4;
+  private static final int HAS_STATISTICS = 1 << 8;
+
+  private static final int HEAP2_MANAGER = 9;
+  private static final int MULTI_INSERT = 0x50;
+  private static final int HEAP_MANAGER = 10;
+  private static final int INSERT = 0x00;
+  private static final int DELETE = 0x10;
+  private static final int UPDATE = 0x20;
+  private static final int HOT_UPDATE = 0x40;
+
+  private static final int SHORT_DATA = 255;
+  private static final int ORIGIN = 253;
+  private static final int TOP_XID = 252;
+  private static final int HAS_IMAGE = 0x10;
+  private static final int IMAGE_HAS_HOLE = 1;
+
+  private static final Set<String> STATISTICS =
+      Set.of("pg_statistic", "pg_toast_2619", "pg_statistic_ext_data", "pg_toast_3429");
+  private static final Set<String> ACCESS = Set.of("pg_auth_members", "pg_db_role_setting");
+
+  private final Database database;
+  private final int ours;
+  private final int imageIsCompressed;
+  private final int statisticsBytes;
+  private final Consumer<Writer> commits;
+  private final Int2ObjectMap<Writer> open = new Int2ObjectOpenHashMap<>();
+
+  /** The catalog table in each file, or empty for a file of the user's. */
+  private final Int2ObjectMap<String> catalogs = new Int2ObjectOpenHashMap<>();
+
+  Decoder(Database database, List<Writer> open, Consumer<Writer> commits) {
+    this.database = database;
+    this.commits = commits;
+    open.forEach(writer -> this.open.put(writer.xid(), writer));
+    ours = (int) database.number("SELECT oid FROM pg_database WHERE datname = current_database()");
+    long version = database.number("SHOW server_version_num") / 10_000;
+    imageIsCompressed = version < 15 ? 0x02 : 0x1C;
+    statisticsBytes = version < 18 ? 12 : 16;
+    findCatalogs();
+  }
+
+  /** The transactions and subtransactions that have written and not ended. */
+  List<Writer> open() {
+    return new ArrayList<>(open.values());
+  }
+
+  void take(ByteBuffer record) {
+    int xid = record.getInt(XID_AT);
+    int info = record.get(LogFiles.INFO_AT);
+    int operation = info & OPERATION;
+    record.position(LogFiles.RECORD_HEADER);
+    switch (record.get(LogFiles.MANAGER_AT)) {
+      case TRANSACTION_MANAGER -> {
+        if (operation == COMMIT || operation == COMMIT_PREPARED) {
+          commits.accept(end(xid, info, record));
+        } else if (operation == ABORT || operation == ABORT_PREPARED) {
+          end(xid, info, record);
+        }
+      }
+      case HEAP_MANAGER -> {
+        switch (operation) {
+          case INSERT, DELETE, UPDATE, HOT_UPDATE -> write(xid, operation, record);
+          default -> {}
+        }
+      }
+      case HEAP2_MANAGER -> {
+        if (operation == MULTI_INSERT) {
+          write(xid, INSERT, record);
+        }
+      }
+      default -> {}
+    }
+  }
+
+  /** All blocks of such a record are in one file, which the first of them names. */
+  private void write(int xid, int operation, ByteBuffer record) {
+    int flags = skip(record, 1).get();
+    skip(record, 2);
+    if ((flags & HAS_IMAGE) != 0) {
+      int image = skip(record, 4).get();
+      skip(record, (image & IMAGE_HAS_HOLE) != 0 && (image & imageIsCompressed) != 0 ? 2 : 0);
+    }
+    int owner = skip(record, 4).getInt();
+    int file = record.getInt();
+    int marks = marks(owner, file, operation);
+    open.merge(xid, new Writer(xid, marks, marks == Mark.ROWS.bit() ? file : 0), Writer::and);
+  }
+
+  private int marks(int owner, int file, int operation) {
+    if (owner != ours) {
+      return (owner == 0 && ACCESS.contains(catalog(file)) ? Mark.ACCESS : Mark.HARMLESS).bit();
+    }
+    String catalog = catalog(file);
+    if (catalog.isEmpty()) {
+      return Mark.ROWS.bit();
+    }
+    if (STATISTICS.contains(catalog)) {
+      return Mark.HARMLESS.bit();
+    }
+    return Mark.CATALOG.bit()
+        | (operation == INSERT ? Mark.ADDS_TO_CATALOG.bit() : 0)
+        | (operation == DELETE && catalog.equals("pg_class") ? Mark.DROPS_RELATION.bit() : 0);
+  }
+
+  /** Joins a transaction with those of its subtransactions that were not rolled back. */
+  private Writer end(int xid, int info, ByteBuffer record) {
+    int header = Byte.toUnsignedInt(record.get());
+    while (header == ORIGIN || header == TOP_XID) {
+      header = Byte.toUnsignedInt(skip(record, header == ORIGIN ? 2 : 4).get());
+    }
+    skip(record, (header == SHORT_DATA ? 1 : 4) + Long.BYTES);
+    int parts = (info & HAS_INFO) == 0 ? 0 : record.getInt();
+    skip(record, (parts & HAS_DATABASE) == 0 ? 0 : 8);
+    var children = new Writer(0, 0, 0);
+    for (int i = count(record, parts & HAS_CHILDREN); i > 0; i--) {
+      children = children.and(close(record.getInt()));
+    }
+    int files = count(record, parts & HAS_FILES);
+    skip(record, files * 12);
+    skip(record, count(record, parts & HAS_STATISTICS) * statisticsBytes);
+    skip(record, count(record, parts & HAS_INVALIDATIONS) * 16);
+    return close((parts & HAS_PREPARED_XID) == 0 ? xid : record.getInt())
+        .and(children)
+        .and(new Writer(0, files > 0 ? Mark.DROPS_FILE.bit() : 0, 0));
+  }
+
+  private Writer close(int xid) {
+    Writer writer = open.remove(xid);
+    return writer == null ? new Writer(xid, 0, 0) : writer;
+  }
+
+  /** A VACUUM FULL moves a catalog table to a new file. */
+  private String catalog(int file) {
+    if (!catalogs.containsKey(file)) {
+      catalogs.put(file, "");
+      findCatalogs();
+    }
+    return catalogs.get(file);
+  }
+
+  private void findCatalogs() {
+    database
+        .rows(
+            "SELECT pg_relation_filenode(oid), relname FROM pg_class"
+                + " WHERE oid < 16384 AND relkind IN ('r', 't')")
+        .forEach(row -> catalogs.put(Integer.parseUnsignedInt(row.get(0)), row.get(1)));
+  }
+
+  private static int count(ByteBuffer record, int present) {
+    return present == 0 ? 0 : record.getInt();
+  }
+
+  private static ByteBuffer skip(ByteBuffer record, int bytes) {
+    return record.position(record.position() + bytes);
+  }
+}

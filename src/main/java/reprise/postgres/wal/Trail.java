@@ -1,0 +1,137 @@
+package reprise.postgres.wal;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
+import reprise.model.Codec;
+import reprise.model.Failure;
+import reprise.postgres.server.Database;
+import reprise.postgres.server.OffLoop;
+import reprise.runtime.Futures;
+import reprise.vault.Vault;
+
+/**
+ * The transactions that committed on production's server since a capture's start, in parts in the
+ * vault. Each part carries on from an earlier one, so anyone may add the next, and two who do so at
+ * once only repeat each other.
+ */
+public final class Trail {
+  /** How long one part is followed for. */
+  static final Duration ROUND = Duration.ofSeconds(5);
+
+  private static final String PARTS = "trail/";
+  private static final Duration POLL = Duration.ofMillis(100);
+  private static final int MAX_COMMITS = 500_000;
+  private static final String WRITING =
+      """
+      SELECT backend_xid FROM pg_stat_activity
+      WHERE datname = current_database() AND backend_xid IS NOT NULL
+        AND backend_type IS DISTINCT FROM 'autovacuum worker'
+      UNION ALL SELECT transaction FROM pg_prepared_xacts WHERE database = current_database()
+      """;
+
+  /** {@code open} holds the transactions that had written and not ended at {@code position}. */
+  private record Part(long position, List<Writer> open, List<Writer> commits) {
+    static final Codec<Part> CODEC =
+        new Codec<>(
+            (it, out) ->
+                out.varint(it.position).list(it.open, Writer.CODEC).list(it.commits, Writer.CODEC),
+            in -> new Part(in.varint(), in.list(Writer.CODEC), in.list(Writer.CODEC)));
+  }
+
+  private final OffLoop loop;
+  private final Vault vault;
+  private final String folder;
+
+  public Trail(OffLoop loop, Vault vault, String folder) {
+    this.loop = loop;
+    this.vault = vault;
+    this.folder = folder;
+  }
+
+  /** Comes before the capture's first snapshot. Fails unless this user may read the log. */
+  public void begin(Database database) {
+    LogFiles.requireAccess(database);
+    long position = LogFiles.end(database);
+    List<Writer> early =
+        database.column(WRITING).stream()
+            .map(xid -> new Writer(Integer.parseUnsignedInt(xid), Writer.Mark.EARLY.bit(), 0))
+            .toList();
+    save(new Part(position, List.of(), early));
+  }
+
+  /** Brings the trail up to the present, or fails with the reason why it cannot. */
+  public void catchUp(Database database) {
+    long goal = LogFiles.end(database);
+    LogFiles.requireAccess(database);
+    Part part = newest();
+    // The server writes out its log within a moment of any commit, and may otherwise wait.
+    database.text("SELECT pg_current_xact_id()");
+    while (part.position < goal) {
+      Part next = follow(database, part, goal);
+      if (next.position == part.position) {
+        throw Failure.failed("the server does not write out its log");
+      }
+      save(next);
+      part = next;
+    }
+  }
+
+  /** Some may come twice. */
+  public void forEach(Consumer<Writer> commit) {
+    keys().forEach(key -> read(key).commits.forEach(commit));
+  }
+
+  /** Follows the log for a round, and returns the key of the part that this adds. */
+  String extend(Database database) {
+    return save(follow(database, newest(), Long.MAX_VALUE));
+  }
+
+  /** In the order of their positions. */
+  List<String> keys() {
+    return loop.call(() -> vault.keys(folder, PARTS));
+  }
+
+  private Part follow(Database database, Part from, long goal) {
+    var commits = new ArrayList<Writer>();
+    var decoder = new Decoder(database, from.open, commits::add);
+    var log = new LogFiles(database, from.position);
+    long deadline = System.nanoTime() + ROUND.toNanos();
+    log.look();
+    while (log.position() < goal && commits.size() < MAX_COMMITS) {
+      ByteBuffer record = log.next();
+      if (record != null) {
+        decoder.take(record);
+      } else if (System.nanoTime() - deadline > 0) {
+        break;
+      } else {
+        loop.call(() -> Futures.sleep(loop.env(), POLL));
+        log.look();
+      }
+    }
+    return new Part(log.position(), decoder.open(), commits);
+  }
+
+  private Part newest() {
+    List<String> keys = keys();
+    if (keys.isEmpty()) {
+      throw Failure.failed("the capture's start did not note the log's position");
+    }
+    return read(keys.getLast());
+  }
+
+  private Part read(String key) {
+    return Part.CODEC.decode(loop.require(vault, folder, key));
+  }
+
+  private String save(Part part) {
+    String key =
+        PARTS
+            + "%016x.%016x.%s".formatted(part.position, loop.env().wallMicros(), UUID.randomUUID());
+    loop.put(vault, folder, key, Part.CODEC.encode(part));
+    return key;
+  }
+}

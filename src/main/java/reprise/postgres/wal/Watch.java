@@ -1,0 +1,83 @@
+package reprise.postgres.wal;
+
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reprise.capture.Captures;
+import reprise.model.Codec;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.postgres.proxy.Control;
+import reprise.postgres.server.Database;
+import reprise.postgres.server.OffLoop;
+import reprise.postgres.server.ServerUrl;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+import reprise.runtime.Method;
+import reprise.runtime.RpcServer;
+import reprise.vault.Vault;
+
+/**
+ * A gateway's share in keeping a capture's {@link Trail} up, since the server soon recycles its
+ * log. The gateway that added the newest part goes on, and the others step in once it falls silent.
+ */
+public final class Watch {
+  /** Watches until the capture has been stopped or deleted. */
+  public static final Method<Start, Done> START =
+      Method.of("postgres.watch", Codec.json(Start.class));
+
+  private static final Logger LOG = LoggerFactory.getLogger(Watch.class);
+
+  /** {@code leads} is true for the one gateway that begins. */
+  public record Start(String folder, boolean leads) {}
+
+  private final OffLoop loop;
+  private final ServerUrl url;
+  private final Captures captures;
+  private final String folder;
+  private final Trail trail;
+
+  /** The newest part, when this gateway last looked or added one. */
+  private String known = "";
+
+  private Watch(Env env, ServerUrl url, Vault vault, String folder) {
+    this.url = url;
+    this.folder = folder;
+    loop = new OffLoop(env);
+    captures = new Captures(env, vault);
+    trail = new Trail(loop, vault, Control.rawFolder(folder));
+  }
+
+  public static void answer(Env env, ServerUrl url, Vault vault, RpcServer control) {
+    control.answer(
+        START,
+        start -> {
+          var watch = new Watch(env, url, vault, start.folder);
+          Thread.ofPlatform().daemon().name("log-watch").start(() -> watch.run(start.leads));
+          return Done.DONE;
+        });
+  }
+
+  private void run(boolean leads) {
+    for (boolean first = leads; ; first = false) {
+      try {
+        if (!loop.call(() -> captures.isRecording(folder))) {
+          return;
+        }
+        String newest = trail.keys().stream().reduce("", (_, later) -> later);
+        if (first || newest.equals(known)) {
+          try (var database = new Database(url)) {
+            known = trail.extend(database);
+          }
+          continue;
+        }
+        known = newest;
+      } catch (Failure failure) {
+        if (failure.kind == Failure.Kind.REFUSED) {
+          return;
+        }
+        LOG.warn("could not follow the server's log: {}", failure.getMessage());
+      }
+      loop.call(() -> Futures.sleep(loop.env(), Trail.ROUND.multipliedBy(2)));
+    }
+  }
+}

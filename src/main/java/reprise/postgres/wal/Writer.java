@@ -1,0 +1,51 @@
+package reprise.postgres.wal;
+
+import reprise.model.Codec;
+
+/**
+ * A transaction, and what the log shows of its writes. Index entries, row locks, sequences and the
+ * work of a vacuum do not count, and unlogged and temporary tables do not show.
+ *
+ * @param xid the low 32 bits of its ID
+ * @param marks a bit for each {@link Mark}
+ * @param file the file number of a table whose rows it wrote, or 0
+ */
+public record Writer(int xid, int marks, int file) {
+  static final Codec<Writer> CODEC =
+      new Codec<>(
+          (it, out) -> out.int32(it.xid).int8(it.marks).signed(it.file),
+          in -> new Writer(in.int32(), in.int8(), (int) in.signed()));
+
+  /** A kind of write. */
+  public enum Mark {
+    /** To another database, or to the planner's statistics. */
+    HARMLESS,
+    ROWS,
+    /** To roles' memberships or to default settings, which all databases share. */
+    ACCESS,
+    CATALOG,
+    ADDS_TO_CATALOG,
+    DROPS_RELATION,
+    /** Those of temporary tables do not count. */
+    DROPS_FILE,
+    /** It was writing before the log was followed, and may not have committed. */
+    EARLY;
+
+    int bit() {
+      return 1 << ordinal();
+    }
+  }
+
+  public boolean has(Mark mark) {
+    return (marks & mark.bit()) != 0;
+  }
+
+  /** Whether all that it did to the catalog was to drop temporary tables, views or row types. */
+  public boolean dropsNoData() {
+    return has(Mark.DROPS_RELATION) && !has(Mark.ADDS_TO_CATALOG) && !has(Mark.DROPS_FILE);
+  }
+
+  Writer and(Writer other) {
+    return new Writer(xid, marks | other.marks, file == 0 ? other.file : file);
+  }
+}

@@ -1,0 +1,221 @@
+package reprise.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import reprise.harness.LocalCluster;
+import reprise.harness.Running;
+import reprise.host.PostgresServer;
+import tools.jackson.databind.JsonNode;
+
+/** A write past the gateways is a gap or a named doubt, and a server's ordinary work is neither. */
+class BypassIT {
+  private static final String SCHEMA =
+      """
+      CREATE TABLE t (id int PRIMARY KEY, v int);
+      INSERT INTO t SELECT i, 0 FROM generate_series(1, 20) i;
+      CREATE VIEW shown AS TABLE t;
+      CREATE TABLE filled (id int);
+      CREATE FUNCTION answer() RETURNS int LANGUAGE sql AS 'SELECT 1';
+      GRANT USAGE ON SCHEMA public TO PUBLIC;
+      GRANT SELECT ON ALL TABLES IN SCHEMA public TO PUBLIC;
+      """;
+  private static final String SAVEPOINTS =
+      "BEGIN; UPDATE t SET v = 5 WHERE id = 5; SAVEPOINT s; UPDATE t SET v = 6 WHERE id = 6";
+  private static final String READ_LOG =
+      "EXECUTE ON FUNCTION pg_read_binary_file(text, bigint, bigint)";
+
+  private static Rig rig;
+  private static Connection direct;
+  private static Connection client;
+
+  /** Reprise logs in as a user with no more rights than it needs. */
+  @BeforeAll
+  static void start() throws SQLException {
+    rig =
+        new Rig(
+            PostgresServer.installedBin(),
+            PostgresServer.installedBin(),
+            server -> {
+              try (Connection admin = server.connect()) {
+                Rig.execute(admin, "CREATE ROLE reader LOGIN PASSWORD '" + server.password() + "'");
+                Rig.execute(admin, "CREATE DATABASE neighbour");
+                Rig.execute(admin, "ALTER SYSTEM SET autovacuum_naptime = 1");
+                Rig.execute(admin, "SELECT pg_reload_conf()");
+              } catch (SQLException error) {
+                throw new AssertionError(error);
+              }
+              return server.url().replace("//postgres:", "//reader:");
+            });
+    direct = rig.production.connect();
+    client = rig.production.connect();
+  }
+
+  @AfterAll
+  static void stop() throws SQLException {
+    direct.close();
+    client.close();
+    rig.close();
+  }
+
+  @BeforeEach
+  void reset() throws SQLException {
+    client.close();
+    rig.reset(SCHEMA + "GRANT " + READ_LOG + " TO reader");
+    client =
+        DriverManager.getConnection(
+            "jdbc:postgresql://" + rig.cluster.node(Rig.GATEWAY).data() + "/postgres",
+            PostgresServer.USER,
+            rig.production.password());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "VACUUM t | INSERT INTO t VALUES (30, 0) | TABLE t | wrote to public.t",
+        "ANALYZE t | TRUNCATE t | TABLE t | changed the catalog",
+        "CHECKPOINT | DROP VIEW shown | TABLE t | dropped a view",
+        SAVEPOINTS + " | DELETE FROM t WHERE id = 1 | COMMIT | wrote to public.t",
+      })
+  void aWriteBesideUnseenTransactionsIsAGap(String before, String write, String after, String cause)
+      throws Exception {
+    String capture = rig.start();
+    Rig.execute(client, before);
+    Rig.execute(direct, write);
+    Rig.execute(client, "UPDATE t SET v = 7 WHERE id = 7");
+    Rig.execute(client, after);
+    expectGap(capture, cause);
+  }
+
+  @Test
+  void aWriteThatLeavesNoRowIsAGapThoughAutovacuumRan() throws Exception {
+    String capture = rig.start();
+    Rig.execute(direct, "UPDATE t SET v = 1 WHERE id = 1");
+    Rig.execute(client, "UPDATE t SET v = 2 WHERE id = 1");
+    fillUntilVacuumed();
+    expectGap(capture, "wrote to public.t");
+    rig.replay(capture).expect(3);
+  }
+
+  @Test
+  void ordinaryWorkAndAnotherDatabaseLeaveARegressionCertain() throws Exception {
+    String capture = rig.start();
+    try (Connection neighbour = rig.production.connect("neighbour")) {
+      Rig.execute(neighbour, "CREATE TABLE t AS SELECT 1 AS id");
+      Rig.execute(neighbour, "TRUNCATE t");
+    }
+    Rig.execute(direct, "SELECT * FROM t FOR SHARE");
+    Rig.execute(direct, "BEGIN; DELETE FROM t; ROLLBACK");
+    Rig.execute(direct, "VACUUM ANALYZE");
+    for (String statement :
+        new String[] {
+          SAVEPOINTS,
+          "COMMIT",
+          "VACUUM ANALYZE t",
+          "NOTIFY jobs",
+          "CREATE TEMP TABLE scratch (v int PRIMARY KEY DEFAULT 1 CHECK (v > 0))",
+          "DISCARD ALL",
+          "SELECT answer()"
+        }) {
+      Rig.execute(client, statement);
+    }
+    fillUntilVacuumed();
+    assertThat(rig.cluster.json("capture", "stop", capture).path("doubt").isString()).isFalse();
+    assertThat(replayChanged(capture).get("verdict").asString()).isEqualTo("regressions");
+  }
+
+  @Test
+  void withoutTheLogARowIsAGapAndAnyOtherStrayCommitIsADoubt() throws Exception {
+    Rig.execute(direct, "REVOKE " + READ_LOG + " FROM reader");
+    String capture = rig.start();
+    Rig.execute(client, "VACUUM t");
+    Rig.execute(direct, "UPDATE t SET v = 1 WHERE id = 1");
+    expectGap(capture, "wrote to public.t");
+
+    expectDoubt(
+        () -> {
+          Rig.execute(client, "ANALYZE t");
+          Rig.execute(direct, "DELETE FROM t WHERE id = 1");
+        },
+        "reader may not execute pg_read_binary_file");
+  }
+
+  @Test
+  void writesThatTheLogCannotTellApartAreDoubts() throws Exception {
+    Rig.execute(direct, "ALTER TABLE t SET UNLOGGED");
+    expectDoubt(
+        () -> {
+          Rig.execute(client, "ANALYZE t");
+          Rig.execute(direct, "DELETE FROM t WHERE id = 1");
+        },
+        "writes to public.t are not logged");
+  }
+
+  @Test
+  void aStopThatIsKilledBeforeItSavesItsSnapshotHasEndedNothing() throws Exception {
+    String capture = rig.start();
+    Rig.execute(direct, "BEGIN; LOCK filled");
+    try (Running stop = rig.cluster.start("capture", "stop", capture)) {
+      LocalCluster.awaitUntil("the digests wait", () -> has("pg_locks WHERE NOT granted"));
+      assertThat(stop.isAlive()).isTrue();
+    }
+    Rig.execute(direct, "ROLLBACK");
+    Rig.execute(client, "ANALYZE t");
+    Rig.execute(client, "DELETE FROM t WHERE id = 1");
+    rig.cluster.run("capture", "stop", capture).expect(0);
+    rig.expectConsistent(capture);
+  }
+
+  private static void expectDoubt(Rig.Work work, String cause) throws Exception {
+    String capture =
+        rig.capture(
+            () -> {
+              work.run();
+              Rig.execute(client, "TABLE t");
+            });
+    JsonNode result = rig.replay(capture).expect(4).json();
+    assertThat(result.get("mismatches").asLong()).isPositive();
+    assertThat(result.toString()).contains("cannot be ruled out", cause);
+  }
+
+  private static JsonNode replayChanged(String capture) {
+    rig.withOwnPrograms("restore", capture).expect(0);
+    String change = "CREATE OR REPLACE FUNCTION answer() RETURNS int LANGUAGE sql AS 'SELECT 2'";
+    rig.cluster.psql(Rig.TEST_GATEWAY, change).expect(0);
+    return rig.replay(capture, "--no-restore").json();
+  }
+
+  private static void fillUntilVacuumed() throws SQLException {
+    Rig.execute(client, "INSERT INTO filled SELECT generate_series(1, 5000)");
+    Rig.execute(client, "DELETE FROM filled WHERE id > 10");
+    client.close();
+    while (!has(
+        "pg_stat_user_tables WHERE relname = 'filled'"
+            + " AND least(autovacuum_count, autoanalyze_count) > 0")) {
+      Running.sleep(Duration.ofMillis(100));
+    }
+  }
+
+  private static boolean has(String rows) {
+    try {
+      return !Rig.run(direct, "SELECT 1 FROM " + rows).isEmpty();
+    } catch (SQLException error) {
+      throw new AssertionError(error);
+    }
+  }
+
+  private static void expectGap(String capture, String cause) {
+    JsonNode stopped = rig.cluster.run("capture", "stop", capture, "--json").expect(3).json();
+    assertThat(stopped.get("gaps").toString()).contains(cause, "without passing a gateway");
+  }
+}

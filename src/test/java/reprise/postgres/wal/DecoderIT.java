@@ -1,0 +1,100 @@
+package reprise.postgres.wal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import reprise.host.PostgresServer;
+import reprise.model.Failure;
+import reprise.postgres.server.Database;
+import reprise.postgres.server.ServerUrl;
+import reprise.postgres.wal.Writer.Mark;
+
+/** The log of each version at hand, with the settings that change its records. */
+class DecoderIT {
+  private Database database;
+  private long position;
+  private List<Writer> open = List.of();
+
+  static Stream<Path> versions() {
+    return Stream.concat(
+        Stream.of(PostgresServer.installedBin()),
+        Stream.ofNullable(System.getenv("REPRISE_NEWER_POSTGRES")).map(Path::of));
+  }
+
+  @ParameterizedTest
+  @MethodSource("versions")
+  void tellsWhatEachTransactionWrote(Path bin) {
+    try (var server =
+            PostgresServer.start(
+                bin,
+                "fsync = off",
+                "autovacuum = off",
+                "wal_level = logical",
+                "wal_compression = on",
+                "max_prepared_transactions = 1",
+                "min_wal_size = 32MB");
+        var connected = new Database(ServerUrl.parse(server.url()))) {
+      database = connected;
+      database.execute(
+          "SET search_path = public; CREATE TABLE t AS SELECT generate_series(1, 99) AS v");
+      long beginning = LogFiles.end(database);
+      position = beginning;
+
+      assertThat(marks("CHECKPOINT", "DELETE FROM t WHERE v = 1")).containsExactly(Mark.ROWS);
+      assertThat(marks("ANALYZE t")).containsExactly(Mark.HARMLESS);
+      assertThat(marks("SELECT pg_switch_wal()", "SELECT FROM t FOR UPDATE")).isEmpty();
+      assertThat(marks("BEGIN; SAVEPOINT s; DELETE FROM t; ROLLBACK TO s; COMMIT")).isEmpty();
+      assertThat(
+              marks(
+                  "DO 'BEGIN FOR i IN 1..20000 LOOP BEGIN INSERT INTO t SELECT generate_series(1,"
+                      + " 20); EXCEPTION WHEN others THEN END; END LOOP; END'"))
+          .containsExactly(Mark.ROWS);
+      assertThat(marks("TRUNCATE t")).contains(Mark.CATALOG, Mark.DROPS_FILE);
+
+      database.execute("BEGIN; SAVEPOINT s; INSERT INTO t VALUES (1); DROP TABLE t");
+      int xid = (int) database.number("SELECT pg_current_xact_id()");
+      assertThat(commits("PREPARE TRANSACTION 'p'")).isEmpty();
+      assertThat(commits("COMMIT PREPARED 'p'"))
+          .singleElement()
+          .matches(writer -> writer.xid() == xid && writer.has(Mark.ROWS));
+      assertThat(open).isEmpty();
+
+      commits("VACUUM FULL pg_statistic");
+      assertThat(marks("ANALYZE pg_class")).containsExactly(Mark.HARMLESS);
+
+      database.execute("CHECKPOINT");
+      position = beginning;
+      assertThatThrownBy(this::commits).isInstanceOf(Failure.class);
+    }
+  }
+
+  private List<Mark> marks(String... statements) {
+    List<Writer> commits = commits(statements);
+    assertThat(commits).hasSize(1);
+    return Arrays.stream(Mark.values()).filter(commits.getFirst()::has).toList();
+  }
+
+  private List<Writer> commits(String... statements) {
+    Arrays.stream(statements).forEach(database::execute);
+    var commits = new ArrayList<Writer>();
+    var decoder = new Decoder(database, open, commits::add);
+    var log = new LogFiles(database, position);
+    for (long end = LogFiles.end(database); log.position() < end; ) {
+      log.look();
+      for (ByteBuffer record = log.next(); record != null; record = log.next()) {
+        decoder.take(record);
+      }
+    }
+    position = log.position();
+    open = decoder.open();
+    return commits;
+  }
+}
