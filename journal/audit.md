@@ -72,7 +72,8 @@ partitions through views, `MERGE`, cursors, `COMMIT AND CHAIN`, clients' own loc
 ## Left open
 
 - The order of a result is not checked on columns that it does not show.
-- A write past the gateways can hide beside a client's `VACUUM` or savepoints, or if it leaves no row and autovacuum ran.
+- Where the server's log cannot be read, a write past the gateways that leaves no row is a doubt and not a gap
+  ([postgres-bypass.md](postgres-bypass.md)).
 - Read in the code and not run: an `UPDATE` that breaks a unique key only in some orders; functions behind casts and
   aggregates; `pg_terminate_backend` is replayed; a gateway that is paused for a slow client drops what it had read ahead
   if the server then closes.

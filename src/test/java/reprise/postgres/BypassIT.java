@@ -197,7 +197,7 @@ class BypassIT {
 
   private static void fillUntilVacuumed() throws SQLException {
     Rig.execute(client, "INSERT INTO filled SELECT generate_series(1, 5000)");
-    Rig.execute(client, "DELETE FROM filled WHERE id > 10");
+    Rig.execute(client, "UPDATE filled SET id = id + 1");
     client.close();
     while (!has(
         "pg_stat_user_tables WHERE relname = 'filled'"
