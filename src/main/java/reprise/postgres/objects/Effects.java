@@ -115,6 +115,10 @@ public final class Effects {
     return exclusive;
   }
 
+  public boolean isUnreadable() {
+    return doubts.contains(Doubt.UNREADABLE);
+  }
+
   public boolean isOpaque() {
     return opaque;
   }

@@ -29,7 +29,8 @@ final class Action {
 
   private static final Set<String> KEEPS_CATALOG =
       Tokens.words("vacuum analyze analyse checkpoint");
-  private static final Set<String> KEEPS_ROWS = Tokens.words("create alter drop grant revoke reindex cluster");
+  private static final Set<String> KEEPS_ROWS =
+      Tokens.words("create alter drop grant revoke reindex cluster");
 
   final Transaction transaction;
   final Exchange call;

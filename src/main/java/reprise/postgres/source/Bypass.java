@@ -121,16 +121,14 @@ final class Bypass {
         .filter(xid -> !ledger.mayBe(Unseen.SUBTRANSACTIONS, xid))
         .filter(xid -> !ledger.mayBe(Unseen.WRITES_ROWS, xid))
         .forEach(xid -> foreign.set(bit(xid)));
-    String query =
-        """
-        SELECT FROM %s r WHERE CASE WHEN r.xmin::text::bigint - %d BETWEEN 0 AND %d
-          THEN get_bit(?, r.xmin::text::bigint - %2$d) = 1 END LIMIT 1
-        """;
-    byte[] bits = foreign.toByteArray();
     for (String table : foreign.isEmpty() ? List.<String>of() : tables) {
-      if (!database
-          .rows(query.formatted(table, ledger.base(), foreign.length() - 1), bits)
-          .isEmpty()) {
+      String query =
+          """
+          SELECT FROM %s r WHERE CASE WHEN r.xmin::text::bigint - %d BETWEEN 0 AND %d
+            THEN get_bit(?, r.xmin::text::bigint - %2$d) = 1 END LIMIT 1
+          """
+              .formatted(table, ledger.base(), foreign.length() - 1);
+      if (!database.rows(query, foreign.toByteArray()).isEmpty()) {
         gap = "a transaction wrote to " + table.replaceFirst("^ONLY ", "") + PAST;
         return;
       }
