@@ -74,8 +74,8 @@ final class LogFiles {
     }
     record.flip();
     var checksum = new CRC32C();
-    checksum.update(record.array(), RECORD_HEADER, record.limit() - RECORD_HEADER);
-    checksum.update(record.array(), 0, CHECKSUM_AT);
+    checksum.update(record.slice(RECORD_HEADER, record.limit() - RECORD_HEADER));
+    checksum.update(record.slice(0, CHECKSUM_AT));
     if ((int) checksum.getValue() != record.getInt(CHECKSUM_AT)) {
       throw unreadable(start);
     }
@@ -112,7 +112,7 @@ final class LogFiles {
       if (chunk.getLong((int) (page - chunkStart) + PAGE_ADDRESS_AT) != page) {
         throw unreadable(page);
       }
-      record.put(chunk.array(), (int) (position - chunkStart), count);
+      record.put(chunk.slice((int) (position - chunkStart), count));
       position += count;
       left -= count;
     }
