@@ -16,6 +16,7 @@ final class ChunkGraph {
   static final int OPENS = 1;
   static final int STAMPED = 2;
   static final int LAST_OF_SESSION = 4;
+  private static final int MARK_BITS = 3;
 
   /** A join node. Its predecessors are (session, position) pairs, as in {@link Step}. */
   record Join(long position, long chain, long[] predecessors) {
@@ -37,7 +38,7 @@ final class ChunkGraph {
   /** In {@link Join#ORDER}, which is also the order of their IDs. */
   final List<Join> joins = new ArrayList<>();
 
-  ChunkGraph(long first, int size) {
+  private ChunkGraph(long first, int size) {
     this.first = first;
     session = new long[size];
     marks = new byte[size];
@@ -53,34 +54,53 @@ final class ChunkGraph {
     return (marks[index] & mark) != 0;
   }
 
-  long edges() {
-    return (predecessors.length + joins.stream().mapToLong(j -> j.predecessors.length).sum()) / 2;
-  }
-
   /** The index in {@link #joins} of a join of this chunk. */
   int joinIndex(long position, long chain) {
     return Collections.binarySearch(joins, new Join(position, chain, predecessors), Join.ORDER);
   }
 
-  byte[] encode() {
-    var header = new ByteWriter().varint(first).varint(size()).varint(predecessors.length);
-    header.varint(statements.size());
-    statements.forEach(header::string);
-    header.varint(joins.size());
-    for (Join join : joins) {
-      header.varint(join.position - first).int64(join.chain).varint(join.predecessors.length);
-      Pairs.write(join.predecessors, 0, join.predecessors.length, 0, join.position, header);
+  /** Encodes a chunk's graph, a request at a time. */
+  static final class Writer {
+    private final long first;
+    private final int size;
+    private final ByteWriter requests;
+    private final ByteWriter edges;
+    private long lastSession;
+    private long edgesIntoRequests;
+
+    Writer(long first, int size, int expectedEdgeBytes) {
+      this.first = first;
+      this.size = size;
+      requests = new ByteWriter(5 * size);
+      edges = new ByteWriter(expectedEdgeBytes);
     }
-    var requests = new ByteWriter(5 * size());
-    var edges = new ByteWriter(3 * predecessors.length);
-    for (int i = 0; i < size(); i++) {
+
+    /** Returns where the request's {@link Pairs} must be written next. */
+    ByteWriter request(long session, int marks, int statement, int predecessors) {
       requests
-          .varint((long) (pairsAt[i + 1] - pairsAt[i]) << 2 | marks[i])
-          .signed(session[i] - (i == 0 ? 0 : session[i - 1]))
-          .varint(statement[i]);
-      Pairs.write(predecessors, pairsAt[i], pairsAt[i + 1], session[i], first + i, edges);
+          .varint((long) predecessors << MARK_BITS | marks)
+          .signed(session - lastSession)
+          .varint(statement);
+      lastSession = session;
+      edgesIntoRequests += predecessors;
+      return edges;
     }
-    return Packing.of(header, requests, edges);
+
+    long edges(List<Join> joins) {
+      return edgesIntoRequests + joins.stream().mapToLong(j -> j.predecessors.length / 2).sum();
+    }
+
+    byte[] finish(List<String> statements, List<Join> joins) {
+      var header = new ByteWriter().varint(first).varint(size).varint(2 * edgesIntoRequests);
+      header.varint(statements.size());
+      statements.forEach(header::string);
+      header.varint(joins.size());
+      for (Join join : joins) {
+        header.varint(join.position - first).int64(join.chain).varint(join.predecessors.length);
+        Pairs.write(join.predecessors, 0, join.position, header);
+      }
+      return Packing.of(header, requests, edges);
+    }
   }
 
   static ChunkGraph decode(byte[] blob) {
@@ -104,8 +124,8 @@ final class ChunkGraph {
     long current = 0;
     for (int i = 0; i < size(); i++) {
       long head = requests.varint();
-      marks[i] = (byte) (head & 7);
-      pairsAt[i + 1] = pairsAt[i] + 2 * (int) (head >> 3);
+      marks[i] = (byte) (head & ((1 << MARK_BITS) - 1));
+      pairsAt[i + 1] = pairsAt[i] + 2 * (int) (head >> MARK_BITS);
       current += requests.signed();
       session[i] = current;
       statement[i] = requests.smallVarint();

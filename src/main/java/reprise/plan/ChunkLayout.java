@@ -1,96 +1,66 @@
 package reprise.plan;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import reprise.capture.block.BlockReader;
 import reprise.capture.block.CallFormat;
 import reprise.capture.block.Flags;
 import reprise.capture.block.Packing;
 import reprise.capture.block.Touches;
 import reprise.model.ByteReader;
+import reprise.model.ByteWriter;
 
 /** The last stage: deals one chunk's requests, with their final edges, into the lanes' pages. */
 final class ChunkLayout {
   private final int chunk;
   private final Packing packing;
-  private final ChunkGraph graph;
+  private final ChunkGraph.Writer graph;
+  private final List<ChunkGraph.Join> joins = new ArrayList<>();
   private final StatementTable statements = new StatementTable();
+  private final SettledEdges[] edges = new SettledEdges[Step.LANES];
   private final PageBuilder[] lanes = new PageBuilder[Step.LANES];
   private final int[] pages = new int[Step.LANES];
   private final Map<String, byte[]> blobs = new LinkedHashMap<>();
   private final Touches touch = new Touches();
+  private final ByteWriter scratch = new ByteWriter();
   private int joinsDealt;
 
-  private ChunkLayout(Job job, int chunk, Packing packing) {
+  private ChunkLayout(Job job, int chunk, List<byte[]> ofSessions, Packing packing) {
     this.chunk = chunk;
     this.packing = packing;
-    graph = new ChunkGraph(job.chunks().first(chunk), job.chunks().size(chunk));
-    Arrays.setAll(lanes, _ -> new PageBuilder(statements));
+    long first = job.chunks().first(chunk);
+    int size = job.chunks().size(chunk);
+    graph = new ChunkGraph.Writer(first, size, ofSessions.stream().mapToInt(b -> b.length).sum());
+    int lane = 0;
+    for (byte[] part : ofSessions) {
+      for (var in = new ByteReader(part); in.hasMore(); lane++) {
+        readJoins(Runs.next(in), first);
+        edges[lane] = new SettledEdges(Runs.next(in), first);
+        lanes[lane] = new PageBuilder(statements, Math.min(Page.MAX_STEPS, size / Step.LANES));
+      }
+    }
+    joins.sort(ChunkGraph.Join.ORDER);
   }
 
   static Task.Output run(
       Job job, int chunk, Ranks.Slice slice, List<BlockReader> blocks, List<byte[]> ofSessions) {
     try (var packing = new Packing()) {
-      var layout = new ChunkLayout(job, chunk, packing);
-      layout.gatherEdges(ofSessions);
+      var layout = new ChunkLayout(job, chunk, ofSessions, packing);
       MergedBlocks.visit(slice, blocks, layout::open);
       return layout.finish();
     }
   }
 
-  /** A counting sort by target. Each target's edges are together in one part, and keep order. */
-  private void gatherEdges(List<byte[]> parts) {
-    int[] pairsAt = graph.pairsAt;
-    var joins = new TreeMap<ChunkGraph.Join, LongArrayList>(ChunkGraph.Join.ORDER);
-    for (byte[] part : parts) {
-      edgesOf(part)
-          .readAll(
-              (toSession, to, fromSession, from) -> {
-                if (toSession >= 0) {
-                  pairsAt[(int) (to - graph.first) + 1] += 2;
-                } else {
-                  var join = new ChunkGraph.Join(to, toSession, graph.predecessors);
-                  LongArrayList pairs = joins.computeIfAbsent(join, _ -> new LongArrayList());
-                  pairs.add(fromSession);
-                  pairs.add(from);
-                }
-              });
+  private void readJoins(ByteReader in, long first) {
+    while (in.hasMore()) {
+      var join = new ChunkGraph.Join(first + in.varint(), in.int64(), new long[2 * in.count()]);
+      long[] pairs = join.predecessors();
+      Pairs.read(pairs, 0, pairs.length, join.chain(), join.position(), in);
+      joins.add(join);
     }
-    joins.forEach(
-        (join, pairs) ->
-            graph.joins.add(
-                new ChunkGraph.Join(join.position(), join.chain(), pairs.toLongArray())));
-    for (int i = 1; i < pairsAt.length; i++) {
-      pairsAt[i] += pairsAt[i - 1];
-    }
-    long[] pairs = new long[pairsAt[graph.size()]];
-    int[] next = pairsAt.clone();
-    for (byte[] part : parts) {
-      edgesOf(part)
-          .readAll(
-              (toSession, to, fromSession, from) -> {
-                if (toSession >= 0) {
-                  int index = (int) (to - graph.first);
-                  pairs[next[index]++] = fromSession;
-                  pairs[next[index]++] = from;
-                }
-              });
-    }
-    graph.predecessors = pairs;
-  }
-
-  /** Marks the part's last requests of sessions, which come before its edges. */
-  private EdgeCursor edgesOf(byte[] part) {
-    var in = new ByteReader(part);
-    for (int left = in.count(); left > 0; left--) {
-      graph.marks[(int) (in.varint() - graph.first)] = ChunkGraph.LAST_OF_SESSION;
-    }
-    return new EdgeCursor(in);
   }
 
   private MergedBlocks.Visitor open(BlockReader block, BlockReader.Heads heads, int firstIndex) {
@@ -120,24 +90,24 @@ final class ChunkLayout {
 
   /** Adds a request's step, after the joins that hold it back, and returns its page. */
   private PageBuilder deal(long id, long session, int statement, int marks) {
-    while (joinsDealt < graph.joins.size() && graph.joins.get(joinsDealt).position() == id) {
-      ChunkGraph.Join join = graph.joins.get(joinsDealt++);
-      long[] pairs = join.predecessors();
-      pageOf(join.chain()).step(id, join.chain(), PageBuilder.JOIN, pairs, 0, pairs.length);
+    while (joinsDealt < joins.size() && joins.get(joinsDealt).position() == id) {
+      ChunkGraph.Join join = joins.get(joinsDealt++);
+      pageOf(Step.laneOf(join.chain()))
+          .step(id, join.chain(), PageBuilder.JOIN, join.predecessors());
     }
-    int index = (int) (id - graph.first);
-    graph.session[index] = session;
-    graph.statement[index] = statement;
-    graph.marks[index] |= (byte) marks;
-    int head = graph.has(index, ChunkGraph.LAST_OF_SESSION) ? PageBuilder.LAST_OF_SESSION : 0;
-    PageBuilder page = pageOf(session);
-    page.step(
-        id, session, head, graph.predecessors, graph.pairsAt[index], graph.pairsAt[index + 1]);
+    int lane = Step.laneOf(session);
+    SettledEdges into = edges[lane];
+    into.moveTo(id);
+    int last = (into.head & PageBuilder.LAST_OF_SESSION) != 0 ? ChunkGraph.LAST_OF_SESSION : 0;
+    graph
+        .request(session, marks | last, statement, into.head >> PageBuilder.HEAD_BITS)
+        .raw(into.bytes(), into.pairsAt, into.pairsLength);
+    PageBuilder page = pageOf(lane);
+    page.step(id, session, into.head).raw(into.bytes(), into.pairsAt, into.pairsLength);
     return page;
   }
 
-  private PageBuilder pageOf(long session) {
-    int lane = Step.laneOf(session);
+  private PageBuilder pageOf(int lane) {
     if (lanes[lane].isFull()) {
       turnPage(lane);
     }
@@ -145,7 +115,8 @@ final class ChunkLayout {
   }
 
   private void turnPage(int lane) {
-    blobs.put(PlanFolders.pageKey(chunk, lane, pages[lane]++), lanes[lane].finish(packing));
+    blobs.put(
+        PlanFolders.pageKey(chunk, lane, pages[lane]++), lanes[lane].finish(packing, scratch));
   }
 
   private Task.Output finish() {
@@ -154,13 +125,13 @@ final class ChunkLayout {
         turnPage(lane);
       }
     }
+    var texts = new ArrayList<String>();
     for (int number = 0; number < statements.size(); number++) {
-      graph.statements.add(CallFormat.readStatement(new ByteReader(statements.get(number))).text());
+      texts.add(CallFormat.readStatement(new ByteReader(statements.get(number))).text());
     }
-    blobs.put(PlanFolders.graphKey(chunk), graph.encode());
+    blobs.put(PlanFolders.graphKey(chunk), graph.finish(texts, joins));
     var laidOut =
-        new Task.LaidOut(
-            graph.edges(), graph.joins.size(), pages, PlanIndex.sha256(blobs.values()));
+        new Task.LaidOut(graph.edges(joins), joins.size(), pages, PlanIndex.sha256(blobs.values()));
     return new Task.Output(Map.of(), blobs, new Task.Result(List.of(), 0, Map.of(), laidOut));
   }
 }

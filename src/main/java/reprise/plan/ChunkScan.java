@@ -1,55 +1,56 @@
 package reprise.plan;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import reprise.capture.block.Touches;
-import reprise.model.ByteWriter;
 
 /**
  * The stateful single forward scan of one chunk. It makes every edge that earlier chunks cannot
- * change, and hands the rest of the work to the seams.
+ * change, and hands the rest of the work to the seams. Objects are independent, so it scans one
+ * group of them at a time.
  */
 final class ChunkScan {
-  /** The merge by session is exact, so here the pairs of up to 128 sessions are enough. */
-  private static final int CACHED_PAIRS = 1 << 14;
-
-  private final Job job;
-  private final EdgeWriter[] edges;
-  private final PairMemo pairs = new PairMemo(CACHED_PAIRS);
-  private final ObjectMemo memo;
-  private final SessionSpans spans;
-  private final SeamLog log;
+  private final long firstId;
   private final int firstSettledPhase;
+  private final Accesses[] groups = new Accesses[Accesses.GROUPS];
+  private final SessionSpans spans;
+
+  /** By the numbers that {@link #spans} gives. */
+  private final LongArrayList sessions = new LongArrayList();
+
+  private final LaneEdges edges;
+  private final ObjectMemo memo;
+  private final SeamLog log;
 
   private ChunkScan(Job job, int chunk) {
-    this.job = job;
     int size = job.chunks().size(chunk);
-    edges = EdgeWriter.several(job.parts());
-    memo = new ObjectMemo(size, this::offer);
-    spans = new SessionSpans(!job.imported());
+    firstId = job.chunks().first(chunk);
     firstSettledPhase = chunk == 0 ? 0 : ObjectMemo.FIRST_SETTLED_PHASE;
-    log = new SeamLog(job, chunk, firstSettledPhase);
+    Arrays.setAll(groups, _ -> new Accesses(2 * (size / Accesses.GROUPS)));
+    spans = new SessionSpans(!job.imported());
+    edges = new LaneEdges(size / 2 * EdgeWriter.USUAL_BYTES);
+    memo = new ObjectMemo(edges);
+    log = new SeamLog(firstId, sessions, firstSettledPhase, chunk == job.chunks().count() - 1);
   }
 
   static Task.Output run(Job job, int chunk, Map<String, Integer> survey, byte[] stamps) {
     var scan = new ChunkScan(job, chunk);
-    scan.scan(new Stamps(stamps), new ObjectMap(survey));
+    scan.group(new Stamps(stamps), new ObjectMap(survey));
+    scan.spans.write(scan.edges::lane);
     var blobs = new LinkedHashMap<String, byte[]>();
-    ByteWriter[] bySession = new ByteWriter[job.parts()];
-    Arrays.setAll(bySession, _ -> new ByteWriter());
-    scan.spans.write(bySession, job::partOfSession);
-    ByteWriter[] byObject = scan.log.export(scan.memo);
     for (int part = 0; part < job.parts(); part++) {
-      ByteWriter edges = scan.edges[part].out;
-      bySession[part].raw(edges.array(), 0, edges.size());
-      blobs.put(Stage.SCAN.key(chunk, Stage.SESSIONS, part), bySession[part].toArray());
-      blobs.put(Stage.SCAN.key(chunk, Stage.OBJECTS, part), byObject[part].toArray());
+      for (int group = job.firstOfPart(part); group < job.firstOfPart(part + 1); group++) {
+        scan.scan(scan.groups[group]);
+      }
+      blobs.put(Stage.SCAN.key(chunk, Stage.OBJECTS, part), scan.log.finishPart());
     }
+    scan.edges.addBlobs(job, Stage.SCAN, chunk, blobs);
     return Task.Output.of(blobs);
   }
 
-  private void scan(Stamps stamps, ObjectMap objects) {
+  private void group(Stamps stamps, ObjectMap objects) {
     ObjectMap.Table[] tables =
         stamps.tables.stream().map(objects::table).toArray(ObjectMap.Table[]::new);
     var touch = new Touches();
@@ -63,23 +64,30 @@ final class ChunkScan {
   }
 
   private void request(long id, long session, int flags, ObjectMap objects) {
-    log.request(session, spans.add(session, id, flags));
+    int number = spans.add(session, id, flags);
+    if (number == sessions.size()) {
+      sessions.add(session);
+    }
     int count = objects.finish();
     for (int i = 0; i < count; i++) {
       long access = objects.access(i);
-      int slot = memo.slot(access);
-      int phase = memo.phaseOf(slot, access);
-      log.access(access, slot, phase, phase != memo.phase(slot));
-      memo.add(slot, phase, access, session, id, phase >= firstSettledPhase);
+      groups[Accesses.groupOf(access)].add(access, (int) (id - firstId), number);
     }
-    pairs.settle(session, id, edges[job.partOfSession(session)]);
   }
 
-  private void offer(long toSession, long to, long fromSession, long from) {
-    if (toSession < 0) {
-      edges[job.partOfSession(toSession)].edge(toSession, to, fromSession, from);
-    } else {
-      pairs.offer(fromSession, from);
+  private void scan(Accesses group) {
+    if (group.size() == 0) {
+      return;
     }
+    for (int i = 0; i < group.size(); i++) {
+      long access = group.access(i);
+      int slot = memo.slot(access);
+      int phase = memo.phaseOf(slot, access);
+      log.access(slot, phase, phase != memo.phase(slot));
+      long session = sessions.getLong(group.sessionNumber(i));
+      memo.add(slot, phase, access, session, firstId + group.offset(i), phase >= firstSettledPhase);
+    }
+    log.export(group, memo);
+    memo.clear();
   }
 }

@@ -8,8 +8,8 @@ final class EdgeCursor {
   private long toSession;
   private long to;
 
-  /** The head of the next edge if it has been read already, or else negative. */
-  private long head = -1;
+  /** Whether {@link #to} and {@link #toSession} are those of an edge whose source is unread. */
+  private boolean pending;
 
   EdgeCursor(ByteReader in) {
     this.in = in;
@@ -17,23 +17,17 @@ final class EdgeCursor {
 
   /** Hands over the next edges, as far as their targets' positions are at most {@code last}. */
   void readThrough(long last, EdgeSink sink) {
-    while (head >= 0 || in.hasMore()) {
-      if (head < 0) {
-        head = in.varint();
+    while (pending || in.hasMore()) {
+      if (!pending) {
+        long head = in.signed();
+        to += head >> 1;
+        toSession += (head & 1) != 0 ? in.signed() : 0;
       }
-      if (to + (head >> 1) > last) {
+      pending = to > last;
+      if (pending) {
         return;
       }
-      to += head >> 1;
-      if ((head & 1) != 0) {
-        toSession += in.signed();
-      }
-      head = -1;
       sink.edge(toSession, to, toSession + in.signed(), to - in.varint());
     }
-  }
-
-  void readAll(EdgeSink sink) {
-    readThrough(Long.MAX_VALUE, sink);
   }
 }

@@ -20,11 +20,8 @@ record Job(
     return PlanFolders.workOf(folder);
   }
 
-  int partOfSession(long session) {
-    return Step.laneOf(session) * parts / Step.LANES;
-  }
-
-  int partOfObject(long access) {
-    return (int) (((access >>> 32) * parts) >>> 32);
+  /** The first lane of a part of the sessions, and the first group of a part of the objects. */
+  int firstOfPart(int part) {
+    return part * Step.LANES / parts;
   }
 }

@@ -41,6 +41,10 @@ final class ObjectMap {
                         && (entry.getValue() & Survey.COMMITTED) != 0);
   }
 
+  static long access(long object, int mode) {
+    return object << 2 | mode;
+  }
+
   static int mode(long access) {
     return (int) access & EXCLUSIVE;
   }
@@ -127,6 +131,6 @@ final class ObjectMap {
 
   private void add(Table table, int level, long cell, int mode) {
     accesses = LongArrays.grow(accesses, size + 1);
-    accesses[size++] = Hashes.of(table.hash + level, cell) << 2 | mode;
+    accesses[size++] = access(Hashes.of(table.hash + level, cell), mode);
   }
 }

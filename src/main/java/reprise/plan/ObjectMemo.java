@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.Arrays;
 
 /**
  * The memo table that never makes an object-transitive edge. An object's accesses fall into
@@ -42,18 +43,24 @@ final class ObjectMemo {
   private static final int FIRST_ROOM = 64;
 
   private final EdgeSink edges;
-  private final Long2IntOpenHashMap slots;
-  private int[] objects;
-  private long[] members;
+  private final Long2IntOpenHashMap slots = new Long2IntOpenHashMap();
+  private int[] objects = new int[FIELDS];
+  private long[] members = new long[MEMBER_FIELDS];
   private int objectsEnd = FIELDS;
   private int membersEnd = MEMBER_FIELDS;
   private int free = NONE;
 
-  ObjectMemo(int expectedObjects, EdgeSink edges) {
+  ObjectMemo(EdgeSink edges) {
     this.edges = edges;
-    slots = new Long2IntOpenHashMap(expectedObjects);
-    objects = new int[(expectedObjects + 1) * FIELDS];
-    members = new long[(expectedObjects + 1) * MEMBER_FIELDS];
+  }
+
+  /** Forgets every object, and keeps the memory. */
+  void clear() {
+    slots.clear();
+    Arrays.fill(objects, 0, objectsEnd, 0);
+    objectsEnd = FIELDS;
+    membersEnd = MEMBER_FIELDS;
+    free = NONE;
   }
 
   /** The object's place in this memo. */

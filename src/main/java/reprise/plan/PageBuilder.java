@@ -20,9 +20,11 @@ public final class PageBuilder {
   /** A page ends with the step that takes it past this size, before compression. */
   private static final int FULL_BYTES = 256 << 10;
 
+  private static final int USUAL_STEP_BYTES = 36;
+
   private final StatementTable statements;
-  private final ByteWriter steps = new ByteWriter();
-  private final IntArrayList statementNumbers = new IntArrayList();
+  private final ByteWriter steps;
+  private final IntArrayList statementNumbers;
   private int count;
 
   /** An upper bound: it counts a statement again each time that it is used. */
@@ -32,19 +34,24 @@ public final class PageBuilder {
   private long session;
   private long startMicros;
 
-  PageBuilder(StatementTable statements) {
+  PageBuilder(StatementTable statements, int expectedSteps) {
     this.statements = statements;
+    steps = new ByteWriter(USUAL_STEP_BYTES * expectedSteps);
+    statementNumbers = new IntArrayList(expectedSteps);
+  }
+
+  static int head(int predecessors, int bits) {
+    return predecessors << HEAD_BITS | bits;
   }
 
   /** The bytes of one page that holds all these steps. */
   public static byte[] encode(List<Step> steps) {
     var statements = new StatementTable();
-    var page = new PageBuilder(statements);
+    var page = new PageBuilder(statements, steps.size());
     for (Step step : steps) {
       Step.Work work = step.work();
-      long[] predecessors = step.predecessors();
-      int head = work == null ? JOIN : work.lastOfSession() ? LAST_OF_SESSION : 0;
-      page.step(step.position(), step.session(), head, predecessors, 0, predecessors.length);
+      int bits = work == null ? JOIN : work.lastOfSession() ? LAST_OF_SESSION : 0;
+      page.step(step.position(), step.session(), bits, step.predecessors());
       if (work != null) {
         long digest = work.expected().digest();
         byte[] statement = CallFormat.encode(work.call().statement());
@@ -58,20 +65,23 @@ public final class PageBuilder {
       }
     }
     try (var packing = new Packing()) {
-      return page.finish(packing);
+      return page.finish(packing, new ByteWriter());
     }
   }
 
-  /** Adds a step, with a range of (session, position) pairs. A request's work must follow. */
-  void step(long newPosition, long newSession, int headBits, long[] pairs, int from, int to) {
-    steps
-        .varint(((to - from) / 2L) << HEAD_BITS | headBits)
-        .signed(newPosition - position)
-        .signed(newSession - session);
+  /** Adds a step, with its (session, position) pairs. A request's work must follow. */
+  void step(long newPosition, long newSession, int headBits, long[] pairs) {
+    ByteWriter out = step(newPosition, newSession, head(pairs.length / 2, headBits));
+    Pairs.write(pairs, newSession, newPosition, out);
+  }
+
+  /** Begins a step, and returns where its {@link Pairs} must be written next. */
+  ByteWriter step(long newPosition, long newSession, int head) {
+    steps.varint(head).signed(newPosition - position).signed(newSession - session);
     position = newPosition;
     session = newSession;
-    Pairs.write(pairs, from, to, session, position, steps);
     count++;
+    return steps;
   }
 
   /** Returns where the request's body must be written next. */
@@ -91,9 +101,10 @@ public final class PageBuilder {
     return count >= Page.MAX_STEPS || statementBytes + steps.size() >= FULL_BYTES;
   }
 
-  /** Returns the page, and starts an empty one. */
-  byte[] finish(Packing packing) {
-    var out = new ByteWriter(steps.size() + 4096).int8(VERSION).varint(count);
+  /** Returns the page, and starts an empty one. {@code out} is scratch space. */
+  byte[] finish(Packing packing, ByteWriter out) {
+    out.truncate(0);
+    out.int8(VERSION).varint(count);
     packing.pack(statements.section(statementNumbers), out);
     packing.pack(steps, out);
     steps.truncate(0);

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import reprise.model.ByteWriter;
 
 /**
  * The memo table that drops inter-session-transitive edges: for each pair of sessions, the latest
@@ -15,16 +16,6 @@ final class PairMemo {
   private long[] positions = new long[16];
   private long[] sessions = new long[16];
   private int offered;
-  private final long capacity;
-  private long pairs;
-
-  /**
-   * With more than {@code capacity} pairs it forgets them all. That only keeps more edges, and
-   * keeps a first filter within the processor's cache.
-   */
-  PairMemo(long capacity) {
-    this.capacity = capacity;
-  }
 
   /** Offers a predecessor for the next target. */
   void offer(long session, long position) {
@@ -36,31 +27,26 @@ final class PairMemo {
     sessions[offered++] = session;
   }
 
-  /** Passes on the offers that say something new, the latest first. */
-  void settle(long session, long position, EdgeSink kept) {
-    if (offered == 0) {
-      return;
-    }
+  /** Writes the offers that say something new as {@link Pairs}, latest first, and counts them. */
+  int settle(long session, long position, ByteWriter out) {
     LongArrays.quickSort(positions, sessions, 0, offered);
     // A join's predecessors are all later than its chain's last join, so it needs no memory.
     Long2LongOpenHashMap latest =
         session < 0
             ? new Long2LongOpenHashMap(offered)
             : followed.computeIfAbsent(session, _ -> new Long2LongOpenHashMap(4));
+    int kept = 0;
     for (int i = offered - 1; i >= 0; i--) {
       long before = latest.put(sessions[i], positions[i]);
       if (before < positions[i]) {
-        pairs += before == 0 ? 1 : 0;
-        kept.edge(session, position, sessions[i], positions[i]);
+        Pairs.write(sessions[i], positions[i], session, position, out);
+        kept++;
       } else {
         latest.put(sessions[i], before);
       }
     }
     offered = 0;
-    if (pairs > capacity) {
-      followed.clear();
-      pairs = 0;
-    }
+    return kept;
   }
 
   /** Forgets a target session that has ended. */

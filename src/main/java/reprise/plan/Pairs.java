@@ -7,9 +7,13 @@ import reprise.model.ByteWriter;
 final class Pairs {
   private Pairs() {}
 
-  static void write(long[] pairs, int from, int to, long session, long position, ByteWriter out) {
-    for (int i = from; i < to; i += 2) {
-      out.signed(pairs[i] - session).varint(position - pairs[i + 1]);
+  static void write(long fromSession, long from, long session, long position, ByteWriter out) {
+    out.signed(fromSession - session).varint(position - from);
+  }
+
+  static void write(long[] pairs, long session, long position, ByteWriter out) {
+    for (int i = 0; i < pairs.length; i += 2) {
+      write(pairs[i], pairs[i + 1], session, position, out);
     }
   }
 

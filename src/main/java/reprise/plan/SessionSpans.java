@@ -3,7 +3,7 @@ package reprise.plan;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.LongToIntFunction;
+import java.util.function.IntFunction;
 import reprise.capture.block.Flags;
 import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
@@ -52,16 +52,17 @@ final class SessionSpans {
     }
   }
 
-  /** Writes each session's span to its part's writer, after a count. */
-  void write(ByteWriter[] parts, LongToIntFunction partOf) {
-    var counts = new int[parts.length];
-    spans.keySet().forEach((long session) -> counts[partOf.applyAsInt(session)]++);
-    for (int part = 0; part < parts.length; part++) {
-      parts[part].varint(counts[part]);
+  /** Writes each session's span to its lane's writer, after a count. */
+  void write(IntFunction<ByteWriter> lanes) {
+    var counts = new int[Step.LANES];
+    spans.keySet().forEach((long session) -> counts[Step.laneOf(session)]++);
+    for (int lane = 0; lane < Step.LANES; lane++) {
+      lanes.apply(lane).varint(counts[lane]);
     }
     spans.forEach(
         (session, span) ->
-            parts[partOf.applyAsInt(session)]
+            lanes
+                .apply(Step.laneOf(session))
                 .varint(session)
                 .varint(span.first)
                 .varint(span.last)

@@ -8,6 +8,9 @@ enum Stage {
   SESSIONS("merging seams by session"),
   LAYOUT("writing lanes");
 
+  /** Of the intermediates. It is in their keys, so a build never carries on from other ones. */
+  private static final int WORK_VERSION = 2;
+
   final String activity;
 
   Stage(String activity) {
@@ -20,6 +23,10 @@ enum Stage {
 
   /** The key of what this stage's task {@code from} leaves for a later stage's task {@code to}. */
   String key(int from, Stage reader, int to) {
-    return ordinal() + "." + from + "/" + reader.ordinal() + "." + to;
+    return resultKey(from) + "/" + reader.ordinal() + "." + to;
+  }
+
+  String resultKey(int task) {
+    return WORK_VERSION + "/" + ordinal() + "." + task;
   }
 }

@@ -153,6 +153,6 @@ final class TaskRun {
   }
 
   private String resultKey() {
-    return "result/" + task.id().stage().ordinal() + "." + index;
+    return task.id().stage().resultKey(index);
   }
 }

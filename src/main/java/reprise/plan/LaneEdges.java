@@ -1,0 +1,36 @@
+package reprise.plan;
+
+import java.util.Arrays;
+import java.util.Map;
+import reprise.model.ByteWriter;
+
+/** Files edges under their targets' lanes, for the merge by session. */
+final class LaneEdges implements EdgeSink {
+  private final EdgeWriter[] lanes = new EdgeWriter[Step.LANES];
+
+  LaneEdges(int expectedBytes) {
+    Arrays.setAll(lanes, _ -> new EdgeWriter(expectedBytes / Step.LANES));
+  }
+
+  @Override
+  public void edge(long toSession, long to, long fromSession, long from) {
+    lanes[Step.laneOf(toSession)].edge(toSession, to, fromSession, from);
+  }
+
+  /** For what comes before a lane's edges. */
+  ByteWriter lane(int lane) {
+    return lanes[lane].out;
+  }
+
+  /** Adds a blob for each part, with a {@link Runs run} for each of its lanes. */
+  void addBlobs(Job job, Stage stage, int task, Map<String, byte[]> blobs) {
+    var out = new ByteWriter();
+    for (int part = 0; part < job.parts(); part++) {
+      out.truncate(0);
+      for (int lane = job.firstOfPart(part); lane < job.firstOfPart(part + 1); lane++) {
+        Runs.write(lane(lane), out);
+      }
+      blobs.put(stage.key(task, Stage.SESSIONS, part), out.toArray());
+    }
+  }
+}
