@@ -9,6 +9,8 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.runtime.Env;
@@ -18,6 +20,8 @@ import reprise.vault.Vault;
 
 /** Takes one job through its stages, and publishes the plan. It holds nothing that must last. */
 final class Build {
+  private static final Logger LOG = LoggerFactory.getLogger(Build.class);
+
   private final Env env;
   private final Vault vault;
   private final Job job;
@@ -44,6 +48,7 @@ final class Build {
   private List<CompletableFuture<Task.Result>> start(Stage stage) {
     int count = stage.tasks(job);
     var done = new AtomicInteger();
+    LOG.debug("{}", stage.activity);
     progress.update(stage.activity, 0, count, "");
     return IntStream.range(0, count)
         .mapToObj(index -> tasks.run(new Task.Id(stage, index)))
@@ -52,6 +57,9 @@ final class Build {
                 task.thenApply(
                     result -> {
                       progress.update(stage.activity, done.incrementAndGet(), count, "");
+                      if (done.get() == count) {
+                        LOG.debug("done");
+                      }
                       return result;
                     }))
         .toList();
@@ -67,22 +75,27 @@ final class Build {
             chunk -> results.get(chunk).thenCompose(_ -> graph(chunk, 0)))
         .thenCompose(
             criticalPath -> {
+              LOG.debug("checking the plan");
               List<Task.LaidOut> chunks =
                   results.stream().map(r -> Objects.requireNonNull(r.join().laidOut())).toList();
               Plan plan = describe(chunks, criticalPath);
               byte[] index = PlanIndex.encode(chunks);
               return replaceLost(PlanIndex.decode(index), 0)
-                  .thenCompose(_ -> folders.publish(plan, index))
+                  .thenCompose(
+                      _ -> {
+                        LOG.debug("publishing the plan");
+                        return folders.publish(plan, index);
+                      })
                   .thenApply(_ -> plan);
             });
   }
 
-  private CompletableFuture<ChunkGraph> graph(int chunk, int losses) {
+  private CompletableFuture<GraphReader> graph(int chunk, int losses) {
     return TaskRun.tryGet(vault, job.folder(), PlanFolders.graphKey(chunk))
         .thenCompose(
             blob ->
                 blob.isPresent()
-                    ? env.offload(() -> ChunkGraph.decode(blob.get()))
+                    ? env.offload(() -> new GraphReader(blob.get()))
                     : tasks
                         .redo(new Task.Id(Stage.LAYOUT, chunk))
                         .thenCompose(

@@ -17,7 +17,7 @@ import reprise.model.ByteWriter;
 final class ChunkLayout {
   private final int chunk;
   private final Packing packing;
-  private final ChunkGraph.Writer graph;
+  private final GraphWriter graph;
   private final List<ChunkGraph.Join> joins = new ArrayList<>();
   private final StatementTable statements = new StatementTable();
   private final SettledEdges[] edges = new SettledEdges[Step.LANES];
@@ -33,7 +33,7 @@ final class ChunkLayout {
     this.packing = packing;
     long first = job.chunks().first(chunk);
     int size = job.chunks().size(chunk);
-    graph = new ChunkGraph.Writer(first, size, ofSessions.stream().mapToInt(b -> b.length).sum());
+    graph = new GraphWriter(first, size, ofSessions.stream().mapToInt(b -> b.length).sum());
     int lane = 0;
     for (byte[] part : ofSessions) {
       for (var in = new ByteReader(part); in.hasMore(); lane++) {

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import reprise.capture.block.Touches;
+import reprise.model.ByteWriter;
 
 /**
  * The stateful single forward scan of one chunk. It makes every edge that earlier chunks cannot
@@ -32,7 +33,7 @@ final class ChunkScan {
     spans = new SessionSpans(!job.imported());
     edges = new LaneEdges(size / 2 * EdgeWriter.USUAL_BYTES);
     memo = new ObjectMemo(edges);
-    log = new SeamLog(firstId, sessions, firstSettledPhase, chunk == job.chunks().count() - 1);
+    log = new SeamLog(sessions, firstSettledPhase, chunk == job.chunks().count() - 1);
   }
 
   static Task.Output run(Job job, int chunk, Map<String, Integer> survey, byte[] stamps) {
@@ -40,11 +41,13 @@ final class ChunkScan {
     scan.group(new Stamps(stamps), new ObjectMap(survey));
     scan.spans.write(scan.edges::lane);
     var blobs = new LinkedHashMap<String, byte[]>();
+    var exports = new ByteWriter();
     for (int part = 0; part < job.parts(); part++) {
+      exports.truncate(0);
       for (int group = job.firstOfPart(part); group < job.firstOfPart(part + 1); group++) {
-        scan.scan(scan.groups[group]);
+        scan.scan(scan.groups[group], exports);
       }
-      blobs.put(Stage.SCAN.key(chunk, Stage.OBJECTS, part), scan.log.finishPart());
+      blobs.put(Stage.SCAN.key(chunk, Stage.OBJECTS, part), exports.toArray());
     }
     scan.edges.addBlobs(job, Stage.SCAN, chunk, blobs);
     return Task.Output.of(blobs);
@@ -75,10 +78,7 @@ final class ChunkScan {
     }
   }
 
-  private void scan(Accesses group) {
-    if (group.size() == 0) {
-      return;
-    }
+  private void scan(Accesses group, ByteWriter exports) {
     for (int i = 0; i < group.size(); i++) {
       long access = group.access(i);
       int slot = memo.slot(access);
@@ -87,7 +87,7 @@ final class ChunkScan {
       long session = sessions.getLong(group.sessionNumber(i));
       memo.add(slot, phase, access, session, firstId + group.offset(i), phase >= firstSettledPhase);
     }
-    log.export(group, memo);
+    log.export(group, memo, exports);
     memo.clear();
   }
 }

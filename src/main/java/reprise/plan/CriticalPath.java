@@ -3,6 +3,7 @@ package reprise.plan;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import reprise.runtime.Env;
@@ -34,6 +35,7 @@ final class CriticalPath {
   /** The depth of each live session's latest request, and of each chain's latest join. */
   private final Long2LongOpenHashMap latest = new Long2LongOpenHashMap();
 
+  private long[] pairs = {};
   private long longest = REAL;
 
   private CriticalPath(long requests, int segmentBits, int keptSegments) {
@@ -41,11 +43,12 @@ final class CriticalPath {
     this.keptSegments = keptSegments;
     depths = new int[Math.toIntExact((requests >> segmentBits) + 1)][];
     deepestOfSegment = new long[depths.length];
+    latest.defaultReturnValue(REAL);
   }
 
   /** A segment has 2 to the power of {@code segmentBits} IDs. */
   static CompletableFuture<Long> length(
-      Env env, Chunks chunks, int segmentBits, IntFunction<CompletableFuture<ChunkGraph>> graphs) {
+      Env env, Chunks chunks, int segmentBits, IntFunction<CompletableFuture<GraphReader>> graphs) {
     return new CriticalPath(chunks.requests(), segmentBits, KEPT_SEGMENTS)
         .pass(env, chunks, graphs)
         .thenCompose(
@@ -58,48 +61,49 @@ final class CriticalPath {
   }
 
   private CompletableFuture<Long> pass(
-      Env env, Chunks chunks, IntFunction<CompletableFuture<ChunkGraph>> graphs) {
+      Env env, Chunks chunks, IntFunction<CompletableFuture<GraphReader>> graphs) {
     return Prefetch.offloaded(env, chunks.count(), CHUNKS_AHEAD, graphs, this::add)
         .thenApply(_ -> longest);
   }
 
-  private void add(ChunkGraph graph) {
+  private void add(GraphReader graph) {
     int joins = 0;
-    for (int i = 0; i < graph.size(); i++) {
-      long id = graph.first + i;
+    for (long id = graph.first; id < graph.first + graph.size; id++) {
       for (; joins < graph.joins.size() && graph.joins.get(joins).position() == id; joins++) {
-        long[] pairs = graph.joins.get(joins).predecessors();
-        latest.put(graph.joins.get(joins).chain(), deepest(REAL, pairs, 0, pairs.length));
+        long[] ofJoin = graph.joins.get(joins).predecessors();
+        latest.put(graph.joins.get(joins).chain(), deepest(REAL, ofJoin, ofJoin.length));
       }
-      long session = graph.session[i];
-      long own = latest.getOrDefault(session, REAL);
-      long depth =
-          ONE_REQUEST + deepest(own, graph.predecessors, graph.pairsAt[i], graph.pairsAt[i + 1]);
-      if (graph.has(i, ChunkGraph.LAST_OF_SESSION)) {
-        latest.remove(session);
-      } else {
-        latest.put(session, depth);
+      graph.next();
+      long own = latest.addTo(graph.session, ONE_REQUEST);
+      int values = 2 * graph.predecessors;
+      pairs = LongArrays.grow(pairs, values, 0);
+      Pairs.read(pairs, 0, values, graph.session, id, graph.edges);
+      long before = deepest(own, pairs, values);
+      if ((graph.marks & ChunkGraph.LAST_OF_SESSION) != 0) {
+        latest.remove(graph.session);
+      } else if (before > own) {
+        latest.put(graph.session, before + ONE_REQUEST);
       }
-      keep(id, depth);
+      keep(id, before + ONE_REQUEST);
     }
   }
 
   private void keep(long id, long depth) {
     int segment = (int) (id >> segmentBits);
-    if (depths[segment] == null) {
+    if (depths[segment] == null && segment < keptSegments) {
       depths[segment] = new int[1 << segmentBits];
-      if (segment >= keptSegments) {
-        depths[segment - keptSegments] = FORGOTTEN;
-      }
+    } else if (depths[segment] == null) {
+      depths[segment] = depths[segment - keptSegments];
+      depths[segment - keptSegments] = FORGOTTEN;
     }
     depths[segment][offset(id)] = (int) depth;
     deepestOfSegment[segment] = Math.max(deepestOfSegment[segment], depth);
     longest = Math.max(longest, depth);
   }
 
-  private long deepest(long least, long[] pairs, int from, int to) {
+  private long deepest(long least, long[] pairs, int values) {
     long deepest = least;
-    for (int i = from; i < to; i += 2) {
+    for (int i = 0; i < values; i += 2) {
       int segment = (int) (pairs[i + 1] >> segmentBits);
       if (pairs[i] < 0) {
         deepest = Math.max(deepest, latest.get(pairs[i]));

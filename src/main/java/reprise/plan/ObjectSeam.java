@@ -3,33 +3,47 @@ package reprise.plan;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import reprise.model.ByteReader;
 
 /**
  * Merges all seams for one part of the objects. It is the chunks' scan again, over only the heads
- * and tails that {@link SeamLog} exported, and makes the heads' edges.
+ * and tails that {@link SeamLog} exported, and makes the heads' edges. It too takes one group at a
+ * time.
  */
 final class ObjectSeam {
-  private final Job job;
-  private final LaneEdges edges = new LaneEdges(0);
-  private final ObjectMemo memo = new ObjectMemo(edges);
+  private final LaneEdges edges;
+  private final ObjectMemo memo;
 
-  /** The objects of the present export, and their slots in the memo. */
+  /** The objects of the present run, and their slots in the memo. */
   private final LongArrayList objects = new LongArrayList();
 
   private final IntArrayList slots = new IntArrayList();
 
-  ObjectSeam(Job job) {
-    this.job = job;
+  private ObjectSeam(int exportedBytes) {
+    edges = new LaneEdges(exportedBytes / 2);
+    memo = new ObjectMemo(edges);
   }
 
-  /** Takes the next chunk's export. */
-  void add(byte[] exported) {
-    var in = new ByteReader(exported);
-    long id = 0;
+  static Task.Output run(Job job, int part, List<byte[]> ofChunks) {
+    List<ByteReader> exports = ofChunks.stream().map(ByteReader::new).toList();
+    var seam = new ObjectSeam(exports.stream().mapToInt(ByteReader::remaining).sum());
+    for (int group = job.firstOfPart(part); group < job.firstOfPart(part + 1); group++) {
+      for (int chunk = 0; chunk < exports.size(); chunk++) {
+        seam.add(Runs.next(exports.get(chunk)), job.chunks().first(chunk));
+      }
+      seam.memo.clear();
+    }
+    var blobs = new LinkedHashMap<String, byte[]>();
+    seam.edges.addBlobs(job, Stage.OBJECTS, part, blobs);
+    return Task.Output.of(blobs);
+  }
+
+  private void add(ByteReader in, long firstId) {
+    long id = firstId;
     long session = 0;
     while (in.hasMore()) {
-      long head = in.signed();
+      long head = in.varint();
       id += head >> SeamLog.KIND_BITS;
       session += in.signed();
       long access;
@@ -41,7 +55,7 @@ final class ObjectSeam {
         slots.add(slot);
       } else {
         long again = in.varint();
-        int index = objects.size() - 1 - (int) ObjectMap.object(again);
+        int index = (int) ObjectMap.object(again);
         access = ObjectMap.access(objects.getLong(index), ObjectMap.mode(again));
         slot = slots.getInt(index);
       }
@@ -51,11 +65,5 @@ final class ObjectSeam {
     }
     objects.clear();
     slots.clear();
-  }
-
-  Task.Output finish(int part) {
-    var blobs = new LinkedHashMap<String, byte[]>();
-    edges.addBlobs(job, Stage.OBJECTS, part, blobs);
-    return Task.Output.of(blobs);
   }
 }

@@ -37,7 +37,7 @@ final class PlanBlobs {
   }
 
   CompletableFuture<ChunkGraph> graph(int chunk) {
-    return decoded(PlanFolders.graphKey(chunk), ChunkGraph::decode);
+    return decoded(PlanFolders.graphKey(chunk), ChunkGraph::new);
   }
 
   <T> CompletableFuture<T> decoded(String key, Function<byte[], T> decode) {

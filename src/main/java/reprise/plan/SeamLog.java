@@ -13,7 +13,7 @@ import reprise.model.ByteWriter;
  * that this follows, is the state that later chunks start from. All between is left out.
  *
  * <p>An exported access is the step in ID with its kind, and the step in session. Then comes the
- * access itself if its object is new, or else how many objects back that one came, and the mode.
+ * access itself if its object is new, or else that object's number and the mode.
  */
 final class SeamLog {
   /** Bits of an exported access. A tail's phases are marked, as they may not follow the head's. */
@@ -28,7 +28,6 @@ final class SeamLog {
 
   private static final byte LEFT_OUT = -1;
 
-  private final long firstId;
   private final LongArrayList sessions;
   private final int firstSettledPhase;
   private final boolean lastChunk;
@@ -39,15 +38,10 @@ final class SeamLog {
 
   private byte[] kinds = {};
 
-  /** By slot: first the object's count of exports, and then its number in the part, from 1. */
+  /** By slot: first the object's count of exports, and then its number in the run, from 1. */
   private int[] ofObject = {};
 
-  private int objects;
-  private long lastId;
-  private long lastSession;
-
-  SeamLog(long firstId, LongArrayList sessions, int firstSettledPhase, boolean lastChunk) {
-    this.firstId = firstId;
+  SeamLog(LongArrayList sessions, int firstSettledPhase, boolean lastChunk) {
     this.sessions = sessions;
     this.firstSettledPhase = firstSettledPhase;
     this.lastChunk = lastChunk;
@@ -58,45 +52,41 @@ final class SeamLog {
     places.add((long) slot << 32 | phase << 1 | (beginsPhase ? 1 : 0));
   }
 
-  /** Ends a group, which the memo has scanned. */
-  void export(Accesses group, ObjectMemo memo) {
+  /** Ends a group, which the memo has scanned, and adds its exports as a {@link Runs run}. */
+  void export(Accesses group, ObjectMemo memo, ByteWriter part) {
     kinds = ByteArrays.grow(kinds, group.size(), 0);
     ofObject = IntArrays.grow(ofObject, memo.slotLimit(), 0);
     choose(group, memo);
     Arrays.fill(ofObject, 0, memo.slotLimit(), 0);
-    for (int i = 0; i < group.size(); i++) {
-      if (kinds[i] != LEFT_OUT) {
-        write(group, i, (int) (places.getLong(i) >>> 32));
-      }
-    }
+    write(group);
     Arrays.fill(ofObject, 0, memo.slotLimit(), 0);
     places.clear();
+    Runs.write(out, part);
   }
 
-  /** The exports of the groups since the last call. */
-  byte[] finishPart() {
-    byte[] part = out.toArray();
+  private void write(Accesses group) {
     out.truncate(0);
-    objects = 0;
-    lastId = 0;
-    lastSession = 0;
-    return part;
-  }
-
-  private void write(Accesses group, int i, int slot) {
-    long id = firstId + group.offset(i);
-    long session = sessions.getLong(group.sessionNumber(i));
-    boolean isNew = ofObject[slot] == 0;
-    out.signed((id - lastId) << KIND_BITS | kinds[i] | (isNew ? NEW_OBJECT : 0))
-        .signed(session - lastSession);
-    if (isNew) {
-      ofObject[slot] = ++objects;
-      out.int64(group.access(i));
-    } else {
-      out.varint(ObjectMap.access(objects - ofObject[slot], ObjectMap.mode(group.access(i))));
+    int objects = 0;
+    int lastOffset = 0;
+    long lastSession = 0;
+    for (int i = 0; i < group.size(); i++) {
+      if (kinds[i] != LEFT_OUT) {
+        int slot = (int) (places.getLong(i) >>> 32);
+        long session = sessions.getLong(group.sessionNumber(i));
+        boolean isNew = ofObject[slot] == 0;
+        long step = (long) group.offset(i) - lastOffset;
+        out.varint(step << KIND_BITS | kinds[i] | (isNew ? NEW_OBJECT : 0))
+            .signed(session - lastSession);
+        if (isNew) {
+          ofObject[slot] = ++objects;
+          out.int64(group.access(i));
+        } else {
+          out.varint(ObjectMap.access(ofObject[slot] - 1, ObjectMap.mode(group.access(i))));
+        }
+        lastOffset = group.offset(i);
+        lastSession = session;
+      }
     }
-    lastId = id;
-    lastSession = session;
   }
 
   private void choose(Accesses group, ObjectMemo memo) {

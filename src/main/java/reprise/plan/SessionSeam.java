@@ -22,6 +22,9 @@ final class SessionSeam implements EdgeSink {
   private final Job job;
   private final PairMemo pairs = new PairMemo();
 
+  /** By chunk: the lane's edges that the merge by object made. */
+  private final EdgeWriter[] crossingInto;
+
   /** For each edge into the chunk: its target's offset in the chunk, then its index in `ends`. */
   private final LongArrayList order = new LongArrayList();
 
@@ -36,6 +39,8 @@ final class SessionSeam implements EdgeSink {
 
   private SessionSeam(Job job) {
     this.job = job;
+    crossingInto = new EdgeWriter[job.chunks().count()];
+    Arrays.setAll(crossingInto, _ -> new EdgeWriter(0));
   }
 
   /** Leaves for each chunk two {@link Runs} a lane: its joins, and its {@link SettledEdges}. */
@@ -47,7 +52,7 @@ final class SessionSeam implements EdgeSink {
     for (int lane = job.firstOfPart(part); lane < job.firstOfPart(part + 1); lane++) {
       seam.lane(
           local.stream().map(Runs::next).toList(),
-          crossing.stream().map(Runs::next).map(EdgeCursor::new).toArray(EdgeCursor[]::new),
+          crossing.stream().map(Runs::next).toList(),
           chunks);
     }
     var blobs = new LinkedHashMap<String, byte[]>();
@@ -65,22 +70,25 @@ final class SessionSeam implements EdgeSink {
     ends.add(from);
   }
 
-  private void lane(List<ByteReader> local, EdgeCursor[] crossing, List<ByteWriter> chunks) {
+  private void lane(List<ByteReader> local, List<ByteReader> crossing, List<ByteWriter> chunks) {
     var spans = new SessionSpans(!job.imported());
     local.forEach(spans::read);
     NavigableMap<Long, Long> endings = spans.endings();
+    crossing.forEach(run -> EdgeWriter.read(run, this::fileByChunk));
     for (int chunk = 0; chunk < local.size(); chunk++) {
       firstId = job.chunks().first(chunk);
       long lastId = job.chunks().last(chunk);
-      new EdgeCursor(local.get(chunk)).readThrough(lastId, this);
-      for (EdgeCursor cursor : crossing) {
-        cursor.readThrough(lastId, this);
-      }
+      EdgeWriter.read(local.get(chunk), this);
+      crossingInto[chunk].drain(this);
       endings.subMap(firstId, lastId + 1).forEach((id, session) -> edge(session, id, 0, ENDING));
       settleChunk();
       Runs.write(joins, chunks.get(chunk));
       Runs.write(requests, chunks.get(chunk));
     }
+  }
+
+  private void fileByChunk(long toSession, long to, long fromSession, long from) {
+    crossingInto[job.chunks().holding(to)].edge(toSession, to, fromSession, from);
   }
 
   private void settleChunk() {

@@ -82,16 +82,8 @@ final class TaskRun {
       case SCAN ->
           input(Stage.ORDER, index)
               .thenApply(stamps -> () -> ChunkScan.run(job, index, task.survey(), stamps));
-      case OBJECTS -> {
-        var seam = new ObjectSeam(job);
-        yield Prefetch.offloaded(
-                env,
-                job.chunks().count(),
-                READS_AHEAD,
-                chunk -> input(Stage.SCAN, chunk),
-                seam::add)
-            .thenApply(_ -> () -> seam.finish(index));
-      }
+      case OBJECTS ->
+          inputs(Stage.SCAN).thenApply(exports -> () -> ObjectSeam.run(job, index, exports));
       case SESSIONS ->
           inputs(Stage.SCAN)
               .thenCombine(

@@ -92,7 +92,7 @@ final class Tasks {
         switch (stage) {
           case ORDER -> 30 * requests + callBytes;
           case SCAN -> 60 * requests + 50 * loads(Stage.ORDER)[id.index()];
-          case OBJECTS -> 3 * share(Stage.SCAN);
+          case OBJECTS -> 2 * share(Stage.SCAN);
           case SESSIONS -> share(Stage.SCAN) + 5 * share(Stage.OBJECTS);
           case LAYOUT -> 60 * requests + 4 * callBytes + 4 * share(Stage.SESSIONS);
         };

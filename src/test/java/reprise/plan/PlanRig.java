@@ -129,7 +129,12 @@ final class PlanRig {
   /** As if the plan were so long that the depths of all but 128 requests were forgotten. */
   long criticalPathWithShortMemory(Plan plan) {
     var blobs = new PlanBlobs(env, vault, plan, null);
-    return sim.await(CriticalPath.length(env, blobs.chunks, 1, blobs::graph));
+    return sim.await(
+        CriticalPath.length(
+            env,
+            blobs.chunks,
+            1,
+            chunk -> blobs.decoded(PlanFolders.graphKey(chunk), GraphReader::new)));
   }
 
   /** Each lane's steps. */
