@@ -85,11 +85,11 @@ final class PlanBenchmark {
         .thenCompose(bytes -> env.offload(() -> Block.decode(bytes)));
   }
 
-  /** Grows a prefix of the capture while the baseline, which is quadratic, stays in its time. */
+  /** Grows a prefix of the capture until the baseline, which is nearly cubic, takes its limit. */
   private void againstBackwardScans(double limitSeconds) {
     var ranks = new Ranks(blocks);
     double seconds = 0;
-    for (int size = 20_000; size <= ranks.requests() && 2 * seconds < limitSeconds; ) {
+    for (int size = 20_000; size <= ranks.requests() && seconds < 0.9 * limitSeconds; ) {
       Ranks.Slice slice = ranks.slice(1, size);
       List<BlockReader> prefix =
           await(() -> MergedBlocks.fetch(captures, capture.folder(), slice, block -> block));
@@ -111,7 +111,7 @@ final class PlanBenchmark {
           "%,d requests on one core: backward scans %.1f s (%,d edges, reduced to %,d),"
               + " planner %.3f s (%,d edges): %.0f times faster%n",
           size, seconds, counts.generated(), counts.kept(), planning, edges, seconds / planning);
-      size = (int) (size * Math.sqrt(2));
+      size = (int) (size * Math.min(Math.sqrt(2), Math.cbrt(limitSeconds / seconds)));
     }
   }
 
