@@ -8,6 +8,7 @@ import reprise.run.RunResult.Verdict;
  *
  * @param version of this format
  * @param overallRatio that of the typical statement
+ * @param noiseRatio a smaller change than this could not be told from noise in any statement
  * @param inDoubt true if all of B is slower by over half of what is allowed for a busy machine
  * @param compared the statement shapes that ran often enough in both runs to be judged
  * @param slower ranked by total time, as is {@code faster}
@@ -17,6 +18,7 @@ public record Comparison(
     Side a,
     Side b,
     double overallRatio,
+    double noiseRatio,
     boolean inDoubt,
     int compared,
     List<Change> slower,
@@ -60,6 +62,9 @@ public record Comparison(
     return "The typical statement's latency changed by "
         + Words.change(overallRatio)
         + "."
+        + (compared == 0
+            ? ""
+            : " Noise hides a change of up to " + Words.change(noiseRatio) + " in one statement.")
         + (a.runs + b.runs > 2
             ? " Latencies are averaged over "
                 + Words.count(a.runs, "run", "runs")

@@ -55,6 +55,7 @@ record EndedRun(RunInfo info, RunResult result, Timings timings) {
         a.getFirst().side(a.size()),
         b.getFirst().side(b.size()),
         changes.overallRatio(),
+        changes.noiseRatio(),
         changes.overallRatio() > 1 + noisePercent / 200 && noisePercent > 0,
         changes.compared(),
         changes.slower(),

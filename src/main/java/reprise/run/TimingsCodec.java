@@ -28,27 +28,37 @@ public final class TimingsCodec {
                   .varint(second.p99Micros()),
           in -> new Timings.Second(in.varint(), in.varint(), in.varint(), in.varint()));
 
-  static final Codec<Timings> CODEC =
-      new Codec<>(
-          (timings, out) ->
-              out.list(timings.shapes(), SHAPE)
-                  .list(timings.timeline(), SECOND)
-                  .varint(timings.databaseMicros())
-                  .varint(timings.graphMicros())
-                  .varint(timings.replayerMicros())
-                  .value(timings.readyToSent(), HISTOGRAM)
-                  .value(timings.behindSchedule(), HISTOGRAM),
-          in ->
-              new Timings(
-                  in.list(SHAPE),
-                  in.list(SECOND),
-                  in.varint(),
-                  in.varint(),
-                  in.varint(),
-                  read(in),
-                  read(in)));
+  static final Codec<Timings> CODEC = new Codec<>(TimingsCodec::writeAll, TimingsCodec::readAll);
 
   private TimingsCodec() {}
+
+  private static void writeAll(Timings timings, ByteWriter out) {
+    out.list(timings.shapes(), SHAPE)
+        .list(timings.timeline(), SECOND)
+        .varint(timings.databaseMicros())
+        .varint(timings.graphMicros())
+        .varint(timings.replayerMicros())
+        .value(timings.readyToSent(), HISTOGRAM)
+        .value(timings.behindSchedule(), HISTOGRAM);
+    timings.shapes().forEach(shape -> shape.course().write(out));
+  }
+
+  /** Runs of release 0.1.0 end before the courses. */
+  private static Timings readAll(ByteReader in) {
+    var timings =
+        new Timings(
+            in.list(SHAPE),
+            in.list(SECOND),
+            in.varint(),
+            in.varint(),
+            in.varint(),
+            read(in),
+            read(in));
+    if (in.hasMore()) {
+      timings.shapes().forEach(shape -> shape.course().read(in));
+    }
+    return timings;
+  }
 
   private static void write(Histogram histogram, ByteWriter out) {
     ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());

@@ -7,8 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntToDoubleFunction;
-import org.HdrHistogram.Histogram;
 import org.junit.jupiter.api.Test;
+import reprise.run.Course;
 import reprise.run.Timings;
 
 class ChangesTest {
@@ -36,6 +36,29 @@ class ChangesTest {
       }
     }
     assertThat(found).isGreaterThanOrEqualTo(PAIRS * 9 / 10);
+  }
+
+  @Test
+  void aSmallChangeStandsOutInSteadyRunsAndNotInUnsteadyOnes() {
+    List<Timings.Shape> before = run(1, 3, _ -> 1);
+    Changes steady = between(before, run(1, 3, _ -> 1, _ -> 1.1));
+    assertThat(steady.slower()).hasSize(1);
+    Changes unsteady = between(before, run(1, 3, _ -> 1, stretch -> stretch % 2 == 0 ? 1.5 : 0.95));
+    assertThat(unsteady.slower()).isEmpty();
+    assertThat(unsteady.noiseRatio()).isGreaterThan(steady.noiseRatio());
+  }
+
+  @Test
+  void aLargeChangeThatSetsInLateIsNotTakenForWobble() {
+    List<Timings.Shape> late = run(2, 3, _ -> 1, stretch -> stretch < 6 ? 1 : 10);
+    assertThat(between(run(1, 3, _ -> 1), late).slower()).hasSize(1);
+  }
+
+  @Test
+  void oneSlowerStatementOfThreeDoesNotMakeTheOthersFaster() {
+    Changes changes = between(run(1, 3, _ -> 1), run(2, 3, shape -> shape == 1 ? 2 : 1));
+    assertThat(changes.slower()).hasSize(1);
+    assertThat(changes.faster()).isEmpty();
   }
 
   @Test
@@ -73,19 +96,28 @@ class ChangesTest {
     return Changes.between(List.of(a), List.of(b), 100, statement -> statement);
   }
 
-  /** The run drifts by up to 15%, each shape by about 1%, and some requests meet a long pause. */
   private static List<Timings.Shape> run(long seed, int shapes, IntToDoubleFunction slowdown) {
+    return run(seed, shapes, slowdown, _ -> 1);
+  }
+
+  /** The run drifts by up to 15%, each shape by about 1%, and some requests meet a long pause. */
+  private static List<Timings.Shape> run(
+      long seed, int shapes, IntToDoubleFunction slowdown, IntToDoubleFunction firstByStretch) {
     var random = new SplittableRandom(seed);
     double drift = random.nextDouble(0.85, 1.15);
     var run = new ArrayList<Timings.Shape>();
     for (int shape = 1; shape <= shapes; shape++) {
       double typical = 200 * drift * slowdown.applyAsDouble(shape) * random.nextGaussian(1, 0.01);
-      Histogram micros = Timings.histogram();
+      var timed = new Timings.Shape("s" + shape, Timings.histogram(), Timings.histogram());
       for (int i = 0; i < 20_000 / shape; i++) {
+        int stretch = i % Course.STRETCHES;
         double pause = random.nextInt(20) == 0 ? 10_000 * random.nextExponential() : 0;
-        micros.recordValue((long) (typical * Math.exp(random.nextGaussian(0, 0.5)) + pause));
+        double usual = typical * (shape == 1 ? firstByStretch.applyAsDouble(stretch) : 1);
+        long micros = (long) (usual * Math.exp(random.nextGaussian(0, 0.5)) + pause);
+        timed.replay().recordValue(micros);
+        timed.course().add(stretch, micros);
       }
-      run.add(new Timings.Shape("s" + shape, Timings.histogram(), micros));
+      run.add(timed);
     }
     return run;
   }

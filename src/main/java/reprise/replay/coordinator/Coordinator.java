@@ -39,7 +39,7 @@ final class Coordinator {
     this.job = job;
     env = job.env();
 
-    ledger = new Ledger(env, job.log(), from, timings);
+    ledger = new Ledger(env, job.log(), from, timings, job.capture().requests());
     pacer = new Pacer(env, job.info(), ledger::nextEpoch);
     watch = new Watch(job.info(), job.capture().requests(), ledger, pacer, job.progress());
   }

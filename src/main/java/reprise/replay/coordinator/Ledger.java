@@ -29,6 +29,7 @@ final class Ledger {
   private final Env env;
   private final RunLog log;
   private final List<Mark> marks;
+  private final long requests;
   private final long originNanos;
   private List<Finding> findings = new ArrayList<>();
   private long findingBytes;
@@ -43,8 +44,9 @@ final class Ledger {
   private Checkpoint saved;
   private CompletableFuture<Done> saving = Futures.done();
 
-  Ledger(Env env, RunLog log, Checkpoint from, Timings timings) {
+  Ledger(Env env, RunLog log, Checkpoint from, Timings timings, long requests) {
     this.env = env;
+    this.requests = requests;
     this.log = log;
     saved = from;
     marks = new ArrayList<>(from.marks());
@@ -85,7 +87,7 @@ final class Ledger {
     findings.addAll(news.findings());
     findingBytes +=
         news.findings().stream().mapToLong(finding -> finding.actual().sample().length + 32).sum();
-    tally.addLatencies(news.latencies());
+    tally.addLatencies(news.latencies(), (double) counts.requests() / (double) requests);
   }
 
   void countTakeover() {

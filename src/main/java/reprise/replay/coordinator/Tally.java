@@ -7,6 +7,7 @@ import org.HdrHistogram.Histogram;
 import reprise.model.ByteReader;
 import reprise.model.Hashes;
 import reprise.replay.protocol.GateTimes;
+import reprise.run.Course;
 import reprise.run.Timings;
 
 /** Adds up a run's timings. */
@@ -37,15 +38,18 @@ final class Tally {
     }
   }
 
-  /** Takes {@link Poll.LaneNews#latencies}. */
-  void addLatencies(byte[] latencies) {
+  /** Takes {@link Poll.LaneNews#latencies}, from when that share of the run was done. */
+  void addLatencies(byte[] latencies, double done) {
+    int stretch = Math.min((int) (done * Course.STRETCHES), Course.STRETCHES - 1);
     for (var in = new ByteReader(latencies); in.hasMore(); ) {
       Timings.Shape shape = shapes.get(in.int64());
       if (shape == null) {
         shape = shape(OTHER_SHAPES);
       }
       shape.production().recordValue(in.varint());
-      shape.replay().recordValue(in.varint());
+      long micros = in.varint();
+      shape.replay().recordValue(micros);
+      shape.course().add(stretch, micros);
     }
   }
 
