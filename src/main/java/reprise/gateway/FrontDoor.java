@@ -29,6 +29,7 @@ public final class FrontDoor {
   public static final int MAX_SESSIONS = 20_000;
 
   private static final Logger LOG = LoggerFactory.getLogger(FrontDoor.class);
+  private static final String TLS_PROTOCOL = "postgresql";
   private static final int OWN_FILES = 128;
   private static final Duration STARTUP_PATIENCE = Duration.ofSeconds(60);
 
@@ -37,7 +38,8 @@ public final class FrontDoor {
     /** Takes a client over: it must {@link Wire#handTo} its own handler before it returns. */
     void admit(Client client);
 
-    void cancel(Startup.Cancel request);
+    /** The client waits for this, so that its cancel cannot hit its next statement. */
+    CompletableFuture<Done> cancel(Startup.Cancel request);
 
     /** Called once, when a drain has ended the last session. Seals what is being recorded. */
     CompletableFuture<Done> retire();
@@ -148,22 +150,28 @@ public final class FrontDoor {
 
     private void received(Startup packet) {
       switch (packet) {
-        case Startup.Encrypt request -> encrypt(request);
+        case Startup.Encrypt _, Startup.DirectTls _ -> encrypt(packet);
         case Startup.Hello hello -> greet(hello);
         case Startup.Cancel request -> {
-          service.cancel(request);
-          wire.close();
+          wire.pause();
+          service.cancel(request).whenComplete((_, _) -> wire.close());
         }
       }
     }
 
-    private void encrypt(Startup.Encrypt request) {
+    private void encrypt(Startup request) {
       if (encrypted) {
         throw Failure.badInput("the connection is encrypted already");
       }
-      SSLEngine engine = request == Startup.Encrypt.TLS ? env.network().serverTls() : null;
-      wire.sendRaw((engine == null ? "N" : "S").getBytes(US_ASCII));
+      SSLEngine engine = request == Startup.Encrypt.GSS ? null : env.network().serverTls();
+      if (request instanceof Startup.Encrypt) {
+        wire.sendRaw((engine == null ? "N" : "S").getBytes(US_ASCII));
+      } else if (engine == null) {
+        throw Failure.badInput("this gateway has no certificate for TLS");
+      }
       if (engine != null) {
+        engine.setHandshakeApplicationProtocolSelector(
+            (_, offered) -> offered.contains(TLS_PROTOCOL) ? TLS_PROTOCOL : null);
         wire.startTls(engine);
         encrypted = true;
       }

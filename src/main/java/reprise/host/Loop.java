@@ -15,6 +15,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.random.RandomGenerator;
+import reprise.model.Done;
 import reprise.runtime.Disk;
 import reprise.runtime.Env;
 import reprise.runtime.Metrics;
@@ -118,6 +119,21 @@ final class Loop implements Env {
             post(() -> result.completeExceptionally(error));
           }
         });
+    return result;
+  }
+
+  CompletableFuture<Done> outcome(io.netty.util.concurrent.Future<?> attempt) {
+    var result = new CompletableFuture<Done>();
+    attempt.addListener(
+        _ ->
+            execute(
+                () -> {
+                  if (attempt.isSuccess()) {
+                    result.complete(Done.DONE);
+                  } else {
+                    result.completeExceptionally(attempt.cause());
+                  }
+                }));
     return result;
   }
 

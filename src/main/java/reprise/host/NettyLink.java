@@ -11,11 +11,13 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reprise.model.Done;
 import reprise.runtime.Link;
 
 /** A socket. What one turn of the loop sends on it goes out in one system call. */
@@ -100,9 +102,14 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
   }
 
   @Override
-  public void startTls(SSLEngine engine) {
+  public CompletableFuture<Done> startTls(SSLEngine engine, byte[] received) {
     flush();
-    channel.pipeline().addFirst(new SslHandler(engine));
+    var tls = new SslHandler(engine);
+    channel.pipeline().addFirst(tls);
+    if (received.length > 0) {
+      channel.pipeline().fireChannelRead(Unpooled.wrappedBuffer(received));
+    }
+    return loop.outcome(tls.handshakeFuture());
   }
 
   @Override

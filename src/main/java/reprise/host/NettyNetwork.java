@@ -7,7 +7,6 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
@@ -70,7 +69,7 @@ final class NettyNetwork implements Network {
             .option(ChannelOption.SO_REUSEADDR, true)
             .childHandler(initializer(channel -> accept(channel, address, trust, accepted)));
     return resolve(address)
-        .thenCompose(resolved -> outcome(bootstrap.bind(resolved)))
+        .thenCompose(resolved -> loop.outcome(bootstrap.bind(resolved)))
         .handle(
             (_, error) -> {
               if (error != null) {
@@ -118,7 +117,7 @@ final class NettyNetwork implements Network {
                       }
                     }));
     return resolve(address)
-        .thenCompose(resolved -> outcome(bootstrap.connect(resolved)))
+        .thenCompose(resolved -> loop.outcome(bootstrap.connect(resolved)))
         .thenCompose(_ -> authenticated)
         .handle(
             (link, error) -> {
@@ -168,21 +167,6 @@ final class NettyNetwork implements Network {
               }
               return resolved;
             });
-  }
-
-  private CompletableFuture<Done> outcome(ChannelFuture attempt) {
-    var result = new CompletableFuture<Done>();
-    attempt.addListener(
-        _ ->
-            loop.execute(
-                () -> {
-                  if (attempt.isSuccess()) {
-                    result.complete(Done.DONE);
-                  } else {
-                    result.completeExceptionally(attempt.cause());
-                  }
-                }));
-    return result;
   }
 
   /** The system's own words, without the call and the address that Netty puts around them. */

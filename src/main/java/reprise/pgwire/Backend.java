@@ -232,6 +232,11 @@ public sealed interface Backend extends Message {
       return fields.getOrDefault('C', "XX000");
     }
 
+    /** Whether the server closes the connection next. */
+    public boolean isFatal() {
+      return error && !fields.getOrDefault('V', "ERROR").equals("ERROR");
+    }
+
     public String message() {
       return fields.getOrDefault('M', "");
     }

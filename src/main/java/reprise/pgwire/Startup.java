@@ -60,6 +60,14 @@ public sealed interface Startup extends Message {
     }
   }
 
+  /** A client that began its TLS handshake without asking first. */
+  enum DirectTls implements Startup {
+    BEGUN;
+
+    @Override
+    public void writeBody(ByteWriter out) {}
+  }
+
   /** Opens a session. */
   record Hello(int version, Map<String, String> parameters) implements Startup {
     @Override

@@ -1,10 +1,13 @@
 package reprise.pgwire;
 
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
+import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.runtime.Link;
 
@@ -15,6 +18,9 @@ public final class Wire {
 
   /** The limit until a client has shown who it is. */
   public static final int MAX_STARTUP_BYTES = 10_000;
+
+  /** The first byte of TLS. No start-up packet is long enough to begin with it. */
+  private static final byte TLS_HANDSHAKE = 0x16;
 
   private static final int KEPT_BUFFER_BYTES = 16 << 10;
 
@@ -31,6 +37,11 @@ public final class Wire {
 
     default void drained() {}
 
+    /** Whether messages that are waiting when the peer closes are delivered, paused or not. */
+    default boolean wantsRest() {
+      return false;
+    }
+
     /** Called once, whichever side closed, and even while paused. */
     void closed();
   }
@@ -39,6 +50,7 @@ public final class Wire {
   private Handler handler;
   private @Nullable Consumer<Startup> startup;
   private @Nullable Consumer<Boolean> tlsAnswer;
+  private byte[] tlsGreeting = new byte[0];
   private ByteWriter unread = new ByteWriter(0);
   private int unreadFrom;
   private ByteWriter outgoing = new ByteWriter();
@@ -46,6 +58,7 @@ public final class Wire {
   private boolean paused;
   private boolean reading = true;
   private boolean delivering;
+  private boolean ending;
   private boolean closed;
 
   /** Nothing is delivered before {@link #start}. */
@@ -74,8 +87,9 @@ public final class Wire {
     send(Startup.Encrypt.TLS);
   }
 
-  public void startTls(SSLEngine engine) {
-    link.startTls(engine);
+  /** Completes with the handshake. */
+  public CompletableFuture<Done> startTls(SSLEngine engine) {
+    return link.startTls(engine, tlsGreeting);
   }
 
   /** Sets the size of the largest message that the peer may send. */
@@ -168,7 +182,7 @@ public final class Wire {
     int used = 0;
     delivering = true;
     try {
-      while (!paused && !closed && used < length) {
+      while ((!paused || ending) && !closed && used < length) {
         int size = deliverOne(bytes, offset + used, length - used);
         if (size == 0) {
           break;
@@ -195,6 +209,12 @@ public final class Wire {
       return 1;
     }
     Consumer<Startup> receiver = startup;
+    if (receiver != null && bytes[offset] == TLS_HANDSHAKE) {
+      startup = null;
+      tlsGreeting = Arrays.copyOfRange(bytes, offset, offset + available);
+      receiver.accept(Startup.DirectTls.BEGUN);
+      return available;
+    }
     int typeBytes = receiver == null ? 1 : 0;
     if (available < typeBytes + Integer.BYTES) {
       return 0;
@@ -251,6 +271,10 @@ public final class Wire {
 
     @Override
     public void closed() {
+      ending = handler.wantsRest();
+      if (ending) {
+        deliverUnread();
+      }
       closed = true;
       handler.closed();
     }

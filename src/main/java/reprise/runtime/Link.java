@@ -1,6 +1,8 @@
 package reprise.runtime;
 
+import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLEngine;
+import reprise.model.Done;
 
 /** One TCP connection. A partition is silent: only a timeout tells of it. */
 public interface Link {
@@ -25,8 +27,11 @@ public interface Link {
   /** Stops or restarts reading from the socket. Bytes already read may still arrive. */
   void reading(boolean on);
 
-  /** Sends what is buffered in the clear, and all later bytes in both directions through TLS. */
-  void startTls(SSLEngine engine);
+  /**
+   * Sends what is buffered in the clear, and all later bytes in both directions through TLS.
+   * Completes with the handshake, of which the peer may have sent the part {@code received}.
+   */
+  CompletableFuture<Done> startTls(SSLEngine engine, byte[] received);
 
   boolean isLoopback();
 

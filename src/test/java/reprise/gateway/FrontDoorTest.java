@@ -81,7 +81,9 @@ class FrontDoorTest implements FrontDoor.Service {
   }
 
   @Override
-  public void cancel(Startup.Cancel request) {}
+  public CompletableFuture<Done> cancel(Startup.Cancel request) {
+    return Futures.done();
+  }
 
   @Override
   public CompletableFuture<Done> retire() {

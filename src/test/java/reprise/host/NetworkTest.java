@@ -133,7 +133,7 @@ class NetworkTest {
                     Trust.FOREIGN,
                     link -> {
                       link.send(new byte[] {'S'});
-                      link.startTls(env.network().serverTls());
+                      link.startTls(env.network().serverTls(), new byte[0]);
                       link.receive(heard);
                     }));
     Link link = on(env, () -> env.network().connect(node.data(), Trust.FOREIGN));
@@ -144,7 +144,7 @@ class NetworkTest {
                 new Collector() {
                   @Override
                   public void received(byte[] input, int offset, int length) {
-                    link.startTls(engine);
+                    link.startTls(engine, new byte[0]);
                     link.send("private".getBytes(UTF_8));
                     link.close();
                   }

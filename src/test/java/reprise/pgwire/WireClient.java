@@ -34,6 +34,7 @@ public final class WireClient implements Wire.Handler {
 
   private final String password;
   private final ArrayDeque<CompletableFuture<Reply>> waiting = new ArrayDeque<>();
+  private final CompletableFuture<List<Backend>> rest = new CompletableFuture<>();
   private List<Backend> received = new ArrayList<>();
   private Backend.KeyData key;
   private Reply greeting;
@@ -172,6 +173,11 @@ public final class WireClient implements Wire.Handler {
     return reply;
   }
 
+  /** All that comes from now on and is part of no other reply. */
+  public CompletableFuture<List<Backend>> untilClosed() {
+    return rest;
+  }
+
   @Override
   public void message(Frame frame) {
     Backend message = Backend.parse(frame);
@@ -196,6 +202,7 @@ public final class WireClient implements Wire.Handler {
     while (!waiting.isEmpty()) {
       endReply();
     }
+    rest.complete(received);
   }
 
   private void endReply() {

@@ -8,11 +8,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLEngine;
 import org.junit.jupiter.api.Test;
 import reprise.model.ByteWriter;
+import reprise.model.Done;
+import reprise.runtime.Futures;
 import reprise.runtime.Link;
 
 class WireTest {
@@ -105,7 +108,9 @@ class WireTest {
     }
 
     @Override
-    public void startTls(SSLEngine engine) {}
+    public CompletableFuture<Done> startTls(SSLEngine engine, byte[] received) {
+      return Futures.done();
+    }
 
     @Override
     public boolean isLoopback() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import reprise.harness.LocalCluster;
 import reprise.harness.Ran;
 import reprise.host.PostgresServer;
+import reprise.postgres.server.ServerUrl;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -26,10 +28,7 @@ class DeploymentIT {
         var test = PostgresServer.start("fsync = off");
         var cluster = new LocalCluster()) {
       Path certs = Files.createDirectories(cluster.folder().resolve("certs"));
-      String openssl =
-          "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=localhost -addext"
-              + " subjectAltName=IP:127.0.0.1 -keyout certs/sql_port.key -out certs/sql_port.crt";
-      cluster.startProgram(List.of(openssl.split(" "))).await().expect(0);
+      makeCertificate(cluster);
       String verify = "?sslmode=verify-full&sslrootcert=" + certs.resolve("sql_port.crt");
       useTls(production, certs);
       useTls(test, certs);
@@ -100,11 +99,69 @@ class DeploymentIT {
     }
   }
 
+  @Test
+  void aServerIsVerifiedAndAClientLearnsWhyItsBindingFails() throws Exception {
+    try (var server = PostgresServer.start(Rig.newerBin(), "fsync = off");
+        var cluster = new LocalCluster()) {
+      Path certs = Files.createDirectories(cluster.folder().resolve("certs"));
+      // Only the usual names of loopback go without TLS, so this one stands for another machine.
+      String afar = server.url().replace("127.0.0.1", "[::ffff:127.0.0.1]");
+      assertThat(up(cluster, afar).expect(2).err()).contains("no TLS", "sslmode=disable");
+      makeCertificate(cluster);
+      useTls(server, certs);
+      assertThat(up(cluster, afar).expect(2).err()).contains("sslrootcert=FILE");
+      Path root = Files.copy(certs.resolve("sql_port.crt"), certs.resolve("server.crt"));
+      String named = server.url().replace("127.0.0.1", "localhost");
+      assertThat(up(cluster, named + "?sslmode=verify-full&sslrootcert=" + root).expect(2).err())
+          .contains("host's name", "verify-ca");
+
+      ServerUrl byDefault = ServerUrl.parse(afar);
+      var dump = new ProcessBuilder(server.bin().resolve("pg_dump").toString());
+      dump.environment().putAll(byDefault.environment());
+      assertThat(new String(dump.start().getErrorStream().readAllBytes(), ISO_8859_1))
+          .contains("certificate verify failed");
+
+      makeCertificate(cluster);
+      up(cluster, afar + "?sslmode=require&sslrootcert=" + root).expect(0);
+      assertThat(psql(cluster, server, "").expect(2).err())
+          .contains("channel binding check failed", "channel_binding=disable", "sql_port.crt");
+      if (!server.bin().equals(PostgresServer.installedBin())) {
+        String newest = "&sslnegotiation=direct&min_protocol_version=3.2";
+        assertThat(psql(cluster, server, "&channel_binding=disable" + newest).expect(0).out())
+            .contains("42");
+      }
+      useTls(server, certs);
+      assertThat(psql(cluster, server, "").expect(2).err()).contains("sslrootcert=FILE");
+    }
+  }
+
+  private static Ran up(LocalCluster cluster, String url) {
+    String port = "" + cluster.basePort();
+    String other = url.replace("/postgres?", "/template1?");
+    return cluster.run(
+        "up", "--base-port", port, "--gateways", "1", "--production", url, "--test", other);
+  }
+
+  private static Ran psql(LocalCluster cluster, PostgresServer server, String options) {
+    String url = cluster.url(Rig.GATEWAY) + "?sslmode=require" + options;
+    String psql = server.bin().resolve("psql").toString();
+    return cluster.startProgram(List.of(psql, "-XAtc", "SELECT 6 * 7", url)).await();
+  }
+
+  private static void makeCertificate(LocalCluster cluster) {
+    String openssl =
+        "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=server -addext"
+            + " subjectAltName=IP:127.0.0.1 -keyout certs/sql_port.key -out certs/sql_port.crt";
+    cluster.startProgram(List.of(openssl.split(" "))).await().expect(0);
+  }
+
   private static void useTls(PostgresServer server, Path certs) throws IOException, SQLException {
     for (String kind : List.of("crt", "key")) {
       Path copy =
           Files.copy(
-              certs.resolve("sql_port." + kind), server.dataFolder().resolve("server." + kind));
+              certs.resolve("sql_port." + kind),
+              server.dataFolder().resolve("server." + kind),
+              StandardCopyOption.REPLACE_EXISTING);
       Files.setOwner(copy, Files.getOwner(server.dataFolder()));
       Files.setPosixFilePermissions(copy, PosixFilePermissions.fromString("rw-------"));
     }

@@ -4,11 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -21,6 +26,7 @@ import reprise.pgwire.Message;
 import reprise.pgwire.WireClient;
 import reprise.runtime.Address;
 import reprise.runtime.Env;
+import reprise.runtime.Futures;
 
 /**
  * The same messages go to the server directly, through an idle gateway and through a recording one.
@@ -37,7 +43,18 @@ class TransparencyIT {
       CREATE FUNCTION rewind(back boolean) RETURNS bigint LANGUAGE sql AS $$ SELECT CASE WHEN back
         THEN setval('numbered_id_seq', 100, false) ELSE nextval('numbered_id_seq') END $$;
       CREATE PROCEDURE add(n int) LANGUAGE sql AS 'INSERT INTO t VALUES (n, ''added'')';
+      CREATE FUNCTION loud(n int) RETURNS int LANGUAGE plpgsql IMMUTABLE
+        AS $$ BEGIN RAISE NOTICE 'planned'; RETURN n; END $$;
       """;
+
+  /**
+   * A failing write's columns may be described first, and a COMMIT that fails in an implicit block
+   * may not warn first that no block is open.
+   */
+  private static final String BEFORE_AN_ERROR = "\\[id:23:0]|N.*no transaction in progress.*";
+
+  private static final int CONVERSATIONS = Integer.getInteger("conversations", 40);
+  private static final int FIRST_SEED = Integer.getInteger("seed", 0);
   private static final List<String> QUERIES =
       List.of(
           "",
@@ -56,6 +73,13 @@ class TransparencyIT {
           "BEGIN; UPDATE t SET v = 'x' WHERE id = 1; SELEC; COMMIT",
           "ROLLBACK",
           "SELECT 1; SELEC 2",
+          "BEGIN",
+          "INSERT INTO t VALUES (9, 'a'); COMMIT; SELEC 1",
+          "ROLLBACK; SELEC 1",
+          "ROLLBACK",
+          "SELECT 1; COMMIT; SELECT date '2020-01-02'",
+          "SELECT 1; COMMIT; SELECT date 2020",
+          "DECLARE b BINARY CURSOR FOR SELECT 1; FETCH b",
           "LOCK t; SET LOCAL work_mem = '1MB'; SHOW work_mem",
           "LOCK t; SELECT 1 / 0",
           "LOCK t",
@@ -113,6 +137,7 @@ class TransparencyIT {
   private Env env;
   private WireClient client;
   private List<String> heard;
+  private boolean syncs;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -131,6 +156,9 @@ class TransparencyIT {
       assertThat(heard).containsExactlyElementsOf(direct);
       rig.expectConsistent(capture);
 
+      rig.reset(SCHEMA);
+      compareRandomConversations(rig, gateway);
+
       String gapped = rig.start();
       rig.cluster.psql(Rig.GATEWAY, "CALL batch()").expect(0);
       rig.cluster.psql(Rig.GATEWAY, "DO 'BEGIN CALL batch(); END'").expect(0);
@@ -139,11 +167,79 @@ class TransparencyIT {
     }
   }
 
-  private List<String> converse(Rig rig, Address address) {
-    heard = new ArrayList<>();
+  private void compareRandomConversations(Rig rig, Address gateway) throws Exception {
+    try (var server = rig.production.connect()) {
+      // Without them, PostgreSQL 18 itself loses track of its transaction.
+      syncs = server.getMetaData().getDatabaseMajorVersion() >= 18;
+    }
+    var direct = new ArrayList<List<String>>();
+    for (int i = 0; i < CONVERSATIONS; i++) {
+      direct.add(converse(rig, new Address("127.0.0.1", rig.production.port()), FIRST_SEED + i));
+    }
+    Rig.Work compare =
+        () -> {
+          var softly = new SoftAssertions();
+          for (int i = 0; i < CONVERSATIONS; i++) {
+            int seed = FIRST_SEED + i;
+            softly
+                .assertThat(String.join("\n", converse(rig, gateway, seed)))
+                .as(() -> "seed " + seed + ": " + new Conversation(seed, syncs).messages)
+                .isEqualTo(String.join("\n", direct.get(i)));
+          }
+          softly.assertAll();
+        };
+    compare.run();
+    rig.expectConsistent(rig.capture(compare));
+  }
+
+  /**
+   * Sends without waiting for replies, in bursts. Notifications and changed settings may come at
+   * any time, so only their sum counts.
+   */
+  private List<String> converse(Rig rig, Address address, long seed) {
+    logIn(rig, address);
+    CompletableFuture<List<Backend>> replies =
+        TestHosts.on(env, () -> CompletableFuture.completedFuture(client.untilClosed()));
+    var bursts = new Random(seed);
+    List<Frontend> messages = new Conversation(seed, syncs).messages;
+    for (int from = 0, to; from < messages.size(); from = to) {
+      to = Math.min(messages.size(), from + 1 + bursts.nextInt(12));
+      List<Frontend> burst = messages.subList(from, to);
+      TestHosts.on(
+          env,
+          () -> {
+            burst.forEach(client.wire::send);
+            return Futures.sleep(env, Duration.ofNanos(200_000));
+          });
+    }
+    var lines = new ArrayList<String>();
+    var untimed = new TreeMap<String, String>();
+    for (Backend reply : TestHosts.on(env, () -> replies)) {
+      if (reply instanceof Backend.ParameterStatus setting) {
+        untimed.put(setting.name(), setting.value());
+      } else if (reply.type() == 'A') {
+        untimed.put("notified", "yes");
+      } else {
+        if (reply.type() == 'E' && !lines.isEmpty() && lines.getLast().matches(BEFORE_AN_ERROR)) {
+          lines.removeLast();
+        }
+        lines.add(describe(reply));
+      }
+    }
+    untimed.values().removeIf(value -> value.equals("ISO, MDY"));
+    lines.add(untimed.toString());
+    return lines;
+  }
+
+  private void logIn(Rig rig, Address address) {
     Map<String, String> login = Map.of("user", PostgresServer.USER);
     client =
         TestHosts.on(env, () -> WireClient.connect(env, address, rig.production.password(), login));
+  }
+
+  private List<String> converse(Rig rig, Address address) {
+    heard = new ArrayList<>();
+    logIn(rig, address);
     QUERIES.forEach(sql -> say(new Frontend.Query(sql)));
     pipelines();
     portals();
@@ -225,7 +321,7 @@ class TransparencyIT {
     heard.set(heard.size() - 1, heard.getLast().replaceAll("\\[B@\\w+", ""));
   }
 
-  /** Leaves out process IDs, tables' OIDs and the line of the server's source that spoke. */
+  /** Leaves out process IDs, tables' OIDs and where in the server's source a message is from. */
   private static String describe(Backend message) {
     return switch (message) {
       case Backend.RowDescription row ->
@@ -238,7 +334,9 @@ class TransparencyIT {
         var out = new ByteWriter();
         message.writeBody(out);
         yield message.type()
-            + new String(out.toArray(), UTF_8).replace('\0', '|').replaceAll("\\|L\\d+", "");
+            + new String(out.toArray(), UTF_8)
+                .replace('\0', '|')
+                .replaceAll("\\|L\\d+|\\|R\\w*(Savepoint|TransactionBlock)", "");
       }
     };
   }

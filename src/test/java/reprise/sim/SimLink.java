@@ -3,8 +3,10 @@ package reprise.sim;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLEngine;
 import reprise.model.ByteWriter;
+import reprise.model.Done;
 import reprise.model.Hashes;
 import reprise.runtime.Link;
 
@@ -82,7 +84,7 @@ final class SimLink implements Link {
   }
 
   @Override
-  public void startTls(SSLEngine engine) {
+  public CompletableFuture<Done> startTls(SSLEngine engine, byte[] received) {
     throw new UnsupportedOperationException("simulated links count as loopback, and have no TLS");
   }
 

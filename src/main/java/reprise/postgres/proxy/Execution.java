@@ -18,6 +18,7 @@ import reprise.postgres.server.Pipe;
 import reprise.postgres.server.ResultDigest;
 import reprise.postgres.text.OrderBy;
 import reprise.postgres.text.Outside;
+import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
 import reprise.sqltext.Template;
 import reprise.sqltext.Token;
@@ -63,6 +64,10 @@ final class Execution {
     return shape.verb();
   }
 
+  Tokens tokens() {
+    return shape.tokens();
+  }
+
   boolean isOf(Prepared statement) {
     return prepared == statement;
   }
@@ -74,9 +79,7 @@ final class Execution {
             && !prepared.template.statement().inline()
             && shape.tokens().isAny(0, Shapes.ROW_STATEMENTS)
             && shape.tokens().list().stream().anyMatch(t -> t.kind() == Token.Kind.PARAMETER);
-    boolean strayCursor =
-        shape.tokens().is(0, "declare") && !shape.tokens().has("with", "hold") && pipe.isIdle();
-    return !isProbed() || strayParameter || strayCursor;
+    return !isProbed() || strayParameter;
   }
 
   /** Under REPEATABLE READ, Parse alone takes the transaction's snapshot. */
@@ -166,14 +169,22 @@ final class Execution {
    * Passes a request's replies to the client, and lets {@code seen} look at those without error.
    */
   Pipe.Listener relay(Piece piece, Consumer<Frame> seen) {
+    return listener(
+        piece,
+        frame -> {
+          seen.accept(frame);
+          tap.show(piece, frame);
+        });
+  }
+
+  private Pipe.Listener listener(Piece piece, Consumer<Frame> replies) {
     return new Pipe.Listener() {
       @Override
       public void reply(Frame frame) {
         if (frame.type() == 'E') {
           fail(piece, frame);
         } else {
-          seen.accept(frame);
-          tap.show(piece, frame);
+          replies.accept(frame);
         }
       }
 
@@ -181,21 +192,34 @@ final class Execution {
       public void skipped() {
         tap.release(Execution.this);
       }
+
+      @Override
+      public boolean mutesNotices() {
+        return piece.mutesNotices();
+      }
     };
   }
 
   private boolean isProbed() {
-    return verb().isProbed() && !tap.transaction.isAborted() && !commitsInside();
+    return verb().isProbed()
+        && !tap.transaction.isAborted()
+        && !commitsInside()
+        && !isStrayCursor();
+  }
+
+  /** It fails for want of a block, unless a probe has opened an implicit one. */
+  private boolean isStrayCursor() {
+    return !tap.inBlock && shape.tokens().is(0, "declare") && !shape.tokens().has("with", "hold");
   }
 
   /** From PostgreSQL 18 on, a probe ahead of such a call would make its COMMIT an error. */
   private boolean commitsInside() {
-    return shape.mayCommit() && pipe.status() == 'I';
+    return shape.mayCommit() && !tap.inBlock;
   }
 
   private void pin(Piece piece, Frame bind, String portal) {
     probeBefore(piece);
-    var again = new Piece(bind, Piece.Audience.PROXY, piece.offset(), piece.last());
+    var again = new Piece(bind, Piece.Audience.PROXY_MUTED, piece.offset(), piece.last());
     pipe.send(bind, relay(binds++ == 0 ? piece : again, _ -> {}));
     probe(
         piece,
@@ -264,30 +288,27 @@ final class Execution {
       tap.recording.gap(
           "a client called code that may commit inside its call, where no probe can see");
     }
-    return new Pipe.Listener() {
-      @Override
-      public void reply(Frame frame) {
-        switch (frame.type()) {
-          case 'E' -> fail(piece, frame);
-          case 'Z' -> tap.ready(piece, frame);
-          case 'C', 'I', 's' -> completed(piece, frame, probed, lastValues);
-          case 'T' -> {
-            prepared.describe(frame);
-            tap.show(piece, frame);
+    return listener(
+        piece,
+        frame -> {
+          switch (frame.type()) {
+            case 'Z' -> tap.ready(piece, frame);
+            case 'C', 'I', 's' -> completed(piece, frame, probed, lastValues);
+            case 'T' -> {
+              prepared.describe(frame);
+              if (prepared.columnsOrNone().stream().anyMatch(column -> column.format() == 1)) {
+                // Only a binary cursor answers a simple query so.
+                resultFormats = List.of(1);
+              }
+              tap.show(piece, frame);
+            }
+            default -> {
+              copied = frame.type() == 'G' ? new ByteWriter() : copied;
+              digest().add(frame);
+              tap.show(piece, frame);
+            }
           }
-          default -> {
-            copied = frame.type() == 'G' ? new ByteWriter() : copied;
-            digest().add(frame);
-            tap.show(piece, frame);
-          }
-        }
-      }
-
-      @Override
-      public void skipped() {
-        tap.release(Execution.this);
-      }
-    };
+        });
   }
 
   /** The tag waits for the last probe, so that the client never gets both it and an error. */
@@ -295,7 +316,7 @@ final class Execution {
     digest().add(frame);
     exchange.set(Exchange.Flag.SUSPENDED, frame.type() == 's');
     if (frame.type() == 'C') {
-      tap.tagged(verb(), Fields.string(frame.body()), exchange);
+      tap.tagged(shape, Fields.string(frame.body()), exchange);
     }
     if (piece.shows(frame)) {
       tap.holdTag(frame);
@@ -309,7 +330,7 @@ final class Execution {
   }
 
   private void succeed(Piece piece) {
-    if (!piece.last() && piece.audience() != Piece.Audience.PROXY_THEN_READY) {
+    if (!piece.last()) {
       tap.showTag();
     }
     finish(digest().outcome(micros()));
@@ -319,7 +340,7 @@ final class Execution {
     return error -> fail(piece, error);
   }
 
-  private void fail(Piece piece, Frame error) {
+  void fail(Piece piece, Frame error) {
     tap.showError(piece.placed(error));
     if (exchange.type == Exchange.Type.MORE_ROWS) {
       exchange.type = Exchange.Type.STATEMENT;

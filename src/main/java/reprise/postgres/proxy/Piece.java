@@ -1,8 +1,8 @@
 package reprise.postgres.proxy;
 
-import java.util.LinkedHashMap;
+import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
-import reprise.pgwire.Backend;
+import reprise.pgwire.Fields;
 import reprise.pgwire.Frame;
 import reprise.pgwire.Message;
 
@@ -18,9 +18,11 @@ record Piece(Frame frame, Audience audience, int offset, boolean last) {
     CLIENT,
     /** The client, with a Query that this message is a part of. */
     SIMPLE,
+    /** The same, but a notice would be about a block that the proxy opened. */
+    SIMPLE_MUTED,
+    /** The proxy, for work that the server would have done by itself, notices included. */
     PROXY,
-    /** The proxy, but the client waits for its ReadyForQuery. */
-    PROXY_THEN_READY
+    PROXY_MUTED
   }
 
   Piece(Frame frame, Audience audience) {
@@ -40,19 +42,31 @@ record Piece(Frame frame, Audience audience, int offset, boolean last) {
   boolean shows(Frame reply) {
     return switch (audience) {
       case CLIENT -> true;
-      case SIMPLE -> "123n".indexOf(reply.type()) < 0;
-      case PROXY -> false;
-      case PROXY_THEN_READY -> reply.type() == 'Z';
+      case SIMPLE, SIMPLE_MUTED -> "123nZ".indexOf(reply.type()) < 0;
+      case PROXY, PROXY_MUTED -> false;
     };
   }
 
-  /** An error with its position moved from this statement's text to the whole query's. */
+  boolean mutesNotices() {
+    return audience == Audience.SIMPLE_MUTED || audience == Audience.PROXY_MUTED;
+  }
+
+  /**
+   * An error with its position moved from this statement's text to the whole query's. The other
+   * fields keep their bytes, which are in the client's encoding.
+   */
   Frame placed(Frame error) {
-    if (offset == 0) {
-      return error;
+    ByteReader in = error.body();
+    for (int code = in.int8(); code != 0 && offset > 0; code = in.int8()) {
+      int start = in.position();
+      String value = Fields.string(in);
+      if (code == 'P') {
+        var out = new ByteWriter().raw(error.bytes(), error.offset(), start - error.offset());
+        Fields.string(out, Integer.toString(Integer.parseInt(value) + offset));
+        out.raw(error.bytes(), in.position(), in.remaining()).setInt32(1, out.size() - 1);
+        return new Frame(out.array(), 0, out.size());
+      }
     }
-    var fields = new LinkedHashMap<>(((Backend.Report) Backend.parse(error)).fields());
-    fields.computeIfPresent('P', (_, at) -> Integer.toString(Integer.parseInt(at) + offset));
-    return fields.containsKey('P') ? frameOf(new Backend.Report(true, fields)) : error;
+    return error;
   }
 }

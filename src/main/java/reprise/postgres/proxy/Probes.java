@@ -167,16 +167,17 @@ final class Probes {
     String name = "reprise_" + query.ordinal();
     var row = new ArrayList<byte @Nullable []>();
     Pipe.Listener listener =
-        frame -> {
-          if (frame.type() == 'D') {
-            row.addAll(Fields.values(frame.body()));
-          } else if (frame.type() == 'E') {
-            prepared.clear();
-            failed.accept(frame);
-          } else if (frame.type() == '3' && !row.isEmpty()) {
-            found.accept(row);
-          }
-        };
+        Pipe.muted(
+            frame -> {
+              if (frame.type() == 'D') {
+                row.addAll(Fields.values(frame.body()));
+              } else if (frame.type() == 'E') {
+                prepared.clear();
+                failed.accept(frame);
+              } else if (frame.type() == '3' && !row.isEmpty()) {
+                found.accept(row);
+              }
+            });
     if (prepared.add(query)) {
       pipe.send(new Frontend.Close(false, name), listener);
       pipe.send(

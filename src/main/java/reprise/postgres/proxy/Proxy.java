@@ -82,8 +82,8 @@ public final class Proxy implements FrontDoor.Service {
 
   @Override
   public void admit(FrontDoor.Client client) {
-    var early = new Early();
-    client.wire().handTo(early);
+    var silent = new Silent();
+    client.wire().handTo(silent);
     client.wire().pause();
     var parameters = new LinkedHashMap<>(client.parameters());
     String asked = parameters.getOrDefault("database", parameters.getOrDefault("user", ""));
@@ -96,7 +96,7 @@ public final class Proxy implements FrontDoor.Service {
             })
         .whenComplete(
             (server, error) -> {
-              if (error == null && !early.gone) {
+              if (error == null && !silent.gone.isDone()) {
                 var session = new Session(this, client, server, ours ? login(parameters) : null);
                 sessions.add(session);
                 session.start(new Startup.Hello(client.hello().version(), parameters));
@@ -115,14 +115,19 @@ public final class Proxy implements FrontDoor.Service {
 
   /** Clients know the server's own keys, so any gateway can pass a cancel on. */
   @Override
-  public void cancel(Startup.Cancel request) {
-    dialer
+  public CompletableFuture<Done> cancel(Startup.Cancel request) {
+    return dialer
         .dial()
+        .thenCompose(
+            server -> {
+              var end = new Silent();
+              server.handTo(end);
+              server.send(request);
+              return end.gone;
+            })
         .whenComplete(
-            (server, error) -> {
-              if (error == null) {
-                server.send(request);
-              } else {
+            (_, error) -> {
+              if (error != null) {
                 LOG.warn("could not pass a cancel on: {}", Failure.describe(error));
               }
             });
@@ -253,9 +258,9 @@ public final class Proxy implements FrontDoor.Service {
     List.copyOf(sessions).forEach(Session::advance);
   }
 
-  /** Stands in while the server connection opens. The wire is paused, so no message comes. */
-  private static final class Early implements Wire.Handler {
-    boolean gone;
+  /** Watches a wire on which no message is due. */
+  private static final class Silent implements Wire.Handler {
+    final CompletableFuture<Done> gone = new CompletableFuture<>();
 
     @Override
     public void message(Frame frame) {}
@@ -265,7 +270,7 @@ public final class Proxy implements FrontDoor.Service {
 
     @Override
     public void closed() {
-      gone = true;
+      gone.complete(Done.DONE);
     }
   }
 }

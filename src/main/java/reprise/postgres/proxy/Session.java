@@ -3,6 +3,7 @@ package reprise.postgres.proxy;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 import reprise.gateway.FrontDoor;
 import reprise.model.Failure;
@@ -18,6 +19,19 @@ import reprise.postgres.server.Pipe;
 /** One client and its own server connection. Messages pass as they are, unless a tap records. */
 final class Session {
   private static final int MAX_WAITING_BYTES = 64 << 10;
+
+  /** More than the sockets hold, so that a server would have noticed its client's end by then. */
+  private static final int MAX_UNREAD_BYTES = 16 << 20;
+
+  /** PostgreSQL's limit on a Kerberos ticket or an OAuth token. */
+  private static final int MAX_CREDENTIAL_BYTES = 65_535;
+
+  private static final String WITH_BINDING = "SCRAM-SHA-256-PLUS\0";
+  private static final String BINDING_HINT =
+      "This is a Reprise gateway, and SCRAM's channel binding fails if its certificate is not the"
+          + " server's. Connect with channel_binding=disable (JDBC: channelBinding=disable), or"
+          + " give the gateway the server's certificate and key as certs/sql_port.crt and"
+          + " sql_port.key.";
   private static final Frame TERMINATE = Piece.frameOf(Frontend.Signal.TERMINATE);
 
   private final Proxy proxy;
@@ -30,7 +44,9 @@ final class Session {
   private final @Nullable SessionState login;
   private @Nullable Tap tap;
   private int waitingBytes;
+  private long unreadBytes;
   private int process;
+  private boolean bindsChannel;
   private boolean challenged;
   private boolean started;
   private boolean used;
@@ -50,6 +66,7 @@ final class Session {
     client.wire().handTo(new FromClient());
     server.handTo(new FromServer());
     server.send(hello);
+    client.wire().limit(MAX_CREDENTIAL_BYTES);
     client.wire().resume();
   }
 
@@ -92,7 +109,11 @@ final class Session {
     if (tap != null) {
       return tap.isReadyFor(type) && type != 0;
     }
-    if (login == null || !started || type == 0 || type == 'X') {
+    if (!started) {
+      // Requests that are sent ahead wait for the login's end, so that nothing runs unseen.
+      return type == 'p' || type == 'X';
+    }
+    if (login == null || type == 0 || type == 'X') {
       return type != 0;
     }
     Recording recording = proxy.recording();
@@ -109,6 +130,7 @@ final class Session {
 
   private void send(Frame frame) {
     if (!started || login == null) {
+      bindsChannel |= !started && isChannelBinding(frame);
       server.forward(frame);
       return;
     }
@@ -128,6 +150,12 @@ final class Session {
     pipe.send(frame, listener);
   }
 
+  private static boolean isChannelBinding(Frame credential) {
+    return new String(
+            credential.bytes(), credential.bodyOffset(), credential.bodyLength(), US_ASCII)
+        .startsWith(WITH_BINDING);
+  }
+
   /**
    * The client and the server authenticate each other through the proxy. Channel binding is offered
    * only to a client that has a channel to bind.
@@ -137,7 +165,7 @@ final class Session {
       case Backend.Authentication offer
           when offer.code() == Backend.Authentication.SASL && !client.encrypted() -> {
         challenged = true;
-        String plain = new String(offer.data(), US_ASCII).replace("SCRAM-SHA-256-PLUS\0", "");
+        String plain = new String(offer.data(), US_ASCII).replace(WITH_BINDING, "");
         client.wire().send(new Backend.Authentication(offer.code(), plain.getBytes(US_ASCII)));
         return;
       }
@@ -154,6 +182,13 @@ final class Session {
                         + " machines: change trust in pg_hba.conf"));
         client.wire().close();
         server.close();
+        return;
+      }
+      case Backend.Authentication _ -> bindsChannel = false;
+      case Backend.Report error when bindsChannel && error.sqlState().matches("28000|08P01") -> {
+        var fields = new LinkedHashMap<>(error.fields());
+        fields.put('H', BINDING_HINT);
+        client.wire().send(new Backend.Report(error.error(), fields));
         return;
       }
       case Backend.KeyData key -> process = key.process();
@@ -185,12 +220,8 @@ final class Session {
   }
 
   private final class FromClient implements Wire.Handler {
-    /** Before the login only its own messages pass, so that nothing runs unseen. */
     @Override
     public void message(Frame frame) {
-      if (!started && frame.type() != 'p' && frame.type() != 'X') {
-        throw Failure.badInput("a request came before the login had ended");
-      }
       if (waiting.isEmpty() && admits(frame.type())) {
         send(frame);
       } else {
@@ -209,6 +240,11 @@ final class Session {
       server.resume();
     }
 
+    @Override
+    public boolean wantsRest() {
+      return true;
+    }
+
     /** What the client had sent still runs, as it would without the proxy. */
     @Override
     public void closed() {
@@ -224,6 +260,11 @@ final class Session {
     public void message(Frame frame) {
       memory.observe(frame);
       if (started) {
+        if (frame.type() == 'E' && ((Backend.Report) Backend.parse(frame)).isFatal()) {
+          // It may answer a request whose replies the client does not get.
+          client.wire().forward(frame);
+          client.wire().close();
+        }
         pipe.received(frame);
       } else {
         handshake(frame);
@@ -231,9 +272,19 @@ final class Session {
       if (frame.type() != 'D') {
         advance();
       }
-      if (!clientGone && !client.wire().writable()) {
+      if (clientGone) {
+        unreadBytes += frame.length();
+        if (unreadBytes > MAX_UNREAD_BYTES) {
+          server.close();
+        }
+      } else if (!client.wire().writable()) {
         server.pause();
       }
+    }
+
+    @Override
+    public boolean wantsRest() {
+      return true;
     }
 
     @Override

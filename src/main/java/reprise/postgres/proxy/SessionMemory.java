@@ -24,6 +24,8 @@ import reprise.postgres.text.Sql;
  */
 final class SessionMemory {
   private static final int MAX_SETTINGS = 256;
+  private static final Set<String> ASCII_INSIDE_CHARACTERS =
+      Set.of("SJIS", "SHIFT_JIS_2004", "BIG5", "GBK", "UHC", "GB18030", "JOHAB");
   private static final Pattern CUSTOM_SETTING =
       Pattern.compile("(?i)set(?:\\s+session)?(?:\\s+\"?|_config\\s*\\(\\s*')(\\w+\\.[\\w.]+)");
 
@@ -34,16 +36,42 @@ final class SessionMemory {
 
   final Set<String> customSettings = new TreeSet<>();
 
-  /** The session's {@code standard_conforming_strings}. */
-  boolean plainStrings = true;
+  private String standardStrings = "on";
+  private String clientEncoding = "";
+  private String serverEncoding = "";
 
   /** Looks at a message from the server. */
   void observe(Frame frame) {
-    if (frame.type() == 'S'
-        && Backend.parse(frame) instanceof Backend.ParameterStatus status
-        && status.name().equals("standard_conforming_strings")) {
-      plainStrings = status.value().equals("on");
+    if (frame.type() == 'S' && Backend.parse(frame) instanceof Backend.ParameterStatus status) {
+      switch (status.name()) {
+        case "standard_conforming_strings" -> standardStrings = status.value();
+        case "client_encoding" -> clientEncoding = status.value();
+        case "server_encoding" -> serverEncoding = status.value();
+        default -> {}
+      }
     }
+  }
+
+  /** The settings by which the server reads the session's text. */
+  String reading() {
+    return standardStrings + clientEncoding;
+  }
+
+  /** Whether one of those settings has this value. */
+  boolean readsWith(String value) {
+    return value.equalsIgnoreCase(standardStrings)
+        || value.replace("-", "").equalsIgnoreCase(clientEncoding);
+  }
+
+  /** Whether a backslash's byte is an escape in E strings only, and never half a character. */
+  boolean hasPlainBackslashes() {
+    return standardStrings.equals("on") && !ASCII_INSIDE_CHARACTERS.contains(clientEncoding);
+  }
+
+  /** Whether the text is valid, and needs no conversion that could fail. */
+  boolean takesAsIs(Sql sql) {
+    return clientEncoding.equals(serverEncoding)
+        && !(sql.foreign() && clientEncoding.matches("UTF8|EUC.*"));
   }
 
   @Nullable Prepared statement(String name) {
@@ -60,8 +88,11 @@ final class SessionMemory {
     for (int left = in.int16() & 0xFFFF; left > 0; left--) {
       types.add(in.int32());
     }
-    noteSettings(sql.text());
-    var prepared = new Prepared(sql, List.copyOf(types), !name.isEmpty());
+    return parsing(name, new Prepared(sql, List.copyOf(types), !name.isEmpty()));
+  }
+
+  Parsing parsing(String name, Prepared prepared) {
+    noteSettings(prepared.sql.text());
     unconfirmed.put(name, prepared);
     return new Parsing(name, prepared);
   }

@@ -42,16 +42,16 @@ final class Shapes {
     this.hints = hints;
   }
 
-  /** Whether the server has accepted the syntax of a query like this one. */
-  boolean isWellFormed(SimpleQuery query) {
-    return wellFormed.contains(query.form());
+  /** Whether the server has accepted the syntax of a query of this {@link SimpleQuery#form}. */
+  boolean isWellFormed(long form) {
+    return wellFormed.contains(form);
   }
 
-  void noteWellFormed(SimpleQuery query) {
+  void noteWellFormed(long form) {
     if (wellFormed.size() == MAX_FORMS) {
       wellFormed.clear();
     }
-    wellFormed.add(query.form());
+    wellFormed.add(form);
   }
 
   Shape of(String text) {

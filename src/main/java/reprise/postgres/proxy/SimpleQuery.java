@@ -3,38 +3,33 @@ package reprise.postgres.proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import reprise.model.Hashes;
-import reprise.pgwire.Frame;
-import reprise.pgwire.Frontend;
 import reprise.postgres.text.Sql;
 import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
 import reprise.sqltext.Lexer;
-import reprise.sqltext.Template;
+import reprise.sqltext.Token;
 
-/**
- * Restates a simple Query as the extended messages that do the same, with the same text, so that
- * probes can go between its statements and between each one's Bind and Execute.
- */
+/** A Query message's text, cut where each statement begins. The parts add up to the whole. */
 final class SimpleQuery {
-  private static final Frame BIND =
-      Piece.frameOf(new Frontend.Bind("", "", List.of(), List.of(), List.of()));
-  private static final Frame DESCRIBE = Piece.frameOf(new Frontend.Describe(true, ""));
-  private static final Frame EXECUTE = Piece.frameOf(new Frontend.Execute("", 0));
-  private static final Frame SYNC = Piece.frameOf(Frontend.Signal.SYNC);
-  private static final Set<String> CONTROL =
-      Tokens.words("begin start commit end rollback abort savepoint release");
+  private static final Set<String> READING_SETTINGS =
+      Tokens.words("client_encoding names standard_conforming_strings");
+  private static final Pattern SMALL_INTEGER = Pattern.compile("\\d{1,9}");
+  private static final Pattern OTHER_NUMBER = Pattern.compile("\\d{11,}|\\d+\\.\\d+");
+  private static final Pattern CHECKED_ESCAPE = Pattern.compile("^[eE]'(?s:.*)\\\\[uUx0-7']");
 
-  private final Sql query;
-  private final List<String> parts = new ArrayList<>(1);
+  final Sql whole;
+  final List<String> parts = new ArrayList<>(1);
+  private final boolean innerSemicolon;
 
-  /** Cuts the text where each statement begins, and loses none of it. */
-  SimpleQuery(Sql query) {
-    this.query = query;
-    String text = query.text();
+  SimpleQuery(Sql whole) {
+    this.whole = whole;
+    String text = whole.text();
     int semicolon = text.indexOf(';');
+    innerSemicolon = semicolon >= 0 && semicolon < text.stripTrailing().length() - 1;
     int from = 0;
-    if (semicolon >= 0 && semicolon < text.stripTrailing().length() - 1) {
+    if (innerSemicolon) {
       Tokens tokens = Tokens.of(text);
       int next = 0;
       for (String statement : Lexer.statements(text)) {
@@ -56,46 +51,53 @@ final class SimpleQuery {
     return parts.size() == 1;
   }
 
-  /** A hash of the text without its literals. */
-  long form() {
-    long hash = 0;
-    for (String part : parts) {
-      hash = Hashes.of(hash, Hashes.of(Template.of(part).statement().text()));
+  /** Whether the server would read the parts, one by one, as it reads the whole at once. */
+  boolean canBeSplit(SessionMemory session) {
+    if (innerSemicolon && whole.text().contains("\\'") && !session.hasPlainBackslashes()) {
+      return false;
+    }
+    boolean delicate = !isSingle() && (!isAscii() || whole.text().contains("\\"));
+    for (String part : parts.subList(0, parts.size() - 1)) {
+      Tokens sql = Tokens.of(part);
+      if (Verb.of(sql) == Verb.TWO_PHASE || (delicate && changesReading(sql, session))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** A hash that queries share only if the server's parser accepts all of them or none. */
+  long form(SessionMemory session) {
+    Tokens sql = Tokens.of(whole.text());
+    boolean valuesMatter =
+        sql.has("uescape") || sql.has("float", "(") || !(isAscii() || session.takesAsIs(whole));
+    long hash = Hashes.of(session.reading() + (valuesMatter ? whole.text() : ""));
+    for (Token token : sql.list()) {
+      hash = Hashes.of(hash, Hashes.of(forParser(token)));
     }
     return hash;
   }
 
-  /** {@code idle} tells that no transaction is open. */
-  List<Piece> pieces(boolean idle) {
-    var pieces = new ArrayList<Piece>();
-    boolean block = idle && !isSingle() && needsBlock();
-    if (block) {
-      pieces.add(new Piece(new Frontend.Query("BEGIN"), Piece.Audience.PROXY));
-    }
-    int offset = 0;
-    for (int i = 0; i < parts.size(); i++) {
-      String part = parts.get(i);
-      Frame parse = new Sql(part, query.foreign()).parse("", List.of());
-      for (Frame frame : List.of(parse, BIND, DESCRIBE, EXECUTE)) {
-        pieces.add(new Piece(frame, Piece.Audience.SIMPLE, offset, i == parts.size() - 1));
-      }
-      offset += part.codePointCount(0, part.length());
-    }
-    pieces.add(new Piece(SYNC, block ? Piece.Audience.PROXY : Piece.Audience.SIMPLE));
-    if (block) {
-      pieces.add(new Piece(new Frontend.Query("COMMIT"), Piece.Audience.PROXY_THEN_READY));
-    }
-    return pieces;
+  private static String forParser(Token token) {
+    String text = token.text();
+    return switch (token.kind()) {
+      case NUMBER ->
+          SMALL_INTEGER.matcher(text).matches()
+              ? "0"
+              : OTHER_NUMBER.matcher(text).matches() ? "0.0" : text;
+      case STRING -> CHECKED_ESCAPE.matcher(text).find() ? text : "''";
+      default -> text;
+    };
   }
 
-  /**
-   * A Query's statements share a transaction that counts as a block, and a pipeline's do not. Only
-   * statements other than plain reads and writes can tell.
-   */
-  private boolean needsBlock() {
-    List<Tokens> statements = parts.stream().map(Tokens::of).toList();
-    return statements.stream().noneMatch(sql -> sql.isAny(0, CONTROL))
-        && statements.stream()
-            .anyMatch(sql -> !Verb.of(sql).isProbed() || sql.is(0, "declare") || sql.is(0, "call"));
+  private static boolean changesReading(Tokens sql, SessionMemory session) {
+    int last = sql.find(0, Set.of(";")) - 1;
+    return sql.is(0, "set")
+        && sql.hasAny(READING_SETTINGS)
+        && !session.readsWith(sql.name(last) + sql.string(last));
+  }
+
+  private boolean isAscii() {
+    return whole.text().chars().allMatch(c -> c < 0x80);
   }
 }

@@ -17,8 +17,8 @@ import reprise.postgres.raw.SessionState;
 import reprise.postgres.server.Pipe;
 import reprise.postgres.server.ResultDigest;
 import reprise.postgres.text.Sql;
+import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
-import reprise.sqltext.Template;
 
 /**
  * Records one session. It lets one statement through at a time, so that it always knows the state
@@ -26,12 +26,14 @@ import reprise.sqltext.Template;
  */
 final class Tap {
   private static final Prepared UNKNOWN_TEXT = new Prepared(new Sql("", false), List.of(), false);
-  private static final Pipe.Listener UNHEARD = _ -> {};
 
   final Recording recording;
   final Pipe pipe;
   final Probes probes;
   OpenTransaction transaction = new OpenTransaction();
+
+  /** Whether a BEGIN is in force. The pipe's status tells that only after a Sync. */
+  boolean inBlock;
 
   /** The query whose snapshot is being pinned. */
   @Nullable Execution binding;
@@ -44,6 +46,7 @@ final class Tap {
   private final SessionMemory memory;
   private final ArrayDeque<Piece> restated = new ArrayDeque<>();
   private final Map<String, Execution> portals = new HashMap<>();
+  private @Nullable Restatement restatement;
   private @Nullable Execution parsed;
   private @Nullable Frame heldTag;
 
@@ -54,6 +57,9 @@ final class Tap {
   private long busySince = Long.MAX_VALUE;
   private long syncedAt;
   private boolean flushed;
+
+  /** Whether the unnamed statement and portal are a restatement's. A Query would leave neither. */
+  private boolean leftovers;
 
   Tap(Recording recording, Pipe pipe, Wire client, long session, SessionMemory memory) {
     this.recording = recording;
@@ -92,32 +98,46 @@ final class Tap {
                     held.settings(),
                     held.prepared(),
                     held.hidden())));
-    pipe.send(Frontend.Signal.SYNC, UNHEARD);
+    pipe.send(Frontend.Signal.SYNC, Pipe.UNHEARD);
   }
 
   /** Sends what is left of a restated query. Returns whether a client's message may go next. */
   boolean isReadyFor(char type) {
-    while (!restated.isEmpty() && mayTake(restated.getFirst().frame().type())) {
-      take(restated.removeFirst());
+    while (restatement != null
+        && mayTake(restated.isEmpty() ? 'Q' : restated.getFirst().frame().type())) {
+      if (!restated.isEmpty()) {
+        take(restated.removeFirst());
+      } else if (restatement.isOver()) {
+        restatement = null;
+        showTag();
+        client.send(new Backend.Ready(pipe.status()));
+      } else {
+        restated.addAll(restatement.proceed());
+      }
     }
-    return pipe.isCopyingIn() || (restated.isEmpty() && type != 0 && mayTake(type));
+    return pipe.isCopyingIn() || (restatement == null && type != 0 && mayTake(type));
   }
 
   /** Whether nothing is under way, so that the session can go on without its tap. */
   boolean isQuiet() {
-    return restated.isEmpty() && pipe.isSettled();
+    return restatement == null && pipe.isSettled();
   }
 
   void take(Frame frame) {
     if (pipe.isCopyingIn() && running != null) {
       running.copy(frame);
-      pipe.send(frame, UNHEARD);
+      pipe.send(frame, Pipe.UNHEARD);
       if (!pipe.isCopyingIn()) {
         pipe.flush();
       }
-    } else {
-      take(new Piece(frame, Piece.Audience.CLIENT));
+      return;
     }
+    if (leftovers && "PBDE".indexOf(frame.type()) >= 0) {
+      leftovers = false;
+      pipe.send(new Frontend.Close(false, ""), Pipe.UNHEARD);
+      pipe.send(new Frontend.Close(true, ""), Pipe.UNHEARD);
+    }
+    take(new Piece(frame, Piece.Audience.CLIENT));
   }
 
   /** The session has ended, or goes on unrecorded. */
@@ -147,6 +167,15 @@ final class Tap {
     return exchange;
   }
 
+  /** Stands for a request that is no statement, so that its failure is recorded. */
+  Execution stray() {
+    return new Execution(this, UNKNOWN_TEXT);
+  }
+
+  static boolean chains(Tokens end) {
+    return end.has("and", "chain");
+  }
+
   void show(Piece piece, Frame frame) {
     if (piece.shows(frame)) {
       client.forward(frame);
@@ -156,6 +185,9 @@ final class Tap {
   void showError(Frame error) {
     heldTag = null;
     client.forward(error);
+    if (restatement != null) {
+      restatement.fail();
+    }
   }
 
   void holdTag(Frame tag) {
@@ -175,8 +207,12 @@ final class Tap {
   }
 
   /** Learns from a command's tag what it did to the session. */
-  void tagged(Verb verb, String tag, Exchange exchange) {
-    if (verb.endsTransaction()) {
+  void tagged(Shapes.Shape shape, String tag, Exchange exchange) {
+    Verb verb = shape.verb();
+    if (tag.equals("BEGIN") || tag.equals("START TRANSACTION")) {
+      inBlock = true;
+    } else if (verb.endsTransaction()) {
+      inBlock = chains(shape.tokens());
       exchange.set(tag.equals("COMMIT") ? Exchange.Flag.COMMITS : Exchange.Flag.ROLLS_BACK, true);
     } else if (verb == Verb.ROLLBACK_TO) {
       transaction.setAborted(false);
@@ -221,7 +257,8 @@ final class Tap {
     if (frame.type() != 'Z') {
       return;
     }
-    if (pipe.status() != 'I') {
+    inBlock = pipe.status() != 'I';
+    if (inBlock) {
       transaction.setAborted(pipe.status() == 'E');
       appendLast();
       return;
@@ -239,10 +276,17 @@ final class Tap {
     if (binding != null || pipe.awaitsReady() || pipe.isCopyingIn()) {
       return false;
     }
-    if (running == null || (running.verb() != Verb.COPY && (type == 'S' || type == 'H'))) {
+    if (running == null) {
+      // An error that is still on its way would make the server skip a Query.
+      if (type != 'Q' || pipe.isAnswered()) {
+        return true;
+      }
+    } else if (running.verb() == Verb.COPY) {
+      return false;
+    } else if (type == 'S' || type == 'H') {
       return true;
     }
-    if (!flushed && running.verb() != Verb.COPY) {
+    if (!flushed) {
       flushed = true;
       pipe.flush();
     }
@@ -269,71 +313,33 @@ final class Tap {
         pipe.send(frame, reply -> ready(piece, reply));
       }
       case 'F' -> passUnrecorded(piece, "a client made a fast-path call, as for a large object");
-      default -> pipe.send(frame, UNHEARD);
+      default -> pipe.send(frame, Pipe.UNHEARD);
     }
   }
 
   private void query(Piece piece) {
-    Sql sql = Sql.read(piece.frame().body());
-    var query = new SimpleQuery(sql);
-    if (!memory.plainStrings && sql.text().contains("\\") && !query.isSingle()) {
-      passUnrecorded(piece, "a query could not be split: its strings are not standard");
+    if (restatement != null) {
+      memory.noteSettings(restatement.current().sql.text());
+      new Execution(this, restatement.current()).query(piece);
       return;
     }
-    if (query.isSingle()) {
-      var prepared = new Prepared(sql, List.of(), false);
-      prepared.template = Template.of(sql.text());
-      var execution = new Execution(this, prepared);
-      if (execution.needsNoProbe()) {
-        memory.noteSettings(sql.text());
-        execution.query(piece);
-        return;
-      }
-    }
-    if (!query.isSingle() && pipe.isIdle() && !recording.shapes.isWellFormed(query)) {
-      checkSyntax(piece, sql, query);
+    var query = new SimpleQuery(Sql.read(piece.frame().body()));
+    if (query.canBeSplit(memory)) {
+      restatement = new Restatement(this, query, memory);
     } else {
-      restate(query);
+      passUnrecorded(
+          piece,
+          "a query of several statements could not be split: it has two-phase commit, strings that"
+              + " are not standard, or a change of encoding");
     }
-  }
-
-  /**
-   * A syntax error anywhere in a query stops all of it. Parse checks the syntax of a whole text
-   * before it objects to there being several commands.
-   */
-  private void checkSyntax(Piece piece, Sql sql, SimpleQuery query) {
-    var malformed = new boolean[1];
-    pipe.send(
-        sql.parse("", List.of()),
-        reply -> {
-          malformed[0] =
-              Backend.parse(reply) instanceof Backend.Report error
-                  && !"exec_parse_message".equals(error.fields().get('R'));
-          if (malformed[0]) {
-            showError(reply);
-          }
-        });
-    pipe.send(
-        Frontend.Signal.SYNC,
-        reply -> {
-          if (malformed[0]) {
-            ready(piece, reply);
-          } else {
-            recording.shapes.noteWellFormed(query);
-            restate(query);
-          }
-        });
-  }
-
-  private void restate(SimpleQuery query) {
-    restated.addAll(query.pieces(pipe.isIdle()));
   }
 
   private void parse(Piece piece) {
-    SessionMemory.Parsing parsing = memory.parsing(piece.frame());
-    if (piece.audience() == Piece.Audience.SIMPLE) {
-      parsing.prepared.template = Template.of(parsing.prepared.sql.text());
-    }
+    leftovers = restatement != null;
+    SessionMemory.Parsing parsing =
+        restatement == null
+            ? memory.parsing(piece.frame())
+            : memory.parsing("", restatement.current());
     parsed = new Execution(this, parsing.prepared);
     parsed.parse(piece, parsing);
   }
@@ -358,7 +364,7 @@ final class Tap {
     if (portal != null) {
       portal.describe(piece);
     } else {
-      pipe.send(piece.frame(), new Execution(this, UNKNOWN_TEXT).relay(piece, _ -> {}));
+      pipe.send(piece.frame(), stray().relay(piece, _ -> {}));
     }
   }
 
@@ -375,14 +381,12 @@ final class Tap {
     if (close.portal()) {
       portals.remove(close.name());
     }
-    var stray = new Execution(this, UNKNOWN_TEXT);
-    pipe.send(piece.frame(), memory.closing(close, stray.relay(piece, _ -> {})));
+    pipe.send(piece.frame(), memory.closing(close, stray().relay(piece, _ -> {})));
   }
 
   /** For a request that most likely fails. If it does not, something has gone unrecorded. */
   private void passUnknown(Piece piece, String cause) {
-    var stray = new Execution(this, UNKNOWN_TEXT);
-    pipe.send(piece.frame(), stray.relay(piece, _ -> recording.gap(cause)));
+    pipe.send(piece.frame(), stray().relay(piece, _ -> recording.gap(cause)));
   }
 
   private void passUnrecorded(Piece piece, String cause) {

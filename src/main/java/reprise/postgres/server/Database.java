@@ -155,6 +155,6 @@ public final class Database implements AutoCloseable {
   }
 
   private Failure failure(SQLException error) {
-    return Failure.failed(url + ": " + error.getMessage());
+    return Failure.failed(url + ": " + ServerUrl.explain(error));
   }
 }

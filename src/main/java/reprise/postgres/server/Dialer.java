@@ -1,18 +1,11 @@
 package reprise.postgres.server;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.CertificateFactory;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.TrustManager;
-import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.ssl.NonValidatingFactory;
 import reprise.model.Failure;
@@ -58,10 +51,17 @@ public final class Dialer {
     wire.requestTls(
         agreed -> {
           if (!agreed) {
-            throw Failure.failed("the server has no TLS: set sslmode=disable to do without");
+            throw Failure.failed("the server has no TLS" + ServerUrl.WITHOUT_TLS);
           }
-          wire.startTls(engine);
-          ready.complete(wire);
+          wire.startTls(engine)
+              .whenComplete(
+                  (_, error) -> {
+                    if (error == null) {
+                      ready.complete(wire);
+                    } else {
+                      ready.completeExceptionally(Failure.failed(ServerUrl.explain(error)));
+                    }
+                  });
         });
     return ready;
   }
@@ -69,31 +69,16 @@ public final class Dialer {
   /** With {@code require}, as in libpq, traffic is encrypted and the server is not identified. */
   private static SSLContext context(ServerUrl url) {
     try {
-      TrustManager[] trust = null;
-      if (url.sslMode().equals("require")) {
-        trust = new TrustManager[] {new NonValidatingFactory.NonValidatingTM()};
-      } else if (!url.rootCertificate().isEmpty()) {
-        trust = trusting(Path.of(url.rootCertificate()));
-      }
+      TrustManager trust =
+          url.verifies()
+              ? Roots.trusting(url.rootCertificate())
+              : new NonValidatingFactory.NonValidatingTM();
       SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, trust, null);
+      context.init(null, new TrustManager[] {trust}, null);
       return context;
-    } catch (IOException | GeneralSecurityException error) {
-      throw Failure.badInput("cannot use sslrootcert " + url.rootCertificate() + ": " + error);
+    } catch (GeneralSecurityException error) {
+      throw new IllegalStateException(error);
     }
-  }
-
-  private static TrustManager[] trusting(Path file) throws IOException, GeneralSecurityException {
-    KeyStore roots = KeyStore.getInstance(KeyStore.getDefaultType());
-    roots.load(null, null);
-    try (InputStream in = Files.newInputStream(file)) {
-      for (var root : CertificateFactory.getInstance("X.509").generateCertificates(in)) {
-        roots.setCertificateEntry("root" + roots.size(), root);
-      }
-    }
-    var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-    factory.init(roots);
-    return factory.getTrustManagers();
   }
 
   private record Early(CompletableFuture<Wire> ready) implements Wire.Handler {

@@ -2,6 +2,7 @@ package reprise.postgres.server;
 
 import java.util.ArrayDeque;
 import java.util.Iterator;
+import java.util.function.Consumer;
 import reprise.pgwire.Frame;
 import reprise.pgwire.Frontend;
 import reprise.pgwire.Wire;
@@ -15,12 +16,31 @@ public final class Pipe {
   /** PostgreSQL's own limit. */
   public static final int MAX_MESSAGE_BYTES = 1 << 30;
 
+  public static final Listener UNHEARD = muted(_ -> {});
+
   /** Takes the replies to one request, its error included. */
   public interface Listener {
     void reply(Frame frame);
 
     /** The server will not answer, because an earlier request failed. */
     default void skipped() {}
+
+    /** Whether the notices that come while the server works on the request are dropped. */
+    default boolean mutesNotices() {
+      return false;
+    }
+  }
+
+  private record Muted(Consumer<Frame> replies) implements Listener {
+    @Override
+    public void reply(Frame frame) {
+      replies.accept(frame);
+    }
+
+    @Override
+    public boolean mutesNotices() {
+      return true;
+    }
   }
 
   private record Awaited(char type, Listener listener) {
@@ -52,6 +72,11 @@ public final class Pipe {
     this.unasked = unasked;
   }
 
+  /** For a request of Reprise's own, whose notices concern nobody. */
+  public static Listener muted(Consumer<Frame> replies) {
+    return new Muted(replies);
+  }
+
   public void send(Frontend message, Listener listener) {
     wire.send(message);
     sent(message.type(), listener);
@@ -73,6 +98,9 @@ public final class Pipe {
       awaited.removeFirst();
     }
     Awaited first = awaited.peekFirst();
+    if (type == 'N' && first != null && first.listener.mutesNotices()) {
+      return;
+    }
     if (type == 'Z') {
       status = (char) frame.body().int8();
     }
@@ -113,6 +141,11 @@ public final class Pipe {
   /** Whether every request so far was followed by a Sync, and that was answered. */
   public boolean isSettled() {
     return !unsynced && readiesDue == 0;
+  }
+
+  /** Whether no reply is due. */
+  public boolean isAnswered() {
+    return awaited.stream().allMatch(Awaited::endsCopy);
   }
 
   public boolean awaitsReady() {

@@ -3,6 +3,7 @@ package reprise.postgres.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLDecoder;
+import java.security.cert.CertificateException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -19,7 +20,7 @@ import reprise.runtime.Node;
  * Where a PostgreSQL database is, and how Reprise logs in to it.
  *
  * @param sslMode as in libpq, but never {@code prefer}: by default TLS is off on loopback, and
- *     required beyond it
+ *     {@code verify-full} beyond it
  * @param rootCertificate the file that the {@code verify} modes trust, or empty for Java's roots
  */
 public record ServerUrl(
@@ -32,6 +33,13 @@ public record ServerUrl(
   /** What Reprise's own connections call themselves. */
   public static final String APPLICATION = "reprise";
 
+  static final String WITHOUT_TLS =
+      ": turn it on there, or add sslmode=disable to the URL if the network is trusted";
+
+  private static final String UNVERIFIED =
+      ": the server's certificate could not be verified. Add sslrootcert=FILE to the URL, with the"
+          + " full path of its authority's certificate, and use a host name that it lists."
+          + " sslmode=verify-ca skips the check of the name, and sslmode=require both";
   private static final Set<String> SSL_MODES =
       Set.of("disable", "require", "verify-ca", "verify-full");
 
@@ -59,9 +67,12 @@ public record ServerUrl(
         url.user().isEmpty()
             ? options.getOrDefault("user", System.getProperty("user.name"))
             : url.user();
+    String roots = options.getOrDefault("sslrootcert", "");
     String sslMode = options.getOrDefault("sslmode", "prefer");
     if (sslMode.matches("prefer|allow")) {
-      sslMode = host.matches("localhost|127\\.[0-9.]+|::1") ? "disable" : "require";
+      sslMode = host.matches("localhost|127\\.[0-9.]+|::1") ? "disable" : "verify-full";
+    } else if (sslMode.equals("require") && !roots.isEmpty()) {
+      sslMode = "verify-ca";
     } else if (!SSL_MODES.contains(sslMode)) {
       throw Failure.badInput("unknown sslmode in " + url);
     }
@@ -71,7 +82,22 @@ public record ServerUrl(
         url.password(),
         url.database().isEmpty() ? user : url.database(),
         sslMode,
-        options.getOrDefault("sslrootcert", ""));
+        roots.equals("system") ? "" : roots);
+  }
+
+  /** An error's own words, and what to put in the URL if TLS is its cause. */
+  static String explain(Throwable error) {
+    String words = String.valueOf(Failure.unwrap(error).getMessage());
+    for (Throwable cause = error; cause != null; cause = cause.getCause()) {
+      if (cause instanceof CertificateException) {
+        return words + UNVERIFIED;
+      }
+    }
+    // The driver tells these two by their words alone.
+    if (words.contains("could not be verified by hostnameverifier")) {
+      return "the host's name is not in the certificate" + UNVERIFIED;
+    }
+    return words.contains("does not support SSL") ? "the server has no TLS" + WITHOUT_TLS : words;
   }
 
   public ServerUrl withDatabase(String name) {
@@ -82,6 +108,10 @@ public record ServerUrl(
     return !sslMode.equals("disable");
   }
 
+  boolean verifies() {
+    return sslMode.startsWith("verify");
+  }
+
   Properties driverProperties() {
     var properties = new Properties();
     properties.put("user", user);
@@ -89,7 +119,7 @@ public record ServerUrl(
     properties.put("sslmode", sslMode);
     properties.put("ApplicationName", APPLICATION);
     properties.put("tcpKeepAlive", "true");
-    if (rootCertificate.isEmpty() && sslMode.startsWith("verify")) {
+    if (rootCertificate.isEmpty() && verifies()) {
       properties.put("sslfactory", DefaultJavaSSLFactory.class.getName());
     } else if (!rootCertificate.isEmpty()) {
       properties.put("sslrootcert", rootCertificate);
@@ -106,7 +136,8 @@ public record ServerUrl(
         "PGPASSWORD", password,
         "PGDATABASE", database,
         "PGSSLMODE", sslMode,
-        "PGSSLROOTCERT", rootCertificate,
+        "PGSSLROOTCERT",
+            verifies() && rootCertificate.isEmpty() ? Roots.javaRootsFile() : rootCertificate,
         "PGAPPNAME", APPLICATION);
   }
 

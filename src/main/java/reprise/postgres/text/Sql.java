@@ -28,8 +28,21 @@ public record Sql(String text, boolean foreign) {
   public Frame parse(String name, List<Integer> parameterTypes) {
     var out = new ByteWriter(text.length() + 32).int8('P').int32(0);
     Fields.string(out, name);
-    out.raw(text.getBytes(foreign ? ISO_8859_1 : UTF_8)).int8(0).int16(parameterTypes.size());
+    writeTo(out).int16(parameterTypes.size());
     parameterTypes.forEach(out::int32);
+    return frame(out);
+  }
+
+  /** A Query message for this text. */
+  public Frame query() {
+    return frame(writeTo(new ByteWriter(text.length() + 8).int8('Q').int32(0)));
+  }
+
+  private ByteWriter writeTo(ByteWriter out) {
+    return out.raw(text.getBytes(foreign ? ISO_8859_1 : UTF_8)).int8(0);
+  }
+
+  private static Frame frame(ByteWriter out) {
     out.setInt32(1, out.size() - 1);
     return new Frame(out.array(), 0, out.size());
   }

@@ -17,8 +17,14 @@ public record Tokens(List<Token> list) {
 
   private static final int MAX_NAME = 63;
 
+  /** Empty statements at the start are left out, as the server does. */
   public static Tokens of(String sql) {
-    return new Tokens(Lexer.tokens(sql));
+    var tokens = new Tokens(Lexer.tokens(sql));
+    int first = 0;
+    while (tokens.is(first, ";")) {
+      first++;
+    }
+    return first == 0 ? tokens : tokens.from(first);
   }
 
   /** A set from words with spaces between them. */

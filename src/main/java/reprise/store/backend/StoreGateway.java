@@ -14,6 +14,7 @@ import reprise.model.Failure;
 import reprise.pgwire.Backend;
 import reprise.pgwire.Startup;
 import reprise.runtime.Env;
+import reprise.runtime.Futures;
 import reprise.runtime.Method;
 import reprise.runtime.Node;
 import reprise.runtime.RpcServer;
@@ -66,11 +67,12 @@ final class StoreGateway implements FrontDoor.Service {
   }
 
   @Override
-  public void cancel(Startup.Cancel request) {
+  public CompletableFuture<Done> cancel(Startup.Cancel request) {
     Cancellable target = cancellable.get(request.process());
     if (target != null && MessageDigest.isEqual(target.secret, request.secret())) {
       target.connection.cancel();
     }
+    return Futures.done();
   }
 
   @Override

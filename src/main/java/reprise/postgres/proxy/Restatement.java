@@ -1,0 +1,185 @@
+package reprise.postgres.proxy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import reprise.pgwire.Backend;
+import reprise.pgwire.Frame;
+import reprise.pgwire.Frontend;
+import reprise.postgres.server.Pipe;
+import reprise.postgres.text.Sql;
+import reprise.postgres.text.Tokens;
+import reprise.postgres.text.Verb;
+import reprise.sqltext.Template;
+
+/**
+ * Runs a simple Query one statement at a time, with the same text. Those that need probes between
+ * their Bind and their Execute go as extended messages, and the others as Queries of their own.
+ *
+ * <p>The server parses all of a Query before it runs any of it, and puts its statements in an
+ * implicit block. A syntax check stands in for the one, and a block of the proxy's own for the
+ * other.
+ */
+final class Restatement {
+  private static final Frame BIND =
+      Piece.frameOf(new Frontend.Bind("", "", List.of(), List.of(), List.of()));
+  private static final Frame DESCRIBE = Piece.frameOf(new Frontend.Describe(true, ""));
+  private static final Frame EXECUTE = Piece.frameOf(new Frontend.Execute("", 0));
+  private static final Piece SYNC = new Piece(Frontend.Signal.SYNC, Piece.Audience.PROXY);
+  private static final Set<String> OPENS = Tokens.words("begin start");
+  private static final Set<String> CONTROL =
+      Tokens.words("begin start commit end rollback abort savepoint release");
+  private static final Set<String> NOTICE_A_BLOCK = Tokens.words("declare call do");
+
+  private final Tap tap;
+  private final Pipe pipe;
+  private final SimpleQuery query;
+  private final SessionMemory memory;
+  private @Nullable Prepared current;
+  private @Nullable Frame rejection;
+  private int next;
+  private int offset;
+  private boolean checked;
+  private boolean failed;
+  private boolean ownBlock;
+
+  /** Whether the last statement was a BEGIN, which makes the proxy's block the client's. */
+  private boolean adopted;
+
+  Restatement(Tap tap, SimpleQuery query, SessionMemory memory) {
+    this.tap = tap;
+    this.query = query;
+    this.memory = memory;
+    pipe = tap.pipe;
+    checked = query.isSingle() || tap.recording.shapes.isWellFormed(query.form(memory));
+  }
+
+  /** The statement of the pieces that were last handed out. */
+  Prepared current() {
+    return Objects.requireNonNull(current);
+  }
+
+  /** The client has got an error, so the rest does not run. */
+  void fail() {
+    failed = true;
+  }
+
+  /** Whether only the last tag and the ReadyForQuery are left. Ask once all is answered. */
+  boolean isOver() {
+    ownBlock &= failed || !adopted;
+    return (failed || next == query.parts.size()) && pipe.isSettled() && !ownBlock;
+  }
+
+  /** What goes next, once all before it is answered. It may be nothing yet. */
+  List<Piece> proceed() {
+    adopted = false;
+    if (failed || next == query.parts.size()) {
+      return pipe.isSettled() ? own("COMMIT") : List.of(SYNC);
+    }
+    if (rejection != null) {
+      return reject(rejection);
+    }
+    if (!checked) {
+      return tap.inBlock || pipe.isSettled() ? checkSyntax() : own("BEGIN");
+    }
+    String text = query.parts.get(next);
+    current = prepared(new Sql(text, query.whole.foreign()));
+    var execution = new Execution(tap, current);
+    Tokens sql = execution.tokens();
+    if (!sql.isAny(0, CONTROL)) {
+      boolean needsBlock =
+          execution.needsNoProbe()
+              || execution.verb() == Verb.SCHEMA
+              || sql.isAny(0, NOTICE_A_BLOCK);
+      if (needsBlock && !query.isSingle() && !tap.inBlock) {
+        return own("BEGIN");
+      }
+    } else if (ownBlock && !sql.isAny(0, OPENS)) {
+      // Outside any block, the client's statement then warns or fails as in an implicit one.
+      return own(execution.verb() == Verb.COMMIT && !Tap.chains(sql) ? "COMMIT" : "ROLLBACK");
+    }
+    adopted = ownBlock && sql.isAny(0, OPENS);
+    List<Piece> pieces = pieces(current.sql, !execution.needsNoProbe());
+    offset += text.codePointCount(0, text.length());
+    next++;
+    return pieces;
+  }
+
+  private List<Piece> pieces(Sql sql, boolean probed) {
+    boolean last = next == query.parts.size() - 1;
+    Piece.Audience audience = adopted ? Piece.Audience.SIMPLE_MUTED : Piece.Audience.SIMPLE;
+    var pieces = new ArrayList<Piece>(5);
+    for (Frame frame :
+        probed
+            ? List.of(sql.parse("", List.of()), BIND, DESCRIBE, EXECUTE)
+            : List.of(sql.query())) {
+      pieces.add(new Piece(frame, audience, offset, last && (probed || (ownBlock && !adopted))));
+    }
+    if (probed && last) {
+      pieces.add(SYNC);
+    }
+    return pieces;
+  }
+
+  private List<Piece> own(String command) {
+    ownBlock = command.equals("BEGIN");
+    current = prepared(new Sql(command, false));
+    return List.of(new Piece(current.sql.query(), Piece.Audience.PROXY, 0, true));
+  }
+
+  private static Prepared prepared(Sql sql) {
+    var prepared = new Prepared(sql, List.of(), false);
+    prepared.template = Template.of(sql.text());
+    return prepared;
+  }
+
+  /**
+   * Parse checks the syntax of a whole text before it objects to there being several commands. A
+   * savepoint keeps that objection from failing the client's transaction.
+   */
+  private List<Piece> checkSyntax() {
+    checked = true;
+    Pipe.Listener listener =
+        Pipe.muted(
+            reply -> {
+              if (rejection == null
+                  && Backend.parse(reply) instanceof Backend.Report error
+                  && !(error.sqlState().equals("42601")
+                      && "exec_parse_message".equals(error.fields().get('R')))) {
+                rejection = reply.copy();
+              }
+            });
+    boolean guarded = tap.inBlock && !tap.transaction.isAborted();
+    if (guarded) {
+      pipe.send(new Frontend.Query("SAVEPOINT reprise_check"), listener);
+    }
+    long form = query.form(memory);
+    parseWhole(
+        listener,
+        _ -> {
+          if (rejection == null) {
+            tap.recording.shapes.noteWellFormed(form);
+          }
+        });
+    if (guarded) {
+      pipe.send(new Frontend.Query("ROLLBACK TO reprise_check; RELEASE reprise_check"), listener);
+    }
+    return List.of();
+  }
+
+  /** Gives the client the check's error, and fails its transaction where that error would have. */
+  private List<Piece> reject(Frame error) {
+    tap.stray().fail(SYNC, error);
+    if (pipe.status() == 'T') {
+      parseWhole(Pipe.UNHEARD, Pipe.UNHEARD);
+    }
+    return List.of(SYNC);
+  }
+
+  private void parseWhole(Pipe.Listener parsed, Pipe.Listener ready) {
+    pipe.send(query.whole.parse("", List.of()), parsed);
+    pipe.send(Frontend.Signal.SYNC, ready);
+  }
+}
