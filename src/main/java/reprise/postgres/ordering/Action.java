@@ -100,8 +100,10 @@ final class Action {
 
   /** Whether replay makes it fail without running it. */
   boolean isForced() {
+    if (tooLate) {
+      return OUTSIDE.matcher(call.outcome.sqlState()).matches();
+    }
     return failed()
-        && !tooLate
         && (call.is(Exchange.Flag.ABANDONED)
             || kind() == Request.Kind.AUXILIARY
             || verb.commitsUnseen()

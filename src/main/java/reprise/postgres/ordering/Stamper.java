@@ -315,7 +315,7 @@ final class Stamper {
     }
     step.kind = commit ? Request.Kind.COMMIT : Request.Kind.ROLLBACK;
     step.closes = true;
-    if (transaction.commitFailed && !checks) {
+    if (outcome.failed() && !checks) {
       step.check = Request.Check.INTERRUPTED;
     } else if (commit && transaction.any(Effects::defers)) {
       step.check = doubts.judge(EnumSet.of(Doubt.DEFERRED), step.statement);

@@ -221,6 +221,11 @@ final class Tap {
     } else if (tag.equals("DEALLOCATE ALL") || tag.equals("DISCARD ALL")) {
       probes.forget();
     }
+    if (tag.equals("VACUUM") || tag.equals("DISCARD ALL")) {
+      // These commit at once, even in a pipeline.
+      exchange.set(Exchange.Flag.COMMITS, true);
+      exchange.closing = recording.now();
+    }
   }
 
   void finished(Exchange exchange) {
@@ -232,7 +237,7 @@ final class Tap {
     transaction.describe(exchange);
     last = exchange;
     if (exchange.is(Exchange.Flag.COMMITS) || exchange.is(Exchange.Flag.ROLLS_BACK)) {
-      exchange.closing = exchange.start;
+      exchange.closing = Math.max(exchange.closing, exchange.start);
       endTransaction();
     }
   }
