@@ -2,7 +2,9 @@ package reprise.store.kv;
 
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +26,9 @@ final class Conflicts {
   private static final int FORGOTTEN_PER_WRITE = 2;
   private static final int FORGOTTEN_PER_STRIPE = 32;
 
+  /** Hashing more rows than this at once would stall the sequencer until it is deposed. */
+  static final int BULK_ROWS = 32_768;
+
   /**
    * Each row's last commit, oldest first. They are split and forgotten bit by bit, because growing
    * or emptying one map of millions stalls the sequencer.
@@ -40,11 +45,24 @@ final class Conflicts {
 
   private static final class Table {
     final String name;
+    final List<Bulk> bulks = new ArrayList<>(0);
     long lastWrite;
     long lastExclusive;
 
     Table(String name) {
       this.name = name;
+    }
+  }
+
+  /** One commit's keys in one table, sorted. They are in no stripe. */
+  private record Bulk(long timestamp, List<byte[]> keys) {
+    static Bulk of(long timestamp, List<Change> changes) {
+      return new Bulk(
+          timestamp, changes.stream().map(Change::key).sorted(Arrays::compareUnsigned).toList());
+    }
+
+    boolean holds(Change change) {
+      return Collections.binarySearch(keys, change.key(), Arrays::compareUnsigned) >= 0;
     }
   }
 
@@ -76,6 +94,11 @@ final class Conflicts {
       if (writes.scope() != Scope.ROWS || table.lastExclusive > snapshot) {
         return true;
       }
+      for (Bulk bulk : table.bulks) {
+        if (bulk.timestamp > snapshot && writes.changes().stream().anyMatch(bulk::holds)) {
+          return true;
+        }
+      }
       for (Change change : writes.changes()) {
         var row = new RowId(table.name, change.key());
         if (stripe(row).getLong(row) > snapshot) {
@@ -105,6 +128,10 @@ final class Conflicts {
       }
       Table table = table(writes.table());
       table.lastWrite = commit.timestamp();
+      if (writes.changes().size() > BULK_ROWS) {
+        table.bulks.add(Bulk.of(commit.timestamp(), writes.changes()));
+        continue;
+      }
       for (Change change : writes.changes()) {
         var row = new RowId(table.name, change.key());
         stripe(row).putAndMoveToLast(row, commit.timestamp());
@@ -132,6 +159,7 @@ final class Conflicts {
       transactions.removeFirstLong();
     }
     tables.values().removeIf(table -> table.lastWrite <= snapshot);
+    tables.values().forEach(table -> table.bulks.removeIf(bulk -> bulk.timestamp <= snapshot));
   }
 
   private void forgetOldest(Object2LongLinkedOpenHashMap<RowId> rows, int most) {
@@ -144,10 +172,18 @@ final class Conflicts {
 
   void write(ByteWriter out) {
     out.varint(tables.size());
-    for (Table table : new TreeMap<>(tables).values()) {
+    var byName = new TreeMap<>(tables).values();
+    int rowCount = stripes.stream().mapToInt(Map::size).sum();
+    for (Table table : byName) {
       out.string(table.name).varint(table.lastWrite).varint(table.lastExclusive);
+      rowCount += table.bulks.stream().mapToInt(bulk -> bulk.keys.size()).sum();
     }
-    out.varint(stripes.stream().mapToInt(Map::size).sum());
+    out.varint(rowCount);
+    for (Table table : byName) {
+      for (Bulk bulk : table.bulks) {
+        bulk.keys.forEach(key -> out.string(table.name).bytes(key).varint(bulk.timestamp));
+      }
+    }
     for (var rows : stripes) {
       for (var row : rows.object2LongEntrySet()) {
         out.string(row.getKey().table()).bytes(row.getKey().key()).varint(row.getLongValue());
@@ -168,7 +204,7 @@ final class Conflicts {
     }
     for (int left = in.count(); left > 0; left--) {
       var row = new RowId(conflicts.table(in.string()).name, in.bytes());
-      conflicts.stripe(row).put(row, in.varint());
+      conflicts.stripe(row).mergeLong(row, in.varint(), Math::max);
     }
     for (int left = in.count(); left > 0; left--) {
       conflicts.transactions.put(in.int64(), in.varint());
