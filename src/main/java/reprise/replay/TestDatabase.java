@@ -1,6 +1,7 @@
 package reprise.replay;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import reprise.capture.Manifest;
 import reprise.model.Done;
 import reprise.model.TableDigests;
@@ -10,6 +11,15 @@ import reprise.runtime.Progress;
 public interface TestDatabase {
   /** Puts the capture's base in place. Refused for production's own database. */
   CompletableFuture<Done> restore(Manifest capture, Progress progress);
+
+  /**
+   * Restores unless {@code stillWanted} fails. A command can sleep between the two, so a restore
+   * that overwrites must fail if another command's run has begun by then.
+   */
+  default CompletableFuture<Done> restoreIf(
+      Supplier<CompletableFuture<Done>> stillWanted, Manifest capture, Progress progress) {
+    return stillWanted.get().thenCompose(_ -> restore(capture, progress));
+  }
 
   /** Refused unless the rows are the capture's base and the capture can be replayed here. */
   CompletableFuture<Done> checkReady(Manifest capture);

@@ -93,17 +93,33 @@ public final class Runs {
                             "there is no run " + run + "; `reprise runs` lists them")));
   }
 
-  /** Empty while the run is going, and if its coordinator was killed. */
+  /**
+   * Empty while the run is going, and if its coordinator was killed. A finished run keeps its
+   * result even if a late command has claimed it since.
+   */
   public CompletableFuture<Optional<RunResult>> result(String run) {
     RunFolder folder = folder(run);
     return folder
-        .lastKey(RunFolder.TERMS)
+        .lastKey(RunFolder.RESULTS)
         .thenCompose(
-            term ->
-                term.isEmpty()
+            key ->
+                key.isEmpty()
                     ? completedFuture(Optional.empty())
-                    : folder.last(
-                        RunFolder.key(RunFolder.RESULTS, RunFolder.termOf(term.get()), 0), RESULT));
+                    : unlessOutdated(folder, key.get()));
+  }
+
+  private static CompletableFuture<Optional<RunResult>> unlessOutdated(
+      RunFolder folder, String key) {
+    return folder
+        .get(key, RESULT)
+        .thenCombine(
+            folder.lastKey(RunFolder.TERMS),
+            (result, term) ->
+                Optional.of(result)
+                    .filter(
+                        _ ->
+                            result.finished()
+                                || RunFolder.termOf(term.orElse(key)) == RunFolder.termOf(key)));
   }
 
   /** Notes that a command has given the user the run's final verdict. */

@@ -21,6 +21,21 @@ class RunsTest {
         .containsExactly("first", "earlier-by-the-clock");
   }
 
+  @Test
+  void aLateClaimHidesOnlyAnUnfinishedRunsResult() {
+    var sim = new Simulation(1);
+    var runs = new Runs(sim.client("user"), new MemoryVault());
+    for (RunResult.FinalState state : RunResult.FinalState.values()) {
+      var result =
+          new RunResult(
+              RunResult.Verdict.INCONCLUSIVE, "", 0, Counts.ZERO, state, List.of(), 0, 0, 0, 1);
+      sim.await(runs.claim(state.name()).thenCompose(log -> log.save(result)));
+      assertThat(sim.await(runs.result(state.name()))).contains(result);
+      sim.await(runs.claim(state.name()));
+      assertThat(sim.await(runs.result(state.name())).isPresent()).isEqualTo(result.finished());
+    }
+  }
+
   private static RunInfo info(String run, Instant started) {
     var plan = new Plan("plan", "capture", Plan.Granularity.ROW, 1, "", 0, 0, 0, List.of());
     return new RunInfo(run, "capture", plan, started, true, 1, false, false, "", 0);

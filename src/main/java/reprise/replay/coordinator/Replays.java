@@ -121,20 +121,26 @@ public final class Replays {
 
   /** Takes a run over from its last checkpoint, whether its coordinator is dead or not. */
   public CompletableFuture<RunResult> resume(Manifest capture, RunInfo info, long until) {
+    Function<Job, CompletableFuture<RunResult>> goOn =
+        job -> untilInterrupted(info, unlessTakenOver(job, takeOver(job)));
+    // The coordinator may finish while this command claims the run, so it looks twice.
+    return unlessFinished(
+        info,
+        () ->
+            refuseIfRunning(info.run())
+                .thenCompose(_ -> claim(capture, info, until))
+                .thenCompose(job -> unlessFinished(info, () -> goOn.apply(job))));
+  }
+
+  private CompletableFuture<RunResult> unlessFinished(
+      RunInfo info, Supplier<CompletableFuture<RunResult>> work) {
     return runs.result(info.run())
         .thenCompose(
             result ->
                 result
                     .filter(RunResult::finished)
                     .map(CompletableFuture::completedFuture)
-                    .orElseGet(
-                        () ->
-                            refuseIfRunning(info.run())
-                                .thenCompose(_ -> claim(capture, info, until))
-                                .thenCompose(
-                                    job ->
-                                        untilInterrupted(
-                                            info, unlessTakenOver(job, takeOver(job))))));
+                    .orElseGet(work));
   }
 
   /** Refused unless the capture holds requests that can be run. */
@@ -176,13 +182,9 @@ public final class Replays {
             env,
             Job.PATIENCE,
             () ->
-                job.log()
-                    .checkCurrent()
-                    .thenCompose(
-                        _ ->
-                            job.info().restore()
-                                ? database.restore(capture, progress)
-                                : Futures.done())
+                (job.info().restore()
+                        ? database.restoreIf(job.log()::checkCurrent, capture, progress)
+                        : job.log().checkCurrent())
                     .thenCompose(_ -> database.checkReady(capture)))
         .thenCompose(_ -> Coordinator.beginAttempt(job, true))
         .exceptionallyCompose(

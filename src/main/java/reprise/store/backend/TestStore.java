@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import reprise.capture.CaptureSource;
 import reprise.capture.Captures;
@@ -41,10 +42,17 @@ public final class TestStore implements TestDatabase {
 
   @Override
   public CompletableFuture<Done> restore(Manifest capture, Progress progress) {
+    return restoreIf(Futures::done, capture, progress);
+  }
+
+  @Override
+  public CompletableFuture<Done> restoreIf(
+      Supplier<CompletableFuture<Done>> stillWanted, Manifest capture, Progress progress) {
     int parts = capture.opening().baseParts();
     var loaded = new int[1];
     return checkSuits(capture)
-        .thenCompose(_ -> admin.reset())
+        .thenCompose(_ -> atLatest(now -> stillWanted.get().thenApply(_ -> now.timestamp())))
+        .thenCompose(admin::reset)
         .thenCompose(
             _ ->
                 Futures.forEach(

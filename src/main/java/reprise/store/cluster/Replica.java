@@ -65,7 +65,7 @@ final class Replica implements Voter.Listener {
     ask(SequencerCalls.BEGIN_ATTEMPT, (it, a) -> it.beginAttempt(a.run(), a.first(), a.fault()));
     ask(SequencerCalls.END_RUN, Ledger::endRun);
     tell(SequencerCalls.UNPIN, Ledger::unpin);
-    tell(SequencerCalls.RESET, Ledger::reset);
+    tell(SequencerCalls.RESET, (it, reset) -> it.reset(reset.request(), reset.seen()));
     tell(SequencerCalls.LOAD, Ledger::load);
     tell(SequencerCalls.FORGET_BELOW, (it, low) -> it.forgetBelow(low.attempt(), low.position()));
     env.metrics().gauge("store_sequencer", "1 on the sequencer.", () -> sequencer == null ? 0 : 1);

@@ -94,7 +94,12 @@ final class SequencerCalls {
               },
               in -> new ClosedWindow(readSnapshot(in), in.list(Codec.STRING), in.varint())));
   static final Method<String, Done> UNPIN = Method.of("store.unpin", Codec.STRING);
-  static final Method<Long, Done> RESET = Method.of("store.reset", Codec.LONG);
+  static final Method<Reset, Done> RESET =
+      Method.of(
+          "store.reset",
+          new Codec<>(
+              (it, out) -> out.signed(it.request()).varint(it.seen()),
+              in -> new Reset(in.signed(), in.varint())));
   static final Method<RowPage, Done> LOAD = Method.of("store.load", Codecs.PAGE);
   static final Method<Attempt, Long> BEGIN_ATTEMPT =
       Method.of(
@@ -127,6 +132,8 @@ final class SequencerCalls {
     /** From a client that has never asked for a snapshot. */
     static final long NOTHING = Long.MAX_VALUE;
   }
+
+  record Reset(long request, long seen) {}
 
   record Settle(long snapshot, long transaction) {}
 

@@ -151,8 +151,9 @@ public final class StoreClient implements Storage, StoreAdmin {
   }
 
   @Override
-  public CompletableFuture<Done> reset() {
-    return sequencer.call(SequencerCalls.RESET, sequencer.newRequest());
+  public CompletableFuture<Done> reset(long seen) {
+    return sequencer.call(
+        SequencerCalls.RESET, new SequencerCalls.Reset(sequencer.newRequest(), seen));
   }
 
   @Override

@@ -58,7 +58,7 @@ public final class Ledger {
   public void takeOver(String newIdentity) {
     if (identity.isEmpty()) {
       identity = newIdentity;
-      reset(0);
+      reset(0, 0);
     } else {
       decide(new LogRecord.Elected());
     }
@@ -205,12 +205,14 @@ public final class Ledger {
     decide(new LogRecord.Unpinned(folder));
   }
 
-  /** A late copy of the same {@code request} does nothing. */
-  public void reset(long request) {
+  /** A late copy of the same {@code request} does nothing. See {@link StoreAdmin#reset(long)}. */
+  public void reset(long request, long seen) {
     if (windows.current() != null) {
       throw Failure.refused("the store cannot be reset while a capture is recording");
     } else if (request == lastReset && timestamp > 0) {
       return;
+    } else if (run != null && run.base > seen) {
+      throw overtaken(run);
     }
     lastReset = request;
     bulkBytes = 0;
@@ -229,10 +231,13 @@ public final class Ledger {
   /** A restore that wakes from a pause must not write under the run that overtook it. */
   public void load(RowPage rows) {
     if (run != null) {
-      throw Failure.failed(
-          "run " + run.name + " has begun on the test store since this restore did");
+      throw overtaken(run);
     }
     decide(new LogRecord.Loaded(timestamp + 1, rows));
+  }
+
+  private static Failure overtaken(Run by) {
+    return Failure.failed("run " + by.name + " has begun on the test store since this restore did");
   }
 
   public long beginAttempt(String name, boolean first, String fault) {

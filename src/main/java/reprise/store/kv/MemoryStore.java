@@ -119,8 +119,8 @@ public final class MemoryStore implements Storage, StoreAdmin {
   }
 
   @Override
-  public CompletableFuture<Done> reset() {
-    return perform(() -> ledger.reset(++requests));
+  public CompletableFuture<Done> reset(long seen) {
+    return perform(() -> ledger.reset(++requests, seen));
   }
 
   @Override

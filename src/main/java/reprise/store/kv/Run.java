@@ -11,10 +11,10 @@ final class Run {
   private static final int PAGE = 1024;
 
   final String name;
+  final long base;
   long forgottenBelow;
   long foreignCommits;
 
-  private final long base;
   private final Long2ObjectLinkedOpenHashMap<Page> pages = new Long2ObjectLinkedOpenHashMap<>();
   private String faultName = "";
   private @Nullable PlantedFault fault;

@@ -29,7 +29,12 @@ public interface StoreAdmin {
   CompletableFuture<Done> unpin(String folder);
 
   /** Removes every table, and ends any replay. The log before it is dropped. */
-  CompletableFuture<Done> reset();
+  default CompletableFuture<Done> reset() {
+    return reset(Long.MAX_VALUE);
+  }
+
+  /** The same, but it fails if the store's run has a base that is later than this timestamp. */
+  CompletableFuture<Done> reset(long seen);
 
   /** Writes rows in bulk after a reset, with no conflict check. */
   CompletableFuture<Done> load(String table, List<Row> rows);

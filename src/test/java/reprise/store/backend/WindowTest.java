@@ -341,6 +341,21 @@ class WindowTest {
         .hasMessageContaining("the rows of t differ");
   }
 
+  @Test
+  void aRestoreThatWakesAfterItsSuccessorsRunChangesNothing() {
+    production.start("it");
+    Manifest capture = production.stop("it");
+    var database = new TestStore(production.env, new MemoryStore("test"), production.captures);
+    var woken = new CompletableFuture<Done>();
+    var late = database.restoreIf(() -> woken, capture, Progress.NONE);
+    sim.await(database.restore(capture, Progress.NONE));
+    sim.await(database.beginAttempt(capture, "run", true, ""));
+    woken.complete(Done.DONE);
+    assertThatThrownBy(() -> sim.await(late)).hasMessageContaining("run run has begun");
+    sim.await(database.beginAttempt(capture, "run", false, ""));
+    sim.await(database.restore(capture, Progress.NONE));
+  }
+
   private Drain drain() {
     var control = new RpcClient(production.env, production.gateways.get(1).control());
     return sim.await(control.call(Drain.METHOD, Done.DONE, Duration.ofSeconds(5)));
