@@ -30,6 +30,8 @@ public final class PostgresServer implements AutoCloseable {
   /** PostgreSQL refuses to run as root. */
   private static final boolean AS_NOBODY = System.getProperty("user.name").equals("root");
 
+  private static final String[] CRASH = {"stop", "--pgdata=data", "--mode=immediate"};
+
   private final Path bin;
   private final Path folder;
   private final FreePorts ports = FreePorts.claim();
@@ -39,7 +41,11 @@ public final class PostgresServer implements AutoCloseable {
   private PostgresServer(Path bin) throws IOException {
     this.bin = bin;
     folder = Files.createTempDirectory("reprise-postgres");
-    cleanup = new Cleanup(this::remove);
+    var ifKilled =
+        new ArrayList<>(
+            List.of("sh", "-c", "cd \"$0\" && { \"$@\"; rm -rf \"$0\"; }", "" + folder));
+    ifKilled.addAll(command("pg_ctl", CRASH));
+    cleanup = new Cleanup(this::remove, ifKilled);
   }
 
   /** Starts the installed version. Each setting is a line of postgresql.conf. */
@@ -110,7 +116,7 @@ public final class PostgresServer implements AutoCloseable {
 
   /** Stops the server at once, as in a crash, and keeps its data. */
   public void crash() {
-    run("pg_ctl", "stop", "--pgdata=data", "--mode=immediate");
+    run("pg_ctl", CRASH);
   }
 
   public void startAgain() {
@@ -156,16 +162,23 @@ public final class PostgresServer implements AutoCloseable {
     ports.close();
   }
 
-  private void run(String program, String... arguments) {
+  private List<String> command(String program, String... arguments) {
     var command = new ArrayList<String>();
     if (AS_NOBODY) {
       command.addAll(List.of("setpriv", "--reuid=nobody", "--regid=65534", "--clear-groups"));
     }
     command.add(bin.toAbsolutePath().resolve(program).toString());
     command.addAll(List.of(arguments));
+    return command;
+  }
+
+  private void run(String program, String... arguments) {
     try {
       Process process =
-          new ProcessBuilder(command).directory(folder.toFile()).redirectErrorStream(true).start();
+          new ProcessBuilder(command(program, arguments))
+              .directory(folder.toFile())
+              .redirectErrorStream(true)
+              .start();
       String output = new String(process.getInputStream().readAllBytes(), UTF_8);
       if (process.onExit().join().exitValue() != 0) {
         Path log = folder.resolve("server.log");

@@ -35,6 +35,15 @@ import tools.jackson.databind.JsonNode;
 public final class LocalCluster implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
+  /** A stale file may name a stranger, so a process must also have the folder in its arguments. */
+  private static final String REMOVE =
+      """
+      for pid in $(cat "$1"/*.pid); do
+        case $(ps -ww -o args= -p "$pid") in *" $0 "*) kill -s KILL "$pid" ;; esac
+      done
+      rm -rf "$0"
+      """;
+
   private final FreePorts ports = FreePorts.claim();
   private final List<Running> programs = new CopyOnWriteArrayList<>();
   private final Cleanup cleanup;
@@ -48,7 +57,10 @@ public final class LocalCluster implements AutoCloseable {
     } catch (IOException error) {
       throw new UncheckedIOException(error);
     }
-    cleanup = new Cleanup(this::remove);
+    cleanup =
+        new Cleanup(
+            this::remove,
+            List.of("sh", "-c", REMOVE, "" + folder.path(), "" + folder.pidFiles().folder()));
   }
 
   /**

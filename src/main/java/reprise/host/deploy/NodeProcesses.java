@@ -24,7 +24,7 @@ public record NodeProcesses(ClusterFolder folder, Settings settings) {
   static final boolean LINUX = System.getProperty("os.name").equals("Linux");
 
   /** Starts a program out of reach of the terminal's Ctrl-C and hang-up. */
-  private static final String DETACH = LINUX ? "setsid" : "nohup";
+  public static final String DETACH = LINUX ? "setsid" : "nohup";
 
   public static boolean isHere(Node node) {
     try {
