@@ -1,6 +1,7 @@
 package reprise.replay.coordinator;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -26,7 +27,8 @@ import reprise.runtime.RpcClient;
 /** Spreads an attempt's lanes over the agents that answer, and collects what they find. */
 final class AgentPool {
   private static final Logger LOG = LoggerFactory.getLogger(AgentPool.class);
-  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration PATIENCE = Duration.ofSeconds(1);
+  private static final Duration CROWDED_PATIENCE = Duration.ofSeconds(5);
   private static final Duration INTERVAL = Duration.ofMillis(100);
   private static final Duration LONG_STALL = Duration.ofMillis(1200);
   private static final Duration LATE = Duration.ofMillis(300);
@@ -48,6 +50,10 @@ final class AgentPool {
   private final ArrayDeque<Integer> unheld = new ArrayDeque<>();
   private CompletableFuture<Done> repairing = Futures.done();
   private int yetToAnswer;
+
+  /** Many agents in trouble at once are a sign of overload, and moving their lanes adds to it. */
+  private boolean crowded;
+
   private boolean closed;
 
   private final class Member {
@@ -59,6 +65,9 @@ final class AgentPool {
 
     /** When the poll that is under way was sent. */
     @Nullable Long polledNanos;
+
+    /** Since when it has said that it is cut off, and kept its lanes. */
+    @Nullable Long cutOffNanos;
 
     boolean tried;
     boolean answering;
@@ -73,10 +82,8 @@ final class AgentPool {
       client = new RpcClient(env, node.control());
     }
 
-    boolean isLate() {
-      return polledNanos != null
-          && !epochs.isEmpty()
-          && env.nanoTime() - polledNanos > LATE.toNanos();
+    boolean isTroubled() {
+      return (answering || !tried) && (cutOffNanos != null || isOlder(polledNanos, LATE));
     }
 
     boolean isResting() {
@@ -103,13 +110,22 @@ final class AgentPool {
   }
 
   /**
-   * Two outages in a row would each get the whole timeout. So once the run has stalled for longer
-   * than one, an agent with a late answer gets no more time.
+   * Gives up the polls that are overdue. Two outages in a row would each get the whole patience, so
+   * little is left of it once the run has stalled for longer than one.
    */
-  void noteStall(Duration stall) {
-    if (stall.compareTo(LONG_STALL) > 0) {
-      members.stream().filter(Member::isLate).forEach(member -> member.client.close());
+  void supervise(Duration stall) {
+    crowded =
+        members.stream().filter(Member::isTroubled).count() > Math.max(2, members.size() / 10);
+    Duration patience = stall.compareTo(LONG_STALL) > 0 ? LATE : PATIENCE;
+    for (Member member : members) {
+      if (!crowded && isOlder(member.polledNanos, member.epochs.isEmpty() ? PATIENCE : patience)) {
+        member.client.close();
+      }
     }
+  }
+
+  private boolean isOlder(@Nullable Long nanos, Duration than) {
+    return nanos != null && env.nanoTime() - nanos > than.toNanos();
   }
 
   /** Takes the lanes back. Nothing reaches the ledger after this. */
@@ -119,7 +135,7 @@ final class AgentPool {
       member.epochs.clear();
       member
           .client
-          .call(Poll.METHOD, nextPoll(member), TIMEOUT)
+          .call(Poll.METHOD, nextPoll(member), PATIENCE)
           .whenComplete((_, _) -> member.client.close());
     }
   }
@@ -149,7 +165,7 @@ final class AgentPool {
         env,
         member
             .client
-            .call(Poll.METHOD, poll, TIMEOUT)
+            .call(Poll.METHOD, poll, CROWDED_PATIENCE)
             .handle((answer, error) -> answered(member, poll, answer, error)));
   }
 
@@ -168,7 +184,7 @@ final class AgentPool {
     } else if (Failure.is(Failure.Kind.FAILED, error)) {
       failed.complete(Failure.describe(error));
     } else {
-      takeLanes(member, Failure.describe(error));
+      takeLanes(member, "it does not answer (" + Failure.describe(error) + ")");
     }
     if (yetToAnswer == 0) {
       balance(member);
@@ -197,7 +213,9 @@ final class AgentPool {
                     return Done.DONE;
                   });
     }
-    if (answer.cutOff()) {
+    member.cutOffNanos =
+        answer.cutOff() ? requireNonNullElse(member.cutOffNanos, env.nanoTime()) : null;
+    if (answer.cutOff() && (!crowded || isOlder(member.cutOffNanos, CROWDED_PATIENCE))) {
       member.restSeconds = Math.clamp(member.restSeconds * 2L, 1, LONGEST_REST_SECONDS);
       member.restsUntil = env.nanoTime() + Duration.ofSeconds(member.restSeconds).toNanos();
       takeLanes(member, "it cannot reach a gateway or the recorders");
@@ -205,6 +223,7 @@ final class AgentPool {
   }
 
   private void takeLanes(Member member, String why) {
+    member.cutOffNanos = null;
     if (!member.epochs.isEmpty()) {
       LOG.info("moving {} lanes from {}: {}", member.epochs.size(), member.name, why);
       ledger.countTakeover();

@@ -195,7 +195,7 @@ final class Attempt {
               .min(Comparator.comparingLong(Oldest::position))
               .orElseThrow());
     }
-    agents.noteStall(watch.stall());
+    agents.supervise(watch.stall());
     if (!agents.isDeserted()) {
       agentsSeenNanos = env.nanoTime();
     }
