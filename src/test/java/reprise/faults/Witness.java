@@ -5,8 +5,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -23,6 +25,7 @@ import reprise.model.Outcome;
 import reprise.model.Request;
 import reprise.plan.Plan;
 import reprise.plan.Plans;
+import reprise.postgres.replay.Directions;
 import reprise.report.Reports;
 import reprise.run.RunResult;
 import reprise.run.Runs;
@@ -194,7 +197,7 @@ public final class Witness {
                     parts, 1, part -> captures.readBase(capture, part).thenAccept(digest::update)));
   }
 
-  private static Fact.Captured captured(String capture, long id, Request request) {
+  private Fact.Captured captured(String capture, long id, Request request) {
     String sql = sql(request);
     boolean listsRows = !request.outcome().failed() && !Lists.tags(sql).isEmpty();
     return new Fact.Captured(
@@ -204,11 +207,29 @@ public final class Witness {
         request.kind().name().toLowerCase(Locale.ROOT),
         request.opens(),
         request.closes(),
-        request.check() == Request.Check.INTERRUPTED
-            || request.check() == Request.Check.UNDECIDABLE,
+        marks(request),
         sql,
         answer(request.outcome()),
         listsRows ? rows(ByteBuffer.wrap(request.outcome().sample())) : List.of());
+  }
+
+  private Set<Fact.Mark> marks(Request request) {
+    Set<Fact.Mark> marks = EnumSet.noneOf(Fact.Mark.class);
+    if (request.check() == Request.Check.INTERRUPTED) {
+      marks.add(Fact.Mark.INTERRUPTED);
+    } else if (request.check() == Request.Check.UNDECIDABLE) {
+      marks.add(Fact.Mark.UNDECIDABLE);
+    }
+    if (cluster.usesPostgres()) {
+      Directions directions = Directions.decode(request.call().context());
+      if (directions.is(Directions.Flag.TAKE_SNAPSHOT)) {
+        marks.add(Fact.Mark.TAKES_SNAPSHOT);
+      }
+      if (directions.action == Directions.Action.TRY) {
+        marks.add(Fact.Mark.EARLY_TRY);
+      }
+    }
+    return marks;
   }
 
   private static String sql(Request request) {

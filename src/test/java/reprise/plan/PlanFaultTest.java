@@ -31,6 +31,9 @@ class PlanFaultTest {
   /** Three stages of chunks, and two of four parts. */
   private static final int TASKS = 3 * CHUNKS + 2 * 4;
 
+  /** The faults of {@link #planUnderFaults} that lose no written byte. */
+  private static final List<Integer> KEEPING_DATA = List.of(0, 2, 3, 7, 8);
+
   @Test
   void sameBytesForAnyWorkersAndFaults() {
     for (int seed = 0; seed < SEEDS; seed++) {
@@ -66,18 +69,22 @@ class PlanFaultTest {
     for (int strikes = 0; strikes < 10; strikes++) {
       long target = rig.progress + random.nextInt(TASKS / 5);
       CompletableFuture<Plan> running = build;
-      sim.runUntil(() -> rig.progress >= target || running.isDone(), Duration.ofMinutes(10));
+      sim.runUntil(
+          () -> rig.progress >= target || rig.laidOut || running.isDone(), Duration.ofMinutes(10));
       sim.runFor(Duration.ofNanos(random.nextInt(2_000_000)));
-      if (build.isDone() || rig.laidOut) {
-        break; // a finished plan is not synced: PlansTest covers the loss of its parts
+      if (build.isDone()) {
+        break;
       }
       Machine planner = rig.planners.get(random.nextInt(rig.planners.size()));
       Machine any = random.nextBoolean() ? planner : recorders.get(random.nextInt(3));
       Duration length = ofMillis(random.nextInt(random.nextBoolean() ? 50 : 8000));
-      switch (random.nextInt(9)) {
-        case 0 -> during(sim, length, any::kill, any::start);
-        case 1 -> during(sim, length, any::losePower, any::start);
-        case 2 -> during(sim, length, any::pause, any::resume);
+      // A finished plan is not synced: PlansTest covers the loss of its parts.
+      switch (rig.laidOut
+          ? KEEPING_DATA.get(random.nextInt(KEEPING_DATA.size()))
+          : random.nextInt(9)) {
+        case 0 -> any.killFor(length);
+        case 1 -> any.losePowerFor(length);
+        case 2 -> any.pauseFor(length);
         case 3 ->
             during(sim, length, () -> sim.network().isolate(any), () -> sim.network().heal(any));
         case 4 -> during(sim, length, victim.disk()::wipe, victim::start);
@@ -88,10 +95,7 @@ class PlanFaultTest {
                 length,
                 () -> recorders.forEach(Machine::losePower),
                 () -> recorders.forEach(Machine::start));
-        case 7 -> {
-          Machine coordinator = sim.machine("coordinator");
-          during(sim, length, coordinator::pause, coordinator::resume);
-        }
+        case 7 -> sim.machine("coordinator").pauseFor(length);
         default -> {
           rig.restartCoordinator();
           build = rig.start(capture, options);

@@ -105,13 +105,25 @@ class ReplayTest {
   }
 
   @Test
+  void agentsThatAreAllBusyForSecondsKeepTheirLanes() {
+    var replay =
+        LongStream.iterate(1, seed -> seed + 1)
+            .mapToObj(seed -> new SimulatedReplay(seed, 6000, false))
+            .filter(it -> it.agents.size() > 2)
+            .findFirst()
+            .orElseThrow();
+    replay.start(1, false, ALL);
+    replay.runUntilStarted(100);
+    replay.agents.forEach(agent -> agent.pauseFor(Duration.ofSeconds(3)));
+    assertThat(replay.awaitExactVerdict().takeovers()).isZero();
+  }
+
+  @Test
   void aGatewayThatIsBusyForSecondsKeepsItsAttempt() {
     var replay = new SimulatedReplay(1, 6000, true);
     replay.start(1, false, ALL);
     replay.runUntilStarted(100);
-    Machine busy = replay.gateways.getFirst();
-    busy.pause();
-    replay.sim.after(Duration.ofSeconds(6), busy::resume);
+    replay.gateways.getFirst().pauseFor(Duration.ofSeconds(6));
     assertThat(replay.awaitExactVerdict().attempts()).isOne();
   }
 
@@ -258,18 +270,9 @@ class ReplayTest {
       Duration length = Duration.ofMillis(random.nextInt(5000));
       switch (random.nextInt(7)) {
         case 0 -> replaceCoordinator(replay, length);
-        case 1 -> {
-          node.losePower();
-          sim.after(length, node::start);
-        }
-        case 2 -> {
-          node.kill();
-          sim.after(length, node::start);
-        }
-        case 3 -> {
-          node.pause();
-          sim.after(length, node::resume);
-        }
+        case 1 -> node.losePowerFor(length);
+        case 2 -> node.killFor(length);
+        case 3 -> node.pauseFor(length);
         case 4 -> {
           sim.network().cutOneWay(node, sim.machines().get(random.nextInt(sim.machines().size())));
           sim.after(length, () -> sim.network().heal(node));
@@ -288,8 +291,7 @@ class ReplayTest {
     if (replay.sim.random().nextBoolean()) {
       old.kill();
     } else {
-      old.pause();
-      replay.sim.after(pause, old::resume);
+      old.pauseFor(pause);
     }
     replay.resume();
   }

@@ -100,6 +100,30 @@ public final class Machine {
     process.resume();
   }
 
+  public void killFor(Duration time) {
+    kill();
+    sim.after(time, this::start);
+  }
+
+  public void losePowerFor(Duration time) {
+    losePower();
+    sim.after(time, this::start);
+  }
+
+  public void pauseFor(Duration time) {
+    pause();
+    sim.after(time, this::resume);
+  }
+
+  /** Ends every fault of this machine, but gives no lost data back. */
+  public void mend() {
+    sim.network().heal(this);
+    disk.setFull(false);
+    disk.setDelay(Duration.ZERO);
+    resume();
+    start();
+  }
+
   /** Moves the wall clock, forward or back. */
   public void jumpClock(Duration by) {
     clockOffsetMicros += by.toNanos() / 1000;

@@ -65,6 +65,20 @@ public final class SimDisk {
     return true;
   }
 
+  /** Damages about one file in three. It aims at data, and not at the zeros ahead of it. */
+  public void flipWrittenBytes() {
+    for (String file : files()) {
+      byte[] contents = contents(file);
+      int written = contents.length;
+      while (written > 0 && contents[written - 1] == 0) {
+        written--;
+      }
+      if (written > 0 && sim.random.nextInt(3) == 0) {
+        flipByte(file, sim.random.nextInt(written));
+      }
+    }
+  }
+
   public Image save() {
     return copy(inode -> inode.cached);
   }

@@ -47,9 +47,9 @@ public final class RecorderFaults {
   private void strike(Machine target) {
     Machine other = sim.machines().get(random.nextInt(sim.machines().size()));
     switch (random.nextInt(14)) {
-      case 0 -> during(target::kill, target::start);
-      case 1 -> during(target::losePower, target::start);
-      case 2 -> during(target::pause, target::resume);
+      case 0 -> target.killFor(length());
+      case 1 -> target.losePowerFor(length());
+      case 2 -> target.pauseFor(length());
       case 3 -> during(() -> sim.network().isolate(target), () -> sim.network().heal(target));
       case 4 ->
           during(() -> sim.network().cutOneWay(target, other), () -> sim.network().heal(target));
@@ -73,10 +73,14 @@ public final class RecorderFaults {
     }
   }
 
-  /** Most faults are brief, and some outlast every timeout. */
   private void during(Runnable fault, Runnable end) {
     fault.run();
+    sim.after(length(), end);
+  }
+
+  /** Most faults are brief, and some outlast every timeout. */
+  private Duration length() {
     int longest = List.of(20, 500, 3000, 25_000).get(random.nextInt(4));
-    sim.after(Duration.ofMillis(random.nextInt(longest)), end);
+    return Duration.ofMillis(random.nextInt(longest));
   }
 }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import reprise.faults.check.Fact.Captured;
 import reprise.faults.check.Fact.End;
+import reprise.faults.check.Fact.Mark;
 import reprise.faults.check.Fact.Statement;
 import reprise.faults.check.Fact.Window;
 
@@ -22,14 +23,11 @@ final class Contents {
   final Window window;
   final List<Captured> requests;
 
-  /** The request that took each transaction's snapshot. */
+  /** Each transaction's first request. */
   final Map<Work, Long> openers = new LinkedHashMap<>();
 
-  /**
-   * On PostgreSQL, auxiliary steps may come before the opener, to take the snapshot or to try a
-   * statement that raced. This is the first of them, or else the opener.
-   */
-  final Map<Work, Long> firstSteps = new HashMap<>();
+  /** Where each transaction's snapshot is taken. */
+  final Map<Work, Taking> snapshots = new LinkedHashMap<>();
 
   /** The request that made each transaction's writes take effect. */
   final Map<Work, Long> commits = new LinkedHashMap<>();
@@ -41,6 +39,20 @@ final class Contents {
   private final Map<Work, Integer> statementCounts = new HashMap<>();
   private final Map<Long, Work> lastOfSession = new HashMap<>();
   private final Map<String, Long> sessionOfConnection = new HashMap<>();
+  private final Map<Long, Integer> transactionsOfSession = new HashMap<>();
+  private final List<Work> late = new ArrayList<>();
+
+  /**
+   * The step that takes a snapshot: the opener, or on PostgreSQL an auxiliary step before it. Only
+   * a statement that is tried several times has a first and a last.
+   */
+  record Taking(long first, long last) {
+    static Taking of(Captured opener, Captured leadIn) {
+      return leadIn == null
+          ? new Taking(opener.id(), opener.id())
+          : new Taking(leadIn.id(), leadIn.is(Mark.EARLY_TRY) ? opener.id() : leadIn.id());
+    }
+  }
 
   Contents(Window window, List<Captured> all, Isolation clients, long skew, Violations found) {
     this.window = window;
@@ -68,12 +80,16 @@ final class Contents {
   void check(long claimedRequests) {
     long counted = requests.stream().filter(it -> !it.kind().equals("auxiliary")).count();
     require(counted == claimedRequests, "it counts %s requests of %s", claimedRequests, counted);
+    requests.stream()
+        .filter(Captured::closes)
+        .forEach(it -> transactionsOfSession.merge(it.session(), 1, Integer::sum));
     var open = new HashMap<Long, List<Captured>>();
-    var leadIns = new HashMap<Long, Long>();
+    var leadIns = new HashMap<Long, Captured>();
     for (Captured request : requests) {
       if (request.kind().equals("auxiliary") && !request.opens() && !request.closes()) {
-        if (request.sql().isEmpty() || !Lists.tags(request.sql()).isEmpty()) {
-          leadIns.putIfAbsent(request.session(), request.id());
+        if (!open.containsKey(request.session())
+            && (request.is(Mark.TAKES_SNAPSHOT) || request.is(Mark.EARLY_TRY))) {
+          leadIns.putIfAbsent(request.session(), request);
         }
         continue;
       }
@@ -81,17 +97,24 @@ final class Contents {
       require(request.opens() == steps.isEmpty(), "a transaction is cut at %s", request);
       steps.add(request);
       if (request.closes()) {
-        long opener = steps.getFirst().id();
-        match(steps, Math.min(opener, leadIns.getOrDefault(request.session(), opener)));
+        match(steps, Taking.of(steps.getFirst(), leadIns.remove(request.session())));
         open.remove(request.session());
-        leadIns.remove(request.session());
       }
     }
     require(open.isEmpty(), "these transactions have no end: %s", open);
     clients.transactions.forEach(this::checkPresent);
+    for (Work work : late) {
+      Captured end = captured.containsKey(work) ? captured.get(work).getLast() : null;
+      require(
+          end == null
+              ? !before(window.startReturned(), work.first().sent())
+              : end.kind().equals("commit") && end.is(Mark.INTERRUPTED),
+          "%s is changed rows, and its own session did not give its commit up",
+          work);
+    }
   }
 
-  private void match(List<Captured> steps, long firstStep) {
+  private void match(List<Captured> steps, Taking snapshot) {
     List<Captured> tagged = steps.stream().filter(it -> !Lists.tags(it.sql()).isEmpty()).toList();
     if (tagged.isEmpty()) {
       return;
@@ -103,8 +126,12 @@ final class Contents {
     }
     // A commit that was given up, and took effect after all, is changed rows in a session apart.
     boolean settledLate =
-        work.sent.end() == End.UNKNOWN && tagged.getFirst().kind().equals("commit");
-    if (!settledLate) {
+        work.sent.end() == End.UNKNOWN
+            && tagged.getFirst().kind().equals("commit")
+            && transactionsOfSession.get(last.session()) == 1;
+    if (settledLate) {
+      late.add(work);
+    } else {
       require(captured.put(work, steps) == null, "%s is in it twice", work);
       checkSession(work, last.session());
     }
@@ -126,7 +153,7 @@ final class Contents {
           work);
     } else {
       openers.put(work, steps.getFirst().id());
-      firstSteps.put(work, firstStep);
+      snapshots.put(work, snapshot);
       statementCounts.put(work, tagged.size());
       matchStatements(work, tagged, committed);
       matchEnd(work, steps);

@@ -2,6 +2,7 @@ package reprise.faults.check;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.Set;
 
 /**
  * One thing that was seen from outside the product. Times are microseconds on a clock that all
@@ -83,7 +84,6 @@ public sealed interface Fact {
    * A request of a complete capture.
    *
    * @param kind read, write, commit, rollback or auxiliary
-   * @param interrupted or undecidable: another answer in a replay is no mismatch
    * @param sql as in {@link Statement}. For a commit that carries changed rows, their tags.
    * @param rows the first rows that it returned
    */
@@ -94,11 +94,27 @@ public sealed interface Fact {
       String kind,
       boolean opens,
       boolean closes,
-      boolean interrupted,
+      Set<Mark> marks,
       String sql,
       Answer answer,
       List<String> rows)
-      implements Fact {}
+      implements Fact {
+    public boolean is(Mark mark) {
+      return marks.contains(mark);
+    }
+  }
+
+  /** What a capture says of a request. */
+  enum Mark {
+    /** It failed for a cause outside the data, so another answer in a replay is no mismatch. */
+    INTERRUPTED,
+    /** Nor is it for one that cannot be repeated exactly. */
+    UNDECIDABLE,
+    /** On PostgreSQL, it takes its transaction's snapshot before anything else that it does. */
+    TAKES_SNAPSHOT,
+    /** On PostgreSQL, an early try of a statement that raced. Any of its tries may match. */
+    EARLY_TRY
+  }
 
   /** What a request returned. */
   record Answer(String sqlState, long rowCount, long digest) {}

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import reprise.faults.check.Fact.Answer;
 import reprise.faults.check.Fact.Captured;
 import reprise.faults.check.Fact.End;
+import reprise.faults.check.Fact.Mark;
 import reprise.faults.check.Fact.Ran;
 import reprise.faults.check.Fact.Reported;
 import reprise.faults.check.Fact.Statement;
@@ -31,14 +32,18 @@ record Findings(
     long requests = capture.requests.stream().filter(it -> !it.kind().equals("auxiliary")).count();
     require(run.requests() == requests, "it judged %s requests of %s", run.requests(), requests);
     boolean clean = reported.isEmpty() && run.finalStateEqual();
+    boolean comparedNothing =
+        capture.requests.stream()
+            .allMatch(it -> it.kind().equals("auxiliary") || it.is(Mark.INTERRUPTED));
+    String verdict = !clean ? "regressions" : comparedNothing ? "inconclusive" : "consistent";
     require(
-        run.mismatches() == reported.size()
-            && run.verdict().equals(clean ? "consistent" : "regressions"),
+        run.mismatches() == reported.size() && run.verdict().equals(verdict),
         "it is %s with %s mismatches, and lists %s",
         run.verdict(),
         run.mismatches(),
         reported.size());
     checkEachOnce();
+    checkExcuses(requests);
     reported.forEach(this::checkPath);
     boolean bugFree = run.bug().isEmpty() || run.bug().startsWith("slow");
     found.require(
@@ -59,7 +64,10 @@ record Findings(
     reported.forEach(it -> require(listed.add(it.request()), "%s is reported twice", it.request()));
     for (Captured request : capture.requests) {
       List<Answer> answers = executions.answers(request.id());
-      boolean judged = !request.interrupted() && !request.kind().equals("auxiliary");
+      boolean judged =
+          !request.is(Mark.INTERRUPTED)
+              && !request.is(Mark.UNDECIDABLE)
+              && !request.kind().equals("auxiliary");
       if (listed.contains(request.id())) {
         require(
             answers.stream().anyMatch(answer -> !answer.equals(request.answer())),
@@ -73,6 +81,21 @@ record Findings(
             answers);
       }
     }
+  }
+
+  /** The product's marks excuse other answers only for the 0.1% that a run may leave undecided. */
+  private void checkExcuses(long requests) {
+    List<Long> excused =
+        capture.requests.stream()
+            .filter(
+                it -> it.is(Mark.UNDECIDABLE) && !executions.answers(it.id()).contains(it.answer()))
+            .map(Captured::id)
+            .toList();
+    require(
+        excused.size() * 1000L <= requests,
+        "these of %s requests got other answers: %s",
+        requests,
+        excused);
   }
 
   private void checkPath(Reported mismatch) {

@@ -29,14 +29,14 @@ final class Graph {
         previousInSession.put(request.id(), previous);
       }
     }
-    capture.openers.forEach(
-        (work, opener) -> {
+    capture.snapshots.forEach(
+        (work, taking) -> {
           for (Work.Sight sight : capture.sights(work)) {
             if (capture.commits.containsKey(sight.saw())) {
-              add(observed, capture.commits.get(sight.saw()), opener);
+              add(observed, capture.commits.get(sight.saw()), taking.last());
             }
             if (capture.commits.containsKey(sight.missed())) {
-              add(observed, capture.firstSteps.get(work), capture.commits.get(sight.missed()));
+              add(observed, taking.first(), capture.commits.get(sight.missed()));
             }
           }
         });

@@ -5,32 +5,13 @@ import static reprise.faults.processes.Rig.awaitCommits;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import reprise.harness.LocalCluster;
 import tools.jackson.databind.JsonNode;
 
 /** Clients' histories and the capture of them, while production's nodes and the recorders fail. */
-class CaptureFaultsIT {
-  private static Rig rig;
-  private static LocalCluster cluster;
-
-  @BeforeAll
-  static void up() {
-    rig = Rig.onStore("--planners", "1");
-    cluster = rig.cluster;
-  }
-
-  @AfterEach
-  void heal() {
-    rig.endTest();
-  }
-
-  @AfterAll
-  static void down() {
-    rig.close();
+class CaptureFaultsIT extends OnOneRig {
+  CaptureFaultsIT() {
+    super(Rig.onStore("--planners", "1"));
   }
 
   @Test

@@ -18,6 +18,7 @@ final class Commands implements AutoCloseable {
   private final Path pidFile;
   private final List<Ran> setbacks = new CopyOnWriteArrayList<>();
   private volatile Running latest;
+  private int tries;
 
   /** While a command runs, {@code command.pid} among the records names it, for outside faults. */
   Commands(Path cluster, Records records) {
@@ -47,13 +48,18 @@ final class Commands implements AutoCloseable {
 
   /** Runs a command again for as long as it is killed or fails. */
   Ran persist(String... arguments) {
-    for (int tries = 1; ; tries++) {
+    for (tries = 1; ; tries++) {
       start(List.of(arguments));
       Ran ran = await();
       if (!isCutShort(ran) || tries == MOST_TRIES) {
         return ran;
       }
     }
+  }
+
+  /** How often the last {@link #persist} ran its command. */
+  int tries() {
+    return tries;
   }
 
   static boolean isCutShort(Ran ran) {

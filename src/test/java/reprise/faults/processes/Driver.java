@@ -123,6 +123,8 @@ final class Driver implements AutoCloseable {
     Ran start = commands.persist("capture", "start", name);
     // A start that was cut short may have succeeded, and then the next finds the name taken.
     if (start.exitCode() != 0) {
+      assertThat(commands.tries()).as("the tries of %s", start).isGreaterThan(1);
+      assertThat(start.expect(2).out()).contains("capture named " + name + " already");
       JsonNode shown = commands.persist("capture", "show", name).json();
       assertThat(shown.path("state").asString("")).as("%s", start).isEqualTo("recording");
     }

@@ -2,34 +2,23 @@ package reprise.faults.processes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The checker holds every build here to the bytes of an undisturbed one. */
-class PlanFaultsIT {
-  private static final String CAPTURE = "peak";
-  private static Rig rig;
-  private static PlanBuild.Calm calm;
+class PlanFaultsIT extends OnOneRig {
+  private PlanBuild.Calm calm;
+
+  PlanFaultsIT() {
+    super(Rig.onStore("--planners", "3", "--agents", "1"));
+  }
 
   @BeforeAll
-  static void capture() {
-    rig = Rig.onStore("--planners", "3", "--agents", "1");
+  void capture() {
     rig.capture(CAPTURE, load -> Rig.awaitCommits(load, 1500));
     calm = PlanBuild.calmly(rig, CAPTURE);
-  }
-
-  @AfterEach
-  void heal() {
-    rig.endTest();
-  }
-
-  @AfterAll
-  static void down() {
-    rig.close();
   }
 
   @ParameterizedTest

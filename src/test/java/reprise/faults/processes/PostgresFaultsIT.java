@@ -3,32 +3,20 @@ package reprise.faults.processes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import reprise.harness.Ran;
 import tools.jackson.databind.JsonNode;
 
 /** The same load and checker, with PostgreSQL on both sides. */
-class PostgresFaultsIT {
-  private static final String CAPTURE = "peak";
-  private static Rig rig;
+class PostgresFaultsIT extends OnOneRig {
+  PostgresFaultsIT() {
+    super(Rig.onPostgres("--agents", "3", "--planners", "3"));
+  }
 
   @BeforeAll
-  static void capture() {
-    rig = Rig.onPostgres("--agents", "3", "--planners", "3");
+  void capture() {
     Scenarios.captureAndPlan(rig, CAPTURE);
-  }
-
-  @AfterEach
-  void heal() {
-    rig.endTest();
-  }
-
-  @AfterAll
-  static void down() {
-    rig.close();
   }
 
   @Test
@@ -87,7 +75,7 @@ class PostgresFaultsIT {
   }
 
   /** The node is back at once, which must not tempt the run or a resume to go on. */
-  private static void expectInconclusive(Runnable loss, String cause) {
+  private void expectInconclusive(Runnable loss, String cause) {
     var replay = new PacedReplay(rig, CAPTURE);
     replay.at(30, loss);
     Commands commands = rig.driver.commands;

@@ -3,36 +3,21 @@ package reprise.faults.processes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import reprise.harness.LocalCluster;
 import tools.jackson.databind.JsonNode;
 
 /** Replays on the store, while each role fails. */
-class ReplayFaultsIT {
-  private static final String CAPTURE = "peak";
-  private static Rig rig;
-  private static LocalCluster cluster;
+class ReplayFaultsIT extends OnOneRig {
+  ReplayFaultsIT() {
+    super(Rig.onStore("--agents", "3", "--planners", "1", "--shards", "4"));
+  }
 
   @BeforeAll
-  static void capture() {
-    rig = Rig.onStore("--agents", "3", "--planners", "1", "--shards", "4");
-    cluster = rig.cluster;
+  void capture() {
     Scenarios.captureAndPlan(rig, CAPTURE);
-  }
-
-  @AfterEach
-  void heal() {
-    rig.endTest();
-  }
-
-  @AfterAll
-  static void down() {
-    rig.close();
   }
 
   @Test

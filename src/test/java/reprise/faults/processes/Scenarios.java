@@ -1,10 +1,8 @@
 package reprise.faults.processes;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static reprise.faults.processes.Rig.awaitCommits;
 
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -17,7 +15,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Fault tests that hold for both back ends. */
 final class Scenarios {
-  private static final int STALL_LIMIT_MILLIS = 2000;
+  private static final Duration STALL_LIMIT = Duration.ofSeconds(2);
 
   private Scenarios() {}
 
@@ -130,23 +128,23 @@ final class Scenarios {
 
   /** Needs three agents. */
   static void agentsFail(Rig rig, String capture) {
-    var replay = new PacedReplay(rig, capture);
-    replay.at(10, () -> rig.cluster.pause("agent-1"));
-    replay.at(40, () -> rig.cluster.resume("agent-1"));
-    replay.at(55, () -> rig.cluster.kill("agent-2"));
-    replay.at(70, () -> rig.cluster.pause("agent-3"));
-    JsonNode result = replay.finish().expect(0).json();
+    JsonNode result;
+    Duration machinesOwn;
+    try (var machine = new MachineStall(STALL_LIMIT)) {
+      var replay = new PacedReplay(rig, capture);
+      replay.at(10, () -> rig.cluster.pause("agent-1"));
+      replay.at(40, () -> rig.cluster.resume("agent-1"));
+      replay.at(55, () -> rig.cluster.kill("agent-2"));
+      replay.at(70, () -> rig.cluster.pause("agent-3"));
+      result = replay.finish().expect(0).json();
+      machinesOwn = machine.worst();
+    }
     rig.assertOnlyTimeWasLost();
     assertThat(result.get("takeovers").asInt()).as("%s", result).isPositive();
 
-    long stall = result.get("longest_stall_ms").asLong();
-    System.out.println("the longest stall was " + stall + " ms");
-    var machine = ManagementFactory.getOperatingSystemMXBean();
-    assumeTrue(
-        stall < STALL_LIMIT_MILLIS
-            || machine.getSystemLoadAverage() < machine.getAvailableProcessors(),
-        "an overloaded machine cannot time a stall");
-    assertThat(stall).isLessThan(STALL_LIMIT_MILLIS);
+    Duration stall = Duration.ofMillis(result.get("longest_stall_ms").asLong());
+    rig.note("the longest stall was " + stall + ", and the machine's own " + machinesOwn);
+    assertThat(stall.minus(machinesOwn)).isLessThan(STALL_LIMIT);
   }
 
   static void coordinatorFails(Rig rig, String capture) {

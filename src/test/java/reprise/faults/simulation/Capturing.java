@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import reprise.capture.Captures;
 import reprise.capture.Manifest;
+import reprise.capture.Streams;
 import reprise.faults.ListClient;
 import reprise.faults.WireConnection;
 import reprise.faults.Witness;
@@ -78,7 +80,11 @@ final class Capturing {
     world.sim.runFor(length);
     if (world.oneIn(3)) {
       Manifest soFar = operator.insist("capture show", env -> captures(env).get(name));
-      new Survivors(world, mayhem.recorders).checkHold(soFar);
+      Map<String, Long> confirmed =
+          operator.insist(
+              "capture show",
+              env -> Streams.confirmed(Vaults.connect(env, world.cluster), soFar.folder()));
+      new Survivors(world, mayhem.recorders).checkHold(soFar, confirmed);
     }
     mayhem.spread(2, Duration.ofMillis(100), this::targets);
     long stopCalled = world.now();

@@ -202,28 +202,14 @@ final class Mayhem {
       }
     }
     if (fault == Fault.FLIPPED_BYTE) {
-      flipBytes(victim);
+      victim.disk().flipWrittenBytes();
+      if (world.oneIn(2)) {
+        victim.kill();
+      }
     } else if (fault == Fault.OLD_DISK && oldDisks.containsKey(victim)) {
       victim.disk().putBack(oldDisks.get(victim));
     } else {
       victim.disk().wipe();
-    }
-  }
-
-  /** Aims at data, and not at the zeros ahead of it. */
-  private void flipBytes(Machine victim) {
-    for (String file : victim.disk().files()) {
-      byte[] contents = victim.disk().contents(file);
-      int written = contents.length;
-      while (written > 0 && contents[written - 1] == 0) {
-        written--;
-      }
-      if (written > 0 && world.oneIn(3)) {
-        victim.disk().flipByte(file, world.random.nextInt(written));
-      }
-    }
-    if (world.oneIn(2)) {
-      victim.kill();
     }
   }
 
@@ -239,12 +225,8 @@ final class Mayhem {
 
   /** A command's machine has its power back, but nothing starts the command again. */
   private void mend(Machine victim) {
-    sim.network().heal(victim);
-    victim.disk().setFull(false);
-    victim.disk().setDelay(Duration.ZERO);
-    victim.resume();
     boolean wasUp = victim.isUp();
-    victim.start();
+    victim.mend();
     if (!wasUp && !nodes.contains(victim)) {
       victim.kill();
     }

@@ -1,13 +1,12 @@
 package reprise.faults.simulation;
 
 import java.time.Duration;
-import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import reprise.capture.Manifest;
-import reprise.capture.block.Block;
+import reprise.capture.Streams;
 import reprise.faults.Witness;
 import reprise.faults.check.Promise;
-import reprise.model.Request;
-import reprise.runtime.Env;
 import reprise.runtime.Node;
 import reprise.sim.Machine;
 import reprise.sim.SimCluster;
@@ -21,12 +20,36 @@ import reprise.vault.Vaults;
  */
 record Survivors(World world, DiskGroup recorders) {
 
-  void checkHold(Manifest confirmed) {
+  /** A stopped capture must be left whole. The checker compares what is read. */
+  void checkHold(Manifest stopped) {
+    withoutEachDisk(
+        sim ->
+            sim.await(
+                new Witness(sim.client("reader"), world.cluster, world.observer)
+                    .capture(stopped.name(), false)));
+  }
+
+  /** Of one that is recording, each stream must keep as many requests as were confirmed. */
+  void checkHold(Manifest shown, Map<String, Long> confirmed) {
+    withoutEachDisk(
+        sim -> {
+          Vault vault = Vaults.connect(sim.client("reader"), world.cluster);
+          Map<String, Long> left = sim.await(Streams.stored(vault, shown.folder()));
+          if (left.values().stream().mapToLong(it -> it).sum() < shown.requests()
+              || confirmed.keySet().stream()
+                  .anyMatch(it -> left.getOrDefault(it, 0L) < confirmed.get(it))) {
+            throw new IllegalStateException(
+                left + " are left of " + confirmed + ", with " + shown.requests() + " shown");
+          }
+        });
+  }
+
+  private void withoutEachDisk(Consumer<Simulation> read) {
     for (Machine lost : recorders.members) {
       if (recorders.maySpoil(lost)) {
         world.count("captures read without one disk");
         try {
-          read(confirmed, without(lost));
+          read.accept(without(lost));
         } catch (RuntimeException error) {
           throw new AssertionError(
               "%s: %s without the disk of %s".formatted(world.sim, Promise.CAPTURE_SURVIVES, lost),
@@ -47,24 +70,5 @@ record Survivors(World world, DiskGroup recorders) {
     sim.healAll();
     sim.runFor(Duration.ofMillis(100));
     return sim;
-  }
-
-  private void read(Manifest confirmed, Simulation sim) {
-    Env env = sim.client("reader");
-    if (confirmed.state() != Manifest.State.RECORDING) {
-      sim.await(new Witness(env, world.cluster, world.observer).capture(confirmed.name(), false));
-      return;
-    }
-    Vault vault = Vaults.connect(env, world.cluster);
-    long left = 0;
-    for (String key : sim.await(vault.keys(confirmed.folder(), "block/"))) {
-      List<Request> block =
-          Block.decode(sim.await(vault.get(confirmed.folder(), key)).orElseThrow());
-      left += block.stream().filter(it -> it.kind() != Request.Kind.AUXILIARY).count();
-    }
-    if (left < confirmed.requests()) {
-      throw new IllegalStateException(
-          left + " requests are left of the " + confirmed.requests() + " shown");
-    }
   }
 }

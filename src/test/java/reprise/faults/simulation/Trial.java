@@ -168,7 +168,8 @@ final class Trial {
     List<Fact.Captured> captured = world.history.all(Fact.Captured.class);
     world.count("requests captured", captured.size());
     world.count(
-        "requests interrupted", captured.stream().filter(Fact.Captured::interrupted).count());
+        "requests interrupted",
+        captured.stream().filter(it -> it.is(Fact.Mark.INTERRUPTED)).count());
     world.count(
         "commits captured as changed rows",
         captured.stream().filter(it -> it.opens() && it.kind().equals("commit")).count());

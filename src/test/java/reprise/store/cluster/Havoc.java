@@ -122,16 +122,7 @@ final class Havoc {
     }
     if (fault == Fault.FLIPPED_BYTE) {
       flipped = true;
-      for (String file : badDisk.disk().files()) {
-        byte[] contents = badDisk.disk().contents(file);
-        int written = contents.length;
-        while (written > 0 && contents[written - 1] == 0) {
-          written--;
-        }
-        if (written > 0 && random.nextInt(3) == 0) {
-          badDisk.disk().flipByte(file, random.nextInt(written));
-        }
-      }
+      badDisk.disk().flipWrittenBytes();
       // Another node's restart makes it read the damage, and its own makes it scan for it.
       Machine restarted = any();
       restarted.kill();
@@ -148,15 +139,7 @@ final class Havoc {
   }
 
   private void mendLater(Machine victim) {
-    sim.after(
-        Duration.ofMillis(random.nextInt(random.nextBoolean() ? 300 : 3000)),
-        () -> {
-          sim.network().heal(victim);
-          victim.disk().setFull(false);
-          victim.disk().setDelay(Duration.ZERO);
-          victim.resume();
-          victim.start();
-        });
+    sim.after(Duration.ofMillis(random.nextInt(random.nextBoolean() ? 300 : 3000)), victim::mend);
   }
 
   private Machine any() {
