@@ -90,12 +90,12 @@ final class Build {
             });
   }
 
-  private CompletableFuture<GraphReader> graph(int chunk, int losses) {
+  private CompletableFuture<byte[]> graph(int chunk, int losses) {
     return TaskRun.tryGet(vault, job.folder(), PlanFolders.graphKey(chunk))
         .thenCompose(
             blob ->
                 blob.isPresent()
-                    ? env.offload(() -> new GraphReader(blob.get()))
+                    ? completedFuture(blob.get())
                     : tasks
                         .redo(new Task.Id(Stage.LAYOUT, chunk))
                         .thenCompose(

@@ -3,9 +3,10 @@ package reprise.plan;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import reprise.runtime.Env;
 
 /**
@@ -19,7 +20,7 @@ import reprise.runtime.Env;
 final class CriticalPath {
   static final int SEGMENT_BITS = 18;
   private static final int KEPT_SEGMENTS = 64;
-  private static final int CHUNKS_AHEAD = 4;
+  private static final int CHUNKS_AHEAD = 6;
   private static final long REAL = 1;
   private static final long ONE_REQUEST = 2;
   private static final int[] FORGOTTEN = {};
@@ -35,7 +36,6 @@ final class CriticalPath {
   /** The depth of each live session's latest request, and of each chain's latest join. */
   private final Long2LongOpenHashMap latest = new Long2LongOpenHashMap();
 
-  private long[] pairs = {};
   private long longest = REAL;
 
   private CriticalPath(long requests, int segmentBits, int keptSegments) {
@@ -48,7 +48,7 @@ final class CriticalPath {
 
   /** A segment has 2 to the power of {@code segmentBits} IDs. */
   static CompletableFuture<Long> length(
-      Env env, Chunks chunks, int segmentBits, IntFunction<CompletableFuture<GraphReader>> graphs) {
+      Env env, Chunks chunks, int segmentBits, IntFunction<CompletableFuture<byte[]>> graphs) {
     return new CriticalPath(chunks.requests(), segmentBits, KEPT_SEGMENTS)
         .pass(env, chunks, graphs)
         .thenCompose(
@@ -61,31 +61,50 @@ final class CriticalPath {
   }
 
   private CompletableFuture<Long> pass(
-      Env env, Chunks chunks, IntFunction<CompletableFuture<GraphReader>> graphs) {
-    return Prefetch.offloaded(env, chunks.count(), CHUNKS_AHEAD, graphs, this::add)
+      Env env, Chunks chunks, IntFunction<CompletableFuture<byte[]>> graphs) {
+    // Prefetch is done with a chunk before it loads the one that takes its outline.
+    List<GraphOutline> outlines = Stream.generate(GraphOutline::new).limit(CHUNKS_AHEAD).toList();
+    return Prefetch.offloaded(
+            env,
+            chunks.count(),
+            CHUNKS_AHEAD,
+            chunk ->
+                graphs
+                    .apply(chunk)
+                    .thenCompose(
+                        blob -> env.offload(() -> outlines.get(chunk % CHUNKS_AHEAD).read(blob))),
+            this::add)
         .thenApply(_ -> longest);
   }
 
-  private void add(GraphReader graph) {
-    int joins = 0;
-    for (long id = graph.first; id < graph.first + graph.size; id++) {
+  private void add(GraphOutline graph) {
+    long[] ofSession = graph.sessions.longStream().map(session -> latest.get(session)).toArray();
+    for (int i = 0, edge = 0, joins = 0; i < graph.size; i++) {
+      long id = graph.first + i;
       for (; joins < graph.joins.size() && graph.joins.get(joins).position() == id; joins++) {
-        long[] ofJoin = graph.joins.get(joins).predecessors();
-        latest.put(graph.joins.get(joins).chain(), deepest(REAL, ofJoin, ofJoin.length));
+        add(graph.joins.get(joins));
       }
-      graph.next();
-      long own = latest.addTo(graph.session, ONE_REQUEST);
-      int values = 2 * graph.predecessors;
-      pairs = LongArrays.grow(pairs, values, 0);
-      Pairs.read(pairs, 0, values, graph.session, id, graph.edges);
-      long before = deepest(own, pairs, values);
-      if ((graph.marks & ChunkGraph.LAST_OF_SESSION) != 0) {
-        latest.remove(graph.session);
-      } else if (before > own) {
-        latest.put(graph.session, before + ONE_REQUEST);
+      long depth = ofSession[graph.sessionNumbers[i]];
+      for (; graph.targets[edge] == i; edge++) {
+        depth = deeper(depth, graph.sources[edge]);
       }
-      keep(id, before + ONE_REQUEST);
+      depth += ONE_REQUEST;
+      ofSession[graph.sessionNumbers[i]] = depth;
+      keep(id, depth);
     }
+    for (int number = 0; number < ofSession.length; number++) {
+      latest.put(graph.sessions.getLong(number), ofSession[number]);
+    }
+    graph.ended.forEach((long session) -> latest.remove(session));
+  }
+
+  private void add(ChunkGraph.Join join) {
+    long[] pairs = join.predecessors();
+    long depth = REAL;
+    for (int i = 0; i < pairs.length; i += 2) {
+      depth = deeper(depth, GraphOutline.source(pairs[i], pairs[i + 1]));
+    }
+    latest.put(join.chain(), depth);
   }
 
   private void keep(long id, long depth) {
@@ -101,21 +120,19 @@ final class CriticalPath {
     longest = Math.max(longest, depth);
   }
 
-  private long deepest(long least, long[] pairs, int values) {
-    long deepest = least;
-    for (int i = 0; i < values; i += 2) {
-      int segment = (int) (pairs[i + 1] >> segmentBits);
-      if (pairs[i] < 0) {
-        deepest = Math.max(deepest, latest.get(pairs[i]));
-      } else if (deepestOfSegment[segment] > deepest) {
-        long depth =
-            depths[segment].length == 0
-                ? deepestOfSegment[segment] & ~REAL
-                : Integer.toUnsignedLong(depths[segment][offset(pairs[i + 1])]);
-        deepest = Math.max(deepest, depth);
-      }
+  private long deeper(long depth, long source) {
+    if (source < 0) {
+      return Math.max(depth, latest.get(source));
     }
-    return deepest;
+    int segment = (int) (source >> segmentBits);
+    if (deepestOfSegment[segment] <= depth) {
+      return depth;
+    }
+    return Math.max(
+        depth,
+        depths[segment].length == 0
+            ? deepestOfSegment[segment] & ~REAL
+            : Integer.toUnsignedLong(depths[segment][offset(source)]));
   }
 
   private int offset(long id) {

@@ -130,11 +130,7 @@ final class PlanRig {
   long criticalPathWithShortMemory(Plan plan) {
     var blobs = new PlanBlobs(env, vault, plan, null);
     return sim.await(
-        CriticalPath.length(
-            env,
-            blobs.chunks,
-            1,
-            chunk -> blobs.decoded(PlanFolders.graphKey(chunk), GraphReader::new)));
+        CriticalPath.length(env, blobs.chunks, 1, chunk -> blobs.get(PlanFolders.graphKey(chunk))));
   }
 
   /** Each lane's steps. */
