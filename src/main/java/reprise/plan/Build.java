@@ -57,9 +57,6 @@ final class Build {
                 task.thenApply(
                     result -> {
                       progress.update(stage.activity, done.incrementAndGet(), count, "");
-                      if (done.get() == count) {
-                        LOG.debug("done");
-                      }
                       return result;
                     }))
         .toList();
@@ -81,11 +78,7 @@ final class Build {
               Plan plan = describe(chunks, criticalPath);
               byte[] index = PlanIndex.encode(chunks);
               return replaceLost(PlanIndex.decode(index), 0)
-                  .thenCompose(
-                      _ -> {
-                        LOG.debug("publishing the plan");
-                        return folders.publish(plan, index);
-                      })
+                  .thenCompose(_ -> folders.publish(plan, index))
                   .thenApply(_ -> plan);
             });
   }

@@ -132,6 +132,7 @@ final class ChunkLayout {
     blobs.put(PlanFolders.graphKey(chunk), graph.finish(texts, joins));
     var laidOut =
         new Task.LaidOut(graph.edges(joins), joins.size(), pages, PlanIndex.sha256(blobs.values()));
-    return new Task.Output(Map.of(), blobs, new Task.Result(List.of(), 0, Map.of(), laidOut));
+    return new Task.Output(
+        Map.of(), blobs, new Task.Result(List.of(), 0, List.of(), Map.of(), laidOut));
   }
 }

@@ -39,7 +39,7 @@ final class ChunkOrder {
     return new Task.Output(
         Map.of(Stage.ORDER.key(chunk, Stage.SCAN, chunk), order.stamps.finish(names)),
         Map.of(PlanFolders.commitsKey(chunk), order.commits.finish(names)),
-        new Task.Result(List.of(), order.accesses, survey, null));
+        new Task.Result(List.of(), order.accesses, List.of(), survey, null));
   }
 
   private MergedBlocks.Visitor open(BlockReader block, BlockReader.Heads heads, int firstIndex) {

@@ -49,8 +49,7 @@ final class ChunkScan {
       }
       blobs.put(Stage.SCAN.key(chunk, Stage.OBJECTS, part), exports.toArray());
     }
-    scan.edges.addBlobs(job, Stage.SCAN, chunk, blobs);
-    return Task.Output.of(blobs);
+    return scan.edges.output(job, new Task.Id(Stage.SCAN, chunk), blobs);
   }
 
   private void group(Stamps stamps, ObjectMap objects) {

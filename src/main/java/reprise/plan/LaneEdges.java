@@ -1,6 +1,8 @@
 package reprise.plan;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import reprise.model.ByteWriter;
 
@@ -22,15 +24,19 @@ final class LaneEdges implements EdgeSink {
     return lanes[lane].out;
   }
 
-  /** Adds a blob for each part, with a {@link Runs run} for each of its lanes. */
-  void addBlobs(Job job, Stage stage, int task, Map<String, byte[]> blobs) {
+  /** The other blobs, and one for each part, with a {@link Runs run} for each of its lanes. */
+  Task.Output output(Job job, Task.Id task, Map<String, byte[]> others) {
+    var blobs = new LinkedHashMap<>(others);
+    var sizes = new ArrayList<Integer>();
     var out = new ByteWriter();
     for (int part = 0; part < job.parts(); part++) {
       out.truncate(0);
       for (int lane = job.firstOfPart(part); lane < job.firstOfPart(part + 1); lane++) {
         Runs.write(lane(lane), out);
       }
-      blobs.put(stage.key(task, Stage.SESSIONS, part), out.toArray());
+      blobs.put(task.stage().key(task.index(), Stage.SESSIONS, part), out.toArray());
+      sizes.add(out.size());
     }
+    return Task.Output.of(blobs, sizes);
   }
 }

@@ -2,8 +2,8 @@ package reprise.plan;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import reprise.model.ByteReader;
 
 /**
@@ -34,9 +34,7 @@ final class ObjectSeam {
       }
       seam.memo.clear();
     }
-    var blobs = new LinkedHashMap<String, byte[]>();
-    seam.edges.addBlobs(job, Stage.OBJECTS, part, blobs);
-    return Task.Output.of(blobs);
+    return seam.edges.output(job, new Task.Id(Stage.OBJECTS, part), Map.of());
   }
 
   private void add(ByteReader in, long firstId) {

@@ -59,7 +59,7 @@ final class SessionSeam implements EdgeSink {
     for (int chunk = 0; chunk < chunks.size(); chunk++) {
       blobs.put(Stage.SESSIONS.key(part, Stage.LAYOUT, chunk), chunks.get(chunk).toArray());
     }
-    return Task.Output.of(blobs);
+    return Task.Output.of(blobs, List.of());
   }
 
   @Override

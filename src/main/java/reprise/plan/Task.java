@@ -39,8 +39,15 @@ record Task(
   /**
    * @param lost the tasks whose outputs it could not read. If there are any, it did nothing.
    * @param load a measure of what it left for later stages, from which their memory is estimated
+   * @param edgeBytes how much of that is for each part of the sessions. Few sessions make it
+   *     uneven.
    */
-  record Result(List<Id> lost, long load, Map<String, Integer> survey, @Nullable LaidOut laidOut) {}
+  record Result(
+      List<Id> lost,
+      long load,
+      List<Integer> edgeBytes,
+      Map<String, Integer> survey,
+      @Nullable LaidOut laidOut) {}
 
   /**
    * One chunk of the finished plan.
@@ -53,9 +60,9 @@ record Task(
   /** What a task computed: blobs for later stages, blobs of the plan, and its result. */
   record Output(Map<String, byte[]> work, Map<String, byte[]> plan, Result result) {
     /** The output of a task whose load is the bytes that it wrote. */
-    static Output of(Map<String, byte[]> work) {
+    static Output of(Map<String, byte[]> work, List<Integer> edgeBytes) {
       long bytes = work.values().stream().mapToLong(blob -> blob.length).sum();
-      return new Output(work, Map.of(), new Result(List.of(), bytes, Map.of(), null));
+      return new Output(work, Map.of(), new Result(List.of(), bytes, edgeBytes, Map.of(), null));
     }
   }
 }

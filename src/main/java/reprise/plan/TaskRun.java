@@ -70,7 +70,7 @@ final class TaskRun {
             computation ->
                 lost.isEmpty()
                     ? env.offload(computation).thenCompose(this::store)
-                    : completedFuture(new Task.Result(lost, 0, Map.of(), null)));
+                    : completedFuture(new Task.Result(lost, 0, List.of(), Map.of(), null)));
   }
 
   /** Reads the inputs, and returns what is left to compute. */

@@ -31,12 +31,14 @@ final class Tasks {
 
   private final Map<String, Integer> survey = new TreeMap<>();
   private final Map<Stage, long[]> loads = new EnumMap<>(Stage.class);
+  private final long[] edgeBytes;
   private final Map<Task.Id, CompletableFuture<Task.Result>> redoing = new HashMap<>();
 
   Tasks(Dispatcher dispatcher, Job job, Ranks ranks, Manifest capture) {
     this.dispatcher = dispatcher;
     this.job = job;
     this.ranks = ranks;
+    edgeBytes = new long[job.parts()];
     callShare = 1 - capture.rowBytes() / (capture.bytes() + 1.0);
   }
 
@@ -47,6 +49,9 @@ final class Tasks {
             result -> {
               result.survey().forEach((table, uses) -> survey.merge(table, uses, (a, b) -> a | b));
               loads(id.stage())[id.index()] = result.load();
+              for (int part = 0; part < result.edgeBytes().size(); part++) {
+                edgeBytes[part] += result.edgeBytes().get(part);
+              }
               return result;
             });
   }
@@ -93,8 +98,8 @@ final class Tasks {
           case ORDER -> 30 * requests + callBytes;
           case SCAN -> 60 * requests + 50 * loads(Stage.ORDER)[id.index()];
           case OBJECTS -> 2 * share(Stage.SCAN);
-          case SESSIONS -> share(Stage.SCAN) + 5 * share(Stage.OBJECTS);
-          case LAYOUT -> 60 * requests + 4 * callBytes + 4 * share(Stage.SESSIONS);
+          case SESSIONS -> 2 * edgeBytes[id.index()] + 4 * share(Stage.OBJECTS);
+          case LAYOUT -> 30 * requests + 4 * callBytes + 4 * share(Stage.SESSIONS);
         };
     return new Task(
         job, id, slice, stage == Stage.SCAN ? survey : Map.of(), BASE_MEMORY + memory, again);
