@@ -55,13 +55,17 @@ final class ReportCommands {
       // Some terminals obey control characters beyond ASCII, which JSON lets through.
       ObjectWriter json = Json.MAPPER.writer().with(JsonWriteFeature.ESCAPE_NON_ASCII);
       return reports(context)
-          .mismatches(run, !noValues, line -> print(context.out(), json.writeValueAsString(line)))
+          .mismatches(
+              run,
+              !noValues,
+              line -> json.writeValueAsString(line) + "\n",
+              line -> print(context.out(), line))
           .thenRun(() -> flush(context.out()))
           .thenApply(_ -> Reply.STREAMED);
     }
 
     private void print(PrintWriter out, String line) {
-      out.print(line + "\n");
+      out.print(line);
       if (++printed % LINES_A_FLUSH == 0) {
         flush(out);
       }

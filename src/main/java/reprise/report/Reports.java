@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import reprise.capture.CaptureSource.Caveat;
 import reprise.capture.Captures;
 import reprise.capture.Manifest;
@@ -18,7 +19,7 @@ import reprise.model.Outcome;
 import reprise.plan.PlanRepair;
 import reprise.plan.Plans;
 import reprise.plan.Trace;
-import reprise.run.Finding;
+import reprise.report.Tracing.Traced;
 import reprise.run.RunInfo;
 import reprise.run.Runs;
 import reprise.runtime.Cluster;
@@ -39,10 +40,6 @@ public final class Reports {
    * @param text for the terminal, without the path and without a final newline
    */
   public record Written<T>(T content, Path html, String text) {}
-
-  private interface Traced {
-    void accept(Trace trace, Outcome actual, long cause);
-  }
 
   private final Env env;
   private final Path folder;
@@ -77,14 +74,18 @@ public final class Reports {
                                                         caveats(capture), tally, decoder))))));
   }
 
-  /** Hands over every mismatch in request order. The run may still be going. */
-  public CompletableFuture<Done> mismatches(
-      String run, boolean values, Consumer<Mismatch> consumer) {
+  /**
+   * Hands over every mismatch in request order. The run may still be going. {@code format} runs on
+   * several threads at once.
+   */
+  public <T> CompletableFuture<Done> mismatches(
+      String run, boolean values, Function<Mismatch, T> format, Consumer<T> consumer) {
     var decoder = new Decoder(values);
-    Traced decode =
-        (trace, actual, cause) -> consumer.accept(decoder.mismatch(trace, actual, cause));
+    Function<Traced, T> decode =
+        one -> format.apply(decoder.mismatch(one.trace(), one.actual(), one.cause()));
     return runs.info(run)
-        .thenCompose(info -> capture(info).thenCompose(capture -> trace(info, capture, decode)));
+        .thenCompose(
+            info -> capture(info).thenCompose(capture -> trace(info, capture, decode, consumer)));
   }
 
   /** Any request of the run's capture, a mismatch or not. */
@@ -178,27 +179,19 @@ public final class Reports {
   private CompletableFuture<Tally> tally(
       EndedRun run, Manifest capture, Decoder decoder, Progress progress) {
     var tally = new Tally(decoder);
-    Traced count =
-        (trace, actual, cause) -> {
-          tally.add(trace, actual, cause);
+    Consumer<Traced> count =
+        one -> {
+          tally.add(one.trace(), one.actual(), one.cause());
           progress.update(
               "tracing mismatches", tally.size(), run.result().counts().mismatches(), "");
         };
-    return trace(run.info(), capture, count).thenApply(_ -> tally);
+    return trace(run.info(), capture, one -> one, count).thenApply(_ -> tally);
   }
 
-  private CompletableFuture<Done> trace(RunInfo info, Manifest capture, Traced consumer) {
-    var causes = new Causes();
-    return runs.findings(
-        info.run(),
-        batch -> {
-          var findings = batch.iterator();
-          return plans.trace(
-              info.plan(),
-              capture,
-              batch.stream().mapToLong(Finding::request).toArray(),
-              trace -> consumer.accept(trace, findings.next().actual(), causes.add(trace)));
-        });
+  private <T> CompletableFuture<Done> trace(
+      RunInfo info, Manifest capture, Function<Traced, T> prepare, Consumer<T> consumer) {
+    var tracing = new Tracing<>(env, plans, info.plan(), capture, prepare, consumer);
+    return runs.findings(info.run(), tracing::add).thenCompose(_ -> tracing.finish());
   }
 
   private Written<Report> save(Report report) throws Exception {

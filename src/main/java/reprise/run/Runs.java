@@ -29,7 +29,7 @@ public final class Runs {
   private static final Codec<RunInfo> INFO = Codec.json(RunInfo.class);
   private static final DateTimeFormatter STAMP =
       DateTimeFormatter.ofPattern("yyyyMMdd-HHmmss", Locale.ROOT).withZone(ZoneOffset.UTC);
-  private static final int BATCH = 50_000;
+  private static final int BATCH = 32_768;
 
   private final Env env;
   private final Vault vault;

@@ -148,6 +148,7 @@ public final class Witness {
             .mismatches(
                 run,
                 true,
+                it -> it,
                 it ->
                     facts.add(
                         new Fact.Reported(
