@@ -74,7 +74,7 @@ class DeploymentIT {
           cluster.startProgram(List.of("psql", "-XAt", "-flatin1.sql", bound)).await().expect(0);
       assertThat(notes.out()).contains("|4|").doesNotContain("hidden");
       assertThat(notes.err()).contains("permission denied");
-      String huge = "COPY (SELECT repeat('x', 99999) FROM generate_series(1, 6000)) TO STDOUT";
+      String huge = "COPY (SELECT repeat('x', 99999) FROM generate_series(1, 21475)) TO STDOUT";
       assertThat(
               cluster
                   .startProgram(
@@ -86,7 +86,7 @@ class DeploymentIT {
                           clerk + "?sslmode=disable"))
                   .await()
                   .out())
-          .contains("600000000");
+          .contains("2147500000");
       cluster.run("capture", "stop", "c").expect(0);
 
       assertThat(cluster.run("restore", "c").expect(3).err()).contains("lacks the roles clerk");

@@ -37,6 +37,7 @@ class HardCasesIT {
         AS 'BEGIN INSERT INTO events (what) VALUES (NEW.name); RETURN NULL; END';
       CREATE TRIGGER note AFTER INSERT OR UPDATE ON things FOR EACH ROW EXECUTE FUNCTION note();
       """;
+  private static final int SHORT_SESSIONS = Integer.getInteger("shortSessions", 400);
   private static Rig rig;
 
   @BeforeAll
@@ -166,12 +167,12 @@ class HardCasesIT {
 
   @Test
   void everySessionPreparesItsOwnStatementUnderOneNameAndNeedsASocket() throws Exception {
-    var allPrepared = new CountDownLatch(80);
+    var allPrepared = new CountDownLatch(Rig.SESSIONS);
     String capture =
         rig.capture(
             () ->
                 rig.clients(
-                    80,
+                    Rig.SESSIONS,
                     (connection, number) -> {
                       connection.unwrap(PGConnection.class).setPrepareThreshold(1);
                       Rig.run(connection, "SELECT ? + " + number, 1);
@@ -200,7 +201,7 @@ class HardCasesIT {
                 rig.clients(
                     10,
                     (_, number) -> {
-                      for (int i = 0; i < 40; i++) {
+                      for (int i = 0; i < SHORT_SESSIONS / 10; i++) {
                         Connection brief = rig.connect();
                         brief.setAutoCommit(i % 4 != 0);
                         Rig.run(brief, "UPDATE t SET v = v + " + i + " WHERE id = ?", 1 + number);

@@ -23,7 +23,13 @@ final class Rig implements AutoCloseable {
   static final String GATEWAY = "production-gateway-1";
   static final String OTHER_GATEWAY = "production-gateway-2";
   static final String TEST_GATEWAY = "test-gateway-1";
-  private static final String[] SETTINGS = {"fsync = off", "deadlock_timeout = 50ms"};
+
+  /** The most sessions that a test opens at once. {@code -Dsessions=6000} is production's size. */
+  static final int SESSIONS = Integer.getInteger("sessions", 80);
+
+  private static final String[] SETTINGS = {
+    "fsync = off", "deadlock_timeout = 50ms", "max_connections = " + (SESSIONS + 20)
+  };
 
   /** Work for a client to do. */
   interface Work {
@@ -42,7 +48,17 @@ final class Rig implements AutoCloseable {
 
   /** The test server is the newer version if there is one, so that each replay is an upgrade. */
   Rig(boolean upgrade) {
-    this(PostgresServer.installedBin(), upgrade ? newerBin() : PostgresServer.installedBin());
+    this(olderBin(), upgrade ? newerBin() : olderBin());
+  }
+
+  /** Production's programs: the installed ones, unless the environment names others. */
+  static Path olderBin() {
+    return binOf("REPRISE_OLDER_POSTGRES");
+  }
+
+  private static Path binOf(String variable) {
+    String folder = System.getenv(variable);
+    return folder == null ? PostgresServer.installedBin() : Path.of(folder);
   }
 
   Rig(Path productionBin, Path testBin) {
@@ -58,8 +74,7 @@ final class Rig implements AutoCloseable {
 
   /** The newer version's programs, or the installed ones if there is none. */
   static Path newerBin() {
-    String newer = System.getenv("REPRISE_NEWER_POSTGRES");
-    return newer == null ? PostgresServer.installedBin() : Path.of(newer);
+    return binOf("REPRISE_NEWER_POSTGRES");
   }
 
   /** Runs a command with a pg_dump and a pg_restore that are new enough for production. */

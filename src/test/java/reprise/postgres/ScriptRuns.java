@@ -27,7 +27,7 @@ abstract class ScriptRuns {
 
   @BeforeAll
   void start() {
-    rig = new Rig(false);
+    rig = new Rig(third() != 0);
   }
 
   @AfterAll

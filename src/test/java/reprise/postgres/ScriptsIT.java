@@ -52,7 +52,9 @@ class ScriptsIT extends ScriptRuns {
         CREATE SERVER s FOREIGN DATA WRAPPER postgres_fdw
           OPTIONS (host '127.0.0.1', port '%d', dbname 'remote');
         CREATE USER MAPPING FOR postgres SERVER s OPTIONS (user 'postgres', password '%s');
-        CREATE FOREIGN TABLE ledger (v int) SERVER s
+        CREATE FOREIGN TABLE ledger (v int) SERVER s;
+        CREATE MATERIALIZED VIEW cached AS TABLE ledger;
+        CREATE MATERIALIZED VIEW local AS SELECT 'filled'
         """
             .formatted(rig.production.port(), rig.production.password()));
     String capture =
@@ -67,6 +69,7 @@ class ScriptsIT extends ScriptRuns {
     assertThat(result.get("mismatches").asLong()).isZero();
     assertThat(result.get("undecidable").asLong()).as("two queries").isEqualTo(2);
     assertThat(rig.cluster.psql(Rig.TEST_GATEWAY, "TABLE ledger").err()).contains("no handler");
+    assertThat(rig.cluster.psql(Rig.TEST_GATEWAY, "TABLE local").out()).contains("filled");
     assertThat(rig.cluster.psql(Rig.TEST_GATEWAY, "SELECT dblink_exec('s', '')").err())
         .contains("reaches no other server");
     assertThat(rig.cluster.psql(Rig.TEST_GATEWAY, "TABLE pg_user_mappings").out())
@@ -85,6 +88,8 @@ class ScriptsIT extends ScriptRuns {
         CREATE FUNCTION kick() RETURNS bigint LANGUAGE sql AS $$ SELECT count(pg_terminate_backend(pid))
           FROM pg_stat_activity WHERE application_name = 'bystander' $$;
         CREATE FUNCTION wild() RETURNS bigint LANGUAGE untrusted AS 'BEGIN RETURN kick(); END';
+        CREATE FUNCTION fine() RETURNS bool LANGUAGE untrusted AS 'BEGIN RETURN public.kick() >= 0; END';
+        CREATE TABLE checked (v int CHECK (fine())); INSERT INTO checked VALUES (1);
         CREATE FUNCTION run(q text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE q; END';
         CREATE FUNCTION ask(server text) RETURNS int LANGUAGE sql
           AS $$ SELECT * FROM dblink(server, 'SELECT 1') AS (v int) $$;

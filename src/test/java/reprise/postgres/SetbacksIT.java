@@ -18,6 +18,8 @@ import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import reprise.harness.LocalCluster;
 import reprise.harness.Running;
 import reprise.runtime.Node;
@@ -91,8 +93,9 @@ class SetbacksIT {
     }
   }
 
-  @Test
-  void aFlippedByteInOneCopyIsRepaired() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneCopyWithAFlippedByteOrCutShortIsRepaired(boolean cutShort) throws Exception {
     LocalCluster.awaitUntil("all three have it", () -> verify("fewest_copies") == 3);
     try (var files = Files.walk(cluster.dir("recorder-1").resolve("data/blobs"))) {
       for (Path path :
@@ -104,6 +107,7 @@ class SetbacksIT {
           int value = file.read();
           file.seek(file.length() - 10);
           file.write(~value);
+          file.setLength(file.length() - (cutShort ? 10 : 0));
         }
       }
     }

@@ -142,7 +142,7 @@ class TransparencyIT {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void clientsCannotTellThatTheyAreRecorded(boolean newerProduction) throws Exception {
-    Path bin = newerProduction ? Rig.newerBin() : PostgresServer.installedBin();
+    Path bin = newerProduction ? Rig.newerBin() : Rig.olderBin();
     try (var rig = new Rig(bin, Rig.newerBin());
         var hosts = new TestHosts()) {
       env = hosts.loop(folder);

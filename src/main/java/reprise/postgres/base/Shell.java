@@ -2,8 +2,6 @@ package reprise.postgres.base;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
@@ -12,7 +10,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Failure;
-import reprise.postgres.objects.Remotes;
 import reprise.postgres.server.Database;
 
 /**
@@ -108,10 +105,10 @@ public record Shell(
     String quoted = Database.quote(name);
     server.execute("CREATE DATABASE %s TEMPLATE template0 %s".formatted(quoted, options));
     try {
-      load(server, name, count, parts);
+      boolean hasOwner = !server.rows("SELECT FROM pg_roles WHERE rolname = ?", user).isEmpty();
+      new Archive(server.url().withDatabase(name), hasOwner, count, parts).load();
       try (var database = new Database(server.url().withDatabase(name))) {
         database.muteEventTriggers();
-        Remotes.cut(database);
         database.execute("VACUUM (ANALYZE)");
       }
       for (List<String> setting : settings) {
@@ -136,30 +133,5 @@ public record Shell(
         .map(name -> name.group(1) == null ? name.group() : name.group(1).replace("\"\"", "\""))
         .map(Database::literal)
         .collect(Collectors.joining(", "));
-  }
-
-  private void load(Database server, String name, int count, IntFunction<byte[]> parts) {
-    var command =
-        new ArrayList<>(
-            List.of(
-                "pg_restore",
-                "--exit-on-error",
-                "--no-password",
-                "--no-tablespaces",
-                "--dbname=" + name));
-    if (server.rows("SELECT FROM pg_roles WHERE rolname = ?", user).isEmpty()) {
-      command.addAll(List.of("--no-owner", "--no-privileges"));
-    }
-    try (var restore = new Program(server.url().withDatabase(name), command)) {
-      try (OutputStream out = restore.process.getOutputStream()) {
-        for (int part = 0; part < count; part++) {
-          out.write(parts.apply(part));
-        }
-      } catch (IOException endedEarly) {
-        restore.await();
-        throw Failure.failed("could not write to pg_restore: " + endedEarly.getMessage());
-      }
-      restore.await();
-    }
   }
 }

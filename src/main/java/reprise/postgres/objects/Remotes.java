@@ -9,7 +9,8 @@ public final class Remotes {
 
   /**
    * Makes foreign tables, remote calls and code in untrusted languages fail in a restored database.
-   * An immutable function stays: it promises to have no effect, and indexes may need it.
+   * An immutable function stays: it promises to have no effect, and indexes may need it. A CHECK
+   * lets the restore's own rows pass.
    */
   public static void cut(Database database) {
     database
@@ -22,7 +23,10 @@ public final class Remotes {
                           CASE prokind WHEN 'p' THEN 'PROCEDURE' ELSE 'FUNCTION' END,
                           pronamespace::regnamespace, proname, pg_get_function_arguments(p.oid),
                           'RETURNS ' || pg_get_function_result(p.oid),
-                          'BEGIN RAISE ''a replay reaches no other server''; END')
+                          format('BEGIN %s RAISE ''a replay reaches no other server, so %% is cut off'', %L; END',
+                            CASE WHEN pg_get_function_result(p.oid) = 'boolean' AND proargmodes IS NULL THEN
+                              'IF current_setting(''application_name'') = ''pg_restore'' THEN RETURN NULL; END IF;'
+                            END, proname))
             FROM pg_proc p JOIN pg_language l ON l.oid = prolang
             WHERE lanname = 'c' AND proname ~ ? AND proname NOT LIKE '%validator'
               OR lanname <> ALL (string_to_array(?, ' ')) AND provolatile <> 'i'
