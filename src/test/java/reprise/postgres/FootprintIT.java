@@ -37,6 +37,8 @@ class FootprintIT {
               CREATE TABLE priced (id numeric PRIMARY KEY);
               CREATE VIEW simple AS SELECT * FROM t;
               CREATE FUNCTION dynamic(q text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE q; END';
+              CREATE FUNCTION size(name text, OUT n int) LANGUAGE plpgsql
+                AS $$ BEGIN EXECUTE format('SELECT count(*) FROM %I', name) INTO n; END $$;
               CREATE FUNCTION total() RETURNS bigint STABLE RETURN (SELECT sum(v) FROM t);
               """);
       schema = new Schema(Catalog.read(database));
@@ -71,6 +73,7 @@ class FootprintIT {
           DELETE FROM simple WHERE id = 1                       | simple t | simple t
           UPDATE products SET stock = 1                         | products | audit products
           DELETE FROM orders WHERE id = 1                       | lines orders orders/1 products | lines orders/1
+          SELECT size('t')                                      | * |
           SELECT dynamic('x')                                   | * | *
           """)
   void readsAndLocks(String sql, String reads, String locks) {
@@ -87,7 +90,32 @@ class FootprintIT {
           """
           SELECT now(), CURRENT_DATE, sum(v) FROM t       |
           SELECT * FROM t ORDER BY v, id LIMIT 3          |
-          SELECT * FROM t ORDER BY v LIMIT 3              | ARBITRARY
+          SELECT * FROM t ORDER BY v LIMIT 3              | any rows
+          SELECT v FROM t ORDER BY v LIMIT 3              |
+          SELECT v AS id, f FROM t ORDER BY id LIMIT 3    | any rows
+          SELECT 1 AS one FROM t WHERE v = 1 LIMIT 1      |
+          SELECT v, count(*) n FROM t GROUP BY 1 ORDER BY n, v LIMIT 3 |
+          SELECT * FROM (SELECT * FROM t LIMIT 5) q WHERE v > 0 LIMIT 9 | ARBITRARY any rows
+          SELECT * FROM (SELECT * FROM t ORDER BY id) q ORDER BY v LIMIT 1 | any rows
+          SELECT v FROM t WHERE id = 1 UNION ALL SELECT v FROM t WHERE id = 2 LIMIT 1 | any rows
+          SELECT * FROM t a LEFT JOIN t b ON b.id = a.v ORDER BY a.id LIMIT 3 |
+          SELECT * FROM t a LEFT JOIN t b ON b.id = a.v ORDER BY b.id LIMIT 3 | any rows
+          SELECT * FROM t a LEFT JOIN t b ON a.id = b.v ORDER BY b.id LIMIT 3 | any rows
+          SELECT * FROM t a JOIN t b ON a.id = b.v ORDER BY b.id LIMIT 3 |
+          SELECT * FROM t a, t b WHERE b.id = a.v OR b.v = 1 ORDER BY a.id LIMIT 3 | any rows
+          WITH t AS (SELECT v id, f FROM t) SELECT * FROM t ORDER BY id LIMIT 3 | any rows
+          DELETE FROM t WHERE id IN (SELECT id FROM t ORDER BY id LIMIT 9) |
+          DELETE FROM t WHERE id IN (SELECT id FROM t LIMIT 9) | ARBITRARY
+          UPDATE t SET v = u.v FROM t u WHERE u.id = t.v  |
+          UPDATE t SET v = u.v FROM t u WHERE u.v = t.id  | ARBITRARY
+          SELECT json_agg(f ORDER BY id) FROM t GROUP BY v |
+          SELECT array_agg(x) FROM unnest('{1}'::int[]) x |
+          SELECT ARRAY(SELECT v FROM t)                   | ARBITRARY
+          SELECT row_number() OVER (PARTITION BY v ORDER BY id) FROM t |
+          SELECT lag(f) OVER (ORDER BY v) FROM t          | ARBITRARY
+          SELECT sum(v) OVER (ORDER BY v ROWS 1 PRECEDING) FROM t | ARBITRARY
+          SELECT DISTINCT ON (v) f FROM t ORDER BY v, id  |
+          DO 'BEGIN FOR r IN SELECT * FROM t LOOP END LOOP; END' | ARBITRARY
           SELECT sum(f) FROM t                            | ARBITRARY
           SELECT array_agg(v) FROM t                      | ARBITRARY
           SELECT array_agg(v ORDER BY v) FROM t           |
@@ -105,7 +133,9 @@ class FootprintIT {
           CREATE VIEW other AS SELECT 1                   | SCHEMA_CHANGE
           """)
   void doubts(String sql, String doubts) {
-    assertThat(footprint(sql).doubts.stream().map(Doubt::name).collect(Collectors.joining(" ")))
+    Footprint footprint = footprint(sql);
+    String found = footprint.doubts.stream().map(Doubt::name).collect(Collectors.joining(" "));
+    assertThat((found + (footprint.effects.anyRows() ? " any rows" : "")).strip())
         .isEqualTo(doubts == null ? "" : doubts);
   }
 

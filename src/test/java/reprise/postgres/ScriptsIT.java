@@ -39,6 +39,16 @@ class ScriptsIT extends ScriptRuns {
   }
 
   @Test
+  void binaryCopyOfRowsThatLieInAnotherOrder() throws Exception {
+    rig.reset("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (2), (1)");
+    String capture =
+        rig.capture(() -> rig.cluster.psql(Rig.GATEWAY, "COPY t TO STDOUT BINARY").expect(0));
+    rig.cluster.run("restore", capture).expect(0);
+    rig.cluster.psql(Rig.TEST_GATEWAY, "CLUSTER t USING t_pkey").expect(0);
+    rig.expectConsistent(rig.replay(capture, "--no-restore"));
+  }
+
+  @Test
   void aReplayReachesNoOtherServerAndHasNoPasswordForOne() throws Exception {
     try (Connection admin = rig.production.connect()) {
       Rig.execute(admin, "CREATE DATABASE remote");

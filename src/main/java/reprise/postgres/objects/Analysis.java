@@ -27,6 +27,8 @@ final class Analysis {
               + " smallserial identity nextval rename aggregate operator");
   private static final Set<String> SCHEMA_WORDS =
       Tokens.words("create alter drop truncate refresh");
+  private static final Set<String> SESSION_WORDS =
+      Tokens.words("set set_config lock share nextval");
   private static final Set<String> KEEPS_ROWS =
       Tokens.words("lock vacuum analyze analyse cluster reindex comment refresh");
   private static final Set<String> TEMPORARY = Tokens.words("temp temporary");
@@ -34,14 +36,14 @@ final class Analysis {
       Tokens.words("default including serial bigserial smallserial identity");
   private static final Set<String> BEFORE_NEW_TABLE =
       Tokens.words("table exists into temp temporary unlogged");
-  private static final Set<String> ONE_ROW = Tokens.words("strict count sum avg min max exists");
-  private static final Set<String> CUTS = Tokens.words("limit offset");
 
   private final Schema schema;
   private final Effects effects = new Effects();
   private final Writes writes;
   private final Builtins builtins;
+  private final Choices choices;
   private final Set<String> visited = new HashSet<>();
+  private boolean dynamicQueries;
 
   /**
    * Where a statement runs.
@@ -62,6 +64,7 @@ final class Analysis {
     this.schema = schema;
     writes = new Writes(this, effects, schema);
     builtins = new Builtins(effects, schema);
+    choices = new Choices(effects, schema);
   }
 
   /** {@code foreign} is true if the text is not UTF-8, so that only its ASCII can be read. */
@@ -88,9 +91,12 @@ final class Analysis {
       case SESSION -> builtins.sessionCommand(sql);
       default -> {}
     }
+    effects.opaqueByQueries = dynamicQueries && !effects.opaque;
+    effects.opaque |= dynamicQueries;
     effects.indirect |=
         !(sql.isAny(0, CHANGES) || sql.is(0, "select")) || sql.is(0, "merge") || effects.opaque;
     effects.readsClock |= effects.opaque;
+    writes.judgeFirings();
     return effects;
   }
 
@@ -157,7 +163,9 @@ final class Analysis {
       }
       Tokens sql = body.slice(from, to);
       boolean changesSchema = sql.hasAny(SCHEMA_WORDS) && !sql.is(0, "create", "or", "replace");
-      effects.opaque |= sql.has("execute") || sql.has("lock") || changesSchema;
+      boolean queries = sql.has("execute") && runsOnlyQueries(body);
+      dynamicQueries |= queries;
+      effects.opaque |= (sql.has("execute") && !queries) || sql.has("lock") || changesSchema;
       if (sql.has("execute") || (changesSchema && sql.hasAny(DEFAULTS))) {
         effects.doubts.add(Doubt.UNREADABLE);
       }
@@ -165,6 +173,19 @@ final class Analysis {
       effects.changesSession |= sql.is(0, "set");
       statement(sql, scope);
     }
+  }
+
+  /** Whether the strings that code builds its dynamic SQL from are parts of plain queries. */
+  private static boolean runsOnlyQueries(Tokens code) {
+    List<Tokens> parts =
+        IntStream.range(0, code.size()).mapToObj(i -> Tokens.of(code.string(i))).toList();
+    return parts.stream().anyMatch(part -> part.is(0, "select"))
+        && parts.stream()
+            .noneMatch(
+                part ->
+                    part.hasAny(CHANGES)
+                        || part.hasAny(SCHEMA_WORDS)
+                        || part.hasAny(SESSION_WORDS));
   }
 
   private void statement(Tokens sql, Scope scope) {
@@ -177,6 +198,7 @@ final class Analysis {
         code("block " + i, sql.string(i), null);
       }
       builtins.token(sql, i);
+      choices.token(sql, i, scope.nested);
       if (sql.is(i, Token.Kind.SYMBOL)) {
         routine(sql.get(i).text(), null);
       }
@@ -199,17 +221,8 @@ final class Analysis {
         routine(name, null);
       }
     }
-    boolean takesFirstRow =
-        scope.nested
-            && sql.has("select")
-            && (sql.has("into") || scope.firstRow)
-            && !sql.hasAny(CHANGES)
-            && !sql.hasAny(ONE_ROW);
-    if (takesFirstRow
-        || sql.hasAny(CUTS)
-        || sql.has("fetch", "first")
-        || sql.has("fetch", "next")) {
-      cut(sql, lone, scope);
+    if (scope.nested) {
+      choices.routineStatement(sql, scope.firstRow);
     }
     builtins.sums(sql, lone);
   }
@@ -253,14 +266,21 @@ final class Analysis {
     } else if (sql.is(lead, "into") || (sql.is(lead, "copy") && sql.has("from", "stdin"))) {
       effects.fixedOrder |= own && (sql.is(0, "copy") || !readsTables(sql.from(lead + 2)));
       effects.unordered |= !own && readsTables(sql.from(lead + 2));
-      firstRowWins(sql.has("do", "nothing") && readsTables(sql.from(lead + 2)));
+      // Where several rows of a query may compete for one row of a write, their order decides.
+      choices.openUnless(!sql.has("do", "nothing") || !readsTables(sql.from(lead + 2)));
+      if (readsTables(sql.from(lead + 2)) && mention.insertedRows().isEmpty()) {
+        writes.firesInAnyOrder(table, true, own);
+      }
       writes.insert(mention, sql, own);
     } else if (sql.is(lead, "update")) {
       Tokens conditions = mention.updateConditions();
-      firstRowWins(conditions.is(0, "from") && readsTables(conditions));
+      if (conditions.is(0, "from")) {
+        choices.joinedUpdate(sql, mention, conditions);
+      }
+      writes.dependsOnOrder(!mention.commutes());
       Rows rows = mention.selected(conditions);
       long exposed = exposed(mention, conditions, rows, own);
-      writes.firesInAnyOrder(table, !own && !mention.selectsOneRow(conditions));
+      writes.firesInAnyOrder(table, !mention.selectsOneRow(conditions), own);
       writes.update(table, rows, mention.columnsUsed(), exposed, mention.columnsAssigned(), own);
       collides(
           !mention.selectsOneRow(conditions)
@@ -272,7 +292,7 @@ final class Analysis {
     } else if (sql.is(lead - 1, "delete")) {
       Rows rows = mention.selected(mention.rest());
       long exposed = exposed(mention, mention.rest(), rows, own);
-      writes.firesInAnyOrder(table, !own && !mention.selectsOneRow(mention.rest()));
+      writes.firesInAnyOrder(table, !mention.selectsOneRow(mention.rest()), own);
       writes.delete(table, rows, mention.columnsUsed(), exposed, own);
     } else {
       read(mention, sql, lead, scope, locking);
@@ -316,39 +336,16 @@ final class Analysis {
     return there ? columns & ~mention.table.keyMask() : columns | Table.EXISTENCE;
   }
 
-  /** Where several rows of a query may compete for one row of a write, their order decides. */
-  private void firstRowWins(boolean mayCompete) {
-    if (mayCompete) {
-      effects.doubts.add(Doubt.ARBITRARY);
-    }
-  }
-
   /** The row count of the statement's own write may yet show that there was no such order. */
   private void collides(boolean mayCollide, boolean own) {
-    effects.mayCollide |= mayCollide && own;
-    firstRowWins(mayCollide && !own);
+    effects.orderMatters |= mayCollide && own;
+    choices.openUnless(!mayCollide || own);
   }
 
   private boolean readsTables(Tokens sql) {
     return IntStream.range(0, sql.size())
         .anyMatch(
             i -> sql.isAny(lead(sql, i), Set.of("from", "join")) && schema.hasTable(sql.name(i)));
-  }
-
-  /** A LIMIT picks the same rows again only under a total order. */
-  private void cut(Tokens sql, List<Mention> mentions, Scope scope) {
-    if (mentions.size() == 1) {
-      Mention only = mentions.getFirst();
-      if (only.selectsOneRow(only.rest()) || only.isTotallyOrdered()) {
-        return;
-      }
-    }
-    boolean outermost = sql.find(0, Set.of("limit", "offset", "fetch")) < sql.size();
-    if (!scope.nested && effects.verb == Verb.QUERY && outermost && !sql.has("order", "by")) {
-      effects.anyRows = true;
-    } else if (!mentions.isEmpty()) {
-      effects.doubts.add(Doubt.ARBITRARY);
-    }
   }
 
   private void schemaChange(Tokens sql) {

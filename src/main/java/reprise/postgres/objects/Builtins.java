@@ -5,7 +5,6 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import reprise.postgres.raw.Hints;
-import reprise.postgres.text.OrderBy;
 import reprise.postgres.text.Repeatable;
 import reprise.postgres.text.Tokens;
 import reprise.sqltext.Token;
@@ -17,7 +16,6 @@ final class Builtins {
       Tokens.words(
           "currval lastval setval pg_sleep pg_sleep_for pg_typeof pg_size_pretty pg_notify");
 
-  private static final Set<String> UNRECORDED = Tokens.words("statement_timestamp age");
   private static final Set<String> SERVER_STATE =
       Tokens.words(
           "version current_database inet_client_addr inet_client_port inet_server_addr"
@@ -25,13 +23,8 @@ final class Builtins {
               + " to_regclass");
   private static final Set<String> SERVER_NAMES =
       Tokens.words("information_schema current_catalog xmin xmax cmin cmax ctid tableoid oid");
-  private static final Set<String> GATHERS =
-      Tokens.words(
-          "string_agg array_agg json_agg jsonb_agg json_object_agg xmlagg json_arrayagg"
-              + " json_objectagg any_value array");
-  private static final Set<String> ORDERLESS = Tokens.words("min max sum avg count");
-  private static final Set<String> BY_POSITION =
-      Tokens.words("row_number ntile lag lead first_value last_value nth_value");
+  private static final Pattern RELATIVE_TIME =
+      Pattern.compile("(?i)'?(now|today|tomorrow|yesterday)( [0-9:.+-]+| allballs)?'?");
   private static final Pattern SUMS =
       Pattern.compile("sum|avg|corr|variance|(stddev|var_|covar_|regr_).*");
   private static final Set<String> MAKE_FLOATS =
@@ -52,7 +45,7 @@ final class Builtins {
 
   /** Whether a string, cast to a time, means something else on another day. */
   static boolean isRelativeTime(String text) {
-    return text.length() <= 11 && text.matches("(?i)'?(now|today|tomorrow|yesterday)'?");
+    return text.length() < 32 && RELATIVE_TIME.matcher(text).matches();
   }
 
   /** Whether an extension's function is known to make up values, and to touch no table. */
@@ -75,11 +68,9 @@ final class Builtins {
     effects.readsClock |= Repeatable.readsClock(sql, index);
     effects.peeksAtSequences |= Hints.PEEKS.contains(name) || !schema.sequences(name).isEmpty();
     effects.changesSession |= name.equals("set_config");
-    if (call && schema.routines(name).isEmpty()) {
+    // The database's own routine may only overload a built-in one.
+    if (call && (schema.routines(name).isEmpty() || schema.volatileBuiltins.contains(name))) {
       call(sql, index, name);
-    } else if (call) {
-      // The database's own routine may only overload a built-in one.
-      resultOf(sql, index, name);
     } else if (isServerName(name) || (index == 0 && sql.is(0, "explain"))) {
       effects.doubts.add(Doubt.SERVER_STATE);
     } else if (sql.is(index, "skip", "locked")) {
@@ -87,8 +78,6 @@ final class Builtins {
       effects.loose = true;
     } else if (sql.is(index, "tablesample") || isRelativeTime(sql.string(index))) {
       effects.doubts.add(Doubt.VOLATILE);
-    } else if (sql.is(index, "current", "of") || (sql.is(index, "rows") && sql.has("over"))) {
-      effects.doubts.add(Doubt.ARBITRARY);
     } else if (sql.isAny(index, OBJECT_IDS) && sql.is(index + 1, "::")) {
       effects.doubts.add(Doubt.SERVER_STATE);
     }
@@ -99,20 +88,13 @@ final class Builtins {
     boolean sums =
         IntStream.range(0, sql.size())
             .anyMatch(i -> sql.is(i + 1, "(") && SUMS.matcher(sql.name(i)).matches());
+    effects.sums |= sums;
     if (sums
         && (sql.hasAny(MAKE_FLOATS)
             || tables.stream()
                 .anyMatch(m -> (m.table.mentioned(sql) & m.table.floatMask()) != 0))) {
       effects.doubts.add(Doubt.ARBITRARY);
     }
-  }
-
-  /** Whether an aggregate sorts by what it gathers, so that ties cannot show. */
-  private static boolean sortsItself(Tokens arguments) {
-    Tokens gathered = arguments.from(arguments.isAny(0, Set.of("distinct", "select")) ? 1 : 0);
-    String value =
-        gathered.slice(0, gathered.find(0, Set.of(",", "order", "from", "::"))).canonical();
-    return OrderBy.items(arguments).stream().map(Tokens::canonical).anyMatch(value::equals);
   }
 
   private boolean isServerName(String name) {
@@ -146,22 +128,10 @@ final class Builtins {
         || name.startsWith("pg_")
         || isServerSetting(name, arguments)) {
       effects.doubts.add(Doubt.SERVER_STATE);
-    } else {
-      resultOf(sql, index, name);
-    }
-  }
-
-  private void resultOf(Tokens sql, int index, String name) {
-    boolean gathers =
-        GATHERS.contains(name)
-            || (!ORDERLESS.contains(name)
-                && schema.routines(name).stream().anyMatch(Catalog.Routine::isAggregate));
-    if (schema.volatileBuiltins.contains(name) || UNRECORDED.contains(name)) {
+    } else if (schema.volatileBuiltins.contains(name)
+        || name.equals("statement_timestamp")
+        || (name.equals("age") && arguments.split(",").size() == 1)) {
       effects.doubts.add(Doubt.VOLATILE);
-    } else if (BY_POSITION.contains(name) || (gathers && !sortsItself(sql.inside(index + 1)))) {
-      effects.doubts.add(Doubt.ARBITRARY);
-    } else if (name.equals("on") && sql.is(index - 1, "distinct")) {
-      effects.doubts.add(Doubt.ARBITRARY);
     }
   }
 

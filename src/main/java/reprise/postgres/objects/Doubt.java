@@ -12,7 +12,7 @@ public enum Doubt {
   MATERIALIZED("reads a materialized view, which a restore fills afresh"),
   ARBITRARY(
       "leaves the choice or order of rows to the database, as LIMIT with no total order does"),
-  ROW_ORDER("sorts on values that it does not show, and cannot be run again to find its ties"),
+  ROW_ORDER("sorts on values that it does not show, and its ties cannot be found"),
   SKIPS_LOCKED("skips or tests locks that other sessions hold"),
   GENERATED("stores a generated value that could not be recorded"),
   RACED("ran while another session changed what it depends on"),

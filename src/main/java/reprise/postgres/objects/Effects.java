@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import reprise.postgres.text.OrderBy;
 import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
 
@@ -87,8 +88,14 @@ public final class Effects {
   /** It makes up values for rows in an order that its row count says nothing about. */
   boolean unordered;
 
-  /** Its own UPDATE may break a unique key in some orders of its rows, and not in others. */
-  boolean mayCollide;
+  /** Its own write may break a unique key, or fire triggers, differently in another row order. */
+  boolean orderMatters;
+
+  /** It adds values up, which for floating-point ones depends on their order. */
+  boolean sums;
+
+  /** It is opaque only for dynamic SQL that is built from parts of plain queries. */
+  boolean opaqueByQueries;
 
   /** How many rows its own INSERT lists. */
   int listedRows;
@@ -133,6 +140,11 @@ public final class Effects {
 
   public boolean takesAdvisoryLocks() {
     return advisoryLocks;
+  }
+
+  /** Whether its own text is a query with an ORDER BY. */
+  public boolean sortsItself() {
+    return !command.is(0, "prepare") && !OrderBy.items(command).isEmpty();
   }
 
   public boolean anyRows() {

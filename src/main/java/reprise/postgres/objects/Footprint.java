@@ -63,11 +63,14 @@ public final class Footprint {
         .anyMatch(made -> uses.stream().anyMatch(used -> used.isChangedBy(made)))) {
       doubts.add(Doubt.GENERATED);
     }
-    if (effects.mayCollide
+    if (effects.orderMatters
         && (call.outcome.rowCount() > 1 || COLLISIONS.contains(call.outcome.sqlState()))) {
       doubts.add(Doubt.ARBITRARY);
     }
     List<Integer> types = call.statement.columnTypes();
+    if (effects.sums && types.stream().anyMatch(type -> Table.FLOATS.contains((long) type))) {
+      doubts.add(Doubt.ARBITRARY);
+    }
     if (IntStream.range(0, types.size())
         .anyMatch(
             i ->
@@ -81,10 +84,14 @@ public final class Footprint {
       releases.add(ADVISORY);
     }
     if (effects.opaque) {
-      lock(EVERYTHING);
       uses.add(new Cells(EVERYTHING.asRead(), Table.ALL));
       exposed.add(new Cells(EVERYTHING.asRead(), Table.ALL));
-      changes.add(new Cells(EVERYTHING, Table.ALL));
+      if (onlyQueried()) {
+        reads.add(EVERYTHING.asRead());
+      } else {
+        lock(EVERYTHING);
+        changes.add(new Cells(EVERYTHING, Table.ALL));
+      }
     }
     if (effects.exclusive) {
       lock(EVERYTHING);
@@ -114,6 +121,7 @@ public final class Footprint {
   /** Whether it did no more than read and lock rows. */
   public boolean changesNothing() {
     return changes.isEmpty()
+        && !effects.opaque
         && !effects.changesSession
         && !effects.usesAdvisoryLocks()
         && effects.generated.isEmpty();
@@ -129,6 +137,11 @@ public final class Footprint {
   /** Whether the snapshot that it ran under is known exactly, even under READ COMMITTED. */
   public boolean isPinned() {
     return call.is(Exchange.Flag.PINNED) && !effects.manySnapshots && !effects.opaque;
+  }
+
+  /** Its dynamic SQL looks like queries, and a transaction with no ID has written nothing. */
+  private boolean onlyQueried() {
+    return effects.opaqueByQueries && call.xid == 0 && !call.outcome.failed();
   }
 
   private void noteArguments() {

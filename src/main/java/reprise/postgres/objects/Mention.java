@@ -6,7 +6,6 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import reprise.postgres.text.OrderBy;
 import reprise.postgres.text.Tokens;
 
 /** A place where a statement names a table, and what the clauses around it say of its rows. */
@@ -98,17 +97,46 @@ final class Mention {
     var names = new ArrayList<String>();
     for (Tokens item : set.split(",")) {
       int equals = item.find(0, Set.of("="));
-      if (IntStream.range(equals, item.size())
-          .anyMatch(
-              i ->
-                  !item.name(i).isEmpty()
-                      && !item.isAny(i, CONSTANTS)
-                      && !item.is(i + 1, "(")
-                      && !item.is(i - 1, "::"))) {
+      if (IntStream.range(equals, item.size()).anyMatch(i -> mayBeColumn(item, i))) {
         IntStream.range(0, equals).mapToObj(item::name).forEach(names::add);
       }
     }
     return names;
+  }
+
+  /** Whether an UPDATE stores and returns nothing of the tables that it joins. */
+  boolean usesOnlyItself() {
+    Tokens returned =
+        sql.slice(sql.find(afterAlias, Set.of("returning")) + 1, sql.find(afterAlias, Set.of(";")));
+    return Stream.of(set(), returned)
+        .allMatch(part -> IntStream.range(0, part.size()).allMatch(i -> isOwnOrConstant(part, i)));
+  }
+
+  private boolean isOwnOrConstant(Tokens part, int index) {
+    if (part.is(index, "*")) {
+      return index > 0 && !part.is(index - 1, ",");
+    }
+    return part.is(index + 1, ".")
+        ? part.name(index).equals(alias)
+        : !mayBeColumn(part, index) || table.hasColumn(part.name(index));
+  }
+
+  private static boolean mayBeColumn(Tokens sql, int index) {
+    return !sql.name(index).isEmpty()
+        && !sql.isAny(index, CONSTANTS)
+        && !sql.is(index + 1, "(")
+        && !sql.is(index - 1, "::");
+  }
+
+  /** Whether an UPDATE leaves the same values if it runs for several rows in any order. */
+  boolean commutes() {
+    return sql.find(afterAlias, Set.of("returning")) == sql.size()
+        && assignments().stream()
+            .allMatch(
+                item ->
+                    computedNames(item).isEmpty()
+                        || item.has("select")
+                        || (item.name(2).equals(item.name(0)) && item.isAny(3, Set.of("+", "-"))));
   }
 
   /** What follows the SET of an UPDATE. */
@@ -131,11 +159,7 @@ final class Mention {
     if (key.isEmpty() || !clauses.is(0, "where")) {
       return Rows.ANY;
     }
-    Tokens where = clauses.slice(1, clauses.find(1, AFTER_WHERE));
-    if (where.find(0, Set.of("or")) < where.size()) {
-      return Rows.ANY;
-    }
-    List<Tokens> terms = conjuncts(where);
+    List<Tokens> terms = conjuncts(clauses.slice(1, clauses.find(1, AFTER_WHERE)).unwrapped());
     List<List<Rows.Value>> keys = List.of(List.of());
     for (Catalog.Column column : key) {
       List<Rows.Value> values = allowed(terms, column);
@@ -155,7 +179,7 @@ final class Mention {
   /** Whether the WHERE at the start of these clauses fixes a primary or unique key. */
   boolean selectsOneRow(Tokens clauses) {
     Tokens where = clauses.slice(1, clauses.find(1, AFTER_WHERE)).unwrapped();
-    if (!clauses.is(0, "where") || where.find(0, Set.of("or")) < where.size()) {
+    if (!clauses.is(0, "where")) {
       return false;
     }
     List<Tokens> terms = conjuncts(where);
@@ -165,14 +189,6 @@ final class Mention {
             .map(Catalog.Column::name)
             .toList();
     return table.uniqueKeys().stream().anyMatch(fixed::containsAll);
-  }
-
-  /** Whether the ORDER BY of a lone table leaves no ties. */
-  boolean isTotallyOrdered() {
-    List<String> sorted =
-        OrderBy.items(rest()).stream().map(item -> columnAt(item, item.size())).toList();
-    List<String> unique = table.root().map(Catalog.Relation::key).orElse(List.of());
-    return standsAlone() && !unique.isEmpty() && sorted.containsAll(unique);
   }
 
   /** The columns that an INSERT or COPY names, or all of them in their order. */
@@ -257,7 +273,7 @@ final class Mention {
         .orElse(Rows.Value.UNKNOWN);
   }
 
-  private boolean hasColumnList() {
+  boolean hasColumnList() {
     return sql.is(afterAlias, "(")
         && !sql.isAny(afterAlias + 1, Set.of("select", "with", "values"));
   }
@@ -266,9 +282,12 @@ final class Mention {
     return set().split(",");
   }
 
-  /** Splits at each AND but those of BETWEEN. */
-  private static List<Tokens> conjuncts(Tokens where) {
+  /** Splits at each AND but those of BETWEEN. Beside an OR, no term need hold. */
+  static List<Tokens> conjuncts(Tokens where) {
     var terms = new ArrayList<Tokens>();
+    if (where.find(0, Set.of("or")) < where.size()) {
+      return terms;
+    }
     for (int from = 0; from < where.size(); ) {
       int end = where.find(from, Set.of("and", "between"));
       if (where.is(end, "between")) {
@@ -327,6 +346,12 @@ final class Mention {
       }
     }
     return new Rows.Range(low, high);
+  }
+
+  /** The column of this table that an expression may be, or empty. */
+  String columnOf(Tokens expression) {
+    Tokens plain = expression.unwrapped();
+    return columnAt(plain, plain.size());
   }
 
   /** The column of this table that the first {@code length} tokens are, or empty. */

@@ -1,5 +1,6 @@
 package reprise.postgres.objects;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -12,9 +13,11 @@ import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reprise.postgres.raw.Hints;
 import reprise.postgres.server.Database;
+import reprise.postgres.text.OrderBy;
 import reprise.postgres.text.Tokens;
 
 /** A catalog, indexed by the names that statements use, and the effects of statements under it. */
@@ -125,7 +128,30 @@ public final class Schema {
     peeking.addAll(sequences.keySet());
     boolean plainText =
         tables.values().stream().allMatch(table -> table.maskWhere(c -> !c.deterministic()) == 0);
-    return new Hints(drawn, settingsRead(), peeking, atomicRoutines(), outgoing, plainText);
+    return new Hints(
+        drawn, settingsRead(), peeking, atomicRoutines(), outgoing, sortedSources(), plainText);
+  }
+
+  private Set<String> sortedSources() {
+    var code = new ArrayList<Map.Entry<String, String>>();
+    catalog.relations().forEach(view -> code.add(Map.entry(view.name(), view.onAccess())));
+    catalog.routines().forEach(routine -> code.add(Map.entry(routine.name(), routine.body())));
+    var sorted = new TreeSet<String>();
+    while (sorted.addAll(
+        code.stream()
+            .filter(it -> returnsSorted(it.getValue(), sorted))
+            .map(Map.Entry::getKey)
+            .toList())) {
+      // Each may be the source of another.
+    }
+    return sorted;
+  }
+
+  private static boolean returnsSorted(String text, Set<String> sorted) {
+    Tokens code = Tokens.of(text);
+    return IntStream.range(0, code.size())
+        .filter(i -> i == 0 ? !code.has("begin") : code.is(i - 2, "return", "query"))
+        .anyMatch(i -> OrderBy.isSorted(code.from(i), sorted));
   }
 
   private Set<String> atomicRoutines() {

@@ -21,7 +21,7 @@ import reprise.postgres.text.Tokens;
 public final class Table {
   public static final long EXISTENCE = Long.MIN_VALUE;
   public static final long ALL = -1;
-  private static final Set<Long> FLOATS = Set.of(700L, 701L);
+  static final Set<Long> FLOATS = Set.of(700L, 701L);
 
   /** A foreign key from another table to this one. */
   record Child(Table table, Catalog.ForeignKey key) {}
@@ -129,7 +129,7 @@ public final class Table {
     return mask(all(Catalog.Relation::key));
   }
 
-  long uniqueMask() {
+  public long uniqueMask() {
     return uniqueMask;
   }
 

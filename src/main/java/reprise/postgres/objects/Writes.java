@@ -1,6 +1,7 @@
 package reprise.postgres.objects;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -12,6 +13,13 @@ final class Writes {
   private final Effects effects;
   private final Schema schema;
   private final Set<String> cascaded = new HashSet<>();
+
+  /** The tables whose row triggers are being followed. */
+  private final Set<Table> firing = new HashSet<>();
+
+  private final Set<Table> orderDependent = new HashSet<>();
+  private final Set<Table> firedByOwnRows = new HashSet<>();
+  private final Set<Table> firedByOtherRows = new HashSet<>();
 
   Writes(Analysis analysis, Effects effects, Schema schema) {
     this.analysis = analysis;
@@ -113,8 +121,46 @@ final class Writes {
   }
 
   /** Triggers fire for many rows in the order in which those lie on disk. */
-  void firesInAnyOrder(Table table, boolean manyRows) {
-    effects.unordered |= manyRows && !table.all(Catalog.Relation::triggers).isEmpty();
+  void firesInAnyOrder(Table table, boolean manyRows, boolean own) {
+    if (manyRows && !table.all(Catalog.Relation::triggers).isEmpty()) {
+      effects.unordered |= !own;
+      (own ? firedByOwnRows : firedByOtherRows).add(table);
+    }
+  }
+
+  /** Notes whether the row triggers that are being followed leave what depends on their order. */
+  void dependsOnOrder(boolean depends) {
+    if (depends) {
+      orderDependent.addAll(firing);
+    }
+  }
+
+  /** Once all of the statement has been followed. */
+  void judgeFirings() {
+    effects.orderMatters |= !Collections.disjoint(firedByOwnRows, orderDependent);
+    if (!Collections.disjoint(firedByOtherRows, orderDependent)) {
+      effects.doubts.add(Doubt.ARBITRARY);
+    }
+  }
+
+  /** A row's trigger may also read what the trigger of an earlier row wrote. */
+  private void fire(Table table, Catalog.Trigger trigger) {
+    int before = effects.accesses.size();
+    boolean perRow = trigger.is(Catalog.Trigger.ROW) && firing.add(table);
+    analysis.code(trigger.definition(), trigger.condition().text(), table);
+    analysis.routine(trigger.routine(), table);
+    List<Effects.Access> made = effects.accesses.subList(before, effects.accesses.size());
+    for (Effects.Access read : made) {
+      dependsOnOrder(
+          (read.mode() == Effects.Mode.READ || read.mode() == Effects.Mode.LOCK)
+              && ((read.table() == table && trigger.is(Catalog.Trigger.BEFORE))
+                  || made.stream()
+                      .anyMatch(
+                          it -> it.table() == read.table() && (it.changes() & read.uses()) != 0)));
+    }
+    if (perRow) {
+      firing.remove(table);
+    }
   }
 
   /** What runs on a kind of write. */
@@ -132,8 +178,7 @@ final class Writes {
         if (trigger.is(event)) {
           effects.indirect |= !trigger.is(Catalog.Trigger.ROW) || maySkipRow(trigger);
           effects.defers |= trigger.definition().contains(" DEFERRABLE");
-          analysis.code(trigger.definition(), trigger.condition().text(), table);
-          analysis.routine(trigger.routine(), table);
+          fire(table, trigger);
         }
       }
     }
@@ -177,7 +222,7 @@ final class Writes {
     if (!child.key().acts()) {
       share(table, Rows.ANY);
     } else if (cascaded.add(table.name + child.key())) {
-      firesInAnyOrder(table, true);
+      firesInAnyOrder(table, true, false);
       update(table, Rows.ANY, Table.EXISTENCE, 0, table.mask(child.key().columns()), false);
       delete(table, Rows.ANY, Table.EXISTENCE, 0, false);
     }

@@ -123,7 +123,7 @@ final class Action {
     return call.rowOrder.length > 0
         && (!footprint.changesNothing()
             || verb == Verb.COPY
-            || call.statement.text().stripLeading().regionMatches(true, 0, "execute", 0, 7)
+            || !footprint.effects.sortsItself()
             || call.outcome.rowCount() > RowOrder.MAX_LISTED);
   }
 

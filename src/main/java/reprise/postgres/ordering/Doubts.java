@@ -39,7 +39,7 @@ final class Doubts {
   }
 
   private final Schema schema;
-  private final Map<String, Long> taintedColumns = new HashMap<>();
+  private final Map<String, Taint> taints = new HashMap<>();
   private final Map<Doubt, Tally> tallies = new EnumMap<>(Doubt.class);
 
   /** Whether a replay's sessions may hold other advisory locks than production's did. */
@@ -88,7 +88,9 @@ final class Doubts {
   void spread(Action action, Set<Doubt> doubts) {
     Footprint footprint = action.footprint;
     Statement statement = action.call.statement;
-    if (doubts.isEmpty() && action.hidesTies()) {
+    if (doubts.isEmpty() && footprint.effects.anyRows()) {
+      tally(Doubt.ARBITRARY, statement).requests++;
+    } else if (doubts.isEmpty() && action.hidesTies()) {
       tally(Doubt.ROW_ORDER, statement).requests++;
     }
     advisoryLocksInDoubt |= !doubts.isEmpty() && footprint.effects.usesAdvisoryLocks();
@@ -98,7 +100,7 @@ final class Doubts {
       return;
     }
     for (Footprint.Cells cells : footprint.values.unknown) {
-      taint(cells.rows().table(), cells.columns(), Doubt.GENERATED, statement);
+      taint(cells.rows(), cells.columns(), Doubt.GENERATED, statement);
       tally(Doubt.GENERATED, statement).requests++;
     }
     if (doubts.isEmpty() || action.failed()) {
@@ -110,14 +112,13 @@ final class Doubts {
             ? statement.text().matches("copy.*|.* (index|unique)")
             : action.isSkipped() && action.verb == Verb.SCHEMA;
     if (doubts.contains(Doubt.SCHEMA_CHANGE) || skipsChange) {
-      taint(Touch.EVERY_TABLE, Table.ALL, cause, statement);
+      taint(Touch.wholeTable(Touch.Mode.WRITE, Touch.EVERY_TABLE), Table.ALL, cause, statement);
     }
-    footprint.changes.forEach(
-        cells -> taint(cells.rows().table(), cells.columns(), cause, statement));
+    footprint.changes.forEach(cells -> taint(cells.rows(), cells.columns(), cause, statement));
     if (!footprint.releases.isEmpty() && !Collections.disjoint(doubts, UPSETTING)) {
       action.transaction.doubtful = true;
       for (Touch locked : action.transaction.held.toList()) {
-        taint(locked.table(), Table.ALL, cause, statement);
+        taint(locked, Table.ALL, cause, statement);
       }
     }
   }
@@ -135,23 +136,25 @@ final class Doubts {
   }
 
   private boolean isTainted(List<Footprint.Cells> uses) {
-    if (taintedColumns.isEmpty()) {
+    if (taints.isEmpty()) {
       return false;
     }
     for (Footprint.Cells cells : uses) {
       String table = cells.rows().table();
+      Taint taint = taints.get(table);
       if (table.equals(Touch.EVERY_TABLE)
-          || (taintedColumns.getOrDefault(table, 0L) & cells.columns()) != 0) {
+          || (taint != null && taint.reaches(cells.rows(), cells.columns()))) {
         return true;
       }
     }
-    return taintedColumns.containsKey(Touch.EVERY_TABLE);
+    return taints.containsKey(Touch.EVERY_TABLE);
   }
 
-  private void taint(String table, long columns, Doubt cause, Statement statement) {
-    long before = taintedColumns.getOrDefault(table, 0L);
-    taintedColumns.put(table, before | columns);
-    if (before == 0) {
+  private void taint(Touch rows, long columns, Doubt cause, Statement statement) {
+    String table = rows.table();
+    boolean first = !taints.containsKey(table);
+    taints.computeIfAbsent(table, _ -> new Taint(schema.table(table))).add(rows, columns);
+    if (first) {
       List<String> names = schema.table(table).qualifiedNames();
       tally(cause, statement)
           .tables

@@ -403,7 +403,7 @@ final class Execution {
   }
 
   private OrderBy orderBy() {
-    return prepared.orderBy(shape.tokens(), tap.recording.shapes.hints.plainText());
+    return prepared.orderBy(shape.tokens(), tap.recording.shapes.hints);
   }
 
   private long micros() {

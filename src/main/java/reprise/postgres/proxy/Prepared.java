@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reprise.pgwire.Backend;
 import reprise.pgwire.Frame;
+import reprise.postgres.raw.Hints;
 import reprise.postgres.text.OrderBy;
 import reprise.postgres.text.Sql;
 import reprise.postgres.text.Tokens;
@@ -50,9 +51,9 @@ final class Prepared {
     return columns == null ? List.of() : columns;
   }
 
-  OrderBy orderBy(Tokens tokens, boolean plainText) {
+  OrderBy orderBy(Tokens tokens, Hints hints) {
     if (orderBy == null) {
-      orderBy = OrderBy.of(tokens, columnsOrNone(), plainText);
+      orderBy = OrderBy.of(tokens, columnsOrNone(), hints.plainText(), hints.sorted());
     }
     return orderBy;
   }

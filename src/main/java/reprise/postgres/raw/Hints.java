@@ -15,6 +15,7 @@ import reprise.postgres.text.Tokens;
  * @param peeking the names that may lead to reading or setting a sequence, rather than drawing
  * @param atomic the routines that never end their caller's transaction
  * @param outgoing the routines that may reach outside the database, and are not replayed
+ * @param sorted the views and routines that sort their rows
  * @param plainText false if a column's collation counts different strings as equal
  */
 public record Hints(
@@ -23,6 +24,7 @@ public record Hints(
     Set<String> peeking,
     Set<String> atomic,
     Set<String> outgoing,
+    Set<String> sorted,
     boolean plainText) {
   /** These touch a sequence without drawing from it, after which {@code currval} may fail. */
   public static final Set<String> PEEKS =

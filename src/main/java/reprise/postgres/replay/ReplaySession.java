@@ -229,7 +229,7 @@ final class ReplaySession implements ReplayBackend.Session {
   /** The step is not over yet, so a second query sees the rows that the first saw. */
   private CompletableFuture<Outcome> judgeOrder(
       Connection link, Step.Work work, Directions directions, Result result) {
-    Outcome outcome = result.outcome();
+    Outcome outcome = result.outcome(work.expected());
     byte[] order = result.digest.rowOrder();
     if (Arrays.equals(order, directions.rowOrder) || !outcome.sameResultAs(work.expected())) {
       return CompletableFuture.completedFuture(outcome);
@@ -319,8 +319,8 @@ final class ReplaySession implements ReplayBackend.Session {
       }
     }
 
-    Outcome outcome() {
-      return error != null ? error : digest.outcome(micros());
+    Outcome outcome(Outcome captured) {
+      return error != null ? error : digest.outcomeBeside(captured, micros());
     }
 
     private long micros() {

@@ -13,9 +13,13 @@ import reprise.pgwire.Frame;
 
 /** Turns a statement's replies into an outcome as they stream past, alike on both sides. */
 public final class ResultDigest {
+  private static final int BINARY_HEADER_BYTES = 19;
+
   private final OutcomeBuilder rows = new OutcomeBuilder();
   private final List<Integer> sortColumns;
   private final @Nullable RowOrder order;
+  private boolean binaryCopy;
+  private long header;
   private long rowCount;
 
   /** {@code listsRows} is true if the sort columns alone do not show the order. */
@@ -34,16 +38,22 @@ public final class ResultDigest {
   public void add(Frame frame) {
     switch (frame.type()) {
       case 'D' -> {
-        count(frame);
+        count(frame.bytes(), frame.bodyOffset(), frame.bodyLength());
         rows.row(frame.bytes(), frame.bodyOffset(), frame.bodyLength());
         if (!sortColumns.isEmpty()) {
           rows.sortKey(sortKey(frame));
         }
       }
+      case 'H' -> binaryCopy = frame.body().bool();
       case 'd' -> {
-        count(frame);
-        var row = new ByteWriter(frame.length() + 1).int16(1).int32(frame.bodyLength());
-        row.raw(frame.bytes(), frame.bodyOffset(), frame.bodyLength());
+        ByteWriter row = lineAsRow(frame, 0);
+        if (binaryCopy && rowCount == 0) {
+          // The header comes with whichever row is first.
+          ByteWriter bare = lineAsRow(frame, BINARY_HEADER_BYTES);
+          header = Hashes.of(row.array(), 0, row.size()) - Hashes.of(bare.array(), 0, bare.size());
+          row = bare;
+        }
+        count(row.array(), 0, row.size());
         rows.row(row.array(), 0, row.size());
       }
       case 'C' -> {
@@ -61,15 +71,31 @@ public final class ResultDigest {
     return rows.succeeded(rowCount, micros);
   }
 
+  /** As {@link #outcome}, given one from release 0.1.0, which digested binary COPY's header too. */
+  public Outcome outcomeBeside(Outcome captured, long micros) {
+    Outcome outcome = outcome(micros);
+    return outcome.digest() + header == captured.digest() && header != 0
+        ? new Outcome("", rowCount, captured.digest(), outcome.sample(), micros)
+        : outcome;
+  }
+
+  private static ByteWriter lineAsRow(Frame line, int skipped) {
+    int length = line.bodyLength() - skipped;
+    return new ByteWriter(length + 6)
+        .int16(1)
+        .int32(length)
+        .raw(line.bytes(), line.bodyOffset() + skipped, length);
+  }
+
   /** The {@link RowOrder} so far. */
   public byte[] rowOrder() {
     return order == null ? RowOrder.NONE : order.toArray();
   }
 
-  private void count(Frame row) {
+  private void count(byte[] row, int offset, int length) {
     rowCount++;
     if (order != null) {
-      order.add(Hashes.of(row.bytes(), row.bodyOffset(), row.bodyLength()));
+      order.add(Hashes.of(row, offset, length));
     }
   }
 

@@ -16,6 +16,7 @@ import reprise.pgwire.Backend;
  */
 public record OrderBy(List<Integer> shown, boolean hides) {
   private static final Set<String> AFTER_ORDER = Tokens.words("limit offset fetch for ;");
+  private static final Set<String> REORDERS = Tokens.words(", join group union intersect except");
   private static final Set<String> DIRECTION = Tokens.words("asc desc nulls");
 
   /** Types whose values look the same whenever they sort as equal. */
@@ -25,8 +26,12 @@ public record OrderBy(List<Integer> shown, boolean hides) {
   private static final Set<Integer> TEXT_TYPES = Set.of(25, 1043);
   private static final int NUMERIC = 1700;
 
-  /** {@code plainText} is false if a collation may count different strings as equal. */
-  public static OrderBy of(Tokens sql, List<Backend.Column> columns, boolean plainText) {
+  /**
+   * @param plainText false if a collation may count different strings as equal
+   * @param sorted the views and routines that sort their rows
+   */
+  public static OrderBy of(
+      Tokens sql, List<Backend.Column> columns, boolean plainText, Set<String> sorted) {
     Tokens query = query(sql);
     List<Tokens> items = items(query);
     var shown = new ArrayList<Integer>();
@@ -37,7 +42,25 @@ public record OrderBy(List<Integer> shown, boolean hides) {
       }
       shown.add(index);
     }
-    return new OrderBy(shown, shown.size() < items.size() || sql.is(0, "execute"));
+    boolean inherits = items.isEmpty() && (sql.is(0, "execute") || isSorted(query, sorted));
+    return new OrderBy(shown, shown.size() < items.size() || inherits);
+  }
+
+  /** Whether a query sorts its rows, or only passes on those of something that does. */
+  public static boolean isSorted(Tokens sql, Set<String> sorted) {
+    Tokens query = query(sql);
+    if (!directedItems(query).isEmpty()) {
+      return true;
+    }
+    Tokens source = query.from(query.is(0, "table") ? 1 : endOfSelectList(query) + 1);
+    if (!query.isAny(0, Set.of("select", "table"))
+        || query.is(1, "distinct")
+        || source.find(0, REORDERS) < source.size()) {
+      return false;
+    }
+    return source.is(0, "(")
+        ? isSorted(source.inside(0), sorted)
+        : sorted.contains(source.name(source.is(1, ".") ? 2 : 0));
   }
 
   /** The items of the outermost ORDER BY, without their directions. */
@@ -46,8 +69,8 @@ public record OrderBy(List<Integer> shown, boolean hides) {
   }
 
   /**
-   * A query for the length of each run of rows that tie, in the order of the result. COPY and
-   * EXECUTE have none.
+   * A query for the length of each run of rows that tie, in the order of the result. There is none
+   * for COPY, or without an ORDER BY of its own.
    */
   public static Optional<String> tieQuery(Tokens sql, List<Backend.Column> columns) {
     Tokens query = query(sql);

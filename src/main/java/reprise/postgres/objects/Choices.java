@@ -1,0 +1,127 @@
+package reprise.postgres.objects;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import reprise.postgres.text.OrderBy;
+import reprise.postgres.text.Tokens;
+import reprise.postgres.text.Verb;
+
+/** Finds where a statement leaves it to the database which rows count, or in what order. */
+final class Choices {
+  private static final Set<String> GATHERS =
+      Tokens.words(
+          "string_agg array_agg json_agg jsonb_agg json_object_agg xmlagg json_arrayagg"
+              + " json_objectagg any_value");
+  private static final Set<String> ORDERLESS = Tokens.words("min max sum avg count");
+  private static final Set<String> BY_POSITION =
+      Tokens.words("row_number ntile lag lead first_value last_value nth_value");
+  private static final Set<String> FRAMES = Tokens.words("rows range groups");
+
+  private final Effects effects;
+  private final Schema schema;
+
+  Choices(Effects effects, Schema schema) {
+    this.effects = effects;
+    this.schema = schema;
+  }
+
+  /** {@code nested} is true in the database's own code, or in a DO block. */
+  void token(Tokens sql, int index, boolean nested) {
+    String name = sql.name(index);
+    if (sql.is(index, "limit")
+        || sql.is(index, "offset")
+        || sql.is(index, "fetch", "first")
+        || sql.is(index, "fetch", "next")) {
+      cut(sql, index, nested);
+    } else if (sql.is(index, "distinct", "on") || sql.is(index - 1, "array", "(", "select")) {
+      openUnless(around(sql, index + 1).isTotallyOrdered());
+    } else if (sql.is(index, "over")) {
+      window(sql, index);
+    } else if (sql.is(index + 1, "(") && gathers(name)) {
+      Tokens arguments = sql.inside(index + 1);
+      boolean windowed = sql.is(index + arguments.size() + 3, "over");
+      openUnless(
+          sortsItself(arguments)
+              || (!windowed && around(sql, index).tellsApartInGroup(OrderBy.items(arguments))));
+    } else if (sql.is(index, "current", "of")) {
+      openUnless(false);
+    }
+  }
+
+  /**
+   * Code that takes only the first row of its query, or goes over the rows one by one.
+   *
+   * @param firstRow true in a SQL function that returns only the first row of its query
+   */
+  void routineStatement(Tokens sql, boolean firstRow) {
+    int select = sql.find(0, Set.of("select"));
+    boolean into = sql.find(select, Set.of("into")) < sql.size() && !sql.has("into", "strict");
+    boolean iterates = sql.find(select, Set.of("loop")) < sql.size() || sql.is(select - 1, "for");
+    boolean feedsWrite = sql.find(0, Set.of("insert")) < select;
+    if (select < sql.size() && !feedsWrite && (firstRow || into || iterates)) {
+      openUnless(around(sql, select).isTotallyOrdered());
+    }
+    int loop = sql.find(0, Set.of("in"));
+    if (sql.is(loop - 2, "for") && sql.is(loop + 1, "(", "select")) {
+      openUnless(around(sql, loop + 2).isTotallyOrdered());
+    }
+  }
+
+  /** An UPDATE takes any one of the joined rows that match its own. */
+  void joinedUpdate(Tokens sql, Mention target, Tokens conditions) {
+    openUnless(target.usesOnlyItself() || new Query(schema, sql, conditions).tellsApart(List.of()));
+  }
+
+  void openUnless(boolean settled) {
+    if (!settled) {
+      effects.doubts.add(Doubt.ARBITRARY);
+    }
+  }
+
+  /** A LIMIT picks the same rows again only under a total order. */
+  private void cut(Tokens sql, int index, boolean nested) {
+    Query query = around(sql, index);
+    if (sql.is(index, "limit", "all")
+        || (query.isDirectlyAround(sql.get(index)) && query.isTotallyOrdered())) {
+      return;
+    }
+    boolean outermost = sql.find(index, Set.of()) == sql.size();
+    if (!nested && effects.verb == Verb.QUERY && outermost) {
+      effects.anyRows = true;
+    } else {
+      openUnless(false);
+    }
+  }
+
+  private void window(Tokens sql, int over) {
+    Tokens window = sql.is(over + 1, "(") ? sql.inside(over + 1) : sql.slice(0, 0);
+    boolean byPosition = window.has("rows") || (window.size() == 0 && sql.has("rows"));
+    for (int i = 0; i < over; i++) {
+      byPosition |= sql.isAny(i, BY_POSITION) && i + sql.inside(i + 1).size() + 3 == over;
+    }
+    Tokens keys = window.slice(0, window.find(0, FRAMES));
+    var items = new ArrayList<>(OrderBy.items(keys));
+    if (keys.is(0, "partition", "by")) {
+      items.addAll(keys.slice(2, keys.find(0, Set.of("order"))).split(","));
+    }
+    openUnless(!byPosition || around(sql, over).tellsResultsApart(items));
+  }
+
+  private boolean gathers(String name) {
+    return GATHERS.contains(name)
+        || (!ORDERLESS.contains(name)
+            && schema.routines(name).stream().anyMatch(Catalog.Routine::isAggregate));
+  }
+
+  /** Whether an aggregate sorts by what it gathers, so that ties cannot show. */
+  private static boolean sortsItself(Tokens arguments) {
+    Tokens gathered = arguments.from(arguments.is(0, "distinct") ? 1 : 0);
+    String value = gathered.slice(0, gathered.find(0, Set.of(",", "order", "::"))).canonical();
+    return OrderBy.items(arguments).stream().map(Tokens::canonical).anyMatch(value::equals);
+  }
+
+  private Query around(Tokens sql, int index) {
+    return Query.around(schema, sql, index);
+  }
+}
