@@ -116,6 +116,10 @@ class FootprintIT {
           SELECT sum(v) OVER (ORDER BY v ROWS 1 PRECEDING) FROM t | ARBITRARY
           SELECT DISTINCT ON (v) f FROM t ORDER BY v, id  |
           DO 'BEGIN FOR r IN SELECT * FROM t LOOP END LOOP; END' | ARBITRARY
+          SELECT max(id) FROM priced                      | ARBITRARY
+          SELECT DISTINCT id FROM priced                  |
+          SELECT jsonb_object_agg(v, f) FROM t            | ARBITRARY
+          SELECT jsonb_object_agg(id, f) FROM t           |
           SELECT sum(f) FROM t                            | ARBITRARY
           SELECT array_agg(v) FROM t                      | ARBITRARY
           SELECT array_agg(v ORDER BY v) FROM t           |

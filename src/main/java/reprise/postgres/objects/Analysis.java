@@ -224,6 +224,7 @@ final class Analysis {
     if (scope.nested) {
       choices.routineStatement(sql, scope.firstRow);
     }
+    choices.merges(sql, lone);
     builtins.sums(sql, lone);
   }
 

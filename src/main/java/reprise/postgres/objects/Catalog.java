@@ -53,7 +53,7 @@ public record Catalog(
       boolean hasRules) {}
 
   /**
-   * @param deterministic false if its collation counts different strings as equal
+   * @param deterministic false if values that look different may be equal, as 1.0 and 1.00 are
    * @param fill its default or generating expression, or empty
    * @param derived true if it is computed from other columns
    */

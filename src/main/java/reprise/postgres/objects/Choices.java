@@ -44,6 +44,12 @@ final class Choices {
       openUnless(
           sortsItself(arguments)
               || (!windowed && around(sql, index).tellsApartInGroup(OrderBy.items(arguments))));
+    } else if (sql.is(index, "jsonb_object_agg", "(")) {
+      // It sorts its keys, and keeps the last value of each.
+      Tokens arguments = sql.inside(index + 1);
+      var items = new ArrayList<>(OrderBy.items(arguments));
+      items.add(arguments.slice(0, arguments.find(0, Set.of(","))));
+      openUnless(around(sql, index).tellsApartInGroup(items));
     } else if (sql.is(index, "current", "of")) {
       openUnless(false);
     }
@@ -54,17 +60,40 @@ final class Choices {
    *
    * @param firstRow true in a SQL function that returns only the first row of its query
    */
-  void routineStatement(Tokens sql, boolean firstRow) {
+  void routineStatement(Tokens code, boolean firstRow) {
+    // PL/pgSQL's own CASE ends in a later statement.
+    int open = code.find(0, Set.of("case"));
+    Tokens sql =
+        code.from(
+            code.find(open + 1, Set.of()) == code.size() && code.is(open, "case") ? open + 1 : 0);
     int select = sql.find(0, Set.of("select"));
     boolean into = sql.find(select, Set.of("into")) < sql.size() && !sql.has("into", "strict");
     boolean iterates = sql.find(select, Set.of("loop")) < sql.size() || sql.is(select - 1, "for");
     boolean feedsWrite = sql.find(0, Set.of("insert")) < select;
-    if (select < sql.size() && !feedsWrite && (firstRow || into || iterates)) {
+    if (sql.is(select, "select") && !feedsWrite && (firstRow || into || iterates)) {
       openUnless(around(sql, select).isTotallyOrdered());
     }
     int loop = sql.find(0, Set.of("in"));
     if (sql.is(loop - 2, "for") && sql.is(loop + 1, "(", "select")) {
       openUnless(around(sql, loop + 2).isTotallyOrdered());
+    }
+  }
+
+  /** Of values that are equal and look different, merging keeps whichever comes first or last. */
+  void merges(Tokens sql, List<Mention> tables) {
+    for (int i = 0; i < sql.size(); i++) {
+      boolean extreme = sql.isAny(i, Set.of("min", "max")) && sql.is(i + 1, "(");
+      boolean groups = sql.is(i, "group", "by");
+      boolean distinct = sql.is(i - 1, "select", "distinct") && !sql.is(i + 1, "on");
+      if (extreme || groups || distinct) {
+        Query query = around(sql, i);
+        List<Tokens> merged =
+            extreme ? List.of(sql.inside(i + 1)) : groups ? query.groups() : query.selected();
+        boolean loose =
+            tables.stream()
+                .anyMatch(it -> merged.stream().anyMatch(item -> it.table.mentionsLoose(item)));
+        openUnless(!loose || (!extreme && query.tellsApart(merged)));
+      }
     }
   }
 

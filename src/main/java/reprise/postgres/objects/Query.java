@@ -190,7 +190,7 @@ final class Query {
             .anyMatch(i -> list.isAny(i, AGGREGATES) && list.is(i + 1, "("));
   }
 
-  private List<Tokens> groups() {
+  List<Tokens> groups() {
     return resolved(clause("group").from(1).split(","));
   }
 
@@ -199,7 +199,7 @@ final class Query {
   }
 
   /** The expressions of the select list, without their names. */
-  private List<Tokens> selected() {
+  List<Tokens> selected() {
     return selectList().split(",").stream()
         .map(item -> item.slice(0, item.find(0, Set.of("as"))))
         .toList();

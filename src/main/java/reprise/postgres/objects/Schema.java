@@ -127,7 +127,11 @@ public final class Schema {
     drawn.values().removeIf(List::isEmpty);
     peeking.addAll(sequences.keySet());
     boolean plainText =
-        tables.values().stream().allMatch(table -> table.maskWhere(c -> !c.deterministic()) == 0);
+        tables.values().stream()
+            .allMatch(
+                table ->
+                    table.maskWhere(c -> !c.deterministic() && KeyValues.Family.TEXT.has(c.type()))
+                        == 0);
     return new Hints(
         drawn, settingsRead(), peeking, atomicRoutines(), outgoing, sortedSources(), plainText);
   }

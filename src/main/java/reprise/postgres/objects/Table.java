@@ -138,6 +138,11 @@ public final class Table {
         all(Catalog.Relation::columns).stream().filter(test).map(Catalog.Column::name).toList());
   }
 
+  /** Whether the tokens name a column whose equal values may look different. */
+  boolean mentionsLoose(Tokens sql) {
+    return (mentioned(sql) & maskWhere(column -> !column.deterministic())) != 0;
+  }
+
   long floatMask() {
     return maskWhere(column -> FLOATS.contains(column.type()));
   }

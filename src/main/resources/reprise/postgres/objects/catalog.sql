@@ -31,7 +31,8 @@ WITH RECURSIVE spaces AS (
 ), columns AS (
   SELECT attrelid, attnum, attname, attgenerated, casts, checks,
     coalesce(nullif(t.typbasetype, 0), t.oid) AS type,
-    coalesce(o.collisdeterministic, true) AS deterministic,
+    coalesce(o.collisdeterministic, true) AND t.typname NOT IN ('citext', 'interval')
+      AND NOT (t.typname = 'numeric' AND atttypmod < 0) AS deterministic,
     CASE WHEN attidentity <> ''
       THEN format('nextval(%L)', pg_get_serial_sequence(attrelid::regclass::text, attname))
       ELSE coalesce(pg_get_expr(adbin, adrelid), pg_get_expr(t.typdefaultbin, 0), '') END AS fill
