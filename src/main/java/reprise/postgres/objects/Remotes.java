@@ -25,7 +25,7 @@ public final class Remotes {
                           'RETURNS ' || pg_get_function_result(p.oid),
                           format('BEGIN %s RAISE ''a replay reaches no other server, so %% is cut off'', %L; END',
                             CASE WHEN pg_get_function_result(p.oid) = 'boolean' AND proargmodes IS NULL THEN
-                              'IF current_setting(''application_name'') = ''pg_restore'' THEN RETURN NULL; END IF;'
+                              'IF current_setting(''reprise.run'', true) IS NULL THEN RETURN NULL; END IF;'
                             END, proname))
             FROM pg_proc p JOIN pg_language l ON l.oid = prolang
             WHERE lanname = 'c' AND proname ~ ? AND proname NOT LIKE '%validator'
