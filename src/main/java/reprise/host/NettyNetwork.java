@@ -13,12 +13,15 @@ import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollDomainSocketChannel;
 import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerDomainSocketChannel;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.DomainSocketAddress;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
 import java.lang.management.ManagementFactory;
@@ -36,7 +39,10 @@ import reprise.runtime.Address;
 import reprise.runtime.Link;
 import reprise.runtime.Network;
 
-/** One loop's TCP, on epoll where there is that and on NIO elsewhere. */
+/**
+ * One loop's TCP, on epoll where there is that and on NIO elsewhere. A node that polls reaches
+ * those on loopback by Unix sockets, on which a send costs a quarter as much.
+ */
 final class NettyNetwork implements Network {
   static final int CONNECT_SECONDS = 5;
 
@@ -65,11 +71,22 @@ final class NettyNetwork implements Network {
     var bootstrap =
         new ServerBootstrap()
             .group(loop.netty())
-            .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
-            .option(ChannelOption.SO_REUSEADDR, true)
             .childHandler(initializer(channel -> accept(channel, address, trust, accepted)));
+    var tcp =
+        bootstrap
+            .clone()
+            .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true);
     return resolve(address)
-        .thenCompose(resolved -> loop.outcome(bootstrap.bind(resolved)))
+        .thenCompose(resolved -> loop.outcome(tcp.bind(resolved)))
+        .thenCompose(
+            _ ->
+                hasUnixSocket(address, trust)
+                    ? loop.outcome(
+                        bootstrap
+                            .channel(EpollServerDomainSocketChannel.class)
+                            .bind(unixSocket(address)))
+                    : completedFuture(Done.DONE))
         .handle(
             (_, error) -> {
               if (error != null) {
@@ -103,7 +120,6 @@ final class NettyNetwork implements Network {
     var bootstrap =
         new Bootstrap()
             .group(loop.netty())
-            .channel(EPOLL ? EpollSocketChannel.class : NioSocketChannel.class)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_SECONDS * 1000)
             .option(ChannelOption.AUTO_READ, trust == Trust.CLUSTER)
             .handler(
@@ -116,8 +132,16 @@ final class NettyNetwork implements Network {
                         authenticated.complete(new NettyLink(loop, channel));
                       }
                     }));
-    return resolve(address)
-        .thenCompose(resolved -> loop.outcome(bootstrap.connect(resolved)))
+    CompletableFuture<Done> connected;
+    if (loop.host.polling.isPositive() && hasUnixSocket(address, trust)) {
+      bootstrap.channel(EpollDomainSocketChannel.class);
+      connected = loop.outcome(bootstrap.connect(unixSocket(address)));
+    } else {
+      bootstrap.channel(EPOLL ? EpollSocketChannel.class : NioSocketChannel.class);
+      connected =
+          resolve(address).thenCompose(resolved -> loop.outcome(bootstrap.connect(resolved)));
+    }
+    return connected
         .thenCompose(_ -> authenticated)
         .handle(
             (link, error) -> {
@@ -154,6 +178,15 @@ final class NettyNetwork implements Network {
       channel.pipeline().addLast(new SslHandler(tls.get()));
     }
     channel.pipeline().addLast(new Handshake(loop, credentials, server, address.port(), result));
+  }
+
+  private static boolean hasUnixSocket(Address address, Trust trust) {
+    return EPOLL && trust == Trust.CLUSTER && address.isLoopback();
+  }
+
+  /** An abstract name: it needs no file, and reaches exactly as far as loopback does. */
+  private static DomainSocketAddress unixSocket(Address address) {
+    return new DomainSocketAddress("\0reprise " + address);
   }
 
   private CompletableFuture<InetSocketAddress> resolve(Address address) {

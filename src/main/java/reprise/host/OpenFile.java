@@ -44,12 +44,14 @@ final class OpenFile implements Disk.File {
   // The disk thread's own. An earlier process may have left unsynced data.
   private long unsyncedFrom;
   private @Nullable IOException failure;
+  private final Polling polling;
 
   OpenFile(Loop loop, Host host, FileChannel channel) throws IOException {
     this.loop = loop;
     this.host = host;
     this.channel = channel;
     size = channel.size();
+    polling = new Polling(host.polling);
   }
 
   @Override
@@ -177,13 +179,19 @@ final class OpenFile implements Disk.File {
   private void enqueue(Runnable change) {
     changes.add(change);
     if (queued.getAndIncrement() == 0) {
-      host.diskWriters.execute(
-          () -> {
-            do {
-              changes.remove().run();
-            } while (queued.decrementAndGet() > 0);
-          });
+      host.diskWriters.execute(this::applyChanges);
     }
+  }
+
+  private void applyChanges() {
+    do {
+      long taken = System.nanoTime();
+      changes.remove().run();
+      // A log's next write follows its last sync closely, and a parked thread is slow to wake.
+      for (polling.busy(taken); polling.isOn() && changes.isEmpty(); ) {
+        polling.idle(System.nanoTime());
+      }
+    } while (queued.decrementAndGet() > 0);
   }
 
   private void requireOpen() {

@@ -12,6 +12,9 @@ final class Polling {
   /** A yield that takes this long gave the core to a thread with real work. */
   private static final long CROWDED_NANOS = Duration.ofMillis(1).toNanos();
 
+  /** One slow yield may be a pause of the collector. A crowd gives the next within this time. */
+  private static final long REPEAT_NANOS = Duration.ofMillis(10).toNanos();
+
   /** After that, polling rests this many times as long, which bounds the share of time lost. */
   private static final int REST_FACTOR = 50;
 
@@ -44,8 +47,8 @@ final class Polling {
       Thread.yield();
       long lost = System.nanoTime() - now;
       if (lost > CROWDED_NANOS) {
-        on = false;
-        restUntil = now + Math.min(lost * REST_FACTOR, LONGEST_REST_NANOS);
+        on = now - restUntil >= REPEAT_NANOS;
+        restUntil = now + (on ? lost : Math.min(lost * REST_FACTOR, LONGEST_REST_NANOS));
       }
     }
   }

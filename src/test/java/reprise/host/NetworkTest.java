@@ -85,6 +85,16 @@ class NetworkTest {
   }
 
   @Test
+  void aNodeThatPollsIsAuthenticatedAndAnsweredOnLoopback() {
+    Node server = echoServer("127.0.0.1", "secret");
+    Duration polling = Duration.ofMillis(1);
+    byte[] sent = randomBytes(20 << 20);
+    assertThat(echo(hosts.host(folder, "secret", server, polling), server, sent)).isEqualTo(sent);
+    assertThatThrownBy(() -> echo(hosts.host(folder, "other", server, polling), server, sent))
+        .hasMessageContaining("another cluster's secret");
+  }
+
+  @Test
   void anotherClustersSecretIsRefused() {
     Node server = echoServer("127.0.0.1", "secret");
     assertThatThrownBy(() -> echo(hosts.host(folder, "other", server), server, new byte[1]))

@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import reprise.runtime.Node;
 import reprise.runtime.Shape;
 
@@ -83,7 +84,9 @@ public record Sizing(List<Node> neighbours, int cores, long memoryMib) {
   /** Polling pays only on a replay's critical path, and only with cores to spare. */
   public int pollMicros(NodeSettings entry) {
     Node.Role role = entry.node().role();
-    boolean pays = (role == Node.Role.GATEWAY || role == Node.Role.STORE) && hasSpareCores();
+    boolean pays =
+        (role == Node.Role.GATEWAY || role == Node.Role.STORE)
+            && hasSpareCores(entry.node().side());
     return entry.pollMicros().orElse(pays ? POLL_MICROS : 0);
   }
 
@@ -101,8 +104,9 @@ public record Sizing(List<Node> neighbours, int cores, long memoryMib) {
     return Math.min(heap.each, heap.together / count(role));
   }
 
-  private boolean hasSpareCores() {
-    return cores >= 2 * (count(Node.Role.GATEWAY) + count(Node.Role.STORE));
+  /** The sides are seldom busy together, and an idle loop does not poll. */
+  private boolean hasSpareCores(Node.@Nullable Side side) {
+    return cores >= 2 * neighbours.stream().filter(node -> node.side() == side).count();
   }
 
   private int count(Node.Role role) {

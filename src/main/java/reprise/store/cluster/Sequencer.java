@@ -141,6 +141,13 @@ final class Sequencer {
   }
 
   CompletableFuture<CommitResult> commit(Commit commit) {
+    Ticket ticket = commit.ticket();
+    if (ticket != null
+        && ticket.trial()
+        && ledger.lostBy(confirmed, commit.snapshot(), commit.writes())) {
+      // The winner is safe already, so the loser's record can ride in the next entry.
+      return completedFuture(ledger.commit(commit.snapshot(), commit.writes(), 0, ticket));
+    }
     return durably(
         () -> {
           if (!commit.incarnation().isEmpty()) {

@@ -96,6 +96,11 @@ public final class Ledger {
     return outcome(committed);
   }
 
+  /** Whether the writes lose a conflict, and only to commits up to {@code winners}. */
+  public boolean lostBy(long winners, long snapshot, WriteSet writes) {
+    return conflicts.loses(snapshot, writes) && !conflicts.loses(winners, writes);
+  }
+
   /** The outcome of a commit that may be on its way. If it has not come yet, it will lose. */
   public CommitResult settle(long snapshot, long transaction) {
     if (conflicts.committedAt(transaction) == 0) {

@@ -24,6 +24,7 @@ import reprise.store.kv.Model;
 import reprise.store.kv.Row;
 import reprise.store.kv.Snapshot;
 import reprise.store.kv.Ticket;
+import reprise.store.kv.WriteSet;
 
 /** Sequences of faults that random ones seldom make, and how long recovery may take. */
 @ParameterizedClass
@@ -236,6 +237,31 @@ class StoreScenariosTest {
       nanos[position % 2] += env.nanoTime() - start;
     }
     assertThat((double) nanos[1] / nanos[0]).isBetween(1.35, 1.65);
+  }
+
+  @Test
+  void aTrialLosesWithoutASyncOnlyToASafeWinnerAndLosesAgainAfterACrash() {
+    long attempt = sim.await(client.beginAttempt("run", true, ""));
+    Snapshot early = sim.await(client.snapshot(new Ticket(attempt, 1)));
+    WriteSet writes = put("t", 1, "second");
+    store.voters.forEach(voter -> voter.disk().setDelay(Duration.ofMillis(200)));
+    var winner = client.commit(early, writes, new Ticket(attempt, 2));
+    var beforeWinner = client.commit(early, writes, new Ticket(attempt, 3, true));
+    assertThat(sim.await(beforeWinner).committed()).isFalse();
+    assertThat(read(1)).isEqualTo(text("second"));
+    assertThat(sim.await(winner).committed()).isTrue();
+
+    long asked = env.nanoTime();
+    var afterWinner = client.commit(early, writes, new Ticket(attempt, 4, true));
+    assertThat(sim.await(afterWinner).committed()).isFalse();
+    assertThat(env.nanoTime() - asked).isLessThan(Duration.ofMillis(100).toNanos());
+
+    store.machines.forEach(Machine::losePower);
+    sim.healAll();
+    long next = sim.await(client.beginAttempt("run", false, ""));
+    assertThat(sim.await(client.snapshot(new Ticket(next, 1)))).isEqualTo(early);
+    assertThat(sim.await(client.commit(early, writes, new Ticket(next, 4, true))).committed())
+        .isFalse();
   }
 
   private List<Machine> others(Machine than) {
