@@ -15,28 +15,26 @@ It read diffs and scripts, and ran nothing.
 | `HostileReplays` (6058f34) | It changes rows on purpose, which the first attempt now refuses. | It skips only that guard, which has a test in `WindowTest`. No assertion changed. |
 | A lost test gateway on PostgreSQL | It looked for one word. | It demands the gateway's name, exit 4, `inconclusive` and no mismatch. |
 
-## Rightly changed, but looser than it need be
+## Looser than they need have been, and closed since
 
-| Change | Why it had to change | No longer caught | To close it |
+The review found these. a23ddb9 closed them, apart from the two marked earlier.
+
+| Change | Why it had to change | What it no longer caught | Now |
 |---|---|---|---|
-| A capture without one disk (b5c15d5) | The promise is about requests, not the progress note. | Decoding the blocks is stricter, but it compares totals and counts unconfirmed blocks, so one of those can hide a lost confirmed one. The mutants were last recorded at 6579f93, before this change. | Compare by stream, and run `tools/break-promises` again. |
-| A commit that was settled late (24a64bc) | The product records it as changed rows. | Its session is not checked to be one apart. The allowance covers every unknown outcome, a dropped connection's too. Missing statements, a second commit and a commit that had no effect still fail. | Demand a session that no connection has. |
-| `PlanFaultTest` (2e2c700) | A finished plan is not synced, so a power loss may take parts. | No fault of any kind begins between the last task and publication, though only lost data needed excusing. The simulation strikes there by chance, and its seed 60 found a lost part that reports did not rebuild. The first version was never committed. | Go on with kills, pauses, partitions and restarts of the command. |
-| Auxiliary steps on PostgreSQL (5d73dfe) | An earlier step may take the snapshot. | A commit that was seen must precede the opener, and one that was missed must follow the first step. Each is the laxer end, so a missing order against the step that really takes the snapshot shows only if a replay loses the race. | Record which step takes it, and use that for both. |
-| Undecidable requests (5d73dfe) | The product does not promise their answers. | The checker believes the product's marks, and leaves the 0.1% to the product's verdict. Final rows are still checked. | Count differing answers in the checker. |
-| A repeated `capture start` (5d73dfe) | A killed start may have succeeded. | Any exit code passes if the capture is recording, even if no start was killed. | Demand exit 2, after a kill. |
-| `SizingTest` (e96245c), not a fault test | The planners' heaps went from 12 to 8 GiB on purpose. | The range is 8 to 12 GiB inclusive, so the old default passes too. | Demand the larger of 8 GiB and 384 MiB a planner. |
+| A capture without one disk (b5c15d5) | The promise is about requests, not the progress note. | It compared totals, so one stream's unconfirmed block could hide another's lost one. | Each stream must keep what its own note confirmed. Within a stream it still compares counts, since a note names no block. |
+| A commit that was settled late (24a64bc) | The product records it as changed rows. | Any unknown outcome got the allowance, in any session. | Its session holds nothing else, and the connection's own session ends that transaction in an interrupted commit. |
+| `PlanFaultTest` (2e2c700) | A finished plan is not synced, so a power loss may take parts. | No fault of any kind began between the last task and publication. | Kills, pauses, partitions and restarts of the command go on, and are aimed at that moment. |
+| Auxiliary steps on PostgreSQL (5d73dfe) | An earlier step may take the snapshot. | Each order was held to the laxer of that step and the opener. | Both are held to the step that takes it. Only a statement that is tried several times keeps two ends, since any try may match. |
+| Undecidable requests (5d73dfe) | The product does not promise their answers. | The checker left the 0.1% to the product's verdict. | It counts the differing answers itself. |
+| A repeated `capture start` (5d73dfe) | A killed start may have succeeded. | Any exit code passed if the capture was recording. | Only exit 2 with "already", after a try that was cut short. |
+| The stall limit on real processes | A busy machine stalls everything. | It was skipped when missed on an overloaded machine. | Never skipped. Only the machine's own measured stall is taken off. |
+| `SizingTest` (e96245c), closed earlier | The planners' heaps went from 12 to 8 GiB on purpose. | The old default passed too. | It demands the exact heap. |
+| The soak on real processes (5d73dfe), closed earlier | No command can finish if it is killed faster than it starts, so the faults must end. | It also gave commands 8 s of peace, and built fewer and smaller plans. | Only the end of the faults is left (b231eb2). |
 
-## Weaker
+## Changed with the product
 
-**The soak on real processes (5d73dfe).** No command can finish if it is killed faster than it starts, so the faults had to
-end at some time. That alone would have done. The 8 s of peace also means that no command is struck again while it takes up
-its predecessor's work, which only the simulation's faults now reach at random. The same commit cut the chunk counts from
-7, 50 and 200 to 7, 30 and 100, and the builds under faults from four to two. It added lost recorder disks during planning,
-faults of the command during a capture, and pauses of PostgreSQL's test gateways.
-
-**The stall limit on real processes** is skipped when it is missed on an overloaded machine, so there it cannot fail. The
-simulation has no such escape.
+A run that compared nothing became inconclusive, where it had been consistent. The checker demanded the old verdict, so
+about one seed in 70 failed. It now demands the new one exactly when the capture holds no request that was not interrupted (a23ddb9).
 
 ## The clocks of separate machines
 

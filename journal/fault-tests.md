@@ -45,8 +45,11 @@ Seeds hold only on the commit that they were found on.
 | A wrong read made an `INSERT … ON CONFLICT DO NOTHING` write a row that it had skipped in production. That row is in no stamp, so its commit raced, and one run had a first cause more. | Seed 2745 at 005e06f, the only such seed in 3,000. | Such a commit is only tried (7d4e53b). A write of other rows, and no more of them, still races. |
 | A command that was paused in its restore woke, and its late loads overwrote rows in its successor's run, which ended inconclusive. | Seed 202267 at 398f001. | The store refuses them (665a3fc). |
 | The same command's reset landed between the last request and the final comparison. That path did not start over, so no `--resume` finished the run. | Seed 4958 at b5c15d5, the only such seed in 17,000. | A resumed run with nothing left also asks for an attempt, and so starts over (f7cbad1). |
+| The age of a window still came from wall clocks after a change of sequencer. | Seeds 400809 and 607743 at f1a6460, as hangs. | [The age is logged](window-age.md) (2f25353). |
+| The paused command woke after its successor's last comparison, and reset the store. The verdict was right, and the rows were the base's. | Seed 1010940, just before eb2ab7a. | A reset fails if a run has begun since the command last made sure that it was in charge (d69ffe9). |
+| A slow `--resume` claimed a run just after it had finished, and was killed. Only the latest term's result counted, so the verdict was gone until the next resume. | Seed 1014291, on the same code. | A finished result stands (d69ffe9). |
 
-None of them gave a wrong verdict.
+None of them gave a wrong verdict. [lost-or-busy.md](lost-or-busy.md) has the stalls that seeds 101076 and 1000546 found.
 
 One change of the product needed a change of the checker: a commit whose answer was given up, and which took effect, is
 now captured as its changed rows in a session apart. The checker accepts that only for a transaction whose client got

@@ -30,9 +30,12 @@ requests. With sleeps it would come before the JVM had started on a busy machine
 have 608 tasks, and a fault landed at most 28 tasks after its mark. Replays run at speed 1, and the test fails if the
 command has ended before a fault.
 
-**The stall limit is the one timed assertion.** A stall of 2 s or more fails the test, unless the machine's load average
-is above its core count. The test is then reported as skipped, after every other check has passed. That has not
-happened yet.
+**The stall limit is the one timed assertion.** A thread naps for 10 ms at a time beside the replay, and adds up how late
+it wakes within any 2 s. The run's longest stall, less that, must be under 2 s. At first a miss was skipped when the load
+average was above the core count, so on a busy machine the test could not fail.
+
+**A killed test takes its servers with it.** A shutdown hook does not run on kill -9. So each cluster and PostgreSQL server
+has a shell that waits for the end of a pipe from the test's JVM, and then stops it.
 
 **Random faults keep to one stated limit:** of the recorders, and of a side's voters, only one at a time is without its
 data. Otherwise three threads kill, pause, wipe and revert what they like, the commands included, for 50 ms to 13 s. A

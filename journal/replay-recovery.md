@@ -49,9 +49,11 @@ position rises.
   back if no successor shows up for two minutes.
 - **A clock set back hid the unfinished run** from `--resume`, which took the latest by date. A new run is now dated after all others.
 - **A command that slept through its restore reset the store under its successor** (2 of 4,000 whole-cluster seeds). The verdict was
-  right, inconclusive, but the run could never finish. Fencing the reset would put coordinators' terms into the store's log. Instead
-  `--resume` starts such a run over. It first saves an empty checkpoint, since otherwise a crash after the restore would pair old marks
+  right, inconclusive, but the run could never finish. So `--resume` starts such a run over. It first saves an empty checkpoint, since otherwise a crash after the restore would pair old marks
   with a fresh base. A running coordinator never starts over by itself: two runs could then restore over each other for ever.
+  Fencing the reset seemed to need coordinators' terms in the store's log. It does not: the command reads the store's timestamp, then
+  checks that it is still in charge, and the reset fails if the store's run has a later base. That was added when a sleeper woke after
+  the verdict. Starting over is still needed after a user's own `restore`.
 - **`--resume` said "already finished" with exit 2 when the verdict had been saved and never shown.** Always giving the last verdict
   would be wrong too: a command killed before it created its run would get an older run's "consistent". So a run is marked once its
   report has been written, and `--resume` gives the verdict only of a run that has no such mark.
