@@ -97,6 +97,16 @@ public final class BlockReader {
     return tables;
   }
 
+  /** The shapes that calls refer to by index. */
+  public List<Statement> statements() {
+    var statements = new ArrayList<Statement>();
+    for (ByteReader in = section(Section.STATEMENTS); in.hasMore(); ) {
+      in.varint();
+      statements.add(CallFormat.readStatement(in));
+    }
+    return statements;
+  }
+
   /** For each request, a count and that many {@link Touches}. */
   public ByteReader stamps() {
     return section(Section.STAMPS);
@@ -132,11 +142,7 @@ public final class BlockReader {
     Heads heads = heads();
     Calls calls = calls(heads);
     List<String> tables = tables();
-    var statements = new ArrayList<Statement>();
-    while (calls.statements.hasMore()) {
-      calls.statements.varint();
-      statements.add(CallFormat.readStatement(calls.statements));
-    }
+    List<Statement> statements = statements();
     ByteReader stamps = stamps();
     ByteReader reads = section(Section.READS);
     ByteReader samples = section(Section.SAMPLES);

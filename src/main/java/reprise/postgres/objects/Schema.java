@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -20,7 +21,10 @@ import reprise.postgres.server.Database;
 import reprise.postgres.text.OrderBy;
 import reprise.postgres.text.Tokens;
 
-/** A catalog, indexed by the names that statements use, and the effects of statements under it. */
+/**
+ * A catalog, indexed by the names that statements use, and the effects of statements under it.
+ * Several threads may use it at once.
+ */
 public final class Schema {
   private static final int MAX_CACHED = 20_000;
   private static final long RECORD = 2249;
@@ -32,7 +36,7 @@ public final class Schema {
   private final Map<String, Table> tables = new LinkedHashMap<>();
   private final Map<String, List<Catalog.Routine>> routines;
   private final Map<String, List<Catalog.Sequence>> sequences;
-  private final Map<String, Effects> cache = new HashMap<>();
+  private final Map<String, Effects> cache = new ConcurrentHashMap<>();
 
   public Schema(Catalog catalog) {
     this.catalog = catalog;
@@ -70,11 +74,16 @@ public final class Schema {
 
   /** {@code foreign} is true if the client's text was not UTF-8. */
   public Effects effects(String text, boolean foreign) {
-    if (cache.size() > MAX_CACHED) {
-      cache.clear();
+    String key = foreign ? "\0" + text : text;
+    Effects effects = cache.get(key);
+    if (effects == null) {
+      effects = new Analysis(this).of(Tokens.of(text), foreign);
+      if (cache.size() > MAX_CACHED) {
+        cache.clear();
+      }
+      cache.put(key, effects);
     }
-    return cache.computeIfAbsent(
-        foreign ? "\0" + text : text, _ -> new Analysis(this).of(Tokens.of(text), foreign));
+    return effects;
   }
 
   /** A name that the catalog lacks, as of a temporary table, is an object with no key. */

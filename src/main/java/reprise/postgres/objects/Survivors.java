@@ -108,7 +108,7 @@ public final class Survivors {
     return values.contains("") ? List.of() : values;
   }
 
-  private Stored stored(Table table) {
+  private synchronized Stored stored(Table table) {
     return tables.computeIfAbsent(table.name, _ -> read(table));
   }
 
@@ -184,7 +184,7 @@ public final class Survivors {
         : changes().getOrDefault(table.name, 0L);
   }
 
-  private Map<String, Long> changes() {
+  private synchronized Map<String, Long> changes() {
     if (overwritten == null) {
       overwritten = new HashMap<>();
       for (String statement : statements.get()) {

@@ -1,9 +1,11 @@
 package reprise.postgres.ordering;
 
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Request;
+import reprise.model.Touch;
 import reprise.postgres.objects.Doubt;
 import reprise.postgres.objects.Footprint;
 import reprise.postgres.raw.Exchange;
@@ -37,6 +39,12 @@ final class Action {
   final Footprint footprint;
   final Verb verb;
 
+  /** These three are asked often, on the one thread that orders. */
+  final boolean hadNoEffect;
+
+  final boolean loose;
+  private final boolean failed;
+
   /** Whether its transaction had failed before it, so that it could do nothing. */
   boolean tooLate;
 
@@ -62,6 +70,9 @@ final class Action {
     this.call = call;
     this.footprint = footprint;
     this.verb = verb;
+    hadNoEffect = footprint.hadNoEffect();
+    loose = footprint.isLoose();
+    failed = call.outcome.failed();
   }
 
   Request.Kind kind() {
@@ -94,8 +105,24 @@ final class Action {
     return verb == Verb.SCHEMA ? footprint.effects.isExclusive() : footprint.effects.isOpaque();
   }
 
+  /** What it leaves its transaction holding. */
+  List<Touch> locks() {
+    return tooLate ? List.of() : footprint.releases;
+  }
+
+  /** Whether it is a write that gives the same result at any point before its commit. */
+  boolean locksAllItReads() {
+    return verb == Verb.DATA
+        && !call.is(Exchange.Flag.SERIALIZABLE)
+        && kind() == Request.Kind.WRITE
+        && call.before != null
+        && footprint.exposed.isEmpty()
+        && !loose
+        && !footprint.effects.defers();
+  }
+
   boolean failed() {
-    return call.outcome.failed();
+    return failed;
   }
 
   /** Whether replay makes it fail without running it. */
@@ -139,12 +166,19 @@ final class Action {
 
   /** Whether it can be run in each state that it may have seen, and undone. */
   boolean mayBeTried() {
-    return footprint.hadNoEffect() && !isForced() && !tooLate && !isSkipped();
+    return hadNoEffect && !isForced() && !tooLate && !isSkipped();
   }
 
   /** The step that runs it in the given way. */
   Step step(Directions.Action how) {
-    var directions = new Directions(how);
+    var step = new Step(transaction.client, transaction, call.start, new Directions(how));
+    step.action = this;
+    return step;
+  }
+
+  /** Fills in what such a step has of the statement, wherever it is in the order. */
+  void describe(Step step) {
+    Directions directions = step.directions;
     if (call.is(Exchange.Flag.FOREIGN_TEXT)) {
       directions.flags.add(Directions.Flag.FOREIGN_TEXT);
     }
@@ -163,12 +197,10 @@ final class Action {
     if (call.rowOrder.length > 0 && footprint.changesNothing()) {
       directions.flags.add(Directions.Flag.REPEATABLE);
     }
-    var step = new Step(transaction.client, transaction, call.start, directions);
     step.statement = call.statement;
     step.arguments = call.arguments;
     step.outcome = call.outcome;
     step.reads = footprint.reads;
-    return step;
   }
 
   /** SERIALIZABLE's own failures depend on timing. A lost race for a row does not. */

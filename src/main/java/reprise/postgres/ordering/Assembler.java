@@ -4,8 +4,8 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import reprise.model.Request;
-import reprise.model.Statement;
 import reprise.postgres.objects.Effects;
 import reprise.postgres.objects.Footprint;
 import reprise.postgres.objects.Schema;
@@ -24,8 +24,6 @@ final class Assembler {
   /** A replay waits for other sessions, and has a lock timeout of its own. */
   private static final Set<String> OWN_SETTINGS = Set.copyOf(SessionSetup.OWN_SETTINGS.keySet());
 
-  private static final Statement NO_STATEMENT = Statement.plain("");
-
   private final Schema schema;
   private final Client client;
   private final Transaction transaction;
@@ -40,8 +38,14 @@ final class Assembler {
     client = transaction.client;
   }
 
-  /** Takes the client's pending records. If the last does not end them, they were rolled back. */
-  static Transaction assemble(Schema schema, Survivors survivors, Client client) {
+  /**
+   * Takes the client's pending records. If the last does not end them, they were rolled back. Null
+   * if they leave nothing to replay.
+   */
+  static @Nullable Transaction assemble(Schema schema, Survivors survivors, Client client) {
+    if (client.pending.isEmpty()) {
+      return null;
+    }
     var transaction = new Transaction(client);
     List<Exchange> records = client.pending;
     Exchange last = records.getLast();
@@ -63,7 +67,8 @@ final class Assembler {
       }
     }
     records.clear();
-    return transaction;
+    transaction.complete();
+    return transaction.actions.isEmpty() && transaction.end == null ? null : transaction;
   }
 
   /** Gives a statement the outcome of all its fetches. Returns whether there were more. */
@@ -148,7 +153,7 @@ final class Assembler {
         if (call.before == null) {
           return false;
         }
-        call.statement = NO_STATEMENT;
+        call.statement = Step.NO_STATEMENT;
       }
       default -> {}
     }

@@ -13,7 +13,7 @@ import reprise.sqltext.Lexer;
 /** A captured session, while its records are being put in order. */
 final class Client {
   final long id;
-  final boolean hiddenState;
+  final SessionState state;
   final Timeline.Line line = new Timeline.Line();
 
   /** The text behind each name that PREPARE has given. */
@@ -29,7 +29,7 @@ final class Client {
 
   Client(long id, SessionState state) {
     this.id = id;
-    hiddenState = state.hidden();
+    this.state = state;
     state.prepared().stream()
         .flatMap(text -> Lexer.statements(text).stream())
         .forEach(this::prepare);

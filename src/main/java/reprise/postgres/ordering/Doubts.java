@@ -64,7 +64,7 @@ final class Doubts {
     if (partial || (action.spread && (action.floats() || !footprint.needs.isEmpty()))) {
       doubts.add(Doubt.CURSOR);
     }
-    if (action.transaction.client.hiddenState) {
+    if (action.transaction.client.state.hidden()) {
       doubts.add(Doubt.HIDDEN_STATE);
     }
     if (action.transaction.doubtful
@@ -117,7 +117,7 @@ final class Doubts {
     footprint.changes.forEach(cells -> taint(cells.rows(), cells.columns(), cause, statement));
     if (!footprint.releases.isEmpty() && !Collections.disjoint(doubts, UPSETTING)) {
       action.transaction.doubtful = true;
-      for (Touch locked : action.transaction.held.toList()) {
+      for (Touch locked : action.transaction.held()) {
         taint(locked, Table.ALL, cause, statement);
       }
     }

@@ -82,9 +82,7 @@ public final class Ledger {
   void account(Transaction transaction) {
     if (transaction.committed && transaction.xid != 0) {
       recorded.set(bit(transaction.xid));
-      for (Action action : transaction.actions) {
-        drops |= action.mayDrop();
-      }
+      drops |= transaction.mayDrop;
       if (transaction.nests) {
         claims.add(new Claim(Unseen.SUBTRANSACTIONS, transaction.xid, 0));
       }

@@ -5,11 +5,12 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import reprise.capture.CaptureSource;
 import reprise.model.Request;
 import reprise.model.Statement;
@@ -21,7 +22,6 @@ import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.raw.Snapshot;
 import reprise.postgres.replay.Directions;
-import reprise.postgres.text.Verb;
 
 /**
  * The ordering pass: takes the gateways' raw records, and gives out the capture's requests in key
@@ -47,45 +47,42 @@ public final class Ordering {
   private final Output output;
   private final Doubts doubts;
   private final Stamper stamper;
-  private final Map<Long, Client> clients = new LinkedHashMap<>();
+  private final Set<Client> clients = new LinkedHashSet<>();
   private final Set<Client> connected = new LinkedHashSet<>();
   private final ArrayDeque<Integer> freeConnections = new ArrayDeque<>();
   private final Set<String> users = new TreeSet<>();
   private int connections;
 
-  /** The snapshots are the capture's two ends, each with a clock from before it was taken. */
+  /**
+   * The snapshots are the capture's two ends, each with a clock from before it was taken. {@code
+   * batches} gets the requests in their order, as work that any thread may do.
+   */
   public Ordering(
       Schema schema,
       Survivors survivors,
       Snapshot first,
       Snapshot last,
-      Consumer<Request> requests) {
+      Consumer<Supplier<List<Request>>> batches) {
     this.survivors = survivors;
     this.schema = schema;
     this.last = last;
     ledger = new Ledger(first);
     timeline = new Timeline(first, last, ledger::observe);
-    output = new Output(first.clock(), requests);
+    output = new Output(first.clock(), batches);
     doubts = new Doubts(schema);
     stamper = new Stamper(output, doubts, ledger);
   }
 
-  /** Takes a gateway's next record. */
-  public void add(Exchange record) {
-    if (record.type == Exchange.Type.HELLO) {
-      hello(record);
-      return;
-    }
-    Client client = Objects.requireNonNull(clients.get(record.session));
-    if (record.type == Exchange.Type.GOODBYE) {
-      schedulePending(client);
-      clients.remove(client.id);
-      timeline.at(client.line, record.start, () -> disconnect(client, record.start));
-    } else {
-      client.pending.add(record);
-      if (record.is(Exchange.Flag.COMMITS) || record.is(Exchange.Flag.ROLLS_BACK)) {
-        schedulePending(client);
-      }
+  /** Takes the next from a gateway's {@link Intake}. */
+  public void add(Intake.Arrival arrival) {
+    Client client = arrival.client;
+    schedule(arrival.transaction);
+    if (arrival.type == Exchange.Type.HELLO) {
+      clients.add(client);
+      timeline.at(client.line, arrival.time, () -> connect(client, arrival.time));
+    } else if (arrival.type == Exchange.Type.GOODBYE) {
+      clients.remove(client);
+      timeline.at(client.line, arrival.time, () -> disconnect(client, arrival.time));
     }
   }
 
@@ -96,36 +93,22 @@ public final class Ordering {
 
   /** Ends the order at the last snapshot. What was open then is rolled back. */
   public Summary finish() {
-    clients.values().forEach(this::schedulePending);
+    clients.forEach(client -> schedule(Assembler.assemble(schema, survivors, client)));
     timeline.advance(Long.MAX_VALUE);
     stamper.finish(last.clock());
     for (Client client : List.copyOf(connected)) {
-
       disconnect(client, last.clock());
     }
+    output.flush();
     return new Summary(doubts.caveats(), connections, users, ledger);
   }
 
-  private void hello(Exchange record) {
-    SessionState state =
-        SessionState.CODEC.decode(Objects.requireNonNull(record.arguments.getFirst()));
-    var client = new Client(record.session, state);
-    clients.put(client.id, client);
-    if (!state.user().isEmpty()) {
-      users.add(state.user());
-    }
-    timeline.at(client.line, record.start, () -> connect(client, state, record.start));
-  }
-
-  private void schedulePending(Client client) {
-    if (client.pending.isEmpty()) {
+  private void schedule(@Nullable Transaction transaction) {
+    if (transaction == null) {
       return;
     }
-    Transaction transaction = Assembler.assemble(schema, survivors, client);
-    if (transaction.actions.isEmpty() && transaction.end == null) {
-      return;
-    }
-    if (runsAtItsCommit(transaction)) {
+    Client client = transaction.client;
+    if (transaction.runsAtItsCommit) {
       Action write = transaction.actions.getFirst();
       transaction.block = false;
       timeline.observe(Objects.requireNonNull(write.call.before));
@@ -169,23 +152,12 @@ public final class Ordering {
     }
   }
 
-  private static boolean runsAtItsCommit(Transaction transaction) {
-    if (transaction.end != null || transaction.actions.size() != 1 || !transaction.committed) {
-      return false;
-    }
-    Action only = transaction.actions.getFirst();
-    return transaction.xid != 0
-        && only.verb == Verb.DATA
-        && !only.call.is(Exchange.Flag.SERIALIZABLE)
-        && only.kind() == Request.Kind.WRITE
-        && only.call.before != null
-        && only.footprint.exposed.isEmpty()
-        && !only.footprint.isLoose()
-        && !only.footprint.effects.defers();
-  }
-
   /** Connections are objects too, so a replay never has more of them open than production had. */
-  private void connect(Client client, SessionState state, long time) {
+  private void connect(Client client, long time) {
+    SessionState state = client.state;
+    if (!state.user().isEmpty()) {
+      users.add(state.user());
+    }
     client.connection = freeConnections.isEmpty() ? connections++ : freeConnections.removeFirst();
     connected.add(client);
     var settings = new LinkedHashMap<>(state.settings());
@@ -211,7 +183,6 @@ public final class Ordering {
     var step = new Step(client, null, time, new Directions(how));
     step.statement = Statement.plain(how.name().toLowerCase(Locale.ROOT));
     Touch connection = Touch.row(Touch.Mode.WRITE, "#connections", client.connection);
-    step.touches = Touches.of(List.of(connection), more);
-    return step;
+    return step.touch(List.of(connection)).touch(more);
   }
 }

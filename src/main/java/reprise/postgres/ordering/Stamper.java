@@ -11,7 +11,6 @@ import reprise.model.Request;
 import reprise.model.Statement;
 import reprise.model.Touch;
 import reprise.postgres.objects.Doubt;
-import reprise.postgres.objects.Effects;
 import reprise.postgres.objects.Footprint;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.Snapshot;
@@ -45,11 +44,11 @@ final class Stamper {
 
   void begin(Action action) {
     Transaction transaction = open(action.transaction);
+    transaction.started++;
     running.put(action, output.reserve());
     if (action.tooLate) {
       return;
     }
-    transaction.held.addAll(action.footprint.releases);
     action.waited = action.failed() && isLockedByOthers(action);
     if (freesLocks(action)) {
       release(transaction, freed(action), List.of());
@@ -71,31 +70,23 @@ final class Stamper {
     } else {
       start.fill(opening(action, run(action, action.raced)));
     }
-    if (!footprint.hadNoEffect()) {
-      action.transaction.changes.addAll(footprint.changes);
-    }
   }
 
   /** An autocommit write that holds a lock on all it read can run where it committed. */
   void runAndCommit(Action action) {
     Transaction transaction = open(action.transaction);
-    transaction.held.addAll(action.footprint.releases);
-    transaction.changes.addAll(action.footprint.changes);
-    Step write = run(action, false);
-    write.touches = Touches.of(action.footprint.reads, action.footprint.releases);
-    output.add(write);
+    transaction.started++;
+    output.add(run(action, false).touch(action.footprint.reads).touch(action.footprint.releases));
     close(transaction);
   }
 
   void close(Transaction transaction) {
-    open.remove(open(transaction).client);
-    List<Touch> held = transaction.held.toList();
-    if (transaction.block || transaction.endCounts()) {
-      Step step = ending(transaction);
-      step.touches = held;
-      output.add(step);
+    open.remove(transaction.client);
+    List<Touch> held = transaction.held();
+    if (transaction.block || transaction.endCounts) {
+      output.add(ending(transaction).touch(held));
     }
-    release(transaction, held, transaction.committed ? transaction.changes : List.of());
+    release(transaction, held, transaction.changes);
     ledger.account(transaction);
   }
 
@@ -122,12 +113,13 @@ final class Stamper {
     step.statement = Statement.ROLLBACK;
     step.closes = transaction.opened && !transaction.closed;
     step.kind = step.closes ? Request.Kind.ROLLBACK : Request.Kind.AUXILIARY;
-    step.touches = transaction.held.toList();
-    output.add(step);
+    output.add(step.touch(transaction.held()));
   }
 
   private Transaction open(Transaction transaction) {
-    open.put(transaction.client, transaction);
+    if (transaction.started == 0) {
+      open.put(transaction.client, transaction);
+    }
     return transaction;
   }
 
@@ -141,17 +133,16 @@ final class Stamper {
             .anyMatch(
                 other ->
                     other != action.transaction
-                        && Touches.conflict(action.footprint.needs, other.held.toList()));
+                        && Touches.conflict(action.footprint.needs, other.held()));
   }
 
   private static boolean freesLocks(Action action) {
-    return !action.tooLate
-        && (action.failed() || action.verb == Verb.ROLLBACK_TO || action.footprint.isLoose());
+    return !action.tooLate && (action.failed() || action.verb == Verb.ROLLBACK_TO || action.loose);
   }
 
   private static List<Touch> freed(Action action) {
     boolean all = action.failed() || action.verb == Verb.ROLLBACK_TO;
-    return all ? action.transaction.held.toList() : action.footprint.releases;
+    return all ? action.transaction.held() : action.footprint.releases;
   }
 
   private static boolean wasDisturbed(Action action) {
@@ -222,9 +213,7 @@ final class Stamper {
   }
 
   private Step attempt(Action action, Directions.Action how) {
-    Step step = action.step(how);
-    step.touches = Touches.of(action.footprint.reads, action.footprint.releases);
-    return step;
+    return action.step(how).touch(action.footprint.reads).touch(action.footprint.releases);
   }
 
   private Step idle(Action action) {
@@ -245,7 +234,7 @@ final class Stamper {
   private Step run(Action action, boolean raced) {
     Footprint footprint = action.footprint;
     Set<Doubt> reasons = doubts.of(action);
-    if (raced || (action.waited && footprint.isLoose())) {
+    if (raced || (action.waited && action.loose)) {
       reasons.add(footprint.releases.isEmpty() ? Doubt.RACED : Doubt.RACED_WRITE);
     }
     boolean undone = !reasons.isEmpty() && action.mayBeTried() && action.transaction.block;
@@ -265,10 +254,10 @@ final class Stamper {
     if (!undone) {
       doubts.spread(action, reasons);
     }
-    boolean ownStamp = footprint.isLoose() || footprint.effects.isExclusive();
+    boolean ownStamp = action.loose || footprint.effects.isExclusive();
     boolean covered = action.transaction.oneSnapshot && footprint.needs.isEmpty();
     if (!action.tooLate && !covered) {
-      step.touches = Touches.of(footprint.reads, ownStamp ? footprint.releases : List.of());
+      step.touch(footprint.reads).touch(ownStamp ? footprint.releases : List.of());
     }
     return step;
   }
@@ -276,14 +265,14 @@ final class Stamper {
   private static Step counted(Action action, Step step) {
     Transaction transaction = action.transaction;
     step.kind = action.kind();
-    step.closes = transaction.lastRequest == action && !transaction.endCounts();
+    step.closes = transaction.lastRequest == action && !transaction.endCounts;
     return step;
   }
 
   /** Adds what belongs where a statement began: the snapshot, and the locks that it freed. */
   private static Step opening(Action action, Step step) {
     if (action.takesSnapshot()) {
-      step.touches = Touches.of(step.touches, action.transaction.footprint());
+      step.touch(action.transaction.footprint);
       if (step.directions.action != Directions.Action.RUN
           || action.failed()
           || !action.verb.isProbed()) {
@@ -291,7 +280,7 @@ final class Stamper {
       }
     }
     if (freesLocks(action)) {
-      step.touches = Touches.of(step.touches, freed(action));
+      step.touch(freed(action));
     }
     return step;
   }
@@ -310,14 +299,14 @@ final class Stamper {
     boolean commit = transaction.committed || transaction.commitFailed;
     step.statement = commit ? Statement.COMMIT : Statement.ROLLBACK;
     step.outcome = outcome;
-    if (!transaction.endCounts()) {
+    if (!transaction.endCounts) {
       return step;
     }
     step.kind = commit ? Request.Kind.COMMIT : Request.Kind.ROLLBACK;
     step.closes = true;
     if (outcome.failed() && !checks) {
       step.check = Request.Check.INTERRUPTED;
-    } else if (commit && transaction.any(Effects::defers)) {
+    } else if (commit && transaction.defers) {
       step.check = doubts.judge(EnumSet.of(Doubt.DEFERRED), step.statement);
     } else if (commit && transaction.doubtful) {
       step.check = doubts.judge(EnumSet.of(Doubt.INHERITED), step.statement);

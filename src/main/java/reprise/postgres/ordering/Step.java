@@ -1,5 +1,6 @@
 package reprise.postgres.ordering;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Call;
@@ -16,18 +17,26 @@ final class Step {
   /** Any touch keeps a step on its side of a schema change, which writes every table. */
   static final List<Touch> SCHEMA = List.of(Touch.row(Touch.Mode.READ, "#schema", 0));
 
+  static final Statement NO_STATEMENT = Statement.plain("");
+
   final Client client;
   final @Nullable Transaction transaction;
   final long time;
   final Directions directions;
   Request.Kind kind = Request.Kind.AUXILIARY;
   Request.Check check = Request.Check.EXACT;
-  Statement statement = Statement.plain("");
+  Statement statement = NO_STATEMENT;
   List<byte @Nullable []> arguments = List.of();
   Outcome outcome = Exchange.NOTHING;
-  List<Touch> touches = List.of();
   List<Touch> reads = List.of();
   boolean closes;
+
+  /** The statement that it runs, if any. */
+  @Nullable Action action;
+
+  private final List<List<Touch>> touches = new ArrayList<>(2);
+  private long place;
+  private boolean opens;
 
   Step(Client client, @Nullable Transaction transaction, long time, Directions directions) {
     this.client = client;
@@ -36,9 +45,15 @@ final class Step {
     this.directions = directions;
   }
 
-  /** Steps must be turned into requests in their order: the first of a transaction begins it. */
-  Request toRequest(long place, long origin) {
-    boolean opens = false;
+  /** Adds to its stamp. The list must not change afterwards. */
+  Step touch(List<Touch> more) {
+    touches.add(more);
+    return this;
+  }
+
+  /** Steps must be settled in their order: the first of a transaction begins it. */
+  void settle(long place) {
+    this.place = place;
     if (transaction != null) {
       if (transaction.block && !transaction.begun) {
         directions.flags.add(
@@ -54,6 +69,14 @@ final class Step {
       transaction.opened |= opens;
       transaction.closed |= closes;
     }
+  }
+
+  /** Any thread may call this once the step is settled. */
+  Request toRequest(long origin) {
+    if (action != null) {
+      action.describe(this);
+    }
+    List<Touch> stamp = Touches.union(touches);
     return new Request(
         new OrderKey(place, 0),
         client.id,
@@ -62,7 +85,7 @@ final class Step {
         closes,
         Math.max(0, time - origin),
         new Call(statement, arguments, directions.encode()),
-        touches.isEmpty() ? SCHEMA : touches,
+        stamp.isEmpty() ? SCHEMA : stamp,
         reads,
         outcome,
         check);

@@ -2,7 +2,6 @@ package reprise.postgres.ordering;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
@@ -19,25 +18,35 @@ import reprise.postgres.raw.Snapshot;
  * time after, so a waiter always follows what it waited for.
  */
 final class Timeline {
-  private static final Comparator<Event> BY_TIME =
-      Comparator.<Event>comparingLong(event -> event.time).thenComparingLong(event -> event.serial);
-
   /** One session's events, which keep their order. */
   static final class Line {
     private final ArrayDeque<Event> events = new ArrayDeque<>();
     private long latest;
   }
 
-  private record Event(Line line, long time, long serial, boolean chained, Runnable fire) {}
+  private record Event(Line line, long time, long serial, boolean chained, Runnable fire)
+      implements Comparable<Event> {
+    @Override
+    public int compareTo(Event other) {
+      return time != other.time
+          ? Long.compare(time, other.time)
+          : Long.compare(serial, other.serial);
+    }
+  }
 
-  private record Sighting(Snapshot snapshot, Event event) {}
+  private record Sighting(long finished, Snapshot snapshot, Event event)
+      implements Comparable<Sighting> {
+    @Override
+    public int compareTo(Sighting other) {
+      return finished != other.finished
+          ? Long.compare(finished, other.finished)
+          : event.compareTo(other.event);
+    }
+  }
 
   private final Consumer<Snapshot> observer;
-  private final PriorityQueue<Event> timed = new PriorityQueue<>(BY_TIME);
-  private final PriorityQueue<Sighting> snapshots =
-      new PriorityQueue<>(
-          Comparator.<Sighting>comparingLong(sighting -> sighting.snapshot.finished())
-              .thenComparing(Sighting::event, BY_TIME));
+  private final PriorityQueue<Event> timed = new PriorityQueue<>();
+  private final PriorityQueue<Sighting> snapshots = new PriorityQueue<>();
   private final TreeMap<Long, Event> commits = new TreeMap<>();
   private Snapshot current;
   private long serial;
@@ -59,7 +68,7 @@ final class Timeline {
   }
 
   void atSnapshot(Line line, Snapshot snapshot, long time, Runnable fire) {
-    snapshots.add(new Sighting(snapshot, add(line, time, true, fire)));
+    snapshots.add(new Sighting(snapshot.finished(), snapshot, add(line, time, true, fire)));
   }
 
   /** A snapshot that nothing runs under still tells which commits came first. */
@@ -96,7 +105,7 @@ final class Timeline {
         .headMap(snapshot.xmax())
         .entrySet()
         .removeIf(commit -> snapshot.sees(commit.getKey()) && seen.add(commit.getValue()));
-    seen.sort(BY_TIME);
+    seen.sort(null);
     return seen;
   }
 
@@ -108,7 +117,7 @@ final class Timeline {
   }
 
   private void fireChained(Event event) {
-    while (!timed.isEmpty() && BY_TIME.compare(timed.element(), event) < 0) {
+    while (!timed.isEmpty() && timed.element().compareTo(event) < 0) {
       fire(timed.remove());
     }
     if (event.line.events.getFirst().serial != event.serial) {

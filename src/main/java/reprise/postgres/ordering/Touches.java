@@ -14,11 +14,15 @@ final class Touches {
 
   private final Map<String, Set<Touch>> byTable = new LinkedHashMap<>(4);
 
-  static List<Touch> of(List<Touch> first, List<Touch> second) {
-    var both = new Touches();
-    both.addAll(first);
-    both.addAll(second);
-    return both.toList();
+  static List<Touch> union(List<List<Touch>> lists) {
+    var all = new ArrayList<Touch>(4);
+    lists.forEach(all::addAll);
+    if (all.size() < 2) {
+      return all;
+    }
+    var set = new Touches();
+    set.addAll(all);
+    return set.toList();
   }
 
   static boolean conflict(List<Touch> first, List<Touch> second) {

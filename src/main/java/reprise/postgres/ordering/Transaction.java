@@ -2,10 +2,8 @@ package reprise.postgres.ordering;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Touch;
-import reprise.postgres.objects.Effects;
 import reprise.postgres.objects.Footprint;
 import reprise.postgres.raw.Exchange;
 
@@ -25,6 +23,8 @@ final class Transaction {
   boolean committed;
   boolean commitFailed;
   boolean oneSnapshot;
+  boolean defers;
+  boolean mayDrop;
 
   /** Whether its reads or writes rest on something that a replay lacks. */
   boolean doubtful;
@@ -35,10 +35,20 @@ final class Transaction {
   /** Whether it fails outside any savepoint. */
   boolean doomed;
 
-  /** The stamp of its end: all that it has locked so far. */
-  final Touches held = new Touches();
+  /** Whether its end is a request. Otherwise its last statement closes it. */
+  boolean endCounts;
 
-  final List<Footprint.Cells> changes = new ArrayList<>();
+  /** Whether it is an autocommit write that holds a lock on all it read. */
+  boolean runsAtItsCommit;
+
+  /** Everything that is read or written under its one snapshot, if it has one. */
+  List<Touch> footprint = List.of();
+
+  /** What it changes, if it commits. */
+  final List<Footprint.Cells> changes = new ArrayList<>(0);
+
+  /** How many of its statements the order has come to. */
+  int started;
 
   /** Whether it may have written under the IDs of subtransactions. */
   boolean nests;
@@ -47,25 +57,53 @@ final class Transaction {
   boolean opened;
   boolean closed;
 
+  private List<Touch> heldAtEnd = List.of();
+
+  /** The locks of its first {@link #counted} statements. */
+  private @Nullable Touches held;
+
+  private int counted;
+
   Transaction(Client client) {
     this.client = client;
   }
 
-  /** Whether its end is a request. Otherwise its last statement closes it. */
-  boolean endCounts() {
-    return end != null || (committed && actions.stream().anyMatch(Action::isCommittedWrite));
-  }
-
-  boolean any(Predicate<Effects> test) {
-    return actions.stream().anyMatch(action -> test.test(action.footprint.effects));
-  }
-
-  /** Everything that is read or written under its one snapshot. */
-  List<Touch> footprint() {
-    var all = new Touches();
+  /** Works out all that does not depend on other sessions, once it has all its statements. */
+  void complete() {
+    var reads = new ArrayList<List<Touch>>();
+    var releases = new ArrayList<List<Touch>>();
+    endCounts = end != null;
     for (Action action : actions) {
-      all.addAll(action.footprint.reads);
+      endCounts |= committed && action.isCommittedWrite();
+      defers |= action.footprint.effects.defers();
+      mayDrop |= action.mayDrop();
+      reads.add(action.footprint.reads);
+      releases.add(action.locks());
+      if (committed && !action.hadNoEffect) {
+        changes.addAll(action.footprint.changes);
+      }
     }
-    return all.toList();
+    footprint = oneSnapshot ? Touches.union(reads) : List.of();
+    heldAtEnd = Touches.union(releases);
+    runsAtItsCommit =
+        end == null
+            && actions.size() == 1
+            && committed
+            && xid != 0
+            && actions.getFirst().locksAllItReads();
+  }
+
+  /** All that it has locked so far. At its end, that is the end's stamp. */
+  List<Touch> held() {
+    if (started == actions.size()) {
+      return heldAtEnd;
+    }
+    if (held == null) {
+      held = new Touches();
+    }
+    while (counted < started) {
+      held.addAll(actions.get(counted++).locks());
+    }
+    return held.toList();
   }
 }

@@ -1,80 +1,83 @@
 package reprise.postgres.source;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 import reprise.capture.block.Block;
-import reprise.model.Failure;
+import reprise.postgres.ordering.Intake;
 import reprise.postgres.ordering.Ordering;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.server.OffLoop;
-import reprise.vault.Vault;
 
-/** A gateway's sealed raw stream, read one block ahead. */
+/** A gateway's sealed raw stream, whose next blocks other threads decode and assemble. */
 final class RawStream {
-  private final OffLoop loop;
-  private final Vault vault;
-  private final String folder;
-  private final List<String> blocks;
+  private static final int BLOCKS_AHEAD = 3;
+
+  private record Assembled(List<Intake.Arrival> arrivals, long horizon) {}
+
   private final Iterator<String> keys;
-  private @Nullable CompletableFuture<List<Exchange>> next;
+  private final Function<String, CompletableFuture<byte[]>> blocks;
+  private final Intake intake;
+  private final long end;
+  private final ArrayDeque<CompletableFuture<Assembled>> ahead = new ArrayDeque<>();
+  private CompletableFuture<Assembled> latest =
+      CompletableFuture.completedFuture(new Assembled(List.of(), 0));
   private long horizon;
 
-  RawStream(OffLoop loop, Vault vault, String folder, List<String> blocks) {
-    this.loop = loop;
-    this.vault = vault;
-    this.folder = folder;
+  /** Transactions that began after {@code end} are of no use. */
+  RawStream(
+      List<String> keys,
+      Function<String, CompletableFuture<byte[]>> blocks,
+      Intake intake,
+      long end) {
+    this.keys = keys.iterator();
     this.blocks = blocks;
-    keys = blocks.iterator();
-    fetch();
+    this.intake = intake;
+    this.end = end;
+    readAhead();
   }
 
-  /** Always reads on from the stream that is furthest behind, until all are past the end. */
-  static void merge(List<RawStream> streams, Ordering ordering, long end) {
+  /** Always reads on from the stream that is furthest behind. */
+  static void merge(List<RawStream> streams, Ordering ordering) {
     var behind = new PriorityQueue<RawStream>(Comparator.comparingLong(stream -> stream.horizon));
     behind.addAll(streams);
     while (!behind.isEmpty()) {
       RawStream stream = behind.remove();
-      CompletableFuture<List<Exchange>> block = stream.next;
-      if (block != null && stream.horizon <= end) {
+      if (!stream.ahead.isEmpty() && stream.horizon <= stream.end) {
         ordering.advance(stream.horizon);
-        stream.fetch();
-        for (Exchange record : OffLoop.await(block)) {
-          ordering.add(record);
-          stream.horizon = record.horizon;
-        }
+        Assembled block = OffLoop.await(stream.ahead.removeFirst());
+        stream.readAhead();
+        block.arrivals.forEach(ordering::add);
+        stream.horizon = block.horizon;
         behind.add(stream);
       }
     }
   }
 
-  /** The text of every statement, from a pass of its own over the streams. */
-  static Set<String> statements(List<RawStream> streams) {
-    var texts = new HashSet<String>();
-    for (RawStream stream : streams) {
-      for (String key : stream.blocks) {
-        OffLoop.await(stream.read(key)).forEach(record -> texts.add(record.statement.text()));
-      }
+  private void readAhead() {
+    while (ahead.size() < BLOCKS_AHEAD && keys.hasNext()) {
+      latest =
+          latest.thenCombineAsync(
+              blocks.apply(keys.next()).thenApplyAsync(RawStream::decode), this::assemble);
+      ahead.addLast(latest);
     }
-    return texts;
   }
 
-  private void fetch() {
-    next = keys.hasNext() ? read(keys.next()) : null;
+  private static List<Exchange> decode(byte[] block) {
+    var records = new ArrayList<Exchange>();
+    Block.decode(block).forEach(request -> records.add(Exchange.of(request)));
+    return records;
   }
 
-  private CompletableFuture<List<Exchange>> read(String key) {
-    return loop.start(() -> vault.get(folder, key))
-        .thenApplyAsync(
-            blob ->
-                Block.decode(blob.orElseThrow(() -> Failure.refused("no copy is left of " + key)))
-                    .stream()
-                    .map(Exchange::of)
-                    .toList());
+  /** A block that the merge will not come to must leave the sessions as they are. */
+  private Assembled assemble(Assembled previous, List<Exchange> records) {
+    return previous.horizon > end
+        ? previous
+        : new Assembled(intake.take(records), records.getLast().horizon);
   }
 }

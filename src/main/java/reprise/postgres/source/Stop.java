@@ -8,18 +8,22 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import reprise.capture.CaptureSource;
+import reprise.capture.Captures;
 import reprise.capture.Gap;
 import reprise.capture.SealedStream;
 import reprise.capture.StreamWriter;
+import reprise.capture.block.BlockReader;
 import reprise.gateway.Incarnation;
 import reprise.model.Codec;
 import reprise.model.Failure;
-import reprise.model.Request;
+import reprise.model.Statement;
 import reprise.model.TableDigests;
 import reprise.postgres.base.Beginning;
 import reprise.postgres.base.Digests;
@@ -29,6 +33,7 @@ import reprise.postgres.base.Sequences;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.objects.Schema;
 import reprise.postgres.objects.Survivors;
+import reprise.postgres.ordering.Intake;
 import reprise.postgres.ordering.Ordering;
 import reprise.postgres.proxy.Control;
 import reprise.postgres.raw.Snapshot;
@@ -36,7 +41,6 @@ import reprise.postgres.server.Database;
 import reprise.postgres.server.OffLoop;
 import reprise.postgres.server.ServerUrl;
 import reprise.postgres.wal.Trail;
-import reprise.runtime.Env;
 import reprise.vault.Vault;
 
 /**
@@ -47,7 +51,7 @@ final class Stop {
   private static final String ENDING = "postgres/end";
   private static final String ANSWERS = "postgres/answers";
   private static final String CLOSING = "postgres/closing";
-  private static final int BATCH = 4096;
+  private static final int READS_AT_ONCE = 8;
 
   /**
    * The database as the capture left it.
@@ -114,7 +118,7 @@ final class Stop {
     if (!ending.server.equals(opening.database())) {
       gap.accept("PostgreSQL was restarted or replaced, so some commits may not be recorded");
     }
-    List<RawStream> streams = sealedStreams(beginning.roster(), answers, gap);
+    List<List<String>> streams = sealedStreams(beginning.roster(), answers, gap);
     if (gaps.isEmpty()) {
       try {
         return order(database, beginning, ending, streams, gap);
@@ -164,9 +168,10 @@ final class Stop {
     return new Answers(gateways.stop(folder, unsealed));
   }
 
-  private List<RawStream> sealedStreams(
+  /** The keys of each gateway's blocks. */
+  private List<List<String>> sealedStreams(
       List<String> roster, Answers answers, Consumer<String> gap) {
-    var streams = new ArrayList<RawStream>();
+    var streams = new ArrayList<List<String>>();
     String raw = Control.rawFolder(folder);
     var joined = new TreeSet<>(gateways.names());
     for (String incarnation : roster) {
@@ -179,7 +184,7 @@ final class Stop {
         gap.accept(name + " was started again after it was drained, and did not record");
       } else {
         gaps.addAll(sealed.get().gaps());
-        streams.add(new RawStream(loop, vault, raw, sealed.get().blocks()));
+        streams.add(sealed.get().blocks());
       }
     }
     joined.forEach(name -> gap.accept(name + " joined during the capture, and did not record"));
@@ -190,37 +195,23 @@ final class Stop {
       Database database,
       Beginning beginning,
       Ending ending,
-      List<RawStream> streams,
+      List<List<String>> streams,
       Consumer<String> gap) {
-    Env env = loop.env();
     var schema = new Schema(beginning.moment().catalog().union(ending.moment.catalog()));
-    String name = StreamWriter.DRAFT + UUID.randomUUID();
-    var writer = new StreamWriter(env, vault, folder, name);
+    var draft = new Draft(loop, vault, folder);
     Snapshot first = beginning.moment().snapshot();
-    var survivors = survivors(database, schema, first, ending, () -> RawStream.statements(streams));
-    var batch = new ArrayList<Request>();
-    Runnable flush =
-        () -> {
-          List<Request> full = List.copyOf(batch);
-          batch.clear();
-          loop.call(() -> writer.appendAll(full));
-        };
-    var ordering =
-        new Ordering(
-            schema,
-            survivors,
-            first,
-            ending.moment.snapshot(),
-            request -> {
-              batch.add(request);
-              if (batch.size() == BATCH) {
-                flush.run();
-              }
-            });
-    RawStream.merge(streams, ordering, ending.after);
+    var survivors = survivors(database, schema, first, ending, () -> statements(streams));
+    var ordering = new Ordering(schema, survivors, first, ending.moment.snapshot(), draft::append);
+    RawStream.merge(
+        streams.stream()
+            .map(
+                keys ->
+                    new RawStream(
+                        keys, this::rawBlock, new Intake(schema, survivors), ending.after))
+            .toList(),
+        ordering);
     Ordering.Summary summary = ordering.finish();
-    flush.run();
-    loop.call(writer::seal);
+    draft.seal();
     Bypass.Finding bypass =
         new Bypass(database, frozen != null, summary.ledger())
             .find(trail, ending.unread, beginning.moment().catalog(), ending.moment.catalog());
@@ -228,13 +219,30 @@ final class Stop {
     var needs = new Needs(summary.connections(), List.copyOf(summary.users()));
     loop.put(vault, folder, Needs.KEY, Needs.CODEC.encode(needs));
     return new CaptureSource.Closing(
-        List.of(name),
+        List.of(draft.name),
         ending.moment.snapshot().clock(),
         ending.digests,
         gaps,
         summary.caveats(),
         null,
         bypass.doubt());
+  }
+
+  private CompletableFuture<byte[]> rawBlock(String key) {
+    return loop.start(
+        () -> new Captures(loop.env(), vault).readBlock(Control.rawFolder(folder), key));
+  }
+
+  /** The text of every statement, from a pass of its own over the streams. */
+  private Set<String> statements(List<List<String>> streams) {
+    return streams.stream()
+        .flatMap(List::stream)
+        .gather(
+            Gatherers.mapConcurrent(
+                READS_AT_ONCE, key -> new BlockReader(OffLoop.await(rawBlock(key))).statements()))
+        .flatMap(List::stream)
+        .map(Statement::text)
+        .collect(Collectors.toSet());
   }
 
   /** A repeated stop has lost the last snapshot, and makes do with the rows that are unchanged. */

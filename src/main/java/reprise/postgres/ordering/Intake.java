@@ -1,0 +1,87 @@
+package reprise.postgres.ordering;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import reprise.postgres.objects.Schema;
+import reprise.postgres.objects.Survivors;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.raw.SessionState;
+
+/**
+ * Turns one gateway's records into whole transactions. That needs nothing of other sessions, so the
+ * sessions are shared out among threads, which changes neither the result nor its order.
+ */
+public final class Intake {
+  private static final int SHARES = 16;
+
+  /** A session's first or last record, or one that ends a transaction. */
+  public static final class Arrival {
+    final Client client;
+    final Exchange.Type type;
+    final long time;
+    final @Nullable Transaction transaction;
+
+    private Arrival(Client client, Exchange record, @Nullable Transaction transaction) {
+      this.client = client;
+      this.transaction = transaction;
+      type = record.type;
+      time = record.start;
+    }
+  }
+
+  private final Schema schema;
+  private final Survivors survivors;
+  private final List<Long2ObjectMap<Client>> shares =
+      Stream.<Long2ObjectMap<Client>>generate(Long2ObjectOpenHashMap::new).limit(SHARES).toList();
+
+  public Intake(Schema schema, Survivors survivors) {
+    this.schema = schema;
+    this.survivors = survivors;
+  }
+
+  /** Takes the stream's next records. One call must end before the next begins. */
+  public List<Arrival> take(List<Exchange> records) {
+    var shareOf = new byte[records.size()];
+    for (int i = 0; i < shareOf.length; i++) {
+      shareOf[i] = (byte) Math.floorMod(HashCommon.mix(records.get(i).session), SHARES);
+    }
+    @Nullable Arrival[] arrivals = new Arrival[records.size()];
+    IntStream.range(0, SHARES)
+        .parallel()
+        .forEach(
+            share -> {
+              for (int i = 0; i < shareOf.length; i++) {
+                if (shareOf[i] == share) {
+                  arrivals[i] = take(records.get(i), shares.get(share));
+                }
+              }
+            });
+    return Arrays.stream(arrivals).filter(Objects::nonNull).toList();
+  }
+
+  private @Nullable Arrival take(Exchange record, Long2ObjectMap<Client> clients) {
+    if (record.type == Exchange.Type.HELLO) {
+      byte[] state = Objects.requireNonNull(record.arguments.getFirst());
+      var client = new Client(record.session, SessionState.CODEC.decode(state));
+      clients.put(client.id, client);
+      return new Arrival(client, record, null);
+    }
+    Client client = Objects.requireNonNull(clients.get(record.session));
+    if (record.type == Exchange.Type.GOODBYE) {
+      clients.remove(client.id);
+    } else {
+      client.pending.add(record);
+      if (!record.is(Exchange.Flag.COMMITS) && !record.is(Exchange.Flag.ROLLS_BACK)) {
+        return null;
+      }
+    }
+    return new Arrival(client, record, Assembler.assemble(schema, survivors, client));
+  }
+}
