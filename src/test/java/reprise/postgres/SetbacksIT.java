@@ -142,6 +142,36 @@ class SetbacksIT {
   }
 
   @Test
+  void aLongTransactionAndOneThatOutlastsTheStopKeepTheirPlaces() throws Exception {
+    try (Connection slow = rig.connect();
+        Connection endless = rig.connect();
+        Connection direct = rig.production.connect();
+        var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      Rig.execute(direct, "SELECT pg_advisory_lock(2)");
+      String name = rig.start();
+      Rig.execute(endless, "BEGIN; INSERT INTO t VALUES (2, 0)");
+      Future<?> waiter = threads.submit(() -> Rig.run(endless, "SELECT pg_advisory_lock(2)"));
+      try {
+        Rig.execute(slow, "BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO t VALUES (3, 0)");
+        rig.clients(
+            2,
+            (connection, _) -> {
+              for (int i = 0; i < 60; i++) {
+                Rig.run(connection, "UPDATE t SET v = v + 1 WHERE id = 1 RETURNING v");
+                Running.sleep(Duration.ofMillis(100));
+              }
+            });
+        Rig.execute(slow, "SELECT sum(v) FROM t; COMMIT; DELETE FROM t WHERE id = 3");
+        cluster.run("capture", "stop", name).expect(0);
+      } finally {
+        Rig.execute(direct, "SELECT pg_advisory_unlock(2)");
+      }
+      waiter.get();
+      rig.expectConsistent(name);
+    }
+  }
+
+  @Test
   void aReplayFitsTheGatewaysOpenFilesOrIsRefused() throws Exception {
     cluster
         .cluster()

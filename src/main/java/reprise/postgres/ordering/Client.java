@@ -1,5 +1,6 @@
 package reprise.postgres.ordering;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +22,9 @@ final class Client {
 
   /** The records of the transaction that has not ended yet. */
   final List<Exchange> pending = new ArrayList<>();
+
+  /** Its places in the order, from the first that is not decided. */
+  final ArrayDeque<Output.Place> places = new ArrayDeque<>(2);
 
   boolean advisoryLocks;
 

@@ -66,6 +66,16 @@ public final class Intake {
     return Arrays.stream(arrivals).filter(Objects::nonNull).toList();
   }
 
+  /** Ends the sessions that the stream leaves open. */
+  public List<Arrival> finish() {
+    return take(
+        shares.stream()
+            .flatMapToLong(clients -> clients.keySet().longStream())
+            .sorted()
+            .mapToObj(Exchange::cutOff)
+            .toList());
+  }
+
   private @Nullable Arrival take(Exchange record, Long2ObjectMap<Client> clients) {
     if (record.type == Exchange.Type.HELLO) {
       byte[] state = Objects.requireNonNull(record.arguments.getFirst());
@@ -78,7 +88,7 @@ public final class Intake {
       clients.remove(client.id);
     } else {
       client.pending.add(record);
-      if (!record.is(Exchange.Flag.COMMITS) && !record.is(Exchange.Flag.ROLLS_BACK)) {
+      if (record.isAmidTransaction()) {
         return null;
       }
     }

@@ -17,15 +17,14 @@ import reprise.model.Statement;
 import reprise.model.Touch;
 import reprise.postgres.objects.Footprint;
 import reprise.postgres.objects.Schema;
-import reprise.postgres.objects.Survivors;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.raw.Snapshot;
 import reprise.postgres.replay.Directions;
 
 /**
- * The ordering pass: takes the gateways' raw records, and gives out the capture's requests in key
- * order. It holds only what overlaps the oldest open transaction.
+ * The ordering pass: takes the gateways' transactions, and gives out the capture's requests, with
+ * their keys. It holds only what lies beyond the streams' horizons.
  */
 public final class Ordering {
   private static final long CONNECT_AHEAD_MICROS = 100_000;
@@ -40,14 +39,12 @@ public final class Ordering {
       List<CaptureSource.Caveat> caveats, int connections, Set<String> users, Ledger ledger) {}
 
   private final Schema schema;
-  private final Survivors survivors;
   private final Snapshot last;
   private final Ledger ledger;
   private final Timeline timeline;
   private final Output output;
   private final Doubts doubts;
   private final Stamper stamper;
-  private final Set<Client> clients = new LinkedHashSet<>();
   private final Set<Client> connected = new LinkedHashSet<>();
   private final ArrayDeque<Integer> freeConnections = new ArrayDeque<>();
   private final Set<String> users = new TreeSet<>();
@@ -55,15 +52,10 @@ public final class Ordering {
 
   /**
    * The snapshots are the capture's two ends, each with a clock from before it was taken. {@code
-   * batches} gets the requests in their order, as work that any thread may do.
+   * batches} gets the requests nearly in their order, as work that any thread may do.
    */
   public Ordering(
-      Schema schema,
-      Survivors survivors,
-      Snapshot first,
-      Snapshot last,
-      Consumer<Supplier<List<Request>>> batches) {
-    this.survivors = survivors;
+      Schema schema, Snapshot first, Snapshot last, Consumer<Supplier<List<Request>>> batches) {
     this.schema = schema;
     this.last = last;
     ledger = new Ledger(first);
@@ -78,10 +70,8 @@ public final class Ordering {
     Client client = arrival.client;
     schedule(arrival.transaction);
     if (arrival.type == Exchange.Type.HELLO) {
-      clients.add(client);
       timeline.at(client.line, arrival.time, () -> connect(client, arrival.time));
     } else if (arrival.type == Exchange.Type.GOODBYE) {
-      clients.remove(client);
       timeline.at(client.line, arrival.time, () -> disconnect(client, arrival.time));
     }
   }
@@ -93,7 +83,6 @@ public final class Ordering {
 
   /** Ends the order at the last snapshot. What was open then is rolled back. */
   public Summary finish() {
-    clients.forEach(client -> schedule(Assembler.assemble(schema, survivors, client)));
     timeline.advance(Long.MAX_VALUE);
     stamper.finish(last.clock());
     for (Client client : List.copyOf(connected)) {

@@ -8,24 +8,44 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Request;
 
-/** Steps in their order. A place can be kept for a step that is decided later. */
+/**
+ * Gives steps their places. A place can be kept for a step that is decided later, which holds back
+ * only the later steps of its own session.
+ */
 final class Output {
   private static final int BATCH = 2048;
 
   /** A place in the order. */
   final class Place {
+    private final ArrayDeque<Place> session;
+    private final long number = ++count;
     private @Nullable Step step;
     private boolean decided;
+
+    private Place(ArrayDeque<Place> session) {
+      this.session = session;
+    }
 
     /** Null leaves the place empty. */
     void fill(@Nullable Step decision) {
       step = decision;
       decided = true;
-      drain();
+      while (!session.isEmpty() && session.getFirst().decided) {
+        session.removeFirst().emit();
+      }
+    }
+
+    private void emit() {
+      if (step != null) {
+        step.settle(number);
+        batch.add(step);
+        if (batch.size() == BATCH) {
+          flush();
+        }
+      }
     }
   }
 
-  private final ArrayDeque<Place> places = new ArrayDeque<>();
   private final long origin;
   private final Consumer<Supplier<List<Request>>> batches;
   private List<Step> batch = new ArrayList<>(BATCH);
@@ -37,32 +57,19 @@ final class Output {
     this.batches = batches;
   }
 
-  Place reserve() {
-    var place = new Place();
-    places.addLast(place);
+  Place reserve(Client client) {
+    var place = new Place(client.places);
+    client.places.addLast(place);
     return place;
   }
 
   void add(Step step) {
-    reserve().fill(step);
+    reserve(step.client).fill(step);
   }
 
   void flush() {
     List<Step> steps = batch;
     batch = new ArrayList<>(BATCH);
     batches.accept(() -> steps.stream().map(step -> step.toRequest(origin)).toList());
-  }
-
-  private void drain() {
-    while (!places.isEmpty() && places.getFirst().decided) {
-      Step step = places.removeFirst().step;
-      if (step != null) {
-        step.settle(++count);
-        batch.add(step);
-        if (batch.size() == BATCH) {
-          flush();
-        }
-      }
-    }
   }
 }

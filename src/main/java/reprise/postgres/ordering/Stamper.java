@@ -45,7 +45,7 @@ final class Stamper {
   void begin(Action action) {
     Transaction transaction = open(action.transaction);
     transaction.started++;
-    running.put(action, output.reserve());
+    running.put(action, output.reserve(transaction.client));
     if (action.tooLate) {
       return;
     }

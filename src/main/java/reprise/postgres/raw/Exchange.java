@@ -131,6 +131,18 @@ public final class Exchange {
     this.session = session;
   }
 
+  /** Ends a session whose statement was still running when its stream was sealed. */
+  public static Exchange cutOff(long session) {
+    var goodbye = new Exchange(Type.GOODBYE, session);
+    goodbye.start = Long.MAX_VALUE;
+    return goodbye;
+  }
+
+  /** Whether its transaction goes on after it. */
+  public boolean isAmidTransaction() {
+    return type != Type.HELLO && type != Type.GOODBYE && !is(Flag.COMMITS) && !is(Flag.ROLLS_BACK);
+  }
+
   public boolean is(Flag flag) {
     return flags.contains(flag);
   }

@@ -7,8 +7,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import reprise.capture.block.Block;
 import reprise.postgres.ordering.Intake;
 import reprise.postgres.ordering.Ordering;
 import reprise.postgres.raw.Exchange;
@@ -20,8 +18,8 @@ final class RawStream {
 
   private record Assembled(List<Intake.Arrival> arrivals, long horizon) {}
 
-  private final Iterator<String> keys;
-  private final Function<String, CompletableFuture<byte[]>> blocks;
+  private final Iterator<CompletableFuture<List<Exchange>>> blocks;
+  private final Scout scout;
   private final Intake intake;
   private final long end;
   private final ArrayDeque<CompletableFuture<Assembled>> ahead = new ArrayDeque<>();
@@ -30,15 +28,11 @@ final class RawStream {
   private long horizon;
 
   /** Transactions that began after {@code end} are of no use. */
-  RawStream(
-      List<String> keys,
-      Function<String, CompletableFuture<byte[]>> blocks,
-      Intake intake,
-      long end) {
-    this.keys = keys.iterator();
-    this.blocks = blocks;
+  RawStream(Iterable<CompletableFuture<List<Exchange>>> blocks, Intake intake, long end) {
+    this.blocks = blocks.iterator();
     this.intake = intake;
     this.end = end;
+    scout = new Scout(blocks.iterator());
     readAhead();
   }
 
@@ -60,24 +54,25 @@ final class RawStream {
   }
 
   private void readAhead() {
-    while (ahead.size() < BLOCKS_AHEAD && keys.hasNext()) {
+    while (ahead.size() < BLOCKS_AHEAD && blocks.hasNext()) {
+      CompletableFuture<List<Exchange>> block = blocks.next();
+      boolean last = !blocks.hasNext();
       latest =
-          latest.thenCombineAsync(
-              blocks.apply(keys.next()).thenApplyAsync(RawStream::decode), this::assemble);
+          latest.thenCombineAsync(block, (previous, records) -> assemble(previous, records, last));
       ahead.addLast(latest);
     }
   }
 
-  private static List<Exchange> decode(byte[] block) {
-    var records = new ArrayList<Exchange>();
-    Block.decode(block).forEach(request -> records.add(Exchange.of(request)));
-    return records;
-  }
-
   /** A block that the merge will not come to must leave the sessions as they are. */
-  private Assembled assemble(Assembled previous, List<Exchange> records) {
-    return previous.horizon > end
-        ? previous
-        : new Assembled(intake.take(records), records.getLast().horizon);
+  private Assembled assemble(Assembled previous, List<Exchange> block, boolean last) {
+    if (previous.horizon > end) {
+      return previous;
+    }
+    Scout.Stretch stretch = scout.rearrange(block);
+    var arrivals = new ArrayList<>(intake.take(stretch.records()));
+    if (last) {
+      arrivals.addAll(intake.finish());
+    }
+    return new Assembled(arrivals, stretch.horizon());
   }
 }

@@ -8,22 +8,17 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import reprise.capture.CaptureSource;
-import reprise.capture.Captures;
 import reprise.capture.Gap;
 import reprise.capture.SealedStream;
 import reprise.capture.StreamWriter;
-import reprise.capture.block.BlockReader;
 import reprise.gateway.Incarnation;
 import reprise.model.Codec;
 import reprise.model.Failure;
-import reprise.model.Statement;
 import reprise.model.TableDigests;
 import reprise.postgres.base.Beginning;
 import reprise.postgres.base.Digests;
@@ -51,7 +46,6 @@ final class Stop {
   private static final String ENDING = "postgres/end";
   private static final String ANSWERS = "postgres/answers";
   private static final String CLOSING = "postgres/closing";
-  private static final int READS_AT_ONCE = 8;
 
   /**
    * The database as the capture left it.
@@ -118,7 +112,7 @@ final class Stop {
     if (!ending.server.equals(opening.database())) {
       gap.accept("PostgreSQL was restarted or replaced, so some commits may not be recorded");
     }
-    List<List<String>> streams = sealedStreams(beginning.roster(), answers, gap);
+    List<RawBlocks> streams = sealedStreams(beginning.roster(), answers, gap);
     if (gaps.isEmpty()) {
       try {
         return order(database, beginning, ending, streams, gap);
@@ -168,10 +162,9 @@ final class Stop {
     return new Answers(gateways.stop(folder, unsealed));
   }
 
-  /** The keys of each gateway's blocks. */
-  private List<List<String>> sealedStreams(
+  private List<RawBlocks> sealedStreams(
       List<String> roster, Answers answers, Consumer<String> gap) {
-    var streams = new ArrayList<List<String>>();
+    var streams = new ArrayList<RawBlocks>();
     String raw = Control.rawFolder(folder);
     var joined = new TreeSet<>(gateways.names());
     for (String incarnation : roster) {
@@ -184,7 +177,7 @@ final class Stop {
         gap.accept(name + " was started again after it was drained, and did not record");
       } else {
         gaps.addAll(sealed.get().gaps());
-        streams.add(sealed.get().blocks());
+        streams.add(new RawBlocks(loop, vault, raw, sealed.get().blocks()));
       }
     }
     joined.forEach(name -> gap.accept(name + " joined during the capture, and did not record"));
@@ -195,19 +188,22 @@ final class Stop {
       Database database,
       Beginning beginning,
       Ending ending,
-      List<List<String>> streams,
+      List<RawBlocks> streams,
       Consumer<String> gap) {
     var schema = new Schema(beginning.moment().catalog().union(ending.moment.catalog()));
     var draft = new Draft(loop, vault, folder);
     Snapshot first = beginning.moment().snapshot();
-    var survivors = survivors(database, schema, first, ending, () -> statements(streams));
-    var ordering = new Ordering(schema, survivors, first, ending.moment.snapshot(), draft::append);
+    var survivors =
+        survivors(
+            database,
+            schema,
+            first,
+            ending,
+            () -> streams.stream().flatMap(RawBlocks::statements).collect(Collectors.toSet()));
+    var ordering = new Ordering(schema, first, ending.moment.snapshot(), draft::append);
     RawStream.merge(
         streams.stream()
-            .map(
-                keys ->
-                    new RawStream(
-                        keys, this::rawBlock, new Intake(schema, survivors), ending.after))
+            .map(blocks -> new RawStream(blocks, new Intake(schema, survivors), ending.after))
             .toList(),
         ordering);
     Ordering.Summary summary = ordering.finish();
@@ -226,23 +222,6 @@ final class Stop {
         summary.caveats(),
         null,
         bypass.doubt());
-  }
-
-  private CompletableFuture<byte[]> rawBlock(String key) {
-    return loop.start(
-        () -> new Captures(loop.env(), vault).readBlock(Control.rawFolder(folder), key));
-  }
-
-  /** The text of every statement, from a pass of its own over the streams. */
-  private Set<String> statements(List<List<String>> streams) {
-    return streams.stream()
-        .flatMap(List::stream)
-        .gather(
-            Gatherers.mapConcurrent(
-                READS_AT_ONCE, key -> new BlockReader(OffLoop.await(rawBlock(key))).statements()))
-        .flatMap(List::stream)
-        .map(Statement::text)
-        .collect(Collectors.toSet());
   }
 
   /** A repeated stop has lost the last snapshot, and makes do with the rows that are unchanged. */

@@ -1,0 +1,43 @@
+package reprise.postgres.source;
+
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import reprise.capture.Captures;
+import reprise.capture.block.Block;
+import reprise.capture.block.BlockReader;
+import reprise.model.Statement;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.server.OffLoop;
+import reprise.vault.Vault;
+
+/** The blocks of a gateway's sealed raw stream. Each is fetched when an iterator comes to it. */
+record RawBlocks(OffLoop loop, Vault vault, String folder, List<String> keys)
+    implements Iterable<CompletableFuture<List<Exchange>>> {
+  private static final int READS_AT_ONCE = 8;
+
+  @Override
+  public Iterator<CompletableFuture<List<Exchange>>> iterator() {
+    return keys.stream().map(key -> fetch(key).thenApplyAsync(RawBlocks::decode)).iterator();
+  }
+
+  /** The texts of its statements, from a pass of its own. */
+  Stream<String> statements() {
+    return keys.stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                READS_AT_ONCE, key -> new BlockReader(OffLoop.await(fetch(key))).statements()))
+        .flatMap(List::stream)
+        .map(Statement::text);
+  }
+
+  private CompletableFuture<byte[]> fetch(String key) {
+    return loop.start(() -> new Captures(loop.env(), vault).readBlock(folder, key));
+  }
+
+  private static List<Exchange> decode(byte[] block) {
+    return Block.decode(block).stream().map(Exchange::of).toList();
+  }
+}
