@@ -62,7 +62,7 @@ final class DownCommand extends BaseCommand {
         CommandLoop.run(folder.load(), DownCommand::stopCaptures);
       }
     } catch (RuntimeException error) {
-      LOG.warn("a capture that is recording gets a gap: {}", Failure.describe(error));
+      LOG.warn("if a capture is recording, it gets a gap: {}", Failure.describe(error));
     }
   }
 

@@ -6,7 +6,6 @@ import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
-import reprise.plan.Page;
 import reprise.replay.protocol.Exchange;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
@@ -26,7 +25,6 @@ final class GatewayFeeder {
   private static final int OFFER_BYTES = 1 << 20;
   private static final int BRISK_MILLIS = 4;
   private static final int SLOWEST_MILLIS = 128;
-  private static final int BUSY_LANE_STEPS = Page.MAX_STEPS / 4;
 
   private final Env env;
   private final RpcClient gateway;
@@ -103,15 +101,12 @@ final class GatewayFeeder {
       pause(SLOWEST_MILLIS);
       return Done.DONE;
     }
-    int busiest = 0;
+    boolean busy = false;
     for (int i = 0; i < trading.size(); i++) {
-      busiest = Math.max(busiest, trading.get(i).accept(answers.get(i)));
+      busy |= trading.get(i).accept(answers.get(i));
     }
     pauseMillis =
-        Math.clamp(
-            busiest > BUSY_LANE_STEPS ? pauseMillis / 2 : pauseMillis + 1 + pauseMillis / 8,
-            1,
-            SLOWEST_MILLIS);
+        Math.clamp(busy ? pauseMillis / 2 : pauseMillis + 1 + pauseMillis / 8, 1, SLOWEST_MILLIS);
     pause(trading.stream().anyMatch(LaneFeed::hasUnsentPages) ? 1 : pauseMillis);
     return Done.DONE;
   }

@@ -24,6 +24,7 @@ final class LaneFeed {
   private static final int MIN_PAGES_AHEAD = 3;
   private static final int MAX_PAGES_AHEAD = 64;
   private static final int MIN_BYTES_AHEAD = 32 << 10;
+  private static final int BUSY_STEPS = Page.MAX_STEPS / 4;
   private static final Duration FETCH_PAUSE = Duration.ofMillis(500);
   private static final Duration FETCH_PATIENCE = Duration.ofMillis(300);
 
@@ -111,15 +112,16 @@ final class LaneFeed {
     return new Exchange.Offer(lease.lane(), lease.epoch(), resultPage, resultByte, unsent);
   }
 
-  /** Returns the number of results taken. */
-  int accept(Exchange.Answer answer) {
+  /** Returns whether the lane has gone so far since the last trade that it may soon run dry. */
+  boolean accept(Exchange.Answer answer) {
     closed |= answer.fenced();
     if (closed) {
-      return 0;
+      return false;
     }
     gatewayAway = false;
     gatewayHas = answer.lastPage();
     int taken = 0;
+    int pagesBegun = 0;
     for (Exchange.Results results : answer.results()) {
       // After a takeover the gateway can be ahead of the pages fetched so far.
       if (pages.peek() == null) {
@@ -130,6 +132,7 @@ final class LaneFeed {
         closed = true;
         break;
       }
+      pagesBegun += results.page() == resultPage ? 0 : 1;
       resultByte = (results.page() == resultPage ? resultByte : 0) + results.bytes().length;
       resultPage = results.page();
       for (var in = new ByteReader(results.bytes()); in.hasMore(); taken++) {
@@ -139,7 +142,7 @@ final class LaneFeed {
       }
     }
     fetch();
-    return taken;
+    return taken > BUSY_STEPS || pagesBegun >= MIN_PAGES_AHEAD - 1;
   }
 
   /** Throws if the lane cannot go on under any agent. */
