@@ -17,7 +17,7 @@ public interface ReplayBackend {
     void close();
   }
 
-  /** One replayed session. It gets one step at a time, and only when that step may run. */
+  /** One replayed session. It gets its steps in order, each only when it may run. */
   interface Session {
     /**
      * Completes once the request has finished, which for a commit means durable and visible to
@@ -25,6 +25,15 @@ public interface ReplayBackend {
      * attempt cannot go on.
      */
     CompletableFuture<Outcome> execute(long position, Step.Work work);
+
+    /**
+     * Offers the next step while earlier ones are under way, since it waits for nothing else. If
+     * that is taken, the database runs it after them, and {@link #execute} only fetches its
+     * outcome.
+     */
+    default boolean sendAhead(long position, Step.Work work) {
+      return false;
+    }
 
     /** Called after the session's last step. */
     void close();

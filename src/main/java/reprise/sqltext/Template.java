@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Statement;
 import reprise.sqltext.Token.Kind;
@@ -78,20 +79,23 @@ public record Template(Statement statement, List<byte @Nullable []> arguments) {
 
   /** The text that the client sent: an inline statement gets its literals back. */
   public static String splice(Statement statement, List<byte @Nullable []> arguments) {
-    String shape = statement.text();
-    if (!statement.inline()) {
-      return shape;
-    }
-    var sql = new StringBuilder(shape.length() + 8 * arguments.size());
-    int copied = 0;
-    for (Token token : Lexer.tokens(shape)) {
-      if (token.kind() == Kind.PARAMETER) {
+    return statement.inline() ? splicer(statement.text()).apply(arguments) : statement.text();
+  }
+
+  /** Splices many executions of an inline statement, and reads its text only once. */
+  public static Function<List<byte @Nullable []>, String> splicer(String shape) {
+    List<Token> parameters =
+        Lexer.tokens(shape).stream().filter(token -> token.kind() == Kind.PARAMETER).toList();
+    return arguments -> {
+      var sql = new StringBuilder(shape.length() + 8 * arguments.size());
+      int copied = 0;
+      for (Token token : parameters) {
         byte[] literal = Objects.requireNonNull(arguments.get(token.parameterNumber() - 1));
         sql.append(shape, copied, token.start()).append(new String(literal, UTF_8));
         copied = token.end();
       }
-    }
-    return sql.append(shape, copied, shape.length()).toString();
+      return sql.append(shape, copied, shape.length()).toString();
+    };
   }
 
   private static Template whole(String sql) {

@@ -3,6 +3,7 @@ package reprise.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.Connection;
+import java.util.HashMap;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -61,6 +62,30 @@ class ApplicationIT {
             .json()
             .get("slower");
     assertThat(slower.get(0).get("statement").asString()).contains("FROM archive");
+  }
+
+  @Test
+  void batchesKeepEachStatementsLatencyApart() throws Exception {
+    String batched =
+        rig.capture(
+            () -> {
+              try (Connection connection = rig.connect()) {
+                for (int i = 0; i < 1500; i++) {
+                  Rig.run(connection, "SELECT ?::int", i);
+                  Rig.run(connection, "SELECT 1 FROM archive WHERE code = ? AND id > ?", i, 0);
+                }
+              }
+            });
+    rig.withOwnPrograms("restore", batched).expect(0);
+    rig.cluster.psql(Rig.TEST_GATEWAY, "DROP INDEX archive_by_code").expect(0);
+    String run = rig.expectConsistent(rig.replay(batched, "--no-restore")).get("run").asString();
+    var medians = new HashMap<Boolean, Long>();
+    for (JsonNode shape : rig.cluster.json("report", run).at("/speed/statements")) {
+      medians.put(
+          shape.get("statement").asString().contains("archive"),
+          shape.at("/replay/p50_micros").asLong());
+    }
+    assertThat(medians.get(false)).isGreaterThan(5).isLessThan(medians.get(true) / 3);
   }
 
   @Test

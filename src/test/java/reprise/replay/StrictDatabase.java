@@ -99,6 +99,13 @@ final class StrictDatabase implements TestDatabase {
               });
     }
 
+    /** The request starts later, in its turn. But from now on nothing could hold it back. */
+    @Override
+    public boolean sendAhead(long id, Step.Work work) {
+      checkPredecessors((int) id, false);
+      return sim.random().nextInt(4) > 0;
+    }
+
     @Override
     public void close() {}
   }
@@ -110,13 +117,18 @@ final class StrictDatabase implements TestDatabase {
         .isGreaterThanOrEqualTo(forgottenBelow);
     startedInAttempt.set(id);
     starts.put((long) id, sim.elapsed());
+    checkPredecessors(id, true);
+  }
+
+  private void checkPredecessors(int id, boolean ownToo) {
     Request request = history.get(id - 1);
     for (int earlier = finished.nextClearBit(1);
         earlier < id;
         earlier = finished.nextClearBit(earlier + 1)) {
       Request other = history.get(earlier - 1);
       if (other.session() == request.session()
-          || other.touches().stream()
+          ? ownToo
+          : other.touches().stream()
               .anyMatch(touch -> request.touches().stream().anyMatch(touch::conflictsWith))) {
         throw new AssertionError("request " + id + " started before " + earlier + " had finished");
       }

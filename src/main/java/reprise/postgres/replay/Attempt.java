@@ -15,8 +15,6 @@ import reprise.pgwire.Wire;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.server.ServerUrl;
-import reprise.postgres.text.Repeatable;
-import reprise.postgres.text.Tokens;
 import reprise.replay.ReplayBackend;
 import reprise.runtime.Env;
 import reprise.runtime.Method;
@@ -54,9 +52,6 @@ public final class Attempt implements ReplayBackend.Sessions {
       return Json.MAPPER.readValue(attempt, Ticket.class);
     }
   }
-
-  /** A captured statement as replay sends it. */
-  record Shape(Statement statement, boolean copiesIn, boolean resetsUser, boolean setsByName) {}
 
   private final Env env;
   private final Login login;
@@ -111,15 +106,8 @@ public final class Attempt implements ReplayBackend.Sessions {
 
   Shape shapeOf(Statement captured) {
     Shape shape = shapes.get(captured.text());
-    if (shape == null || shape.statement.inline() != captured.inline()) {
-      Tokens sql = Tokens.of(captured.text());
-      String text = Repeatable.rewrite(captured.text());
-      shape =
-          new Shape(
-              new Statement(text, captured.inline(), List.of(), List.of(), List.of(), List.of()),
-              sql.is(0, "copy") && sql.has("from", "stdin"),
-              SessionSetup.resetsUser(sql),
-              sql.has("set_config") || sql.is(0, "do"));
+    if (shape == null || shape.inline != captured.inline()) {
+      shape = new Shape(captured);
       if (shapes.size() == MAX_SHAPES) {
         shapes.clear();
       }

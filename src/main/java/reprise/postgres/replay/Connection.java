@@ -2,6 +2,7 @@ package reprise.postgres.replay;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +18,7 @@ import reprise.pgwire.Frontend;
 import reprise.pgwire.Wire;
 import reprise.postgres.server.Pipe;
 import reprise.postgres.text.Sql;
+import reprise.runtime.Env;
 
 /** A replayed session's connection: sends batches, and keeps the statements that they prepared. */
 final class Connection implements Wire.Handler {
@@ -26,15 +28,21 @@ final class Connection implements Wire.Handler {
 
   private record Parsed(Sql sql, List<Integer> types) {}
 
+  private final Env env;
   private final Wire wire;
   private final Pipe pipe;
   private final LinkedHashMap<Parsed, String> prepared = new LinkedHashMap<>(16, 0.75f, true);
   private final CompletableFuture<Done> closed = new CompletableFuture<>();
-  private @Nullable CompletableFuture<Done> ready;
+  private final ArrayDeque<CompletableFuture<Long>> unanswered = new ArrayDeque<>();
   private String lastWords = "it closed the connection";
   private long names;
+  private int preparing;
 
-  Connection(Wire wire) {
+  /** When the server could begin the oldest unanswered batch. */
+  private long turnNanos;
+
+  Connection(Env env, Wire wire) {
+    this.env = env;
     this.wire = wire;
     pipe = new Pipe(wire, this::noteFatal);
     wire.handTo(this);
@@ -91,15 +99,45 @@ final class Connection implements Wire.Handler {
     pipe.send(Frontend.Signal.SYNC, listener);
   }
 
-  /** Ends a batch, and completes once all of it has been answered. */
-  CompletableFuture<Done> finish(Pipe.Listener listener) {
+  /** Ends a batch. Once all of it has been answered, gives the microseconds that it took. */
+  CompletableFuture<Long> finish(Pipe.Listener listener) {
+    var answered = expect();
+    sync(untilReady(listener));
+    return answered;
+  }
+
+  /** A whole batch in the simple protocol, which costs the server less. */
+  CompletableFuture<Long> query(Sql sql, Pipe.Listener listener) {
+    var answered = expect();
+    pipe.send(sql.query(), untilReady(listener));
+    return answered;
+  }
+
+  /** Whether a statement has been given a name that the server may yet refuse. */
+  boolean isPreparing() {
+    return preparing > 0;
+  }
+
+  private CompletableFuture<Long> expect() {
     if (closed.isDone()) {
       return CompletableFuture.failedFuture(lost());
     }
-    var answered = new CompletableFuture<Done>();
-    ready = answered;
-    sync(listener);
-    return answered;
+    if (unanswered.isEmpty()) {
+      turnNanos = env.nanoTime();
+    }
+    unanswered.add(new CompletableFuture<>());
+    return unanswered.getLast();
+  }
+
+  private Pipe.Listener untilReady(Pipe.Listener listener) {
+    return frame -> {
+      listener.reply(frame);
+      if (frame.type() == 'Z') {
+        long began = turnNanos;
+        turnNanos = env.nanoTime();
+        unanswered.remove().complete((turnNanos - began) / 1000);
+      }
+    };
   }
 
   /** After a statement that has deallocated all others. */
@@ -121,11 +159,6 @@ final class Connection implements Wire.Handler {
   public void message(Frame frame) {
     noteFatal(frame);
     pipe.received(frame);
-    CompletableFuture<Done> answered = ready;
-    if (answered != null && frame.type() == 'Z' && !pipe.awaitsReady()) {
-      ready = null;
-      answered.complete(Done.DONE);
-    }
   }
 
   @Override
@@ -136,9 +169,7 @@ final class Connection implements Wire.Handler {
   @Override
   public void closed() {
     closed.complete(Done.DONE);
-    if (ready != null) {
-      ready.completeExceptionally(lost());
-    }
+    unanswered.forEach(batch -> batch.completeExceptionally(lost()));
   }
 
   private void noteFatal(Frame frame) {
@@ -171,6 +202,7 @@ final class Connection implements Wire.Handler {
     }
     String name = "reprise_" + ++names;
     prepared.put(key, name);
+    preparing++;
     pipe.send(
         sql.parse(name, types),
         new Pipe.Listener() {
@@ -178,6 +210,8 @@ final class Connection implements Wire.Handler {
           public void reply(Frame frame) {
             if (frame.type() == 'E') {
               skipped();
+            } else {
+              preparing--;
             }
             listener.reply(frame);
           }
@@ -185,6 +219,7 @@ final class Connection implements Wire.Handler {
           @Override
           public void skipped() {
             prepared.remove(key);
+            preparing--;
           }
         });
     return name;

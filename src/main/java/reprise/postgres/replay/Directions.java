@@ -51,6 +51,8 @@ public final class Directions {
   /** A savepoint that lets a doomed transaction give up its locks and keep its snapshot. */
   public static final String GUARD = "reprise_guard";
 
+  private static final Set<Flag> DESCRIPTIVE = EnumSet.of(Flag.FOREIGN_TEXT, Flag.REPEATABLE);
+
   public final Action action;
   public final Set<Flag> flags = EnumSet.noneOf(Flag.class);
 
@@ -76,6 +78,21 @@ public final class Directions {
 
   public boolean is(Flag flag) {
     return flags.contains(flag);
+  }
+
+  /** Whether there is nothing to send. */
+  boolean isEmpty() {
+    return action == Action.NOTHING && flags.isEmpty() && rollBackTo.isEmpty();
+  }
+
+  /** Whether the statement runs whole and unprepared, with nothing before or after it. */
+  boolean onlyRuns() {
+    return action == Action.RUN
+        && DESCRIPTIVE.containsAll(flags)
+        && rollBackTo.isEmpty()
+        && now == 0
+        && rowLimit == 0
+        && given.isEmpty();
   }
 
   public byte[] encode() {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -17,25 +18,20 @@ import reprise.model.Failure;
 import reprise.model.Outcome;
 import reprise.model.OutcomeBuilder;
 import reprise.model.Statement;
-import reprise.pgwire.Backend;
-import reprise.pgwire.Fields;
-import reprise.pgwire.Frame;
 import reprise.plan.Step;
 import reprise.postgres.objects.Values;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.Pipe;
-import reprise.postgres.server.ResultDigest;
 import reprise.postgres.text.OrderBy;
 import reprise.postgres.text.Sql;
 import reprise.postgres.text.Tokens;
 import reprise.replay.ReplayBackend;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
-import reprise.sqltext.Template;
 
-/** Runs one captured session's steps on its own connection, each in one round trip. */
+/** Runs one captured session's steps on its own connection, each in at most one round trip. */
 final class ReplaySession implements ReplayBackend.Session {
   private static final Duration CONNECT_PATIENCE = Duration.ofSeconds(30);
   private static final Pipe.Listener UNHEARD = _ -> {};
@@ -52,11 +48,18 @@ final class ReplaySession implements ReplayBackend.Session {
 
   private final Attempt attempt;
   private final Env env;
+  private final ArrayDeque<CompletableFuture<Outcome>> sentAhead = new ArrayDeque<>();
   private @Nullable Connection connection;
   private @Nullable SessionState state;
 
   /** The try of the current statement that gave production's result. */
   private @Nullable Outcome matched;
+
+  /** That of the last step sent, if another may be sent before it is in. */
+  private @Nullable Answer followable;
+
+  /** Whether the next step was kept back, to be timed alone. */
+  private boolean keptBack;
 
   private boolean closed;
 
@@ -67,6 +70,10 @@ final class ReplaySession implements ReplayBackend.Session {
 
   @Override
   public CompletableFuture<Outcome> execute(long position, Step.Work work) {
+    if (!sentAhead.isEmpty()) {
+      return sentAhead.remove();
+    }
+    followable = null;
     Directions directions = Directions.decode(work.call().context());
     if (directions.action == Directions.Action.CONNECT) {
       byte[] encoded = Objects.requireNonNull(work.call().arguments().getFirst());
@@ -81,20 +88,84 @@ final class ReplaySession implements ReplayBackend.Session {
     if (directions.action == Directions.Action.DISCONNECT) {
       return link.terminate().thenApply(_ -> Exchange.NOTHING);
     }
-    if (directions.action == Directions.Action.NOTHING
-        && directions.flags.isEmpty()
-        && directions.rollBackTo.isEmpty()) {
+    if (directions.isEmpty()) {
       return CompletableFuture.completedFuture(Exchange.NOTHING);
     }
-    var result = new Result(directions.sortColumns, directions.rowOrder.length > 0, UNHEARD);
-    open(link, directions, result);
-    act(link, work, directions, result);
-    if (!directions.rollBackTo.isEmpty()) {
-      link.send("ROLLBACK TO " + Database.quote(directions.rollBackTo), List.of(), UNHEARD);
+    Shape shape = attempt.shapeOf(work.call().statement());
+    boolean alone = keptBack || shape.sampling.nextGoesAlone();
+    keptBack = false;
+    Answer answer = answerFor(directions);
+    followable = alone || needsAnswer(directions, shape) ? null : answer;
+    return send(link, work, directions, shape, answer);
+  }
+
+  @Override
+  public boolean sendAhead(long position, Step.Work work) {
+    Connection link = connection;
+    if (followable == null || link == null || link.isPreparing()) {
+      return false;
     }
-    return link.finish(result::noteError)
-        .thenCompose(_ -> judgeOrder(link, work, directions, result))
-        .thenCompose(outcome -> conclude(link, directions, work.expected(), outcome, result));
+    Directions directions = Directions.decode(work.call().context());
+    if (directions.isEmpty()) {
+      return sentAhead.add(CompletableFuture.completedFuture(Exchange.NOTHING));
+    }
+    Shape shape = attempt.shapeOf(work.call().statement());
+    if (needsAnswer(directions, shape)) {
+      return false;
+    }
+    keptBack = shape.sampling.nextGoesAlone();
+    if (keptBack) {
+      return false;
+    }
+    followable.alone = false;
+    followable = answerFor(directions);
+    followable.alone = false;
+    return sentAhead.add(send(link, work, directions, shape, followable));
+  }
+
+  private static boolean needsAnswer(Directions directions, Shape shape) {
+    return switch (directions.action) {
+      case TRY, LAST_TRY, CONNECT, DISCONNECT -> true;
+      default -> shape.needsAnswer || directions.rowOrder.length > 0;
+    };
+  }
+
+  private static Answer answerFor(Directions directions) {
+    return new Answer(directions.sortColumns, directions.rowOrder.length > 0, UNHEARD);
+  }
+
+  private CompletableFuture<Outcome> send(
+      Connection link, Step.Work work, Directions directions, Shape shape, Answer answer) {
+    CompletableFuture<Long> answered;
+    if (isSimpleQuery(work, directions, shape)) {
+      answered = link.query(sql(shape, work.call(), directions), answer);
+    } else {
+      open(link, directions, answer);
+      act(link, work, directions, answer);
+      if (!directions.rollBackTo.isEmpty()) {
+        link.send("ROLLBACK TO " + Database.quote(directions.rollBackTo), List.of(), UNHEARD);
+      }
+      answered = link.finish(answer::noteError);
+    }
+    return answered
+        .thenApply(
+            micros -> answer.outcome(work.expected(), shape.sampling.latency(micros, answer.alone)))
+        .thenCompose(outcome -> judgeOrder(link, work, directions, outcome, answer))
+        .thenCompose(outcome -> conclude(link, directions, work.expected(), outcome, answer));
+  }
+
+  /** Whether the step is one statement that needs nothing of the extended protocol. */
+  private static boolean isSimpleQuery(Step.Work work, Directions directions, Shape shape) {
+    return directions.onlyRuns()
+        && !work.expected().failed()
+        && !shape.needsAnswer
+        && !shape.setsByName
+        && (shape.inline || work.call().arguments().isEmpty())
+        && !work.call().statement().resultFormats().contains(1);
+  }
+
+  private static Sql sql(Shape shape, Call call, Directions directions) {
+    return new Sql(shape.text.apply(call.arguments()), directions.is(Directions.Flag.FOREIGN_TEXT));
   }
 
   @Override
@@ -109,7 +180,9 @@ final class ReplaySession implements ReplayBackend.Session {
   private CompletableFuture<Outcome> connect(SessionState captured) {
     state = captured;
     return Futures.retry(
-            env, CONNECT_PATIENCE, () -> attempt.logIn(captured).thenApply(Connection::new))
+            env,
+            CONNECT_PATIENCE,
+            () -> attempt.logIn(captured).thenApply(wire -> new Connection(env, wire)))
         .thenCompose(
             link -> {
               connection = link;
@@ -124,50 +197,51 @@ final class ReplaySession implements ReplayBackend.Session {
     if (statements.isEmpty()) {
       return CompletableFuture.completedFuture(Exchange.NOTHING);
     }
-    var result = new Result(List.of(), false, UNHEARD);
-    statements.forEach(text -> link.send(text, List.of(), result::noteError));
-    return link.finish(result::noteError)
+    var answer = new Answer(List.of(), false, UNHEARD);
+    statements.forEach(text -> link.send(text, List.of(), answer::noteError));
+    return link.finish(answer::noteError)
         .thenApply(
-            _ -> {
-              if (result.error != null) {
+            micros -> {
+              Outcome outcome = answer.outcome(Exchange.NOTHING, micros);
+              if (outcome.failed()) {
                 throw Failure.failed(
                     "a session's user or settings could not be taken on: "
-                        + new String(result.error.sample(), UTF_8));
+                        + new String(outcome.sample(), UTF_8));
               }
               return Exchange.NOTHING;
             });
   }
 
-  private static void open(Connection link, Directions directions, Result result) {
+  private static void open(Connection link, Directions directions, Answer answer) {
     if (directions.is(Directions.Flag.BEGIN_READ_COMMITTED)) {
-      link.send("BEGIN ISOLATION LEVEL READ COMMITTED, READ WRITE", List.of(), result::noteError);
+      link.send("BEGIN ISOLATION LEVEL READ COMMITTED, READ WRITE", List.of(), answer::noteError);
     } else if (directions.is(Directions.Flag.BEGIN_REPEATABLE_READ)) {
-      link.send("BEGIN ISOLATION LEVEL REPEATABLE READ, READ WRITE", List.of(), result::noteError);
+      link.send("BEGIN ISOLATION LEVEL REPEATABLE READ, READ WRITE", List.of(), answer::noteError);
     }
     if (directions.is(Directions.Flag.GUARD)) {
-      link.send("SAVEPOINT " + Directions.GUARD, List.of(), result::noteError);
+      link.send("SAVEPOINT " + Directions.GUARD, List.of(), answer::noteError);
     }
     if (directions.is(Directions.Flag.TAKE_SNAPSHOT)) {
-      link.send("SELECT", List.of(), result::noteError);
+      link.send("SELECT", List.of(), answer::noteError);
     }
   }
 
   /**
    * What failed in production ends up failed here too, so that it holds no more locks than then.
    */
-  private void act(Connection link, Step.Work work, Directions directions, Result result) {
+  private void act(Connection link, Step.Work work, Directions directions, Answer answer) {
     switch (directions.action) {
-      case RUN -> run(link, work.call(), directions, result);
+      case RUN -> run(link, work.call(), directions, answer);
       case TRY, LAST_TRY -> {
         if (matched == null) {
-          runAndUndo(link, work.call(), directions, result);
+          runAndUndo(link, work.call(), directions, answer);
         }
       }
-      case COMMIT -> link.send("COMMIT", List.of(), result::noteCommit);
-      case ROLL_BACK -> link.send("ROLLBACK", List.of(), result);
+      case COMMIT -> link.send("COMMIT", List.of(), answer::noteCommit);
+      case ROLL_BACK -> link.send("ROLLBACK", List.of(), answer);
       case CHECK_AND_ROLL_BACK -> {
-        link.send(BRIEFLY, List.of(), result::noteError);
-        link.send("SET CONSTRAINTS ALL IMMEDIATE", List.of(), result);
+        link.send(BRIEFLY, List.of(), answer::noteError);
+        link.send("SET CONSTRAINTS ALL IMMEDIATE", List.of(), answer);
         link.sync(UNHEARD);
         link.send("ROLLBACK", List.of(), UNHEARD);
       }
@@ -179,42 +253,39 @@ final class ReplaySession implements ReplayBackend.Session {
           default -> false;
         };
     if (concludes && work.expected().failed()) {
-      link.send(FAIL, List.of(), directions.action == Directions.Action.FAIL ? result : UNHEARD);
+      link.send(FAIL, List.of(), directions.action == Directions.Action.FAIL ? answer : UNHEARD);
     }
   }
 
-  private void runAndUndo(Connection link, Call call, Directions directions, Result result) {
-    link.send("SAVEPOINT reprise_try", List.of(), result::noteError);
-    link.send(BRIEFLY, List.of(), result::noteError);
-    run(link, call, directions, result);
+  private void runAndUndo(Connection link, Call call, Directions directions, Answer answer) {
+    link.send("SAVEPOINT reprise_try", List.of(), answer::noteError);
+    link.send(BRIEFLY, List.of(), answer::noteError);
+    run(link, call, directions, answer);
     link.sync(UNHEARD);
     link.send("ROLLBACK TO reprise_try", List.of(), UNHEARD);
     link.send("RELEASE reprise_try", List.of(), UNHEARD);
   }
 
-  private void run(Connection link, Call call, Directions directions, Result result) {
+  private void run(Connection link, Call call, Directions directions, Answer answer) {
     if (directions.now != 0) {
       String now = Instant.EPOCH.plus(directions.now, ChronoUnit.MICROS).toString();
-      link.send(SET_CLOCK, List.of(now), result::noteError);
+      link.send(SET_CLOCK, List.of(now), answer::noteError);
     }
     for (Values.Given given : directions.given) {
       String values = String.join("\u001F", given.values());
       link.send(
           GIVE,
           Stream.of(given.relation(), given.column(), values).map(SessionSetup::bytea).toList(),
-          result::noteError);
+          answer::noteError);
     }
-    Attempt.Shape shape = attempt.shapeOf(call.statement());
-    var sql =
-        new Sql(
-            Template.splice(shape.statement(), call.arguments()),
-            directions.is(Directions.Flag.FOREIGN_TEXT));
-    link.send(sql, attempt.typesOf(call.statement()), call, directions, result);
-    result.resetsUser = shape.resetsUser();
-    if (shape.copiesIn()) {
+    Shape shape = attempt.shapeOf(call.statement());
+    link.send(
+        sql(shape, call, directions), attempt.typesOf(call.statement()), call, directions, answer);
+    answer.resetsUser = shape.resetsUser;
+    if (shape.copiesIn) {
       link.sendCopy(directions.copyData);
     }
-    if (shape.setsByName() && mentionsTimeout(call)) {
+    if (shape.setsByName && mentionsTimeout(call)) {
       attempt.resets().forEach(reset -> link.send(reset, List.of(), UNHEARD));
     }
   }
@@ -228,14 +299,13 @@ final class ReplaySession implements ReplayBackend.Session {
 
   /** The step is not over yet, so a second query sees the rows that the first saw. */
   private CompletableFuture<Outcome> judgeOrder(
-      Connection link, Step.Work work, Directions directions, Result result) {
-    Outcome outcome = result.outcome(work.expected());
-    byte[] order = result.digest.rowOrder();
+      Connection link, Step.Work work, Directions directions, Outcome outcome, Answer answer) {
+    byte[] order = answer.digest.rowOrder();
     if (Arrays.equals(order, directions.rowOrder) || !outcome.sameResultAs(work.expected())) {
       return CompletableFuture.completedFuture(outcome);
     }
     Statement sorted = work.call().statement();
-    Optional<String> query = OrderBy.tieQuery(Tokens.of(sorted.text()), result.columns);
+    Optional<String> query = OrderBy.tieQuery(Tokens.of(sorted.text()), answer.columns);
     if (query.isEmpty() || !directions.is(Directions.Flag.REPEATABLE)) {
       return CompletableFuture.completedFuture(outcome.undecided());
     }
@@ -249,17 +319,17 @@ final class ReplaySession implements ReplayBackend.Session {
             List.of());
     var call = new Call(counting, work.call().arguments(), work.call().context());
     var ties = new Ties(directions.rowOrder, order, outcome);
-    var answer = new Result(List.of(), false, ties);
+    var counted = new Answer(List.of(), false, ties);
     if (link.isIdle()) {
-      run(link, call, directions, answer);
+      run(link, call, directions, counted);
     } else {
-      runAndUndo(link, call, directions, answer);
+      runAndUndo(link, call, directions, counted);
     }
     return link.finish(UNHEARD).thenApply(_ -> ties.verdict());
   }
 
   private CompletableFuture<Outcome> conclude(
-      Connection link, Directions directions, Outcome expected, Outcome outcome, Result result) {
+      Connection link, Directions directions, Outcome expected, Outcome outcome, Answer answer) {
     switch (directions.action) {
       case TRY, LAST_TRY -> {
         outcome = matched != null ? matched : outcome;
@@ -269,62 +339,13 @@ final class ReplaySession implements ReplayBackend.Session {
       case SKIP -> outcome = OutcomeBuilder.failed("0A000", "this statement is not replayed", 0);
       default -> {}
     }
-    if (result.tag.equals("DEALLOCATE ALL") || result.tag.equals("DISCARD ALL")) {
+    if (answer.tag.equals("DEALLOCATE ALL") || answer.tag.equals("DISCARD ALL")) {
       link.forgetPrepared();
     }
-    if (result.resetsUser && !outcome.failed() && state != null) {
+    if (answer.resetsUser && !outcome.failed() && state != null) {
       Outcome reset = outcome;
       return setUp(link, SessionSetup.login(state)).thenApply(_ -> reset);
     }
     return CompletableFuture.completedFuture(outcome);
-  }
-
-  /** Gathers a step's outcome. The first error counts, also one from what the replay sent ahead. */
-  private final class Result implements Pipe.Listener {
-    private final ResultDigest digest;
-    private final long started = env.nanoTime();
-    private @Nullable Outcome error;
-    private final Pipe.Listener next;
-    private List<Backend.Column> columns = List.of();
-    private String tag = "";
-    private boolean resetsUser;
-
-    Result(List<Integer> sortColumns, boolean listsRows, Pipe.Listener next) {
-      digest = new ResultDigest(sortColumns, listsRows);
-      this.next = next;
-    }
-
-    @Override
-    public void reply(Frame frame) {
-      noteError(frame);
-      digest.add(frame);
-      next.reply(frame);
-      if (frame.type() == 'C') {
-        tag = Fields.string(frame.body());
-      } else if (frame.type() == 'T') {
-        columns = ((Backend.RowDescription) Backend.parse(frame)).columns();
-      }
-    }
-
-    void noteError(Frame frame) {
-      if (frame.type() == 'E' && error == null) {
-        error = ResultDigest.failure(frame, micros());
-      }
-    }
-
-    void noteCommit(Frame frame) {
-      reply(frame);
-      if (tag.equals("ROLLBACK") && error == null) {
-        error = OutcomeBuilder.failed("25P02", "an earlier statement had failed", micros());
-      }
-    }
-
-    Outcome outcome(Outcome captured) {
-      return error != null ? error : digest.outcomeBeside(captured, micros());
-    }
-
-    private long micros() {
-      return (env.nanoTime() - started) / 1000;
-    }
   }
 }

@@ -2,6 +2,8 @@ package reprise.replay.gate;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
 import reprise.model.Failure;
@@ -34,7 +36,7 @@ final class Scheduler {
   private boolean draining;
   private boolean closed;
 
-  /** A session and its admitted steps. Only the first of them is ever under way. */
+  /** A session and its admitted steps. They finish in their order. */
   private final class HeldSession implements SessionProgress.Waiter {
     final long id;
     final ArrayDeque<HeldStep> steps = new ArrayDeque<>(4);
@@ -42,6 +44,9 @@ final class Scheduler {
 
     /** The index of the first pair of predecessors that is not known to be met. */
     int unmet;
+
+    /** How many of the next steps the database has already. */
+    int ahead;
 
     long turnNanos;
     long readyNanos;
@@ -171,12 +176,10 @@ final class Scheduler {
       finish(session, null);
       return;
     }
-    long[] predecessors = held.step.predecessors();
-    for (; !unordered && session.unmet < predecessors.length; session.unmet += 2) {
-      if (progress.of(predecessors[session.unmet]) < predecessors[session.unmet + 1]) {
-        progress.await(predecessors[session.unmet], session);
-        return;
-      }
+    session.unmet = firstUnmet(held.step, session.unmet);
+    if (session.unmet < session.predecessors().length) {
+      progress.await(session.predecessors()[session.unmet], session);
+      return;
     }
     long now = env.nanoTime();
     if (work == null) {
@@ -205,12 +208,36 @@ final class Scheduler {
     }
     session.sent = true;
     running++;
-    Futures.detach(
-        env,
-        session
-            .connection
-            .execute(position, work)
-            .handle((outcome, error) -> returned(session, outcome, error)));
+    CompletableFuture<Outcome> result = session.connection.execute(position, work);
+    if (session.ahead > 0) {
+      session.ahead--;
+    } else if (!timetable.isPaced() && !result.isDone()) {
+      sendAhead(session, session.connection);
+    }
+    Futures.detach(env, result.handle((outcome, error) -> returned(session, outcome, error)));
+  }
+
+  private void sendAhead(HeldSession session, ReplayBackend.Session connection) {
+    Iterator<HeldStep> later = session.steps.iterator();
+    for (later.next(); later.hasNext(); session.ahead++) {
+      Step step = later.next().step;
+      Step.Work work = step.work();
+      if (work == null
+          || firstUnmet(step, 0) < step.predecessors().length
+          || !connection.sendAhead(step.position(), work)) {
+        return;
+      }
+    }
+  }
+
+  private int firstUnmet(Step step, int from) {
+    long[] predecessors = step.predecessors();
+    int pair = unordered ? predecessors.length : from;
+    while (pair < predecessors.length
+        && progress.of(predecessors[pair]) >= predecessors[pair + 1]) {
+      pair += 2;
+    }
+    return pair;
   }
 
   private Done returned(HeldSession session, Outcome outcome, @Nullable Throwable error) {

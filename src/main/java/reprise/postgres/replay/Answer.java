@@ -1,0 +1,66 @@
+package reprise.postgres.replay;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Outcome;
+import reprise.model.OutcomeBuilder;
+import reprise.pgwire.Backend;
+import reprise.pgwire.Fields;
+import reprise.pgwire.Frame;
+import reprise.postgres.server.Pipe;
+import reprise.postgres.server.ResultDigest;
+
+/** Gathers a step's outcome. The first error counts, also one from the replay's own statements. */
+final class Answer implements Pipe.Listener {
+  final ResultDigest digest;
+
+  /** Known only if it lists its rows. */
+  List<Backend.Column> columns = List.of();
+
+  String tag = "";
+  boolean resetsUser;
+
+  /** Whether no other step was under way on its connection. */
+  boolean alone = true;
+
+  private final boolean listsRows;
+  private final Pipe.Listener next;
+  private @Nullable Outcome error;
+
+  Answer(List<Integer> sortColumns, boolean listsRows, Pipe.Listener next) {
+    digest = new ResultDigest(sortColumns, listsRows);
+    this.listsRows = listsRows;
+    this.next = next;
+  }
+
+  @Override
+  public void reply(Frame frame) {
+    noteError(frame);
+    digest.add(frame);
+    next.reply(frame);
+    if (frame.type() == 'C') {
+      tag = Fields.string(frame.body());
+    } else if (frame.type() == 'T' && listsRows) {
+      columns = ((Backend.RowDescription) Backend.parse(frame)).columns();
+    }
+  }
+
+  void noteError(Frame frame) {
+    if (frame.type() == 'E' && error == null) {
+      error = ResultDigest.failure(frame, 0);
+    }
+  }
+
+  void noteCommit(Frame frame) {
+    reply(frame);
+    if (tag.equals("ROLLBACK") && error == null) {
+      error = OutcomeBuilder.failed("25P02", "an earlier statement had failed", 0);
+    }
+  }
+
+  Outcome outcome(Outcome captured, long micros) {
+    return error == null
+        ? digest.outcomeBeside(captured, micros)
+        : new Outcome(error.sqlState(), 0, 0, error.sample(), micros);
+  }
+}

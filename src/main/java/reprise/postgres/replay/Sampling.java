@@ -1,0 +1,33 @@
+package reprise.postgres.replay;
+
+/**
+ * Keeps one statement's latencies comparable between runs. Replies to a batch arrive in clumps, so
+ * only an execution that has its connection to itself can be timed. A rare statement always has, a
+ * frequent one ever less often, and each such time stands for the executions up to the next.
+ */
+final class Sampling {
+  private static final int EXECUTIONS_PER_STRIDE = 256;
+  private static final int LONGEST_STRIDE = 32;
+
+  private long executions;
+  private long nextAlone;
+  private long aloneMicros;
+
+  /** Counts an execution, and says whether it must go alone. */
+  boolean nextGoesAlone() {
+    if (++executions < nextAlone) {
+      return false;
+    }
+    nextAlone = executions + Math.min(LONGEST_STRIDE, 1 + executions / EXECUTIONS_PER_STRIDE);
+    return true;
+  }
+
+  /**
+   * An execution's latency, given the time since the reply before it. One that is slow stands out
+   * in a batch too.
+   */
+  long latency(long micros, boolean alone) {
+    aloneMicros = alone ? micros : aloneMicros;
+    return Math.max(micros, aloneMicros);
+  }
+}

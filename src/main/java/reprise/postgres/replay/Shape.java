@@ -1,0 +1,40 @@
+package reprise.postgres.replay;
+
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Statement;
+import reprise.postgres.text.Repeatable;
+import reprise.postgres.text.Tokens;
+import reprise.sqltext.Template;
+
+/** A captured statement as replay sends it. */
+final class Shape {
+  final boolean inline;
+
+  /** Gives the text to send for an execution's arguments. */
+  final Function<List<byte @Nullable []>, String> text;
+
+  final boolean copiesIn;
+  final boolean resetsUser;
+
+  /** Whether it may change a setting otherwise than by SET. */
+  final boolean setsByName;
+
+  /** Whether what the session sends next depends on its answer. */
+  final boolean needsAnswer;
+
+  final Sampling sampling = new Sampling();
+
+  Shape(Statement captured) {
+    Tokens sql = Tokens.of(captured.text());
+    String rewritten = Repeatable.rewrite(captured.text());
+    inline = captured.inline();
+    text = inline ? Template.splicer(rewritten) : _ -> rewritten;
+    copiesIn = sql.is(0, "copy") && sql.has("from", "stdin");
+    resetsUser = SessionSetup.resetsUser(sql);
+    setsByName = sql.has("set_config") || sql.is(0, "do");
+    needsAnswer = copiesIn || resetsUser || sql.isAny(0, Set.of("deallocate", "discard"));
+  }
+}
