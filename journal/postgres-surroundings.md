@@ -21,6 +21,7 @@ would hide a change to it. A run that is cancelled leaves its sequences as they 
 
 A restore fills them afresh, and no SQL puts stale rows into one. Calling each stale view a doubt would make most databases that
 have one `inconclusive` for ever. A view that differs is therefore named and left out if production's was the same at both ends.
+One that was refreshed and differs is a doubt, not a regression: its query may read the clock, or have raced with commits.
 
 `REFRESH` and `TRUNCATE` do not respect older snapshots, so a digest that runs after one sees the wrong rows. The snapshot's
 `pg_class` still names the old file, which gives that away with no lock. This was found by reading, and has no test.

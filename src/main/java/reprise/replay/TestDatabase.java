@@ -1,5 +1,6 @@
 package reprise.replay;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import reprise.capture.Manifest;
@@ -45,11 +46,12 @@ public interface TestDatabase {
 
   /**
    * @param foreignWrites counts the commits that were not the replay's
+   * @param doubtful what may differ from production without a regression
    * @param note sentences on what was not compared, and on what else a verdict should be read with
    */
-  record FinalState(TableDigests digests, long foreignWrites, String note) {
+  record FinalState(TableDigests digests, long foreignWrites, List<String> doubtful, String note) {
     public FinalState(TableDigests digests, long foreignWrites) {
-      this(digests, foreignWrites, "");
+      this(digests, foreignWrites, List.of(), "");
     }
   }
 }

@@ -72,13 +72,14 @@ class SurroundingsIT {
     assertThat(onTest("INSERT INTO t DEFAULT VALUES RETURNING *")).isEqualTo("6|4");
 
     rig.withOwnPrograms("restore", capture).expect(0);
-    onTest(
-        "CREATE OR REPLACE FUNCTION rate() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 2';"
-            + " ALTER SEQUENCE t_id_seq INCREMENT 10");
-    String reason = rig.replay(capture, "--no-restore").expect(4).json().get("reason").asString();
-    assertThat(reason).contains("materialized view public.total", "sequence public.t_id_seq");
+    onTest("CREATE OR REPLACE FUNCTION rate() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 2'");
+    assertThat(rig.replay(capture, "--no-restore").expect(4).json().get("reason").asString())
+        .contains("materialized view public.total");
 
-    rig.withOwnPrograms("restore", capture).expect(0);
+    onTest("DELETE FROM t WHERE id > 1; ALTER SEQUENCE t_id_seq INCREMENT 10");
+    assertThat(rig.cluster.run("replay", capture, "--no-restore", "--speed", "max").expect(1).out())
+        .contains("sequence public.t_id_seq");
+
     onTest("SELECT lo_put(7000, 0, 'C')");
     assertThat(rig.replay(capture, "--no-restore").expect(3).toString()).contains("large objects");
   }

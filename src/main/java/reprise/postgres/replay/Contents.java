@@ -46,10 +46,15 @@ final class Contents {
         .toList();
   }
 
+  /** The materialized views. A refresh may see other commits in a replay, or another clock. */
+  List<String> views() {
+    return found.keySet().stream().filter(name -> name.startsWith(Digests.VIEW)).toList();
+  }
+
   /** Leaves out the materialized views that differ though the capture left them as they were. */
   void excuseStaleViews(TableDigests opening) {
     digests().differences(expected).stream()
-        .filter(name -> name.startsWith(Digests.VIEW) && found.containsKey(name))
+        .filter(views()::contains)
         .filter(name -> Objects.equals(opening.tables().get(name), expected.tables().get(name)))
         .forEach(this::excuse);
   }

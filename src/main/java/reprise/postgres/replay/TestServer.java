@@ -175,6 +175,7 @@ public final class TestServer implements TestDatabase {
     return new FinalState(
         contents.digests(),
         database.number("SELECT count(DISTINCT xmin::text) FROM reprise.foreign_writes"),
+        contents.views(),
         String.join(" ", notes));
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import reprise.capture.CaptureSource;
 import reprise.capture.Manifest;
 import reprise.model.Touch;
@@ -44,7 +45,10 @@ final class Verdicts {
           Verdict.INCONCLUSIVE, closing.doubt(), capture, standing, finalState, differing);
     }
     List<String> doubtful =
-        closing.caveats().stream().flatMap(caveat -> caveat.tables().stream()).toList();
+        Stream.concat(
+                closing.caveats().stream().flatMap(caveat -> caveat.tables().stream()),
+                state.doubtful().stream())
+            .toList();
     if (counts.mismatches() > 0
         || !(doubtful.contains(Touch.EVERY_TABLE) || doubtful.containsAll(differing))) {
       return result(Verdict.REGRESSIONS, state.note(), capture, standing, finalState, differing);
