@@ -1,5 +1,6 @@
 package reprise.store.cluster;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -68,6 +69,12 @@ final class Replica implements Voter.Listener {
     tell(SequencerCalls.RESET, (it, reset) -> it.reset(reset.request(), reset.seen()));
     tell(SequencerCalls.LOAD, Ledger::load);
     tell(SequencerCalls.FORGET_BELOW, (it, low) -> it.forgetBelow(low.attempt(), low.position()));
+    server.answer(
+        SequencerCalls.EXPECT_STALL,
+        millis -> {
+          voter.expectStall(Duration.ofMillis(millis));
+          return Done.DONE;
+        });
     env.metrics().gauge("store_sequencer", "1 on the sequencer.", () -> sequencer == null ? 0 : 1);
     server.answer(NodeStatus.DETAIL, _ -> sequencer != null ? "sequencer" : voter.standing());
     return voter.start(server);

@@ -116,6 +116,12 @@ final class SequencerCalls {
               in -> new Ticket(in.varint(), in.varint())));
   static final Method<String, Long> END_RUN = Method.of("store.endRun", Codec.STRING, Codec.LONG);
 
+  /**
+   * To every voter: a commit is on its way that may stall their loops for that many milliseconds.
+   */
+  static final Method<Long, Done> EXPECT_STALL =
+      Method.of("store.expectStall", Codec.LONG, Codec.DONE);
+
   private SequencerCalls() {}
 
   record Begin(long client, String incarnation, @Nullable Ticket ticket) {}

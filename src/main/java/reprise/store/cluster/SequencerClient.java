@@ -102,6 +102,11 @@ final class SequencerClient {
             });
   }
 
+  /** A voter that misses this may only call a needless election, so nothing waits for answers. */
+  void announceStall(long millis) {
+    voters.forEach(voter -> voter.call(SequencerCalls.EXPECT_STALL, millis, REPORT_TIMEOUT));
+  }
+
   CompletableFuture<CommitResult> settle(long transaction, long snapshot) {
     var settle = new SequencerCalls.Settle(snapshot, transaction);
     return Futures.retry(env, SETTLE_PATIENCE, () -> callOnce(SequencerCalls.SETTLE, settle));

@@ -32,6 +32,10 @@ public final class StoreClient implements Storage, StoreAdmin {
   /** A commit or a load is one log entry, and leaves room there for others. */
   private static final long MAX_WRITE_BYTES = 240 << 20;
 
+  /** A larger commit can hold the sequencer's loop for so long that it would be deposed. */
+  private static final long STALLING_BYTES = 8 << 20;
+
+  private static final long SLOWEST_BYTES_PER_MILLI = 15_000;
   private static final int LENGTH_BYTES_PER_ROW = 8;
   private static final int ROWS_PER_DIGEST_STEP = 50_000;
 
@@ -94,9 +98,12 @@ public final class StoreClient implements Storage, StoreAdmin {
         bytes += LENGTH_BYTES_PER_ROW + change.key().length + (value == null ? 0 : value.length);
       }
     }
-    return bytes > MAX_WRITE_BYTES
-        ? tooLarge()
-        : sequencer.commit(transaction, snapshot.timestamp(), writes, ticket);
+    if (bytes > MAX_WRITE_BYTES) {
+      return tooLarge();
+    } else if (bytes > STALLING_BYTES) {
+      sequencer.announceStall(bytes / SLOWEST_BYTES_PER_MILLI);
+    }
+    return sequencer.commit(transaction, snapshot.timestamp(), writes, ticket);
   }
 
   @Override

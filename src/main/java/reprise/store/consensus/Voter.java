@@ -64,6 +64,7 @@ public final class Voter {
 
   private long promiseEnd;
   private int ticksToCampaign;
+  private long patientTicks;
   private @Nullable Election election;
   private @Nullable Leader leader;
 
@@ -151,12 +152,18 @@ public final class Voter {
     ticksToCampaign = ticks + env.random().nextInt(TICKS_OF_SPREAD);
   }
 
+  /** For that long, a silent leader or follower is taken to be busy and not gone. */
+  public void expectStall(Duration stall) {
+    patientTicks = Math.max(patientTicks, stall.dividedBy(TICK));
+  }
+
   private void tick() {
+    boolean patient = patientTicks-- > 0;
     if (leader != null) {
-      if (!leader.tick()) {
+      if (!leader.tick() && !patient) {
         resign("no follower answers");
       }
-    } else if (uninformedBy == 0 && --ticksToCampaign <= 0 && !promised()) {
+    } else if (uninformedBy == 0 && --ticksToCampaign <= 0 && !promised() && !patient) {
       campaignAfter(3);
       // A candidate waits for slow disks, and a trial for nobody.
       if (election == null || election.candidacy.trial()) {

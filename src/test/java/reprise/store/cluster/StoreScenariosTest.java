@@ -131,6 +131,21 @@ class StoreScenariosTest {
   }
 
   @Test
+  void aSequencerThatALargeCommitStallsIsNotReplacedUnlessItStaysAway() {
+    Machine busy = store.sequencer();
+    Snapshot snapshot = sim.await(client.snapshot(null));
+    busy.pause();
+    var large = client.commit(snapshot, put("t", 2, "x".repeat(24 << 20)), null);
+    sim.runFor(Duration.ofMillis(1500));
+    assertThat(others(busy).subList(0, 2))
+        .noneMatch(voter -> SimStore.shows(voter, "store_sequencer"));
+    sim.runFor(Duration.ofMillis(1500));
+    assertThat(others(busy).subList(0, 2))
+        .anyMatch(voter -> SimStore.shows(voter, "store_sequencer"));
+    assertThat(sim.await(large).committed()).isTrue();
+  }
+
+  @Test
   void aPausedSequencerIsReplacedWithinTwoSeconds() {
     store.sequencer().pause();
     assertThat(sim.await(write(client, 1, "second"), Duration.ofSeconds(2)).committed()).isTrue();
