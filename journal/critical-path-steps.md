@@ -1,0 +1,72 @@
+# Where a step of the critical path goes
+
+## Problem
+
+hot-write has to take 208 µs a step and took 280 (replay-speed.md). Profiles were flat, and single runs on other VMs differed by more
+than any change did. We needed to see the path itself.
+
+## Method
+
+A throwaway patch had each gateway log, for 600,000 steps, when a step was sent, when it finished, and which step it had last waited
+for. Walking back from the last one gives the chain that really set the pace, and its time by kind of step. hot-write, with
+5,000 rows a table, on 12 cores of a machine that other work shared. One run each; times are medians in µs.
+
+| | Before, 2 gateways | Share | After, 3 gateways | Share |
+|---|---|---|---|---|
+| A commit that wins | 759 | 36% | 390 | 45% |
+| A commit that loses | 896 | 9% | off the path | |
+| A snapshot and its first statement | 440 | 20% | 123 | 19% |
+| A later statement | 140 | 18% | 41 | 15% |
+| A notice to another gateway | 172 | 10% | 63 | 13% |
+| From one step of a session to the next | 32 | 6% | 15 | 7% |
+| Requests/s, warm | 70,000 | | 149,000 | |
+
+The first run also shared its cores with three other processes, so the table shows where the time was and not the size of the gain.
+A clean comparison is at the end.
+
+## What we found
+
+**Polling was mostly off.** A shard used a quarter of a core, and a fifth of a gateway's time went to waking threads. A loop rests for 50
+times the length of a slow yield, and a collector's pause or a stolen time slice looks like one: a 10 ms pause every second
+turned polling off half of the time. A crowd gives slow yields back to back, so it now takes two within 10 ms. This is also why
+like runs had differed so much.
+
+**Polling was also off above five gateways,** because the rule counted the idle production side. Eight gateways ran at half the speed of
+four for that reason alone.
+
+**A send on loopback TCP takes 5 to 6 µs, and on a Unix socket 1.0 to 1.3** (a C ping-pong, polling). A turn of a gateway sends to as many as
+seven peers, and every hop waits for about one and a half turns. Shared memory would be cheaper still. We left it: it is
+plumbing of our own, and needs a shared file system or a fallback. An abstract socket name needs neither.
+
+**A commit that loses waited for a sync of its own.** In a replay its winner is durable already, and it writes nothing, so its record
+can ride in the next entry as a snapshot's does. That holds only for a commit that is *tried*: any other could, after a crash, win where it was
+reported as lost.
+
+**The disk thread parked between syncs.** A sync of 210 µs took 257 as the loop saw it, and 232 once the thread polled. That gave 6%.
+
+## What did not help
+
+A commit now takes about one and a half syncs, since it first waits for the one under way. A C program with 10,000 commits a second at
+random times gave these mean times to the second of the voters' syncs, in three rounds on the shared disk:
+
+| Voters that sync at once | Syncs under way on each | Buffered | `O_DIRECT` |
+|---|---|---|---|
+| 3 | 1 | 472, 383, 347 | 329, 339, 344 |
+| 3 | 2 | 403, 452, 404 | |
+| 2 | 1 | 348, 341, 324 | 257, 284, 328 |
+| 2 | 2 | 376, 420, 403 | 426, 788, 340 |
+| 2 | 3 | 499, 479, 437 | |
+
+We had guessed that overlapping syncs would save the wait. The disk has one queue, so they only lengthen each other. Two eager voters
+looked better here, so we tried that in the product a second time (the first is f776590): an entry took 457 µs against 374, because
+the third's larger batches hold up the other two. `O_DIRECT` would save about 50 µs, and does not work on every file system.
+
+A tenuring threshold of 1 did not shorten the collector's pauses. They cost each of seven JVMs about 1%, and any one stalls the path.
+
+## Not built: urgent steps first
+
+Only about 40% of the requests that a hot commit releases are needed for the next one, and the rest have 100 ms of slack. They
+lengthen the gateways' turns just when the path runs through them, and their commits keep the disk busy when its commit arrives.
+If the plan gave each step the position of its first successor in another session, a gate could run the earliest deadline first and
+send other commits along with urgent ones. A commit would then take one sync on an idle disk, about 250 µs. This is the next thing to try.
+It changes the page format, and makes latencies in a flat-out replay depend on a request's place in the graph.
