@@ -1,0 +1,102 @@
+"""Reads a record, and says of each promise whether it was kept. It imports nothing of Reprise."""
+import collections
+import functools
+import json
+
+import captures
+import history
+import isolation
+import record
+import replays
+
+CODES = "exit codes are as documented"
+RECOVERS = "nodes stay up, and every job ends"
+PROMISES = [isolation.DURABLE, isolation.ISOLATED, isolation.EDGES, captures.EXACT, captures.GAPS, captures.KEPT,
+            captures.UNHINDERED, captures.PLANS, replays.ORDERED, replays.ONCE, replays.NO_NOISE,
+            replays.REPORTED, replays.STALLS, CODES, RECOVERS]
+VERDICT_CODES = {"consistent": 0, "regressions": 1, "refused": 3, "inconclusive": 4}
+
+
+class Run:
+    def __init__(self, folder):
+        self.folder = folder
+        self.events = record.entries(folder / "driver.jsonl")
+        self.faults = [it for path in folder.glob("faults-*.jsonl") for it in record.entries(path)]
+        self.postgres = self.having("began")[0]["postgres"]
+        self.sessions = history.read_sessions(folder)
+        self.transactions = [it for session in self.sessions for it in session]
+        self.captures = [captures.Capture(self, it) for it in self.having("stopped")]
+        self.mismatch_lists = {}
+
+    @functools.cached_property
+    def final(self):
+        return self.state(self.having("view", what="production")[-1])
+
+    def having(self, event, **fields):
+        return record.having(self.events, event, **fields)
+
+    def load(self, name):
+        return json.loads((self.folder / name).read_text())
+
+    def state(self, view):
+        return dict(self.load(view["file"]))
+
+    def mismatches(self, replay):
+        name = replay["mismatches"]
+        if name not in self.mismatch_lists:
+            self.mismatch_lists[name] = record.entries(self.folder / name)
+        return self.mismatch_lists[name]
+
+    def faults_between(self, first, last):
+        return [it for it in self.faults if first < it["at"] + it.get("seconds", 0) and it["at"] < last]
+
+
+class Report:
+    def __init__(self):
+        self.counts = collections.defaultdict(collections.Counter)
+        self.violations = collections.defaultdict(list)
+
+    def count(self, promise, what, amount):
+        self.counts[promise][what] += amount
+
+    def check(self, promise, what, holds, details):
+        """`details` may be a function, so that millions of good cases cost no text."""
+        self.count(promise, what, 1)
+        if not holds:
+            self.violations[promise].append(str(details() if callable(details) else details))
+        return holds
+
+    def print(self):
+        for promise in PROMISES:
+            violations, counts = self.violations.get(promise, []), self.counts[promise]
+            word = f"BROKEN {len(violations)} times" if violations else "kept" if counts else "not checked"
+            print(f"{word}: {promise}:", ", ".join(f"{count:,} {what}" for what, count in counts.items()))
+            for violation in violations[:3]:
+                print("   ", violation[:1200])
+
+
+def check_commands(run, report):
+    gaps = {it.name for it in run.captures if it.verdict["state"] == "gap"}
+    for call in run.having("returned"):
+        words, code = call["words"], call["code"]
+        allowed = {0, 4, -9} | ({3} if call.get("capture") in gaps else set())
+        if words[:2] == ["capture", "start"] and run.having("invoked", words=words)[0]["at"] < call["invoked"]:
+            allowed.add(2)
+        if call.get("kind") in ("planted", "unordered"):
+            allowed = {1, 4, -9} if call["kind"] == "planted" else {4, -9}
+        if words[0] == "replay" and code >= 0:
+            answer = json.loads(call["output"])
+            allowed &= {VERDICT_CODES.get(answer.get("verdict"), answer.get("exit_code"))}
+        report.check(CODES, f"with {code}" if code >= 0 else "killed", code in allowed, call)
+    for stopped in record.having(run.faults, "exit"):
+        report.check(RECOVERS, "exits", stopped["code"] == -9, stopped)
+    report.check(RECOVERS, "runs of the driver", run.having("finished"), run.having("gave up"))
+
+
+def judge(run):
+    report = Report()
+    check_commands(run, report)
+    if run.having("finished"):
+        for checks in captures, replays, isolation:
+            checks.check(run, report)
+    return report
