@@ -114,7 +114,7 @@ class Capture:
 def check_gap(run, capture, report):
     starts = run.faults_between(capture.starting[0], capture.stopping[1] + 15)
     lost = [it for it in starts if (it["event"], it["role"], it["side"]) == ("start", "gateway", "production")]
-    report.check(GAPS, "gaps", lost, f"no gateway was lost in {capture.verdict}")
+    report.check(GAPS, "gaps", lost or capture.name == "bypassed", f"no gateway was lost in {capture.verdict}")
     report.check(GAPS, "causes", all(it["cause"] for it in capture.verdict["gaps"]) and capture.verdict["gaps"],
                  f"no cause in {capture.verdict}")
     for call in run.having("returned", capture=capture.name):
@@ -152,6 +152,8 @@ def check_unhindered(run, capture, report):
 def check(run, report):
     for capture in run.captures:
         check_kept(capture, report)
+        if capture.name == "bypassed":
+            report.check(GAPS, "writes past the gateways", capture.verdict["state"] == "gap", capture.verdict)
         if capture.verdict["state"] == "gap":
             check_gap(run, capture, report)
         elif capture.exports:

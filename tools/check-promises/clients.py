@@ -23,7 +23,7 @@ STATEMENTS = {
     "append": "UPDATE lists SET items = items || $1 WHERE id = $2 RETURNING id, items",
     "upsert": "INSERT INTO lists VALUES ($2, $1) ON CONFLICT (id)"
               " DO UPDATE SET items = lists.items || excluded.items RETURNING id, items",
-    "insert": "INSERT INTO receipts VALUES ($1)",
+    "insert": "INSERT INTO receipts (id) VALUES ($1) RETURNING number",
     "probe": "SELECT $1::bigint, id FROM receipts WHERE id = $2",
 }
 POSTGRES_PROBE = "SELECT $1::bigint, shown(id) FROM receipts WHERE id = $2"
@@ -38,7 +38,8 @@ def connect(url):
 def create_tables(url, postgres):
     with connect(url) as connection:
         connection.execute("CREATE TABLE lists (id bigint PRIMARY KEY, items text NOT NULL)")
-        connection.execute("CREATE TABLE receipts (id bigint PRIMARY KEY)")
+        connection.execute("CREATE TABLE receipts (id bigint PRIMARY KEY, number bigserial,"
+                           " made timestamptz DEFAULT now())")
         connection.execute("CREATE TABLE marks (id bigint PRIMARY KEY)")
         with connection.cursor().copy("COPY lists FROM STDIN") as copy:
             for key in range(LISTS):

@@ -24,6 +24,7 @@ PATIENCE = 300
 PLANS = [(1, 7), (3, 7), (16, 7), (4, 1), (8, 40)]
 CYCLE_WITH_GAP = 2
 CYCLE_WITH_LOST_TEST_GATEWAY = 3
+CYCLE_WITH_STRANGER = 3
 
 
 class Driver:
@@ -33,7 +34,8 @@ class Driver:
         self.start, self.end = start, start + seconds
         self.random = random.Random(seed)
         self.log = Log(folder / "driver.jsonl")
-        self.nodes, self.postgres = faults.read_cluster(cluster)
+        self.server_url = faults.read_cluster(cluster)[1]
+        self.postgres = self.server_url is not None
         os.environ["PGPASSFILE"] = str(cluster / "pgpass")
         gateways = [it for it in self.ask("status")["nodes"] if it["role"] == "gateway"]
         self.urls = {side: [it["url"] for it in gateways if it["side"] == side]
@@ -48,13 +50,16 @@ class Driver:
                 cycle += 1
             time.sleep(max(0, self.end - time.time()))
         self.view("production", what="production")
-        for stopped in self.events("stopped", state="complete"):
-            self.export(stopped["capture"])
-            self.command("capture", "verify", stopped["capture"], capture=stopped["capture"])
+        for name in (it["capture"] for it in self.events("step", title="export")):
+            self.export(name)
+            self.command("capture", "verify", name, capture=name)
         self.log.add("finished")
 
     def cycle(self, name, number):
-        self.step("capture", name, lambda: self.capture(name, number == CYCLE_WITH_GAP))
+        if number == CYCLE_WITH_GAP and self.postgres:
+            self.step("capture", "bypassed", lambda: self.capture("bypassed", 2, self.write_past_gateways))
+        trouble = self.lose_production_gateway if number == CYCLE_WITH_GAP else lambda: None
+        self.step("capture", name, lambda: self.capture(name, CAPTURE_SECONDS, trouble))
         if self.events("stopped", capture=name, state="gap"):
             self.step("refusals", name, lambda: self.try_to_use(name))
             return
@@ -67,6 +72,8 @@ class Driver:
         self.step("clean", name, lambda: self.replay(name, "clean", clean, loses_gateway))
         kind = "unordered" if number == 1 else "planted"
         self.step(kind, name, lambda: self.replay(name, kind, planted, False))
+        if number == CYCLE_WITH_STRANGER:
+            self.step("disturbed", name, lambda: self.replay_beside_stranger(name))
 
     def step(self, title, name, work):
         if not self.events("step", title=title, capture=name):
@@ -86,20 +93,26 @@ class Driver:
         self.log.add("began", postgres=self.postgres)
         time.sleep(max(0, self.start - time.time()))
 
-    def capture(self, name, loses_gateway):
+    def capture(self, name, seconds, trouble):
         with self.load(40, rest=0.04):
             time.sleep(1)
             for _ in self.attempts(f"start {name}"):
                 if self.command("capture", "start", name, capture=name)[0] in (0, 2):
                     break
-            if loses_gateway:
-                self.kill_gateway_later("production", CAPTURE_SECONDS / 2)
-            until = time.time() + CAPTURE_SECONDS
+            trouble()
+            until = time.time() + seconds
             while time.time() < until:
                 self.command("capture", "show", name, capture=name)
                 time.sleep(2)
             verdict = self.ask("capture", "stop", name, capture=name, killed_within=2, final=(0, 3))
         self.log.add("stopped", capture=name, state=verdict["state"], verdict=verdict)
+
+    def lose_production_gateway(self):
+        self.kill_gateway_later("production", CAPTURE_SECONDS / 2)
+
+    def write_past_gateways(self):
+        with clients.connect(self.server_url) as connection:
+            connection.execute("UPDATE lists SET items = items WHERE id = 0")
 
     def try_to_use(self, name):
         for words in ("capture", "stop"), ("plan",), ("capture", "export"), ("replay",):
@@ -139,6 +152,16 @@ class Driver:
             if self.postgres and code > 1 and self.run_since(restored):
                 self.log.add("abandoned", run=self.run_since(restored), **about)
         self.finish_replay(restored, about)
+
+    def replay_beside_stranger(self, name):
+        def write(connection):
+            connection.execute("INSERT INTO receipts (id, number) VALUES (1, 0) ON CONFLICT DO NOTHING")
+
+        self.restore(name, "disturbed")
+        stranger = threading.Timer(4, self.on_database, ("test", write))
+        stranger.start()
+        self.command("replay", name, "--speed", 2, "--no-restore", capture=name, kind="disturbed")
+        stranger.join()
 
     def restore(self, name, kind):
         self.insist("restore", name, capture=name, killed_within=3)

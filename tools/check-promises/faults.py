@@ -24,9 +24,9 @@ Fault = collections.namedtuple("Fault", "at kind node seconds")
 
 
 def read_cluster(cluster):
-    """Its nodes by name, and whether they stand in front of PostgreSQL."""
+    """Its nodes by name, and production's URL if that is PostgreSQL."""
     settings = tomllib.loads((cluster / "cluster.toml").read_text())
-    return {node["name"]: node for node in settings["node"]}, "production" in settings
+    return {node["name"]: node for node in settings["node"]}, settings.get("production")
 
 
 def named(nodes, role, side=None):

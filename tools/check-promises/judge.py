@@ -13,8 +13,9 @@ CODES = "exit codes are as documented"
 RECOVERS = "nodes stay up, and every job ends"
 PROMISES = [isolation.DURABLE, isolation.ISOLATED, isolation.EDGES, captures.EXACT, captures.GAPS, captures.KEPT,
             captures.UNHINDERED, captures.PLANS, replays.ORDERED, replays.ONCE, replays.NO_NOISE,
-            replays.REPORTED, replays.STALLS, CODES, RECOVERS]
+            replays.REPORTED, replays.STALLS, replays.STRANGERS, CODES, RECOVERS]
 VERDICT_CODES = {"consistent": 0, "regressions": 1, "refused": 3, "inconclusive": 4}
+REPLAY_CODES = {"planted": {1, 4, -9}, "unordered": {4, -9}, "disturbed": {0, 3, 4}}
 
 
 class Run:
@@ -82,11 +83,10 @@ def check_commands(run, report):
         allowed = {0, 4, -9} | ({3} if call.get("capture") in gaps else set())
         if words[:2] == ["capture", "start"] and run.having("invoked", words=words)[0]["at"] < call["invoked"]:
             allowed.add(2)
-        if call.get("kind") in ("planted", "unordered"):
-            allowed = {1, 4, -9} if call["kind"] == "planted" else {4, -9}
+        allowed = REPLAY_CODES.get(call.get("kind"), allowed)
         if words[0] == "replay" and code >= 0:
             answer = json.loads(call["output"])
-            allowed &= {VERDICT_CODES.get(answer.get("verdict"), answer.get("exit_code"))}
+            allowed = allowed & {VERDICT_CODES.get(answer.get("verdict"), answer.get("exit_code"))}
         report.check(CODES, f"with {code}" if code >= 0 else "killed", code in allowed, call)
     for stopped in record.having(run.faults, "exit"):
         report.check(RECOVERS, "exits", stopped["code"] == -9, stopped)

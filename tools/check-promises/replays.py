@@ -8,6 +8,7 @@ ONCE = "each write takes effect once"
 NO_NOISE = "no false mismatch"
 REPORTED = "each planted mismatch is reported once, with a path"
 STALLS = "a lost agent stalls others for under 2 s"
+STRANGERS = "someone else's write is never a regression"
 
 
 def commit_requests(capture):
@@ -148,5 +149,7 @@ def check(run, report):
             check_planted(run, capture, replay, report)
     for call in run.having("returned", kind="clean"):
         check_stall(run, call, report)
+    for call in run.having("returned", kind="disturbed"):
+        report.check(STRANGERS, f"runs with exit code {call['code']}", call["code"] != 1, call)
     for abandoned in run.having("abandoned"):
         check_abandoned(run, abandoned, report)
