@@ -36,6 +36,18 @@ The review found these. a23ddb9 closed them, apart from the two marked earlier.
 A run that compared nothing became inconclusive, where it had been consistent. The checker demanded the old verdict, so
 about one seed in 70 failed. It now demands the new one exactly when the capture holds no request that was not interrupted (a23ddb9).
 
+## The review of a23ddb9
+
+A model that wrote none of it read the diff, and ran nothing.
+
+| Change | As strict? |
+|---|---|
+| The verdict of a run that compared nothing | Yes. It demands one verdict, worked out from the capture's requests. |
+| Undecidable answers, late commits, streams, a repeated `capture start`, `PlanFaultTest` | Stricter. Each only adds a demand or a fault. |
+| The step that takes a snapshot | Stricter. It does believe the product's flag for which step that is. |
+| The stall limit | Stricter on a busy machine, where it was skipped. A little laxer on an idle one: it takes off the machine's worst 2 s of the whole replay, which need not overlap the stall. The simulation and `tools/check-promises` keep the plain 2 s. |
+| The shared helpers | The same faults and lengths. |
+
 ## The clocks of separate machines
 
 The old mapping could not support its finding: 15 and 26 µs are far below what a probe can resolve, and it had no probe for

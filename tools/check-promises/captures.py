@@ -19,7 +19,8 @@ def requests_of(transaction):
     for it in transaction.statements:
         kind = it.verb if it.verb in ENDINGS else "read" if it.written_key() is None else "write"
         requests.append((kind, it, transaction))
-    if transaction.level == "autocommit" and transaction.writes():
+    # A deadlock fails the statement itself, and then no commit follows.
+    if transaction.level == "autocommit" and transaction.writes() and transaction.last.error != "40P01":
         requests.append(("commit", transaction.last, transaction))
     return requests
 
