@@ -142,6 +142,7 @@ def check_plans(capture, report):
 
 
 def check_unhindered(run, capture, report):
+    """For the capture before the storm."""
     first, last = capture.starting[1], capture.stopping[0]
     if {it["role"] for it in run.faults_between(first, last)} == {"recorder"}:
         times = sorted(it.last.answered for it in run.transactions
@@ -161,4 +162,4 @@ def check(run, report):
             report.count(EXACT, "captures", 1)
             capture.match(report)
             check_plans(capture, report)
-            check_unhindered(run, capture, report)
+    check_unhindered(run, run.captures[0], report)

@@ -113,7 +113,7 @@ def check_planted(run, capture, replay, report):
 
 
 def check_stall(run, call, report):
-    """The reported stall, and the longest time in which an outside reader saw no new receipt."""
+    """For the replay before the storm: its reported stall, and the longest time in which an outside reader saw no new receipt."""
     faults = run.faults_between(call["invoked"], call["at"])
     if call["code"] == 0 and {it["role"] for it in faults} == {"agent"}:
         changes = {}
@@ -147,8 +147,7 @@ def check(run, report):
             check_end(run, capture, report)
         elif replay["kind"] == "planted":
             check_planted(run, capture, replay, report)
-    for call in run.having("returned", kind="clean"):
-        check_stall(run, call, report)
+    check_stall(run, run.having("returned", kind="clean")[0], report)
     for call in run.having("returned", kind="disturbed"):
         report.check(STRANGERS, f"runs with exit code {call['code']}", call["code"] != 1, call)
     for abandoned in run.having("abandoned"):
