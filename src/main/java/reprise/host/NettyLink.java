@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.model.Done;
+import reprise.runtime.Env;
 import reprise.runtime.Link;
 
 /** A socket. What one turn of the loop sends on it goes out in one system call. */
@@ -28,9 +29,9 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
   /** How long a closed link keeps trying to send the rest to a peer that does not read. */
   private static final int LINGER_SECONDS = 60;
 
-  private final Loop loop;
   private final Channel channel;
   private final ArrayDeque<ByteBuf> undelivered = new ArrayDeque<>(1);
+  private Loop loop;
   private @Nullable Receiver receiver;
   private @Nullable ByteBuf batch;
   private boolean reading = true;
@@ -110,6 +111,28 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
       channel.pipeline().fireChannelRead(Unpooled.wrappedBuffer(received));
     }
     return loop.outcome(tls.handshakeFuture());
+  }
+
+  /** Each step goes through the loop's queue, behind whatever the link still has waiting there. */
+  @Override
+  public void moveTo(Env target, Runnable arrived) {
+    Runnable join =
+        () -> {
+          if (channel.isActive()) {
+            var next = (Loop) target;
+            loop = next;
+            next.netty().register(channel).addListener(_ -> next.execute(arrived));
+          } else {
+            closed = true;
+            catchUp();
+            target.execute(arrived);
+          }
+        };
+    loop.execute(
+        () -> {
+          flush();
+          channel.deregister().addListener(_ -> loop.execute(join));
+        });
   }
 
   @Override

@@ -9,6 +9,7 @@ import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
 import reprise.model.Done;
 import reprise.model.Failure;
+import reprise.runtime.Env;
 import reprise.runtime.Link;
 
 /** A link that carries PostgreSQL messages, to a client or to a server. */
@@ -90,6 +91,11 @@ public final class Wire {
   /** Completes with the handshake. */
   public CompletableFuture<Done> startTls(SSLEngine engine) {
     return link.startTls(engine, tlsGreeting);
+  }
+
+  /** As {@link Link#moveTo}. The wire must be paused. */
+  public void moveTo(Env loop, Runnable arrived) {
+    link.moveTo(loop, arrived);
   }
 
   /** Sets the size of the largest message that the peer may send. */

@@ -1,7 +1,9 @@
 package reprise.postgres;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import reprise.capture.CaptureSource;
 import reprise.gateway.FrontDoor;
 import reprise.gateway.Incarnation;
@@ -24,6 +26,9 @@ import reprise.vault.Vaults;
 
 /** The parts that put Reprise in front of PostgreSQL. */
 public final class PostgresBackend {
+  private static final int CORES_PER_WORKER = Integer.getInteger("cpw", 4);
+  private static final int MAX_WORKERS = 8;
+
   private PostgresBackend() {}
 
   /** Serves SQL clients on a gateway of either side, and returns what a test gateway replays on. */
@@ -37,6 +42,7 @@ public final class PostgresBackend {
     var proxy =
         new Proxy(
             env,
+            production ? workerLoops(env) : List.of(env),
             url,
             incarnation,
             vault,
@@ -61,6 +67,13 @@ public final class PostgresBackend {
 
   public static TestDatabase testDatabase(Env env, Cluster cluster) {
     return new TestServer(env, cluster, Vaults.connect(env, cluster));
+  }
+
+  private static List<Env> workerLoops(Env env) {
+    int cores = Runtime.getRuntime().availableProcessors();
+    return IntStream.range(0, Math.clamp(cores / CORES_PER_WORKER, 1, MAX_WORKERS))
+        .mapToObj(number -> env.fork("sessions-" + number))
+        .toList();
   }
 
   /** A test gateway's clients reach the latest restore, where they can change it for a replay. */

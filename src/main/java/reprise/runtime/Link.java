@@ -35,6 +35,14 @@ public interface Link {
 
   boolean isLoopback();
 
+  /**
+   * Leaves the link, open or closed, to another loop of the node, and runs {@code arrived} there.
+   * It must not be used until then, and its receiver may be called on either loop.
+   */
+  default void moveTo(Env loop, Runnable arrived) {
+    throw new UnsupportedOperationException("only real sockets move between loops");
+  }
+
   /** Sends what is buffered, then closes. {@link Receiver#closed} follows, later. */
   void close();
 

@@ -1,38 +1,38 @@
 package reprise.postgres.proxy;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.capture.Captures;
-import reprise.capture.StreamWriter;
 import reprise.gateway.FrontDoor;
 import reprise.gateway.Incarnation;
 import reprise.model.Done;
 import reprise.model.Failure;
-import reprise.pgwire.Backend;
 import reprise.pgwire.Frame;
 import reprise.pgwire.Startup;
 import reprise.pgwire.Wire;
-import reprise.postgres.raw.SessionState;
 import reprise.postgres.server.Dialer;
+import reprise.postgres.server.OffLoop;
 import reprise.postgres.server.ServerUrl;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.RpcServer;
 import reprise.vault.Vault;
 
-/** A gateway in front of PostgreSQL: its sessions, and its part in starting and ending captures. */
+/**
+ * A gateway in front of PostgreSQL. It spreads its clients over {@link Worker}s, and leads those
+ * through the start and the end of captures.
+ */
 public final class Proxy implements FrontDoor.Service {
   private static final Logger LOG = LoggerFactory.getLogger(Proxy.class);
   private static final Duration POLL = Duration.ofMillis(1);
@@ -47,17 +47,26 @@ public final class Proxy implements FrontDoor.Service {
   private final Incarnation incarnation;
   private final Vault vault;
   private final Supplier<CompletableFuture<String>> database;
-  private final Set<Session> sessions = new LinkedHashSet<>();
+
+  /** How many sessions each worker has. */
+  private final Map<Worker, Integer> loads = new LinkedHashMap<>();
+
   private @Nullable Hold hold;
-  private @Nullable Recording recording;
-  private @Nullable Recording stopped;
+  private @Nullable RawWriter recording;
+  private @Nullable Stopped stopped;
   private boolean retired;
 
   private record Hold(String folder, Env.Timer end) {}
 
-  /** {@code database} tells where a client goes who asks for the URL's database. */
+  private record Stopped(String folder, CompletableFuture<Done> sealed) {}
+
+  /**
+   * @param loops those that serve sessions
+   * @param database tells where a client goes who asks for the URL's database
+   */
   public Proxy(
       Env env,
+      List<Env> loops,
       ServerUrl url,
       Incarnation incarnation,
       Vault vault,
@@ -68,6 +77,7 @@ public final class Proxy implements FrontDoor.Service {
     this.vault = vault;
     this.database = database;
     dialer = new Dialer(env, url);
+    loops.forEach(loop -> loads.put(new Worker(loop, url), 0));
   }
 
   /** Lets captures be started here. */
@@ -81,35 +91,37 @@ public final class Proxy implements FrontDoor.Service {
   }
 
   @Override
-  public void admit(FrontDoor.Client client) {
+  public void admit(FrontDoor.Client arrival) {
     var silent = new Silent();
-    client.wire().handTo(silent);
-    client.wire().pause();
-    var parameters = new LinkedHashMap<>(client.parameters());
+    arrival.wire().handTo(silent);
+    arrival.wire().pause();
+    Worker worker = Collections.min(loads.entrySet(), Map.Entry.comparingByValue()).getKey();
+    loads.merge(worker, 1, Integer::sum);
+    Runnable ended =
+        () -> {
+          loads.merge(worker, -1, Integer::sum);
+          arrival.ended().run();
+        };
+    var client =
+        new FrontDoor.Client(
+            arrival.wire(),
+            arrival.hello(),
+            arrival.encrypted(),
+            arrival.session(),
+            () -> env.execute(ended));
+    Map<String, String> parameters = client.parameters();
     String asked = parameters.getOrDefault("database", parameters.getOrDefault("user", ""));
     boolean ours = asked.equals(url.database());
     (ours ? database.get() : CompletableFuture.completedFuture(asked))
-        .thenCompose(
-            name -> {
-              parameters.put("database", name);
-              return dialer.dial();
-            })
         .whenComplete(
-            (server, error) -> {
-              if (error == null && !silent.gone.isDone()) {
-                var session = new Session(this, client, server, ours ? login(parameters) : null);
-                sessions.add(session);
-                session.start(new Startup.Hello(client.hello().version(), parameters));
-                return;
-              }
+            (name, error) -> {
               if (error == null) {
-                server.close();
+                client
+                    .wire()
+                    .moveTo(worker.env, () -> worker.admit(client, silent.gone, name, ours));
               } else {
-                String why = "the gateway cannot reach PostgreSQL: " + Failure.describe(error);
-                client.wire().send(Backend.Report.fatal("08006", why));
+                Worker.turnAway(client, error);
               }
-              client.wire().close();
-              client.ended().run();
             });
   }
 
@@ -139,29 +151,6 @@ public final class Proxy implements FrontDoor.Service {
     return recording == null ? Futures.done() : stop(recording.folder);
   }
 
-  @Nullable Recording recording() {
-    return recording;
-  }
-
-  boolean isHolding() {
-    return hold != null;
-  }
-
-  void ended(Session session) {
-    sessions.remove(session);
-  }
-
-  private @Nullable SessionState login(Map<String, String> parameters) {
-    if (!parameters.getOrDefault("replication", "off").matches("(?i)off|false|no|0")) {
-      return null;
-    }
-    var startup = new TreeMap<>(parameters);
-    String user = Objects.requireNonNullElse(startup.remove("user"), "");
-    startup.keySet().removeIf(name -> name.matches("database|replication|_pq_\\..*"));
-    return new SessionState(
-        user.equals(url.user()) ? "" : user, startup, Map.of(), List.of(), false);
-  }
-
   private CompletableFuture<String> hold(String folder) {
     if (recording != null) {
       throw Failure.badInput("another capture is recording: stop it first");
@@ -171,21 +160,26 @@ public final class Proxy implements FrontDoor.Service {
     }
     var mine = new Hold(folder, env.schedule(Control.HOLD_LIMIT, this::release));
     hold = mine;
+    tellAll(Worker::hold);
     long deadline = env.nanoTime() + DRAIN_LIMIT.toNanos();
     return Futures.repeat(
-            () -> {
-              Optional<Session> busy = sessions.stream().filter(Session::isBusy).findFirst();
-              if (busy.isEmpty()) {
-                return CompletableFuture.completedFuture(false);
-              }
-              if (env.nanoTime() - deadline >= 0) {
-                if (mine.equals(hold)) {
-                  release();
-                }
-                throw Failure.failed(busy.get() + " " + Control.BLOCKED);
-              }
-              return Futures.sleep(env, POLL).thenApply(_ -> true);
-            })
+            () ->
+                askAll(worker -> CompletableFuture.completedFuture(worker.busySession()))
+                    .thenCompose(
+                        answers -> {
+                          Optional<String> busy =
+                              answers.stream().flatMap(Optional::stream).findFirst();
+                          if (busy.isEmpty()) {
+                            return CompletableFuture.completedFuture(false);
+                          }
+                          if (env.nanoTime() - deadline >= 0) {
+                            if (mine.equals(hold)) {
+                              release();
+                            }
+                            throw Failure.failed(busy.get() + " " + Control.BLOCKED);
+                          }
+                          return Futures.sleep(env, POLL).thenApply(_ -> true);
+                        }))
         .thenApply(_ -> incarnation.name());
   }
 
@@ -194,8 +188,11 @@ public final class Proxy implements FrontDoor.Service {
       throw Failure.failed("the snapshot took longer than a gateway may hold its clients back");
     }
     LOG.info("recording into {}", start.folder());
-    String folder = Control.rawFolder(start.folder());
-    recording = new Recording(env, start, new StreamWriter(env, vault, folder, incarnation.name()));
+    recording = new RawWriter(env, vault, start, incarnation.name());
+    for (Worker worker : loads.keySet()) {
+      RawWriter.Feed feed = recording.newFeed();
+      worker.env.execute(() -> worker.record(start, feed));
+    }
     watchForMissedStop(recording);
     release();
     if (retired) {
@@ -205,7 +202,7 @@ public final class Proxy implements FrontDoor.Service {
   }
 
   /** A gateway that was away at the stop would otherwise record for ever, and refuse any start. */
-  private void watchForMissedStop(Recording mine) {
+  private void watchForMissedStop(RawWriter mine) {
     env.schedule(
         ASK_IF_STOPPED,
         () -> {
@@ -226,11 +223,11 @@ public final class Proxy implements FrontDoor.Service {
   private CompletableFuture<Done> stop(String folder) {
     if (recording != null && recording.folder.equals(folder)) {
       LOG.info("sealing {}", folder);
-      stopped = recording;
+      RawWriter writer = recording;
       recording = null;
-      advanceAll();
+      stopped = new Stopped(folder, askAll(Worker::stopRecording).thenCompose(_ -> writer.seal()));
     }
-    return stopped != null && stopped.folder.equals(folder) ? stopped.seal() : Futures.done();
+    return stopped != null && stopped.folder.equals(folder) ? stopped.sealed : Futures.done();
   }
 
   private Done abandon(String folder) {
@@ -241,7 +238,7 @@ public final class Proxy implements FrontDoor.Service {
       LOG.info("abandoning {}", folder);
       recording.discard();
       recording = null;
-      advanceAll();
+      tellAll(Worker::stopRecording);
     }
     return Done.DONE;
   }
@@ -250,12 +247,24 @@ public final class Proxy implements FrontDoor.Service {
     if (hold != null) {
       hold.end.cancel();
       hold = null;
-      advanceAll();
+      tellAll(Worker::release);
     }
   }
 
-  private void advanceAll() {
-    List.copyOf(sessions).forEach(Session::advance);
+  /** Each worker gets its orders in the order in which they were given. */
+  private void tellAll(Consumer<Worker> order) {
+    loads.keySet().forEach(worker -> worker.env.execute(() -> order.accept(worker)));
+  }
+
+  private <T> CompletableFuture<List<T>> askAll(Function<Worker, CompletableFuture<T>> question) {
+    return Futures.all(
+        loads.keySet().stream()
+            .map(
+                worker ->
+                    new OffLoop(worker.env)
+                        .start(() -> question.apply(worker))
+                        .whenCompleteAsync((_, _) -> {}, env))
+            .toList());
   }
 
   /** Watches a wire on which no message is due. */

@@ -1,45 +1,44 @@
 package reprise.postgres.proxy;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
-import reprise.capture.StreamWriter;
 import reprise.model.Done;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.Hints;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 
-/** One gateway's part in one capture: its raw stream, and what its sessions' taps share. */
+/** One worker's part in one capture: what its sessions' taps share, and their latest records. */
 final class Recording {
-  private static final Duration HORIZON_STEP = Duration.ofMillis(100);
+  private static final Duration HAND_OVER = Duration.ofMillis(20);
   private static final Duration LAST_REPLIES = Duration.ofSeconds(2);
   private static final Duration POLL = Duration.ofMillis(5);
 
+  /** Ten seconds' worth. */
+  private static final int MAX_BATCHES_UNTAKEN = 500;
+
   final Env env;
-  final String folder;
   final ServerClock clock;
   final Hints hints;
   final Shapes shapes;
-  private final StreamWriter stream;
+  private final RawWriter.Feed feed;
   private final Set<Tap> taps = new LinkedHashSet<>();
-  private long records;
-  private long horizon;
-  private long horizonNanos;
+  private final ArrayDeque<CompletableFuture<Done>> untaken = new ArrayDeque<>();
+  private List<Exchange> batch = new ArrayList<>();
   private boolean closed;
-  private @Nullable CompletableFuture<Done> sealed;
 
-  Recording(Env env, Control.Start start, StreamWriter stream) {
+  Recording(Env env, Control.Start start, RawWriter.Feed feed) {
     this.env = env;
-    this.stream = stream;
-    folder = start.folder();
+    this.feed = feed;
     hints = start.hints();
     shapes = new Shapes(hints);
-    horizon = start.clock();
-    horizonNanos = env.nanoTime();
-    clock = new ServerClock(start.clock(), horizonNanos);
+    clock = new ServerClock(start.clock(), env.nanoTime());
+    keepHandingOver();
   }
 
   /** No later than the server's clock reads now. */
@@ -55,45 +54,56 @@ final class Recording {
     taps.remove(tap);
   }
 
+  /** The record must not change afterwards. */
   void append(Exchange exchange) {
-    if (closed) {
-      return;
+    if (!closed) {
+      batch.add(exchange);
     }
-    if (env.nanoTime() - horizonNanos > HORIZON_STEP.toNanos()) {
-      horizonNanos = env.nanoTime();
-      horizon = Math.min(now(), exchange.start);
-      taps.forEach(tap -> horizon = Math.min(horizon, tap.busySince()));
-    }
-    exchange.horizon = horizon;
-    stream.append(exchange.toRequest(++records));
   }
 
   void gap(String cause) {
     if (!closed) {
-      stream.markGap(cause);
+      feed.gap(cause);
     }
   }
 
-  /** Takes no more records. What was written is deleted with its capture. */
-  void discard() {
-    closed = true;
+  /** Waits a little for the replies that are due. Completes once the stream has all records. */
+  CompletableFuture<Done> end() {
+    long deadline = env.nanoTime() + LAST_REPLIES.toNanos();
+    return Futures.repeat(
+            () ->
+                Futures.sleep(env, POLL)
+                    .thenApply(_ -> !taps.isEmpty() && env.nanoTime() - deadline < 0))
+        .thenCompose(
+            _ -> {
+              closed = true;
+              return feed.append(batch, horizon());
+            });
   }
 
-  /** Waits a little for the replies that are on their way, and seals the stream. */
-  CompletableFuture<Done> seal() {
-    if (sealed == null) {
-      long deadline = env.nanoTime() + LAST_REPLIES.toNanos();
-      sealed =
-          Futures.repeat(
-                  () ->
-                      Futures.sleep(env, POLL)
-                          .thenApply(_ -> !taps.isEmpty() && env.nanoTime() - deadline < 0))
-              .thenCompose(
-                  _ -> {
-                    closed = true;
-                    return stream.seal();
-                  });
+  /** An idle worker does so too, since the stream's horizon waits for every worker's. */
+  private void keepHandingOver() {
+    if (!closed) {
+      handOver();
+      env.schedule(HAND_OVER, this::keepHandingOver);
     }
-    return sealed;
+  }
+
+  private long horizon() {
+    long horizon = now();
+    for (Tap tap : taps) {
+      horizon = Math.min(horizon, tap.busySince());
+    }
+    return horizon;
+  }
+
+  private void handOver() {
+    untaken.removeIf(CompletableFuture::isDone);
+    if (untaken.size() < MAX_BATCHES_UNTAKEN) {
+      untaken.add(feed.append(batch, horizon()));
+    } else if (!batch.isEmpty()) {
+      gap("requests were dropped because the gateway's main loop stood still");
+    }
+    batch = new ArrayList<>(batch.size());
   }
 }

@@ -34,7 +34,7 @@ final class Session {
           + " sql_port.key.";
   private static final Frame TERMINATE = Piece.frameOf(Frontend.Signal.TERMINATE);
 
-  private final Proxy proxy;
+  private final Worker worker;
   private final FrontDoor.Client client;
   private final Wire server;
   private final Pipe pipe;
@@ -53,8 +53,8 @@ final class Session {
   private boolean clientGone;
 
   /** {@code login} is null for a session that is never recorded, as one on another database. */
-  Session(Proxy proxy, FrontDoor.Client client, Wire server, @Nullable SessionState login) {
-    this.proxy = proxy;
+  Session(Worker worker, FrontDoor.Client client, Wire server, @Nullable SessionState login) {
+    this.worker = worker;
     this.client = client;
     this.server = server;
     this.login = login;
@@ -103,7 +103,7 @@ final class Session {
 
   /** Whether a message of this type may go to the server now. 0 stands for none. */
   private boolean admits(char type) {
-    if (tap != null && tap.recording != proxy.recording() && tap.isQuiet()) {
+    if (tap != null && tap.recording != worker.recording() && tap.isQuiet()) {
       dropTap();
     }
     if (tap != null) {
@@ -116,13 +116,13 @@ final class Session {
     if (login == null || type == 0 || type == 'X') {
       return type != 0;
     }
-    Recording recording = proxy.recording();
+    Recording recording = worker.recording();
     if (recording != null) {
       tap = new Tap(recording, pipe, client.wire(), client.session(), memory);
       tap.greet(login, used);
       return tap.isReadyFor(type);
     }
-    return !proxy.isHolding()
+    return !worker.isHolding()
         || pipe.isCopyingIn()
         || "dcf".indexOf(type) >= 0
         || !(pipe.isIdle() || pipe.awaitsReady());
@@ -303,7 +303,7 @@ final class Session {
       started = false;
       waiting.clear();
       client.wire().close();
-      proxy.ended(Session.this);
+      worker.ended(Session.this);
       client.ended().run();
     }
   }

@@ -98,8 +98,8 @@ class SessionTest {
     var server = new Peer(true);
     var hello = new Startup.Hello(Startup.VERSION_3, Map.of("user", "postgres"));
     var arrival = new FrontDoor.Client(client.wire, hello, true, 1, () -> {});
-    var proxy = new Proxy(null, ServerUrl.parse("postgresql://localhost"), null, null, null);
-    new Session(proxy, arrival, server.wire, null).start(hello);
+    var worker = new Worker(null, ServerUrl.parse("postgresql://localhost"));
+    new Session(worker, arrival, server.wire, null).start(hello);
     return server;
   }
 

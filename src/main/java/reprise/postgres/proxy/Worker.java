@@ -1,0 +1,128 @@
+package reprise.postgres.proxy;
+
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import reprise.gateway.FrontDoor;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.pgwire.Backend;
+import reprise.pgwire.Startup;
+import reprise.postgres.raw.SessionState;
+import reprise.postgres.server.Dialer;
+import reprise.postgres.server.ServerUrl;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+
+/** One of a gateway's event loops, with its share of the sessions. Call it on that loop only. */
+final class Worker {
+  final Env env;
+  private final ServerUrl url;
+  private final Dialer dialer;
+  private final Set<Session> sessions = new LinkedHashSet<>();
+  private @Nullable Recording recording;
+  private boolean holding;
+
+  Worker(Env env, ServerUrl url) {
+    this.env = env;
+    this.url = url;
+    dialer = new Dialer(env, url);
+  }
+
+  /**
+   * Connects a paused client to the server.
+   *
+   * @param gone completes if the client leaves first
+   * @param recorded whether it asked for the URL's database
+   */
+  void admit(
+      FrontDoor.Client client, CompletableFuture<Done> gone, String database, boolean recorded) {
+    var parameters = new LinkedHashMap<>(client.parameters());
+    parameters.put("database", database);
+    dialer
+        .dial()
+        .whenComplete(
+            (server, error) -> {
+              if (error != null) {
+                turnAway(client, error);
+              } else if (gone.isDone()) {
+                server.close();
+                client.ended().run();
+              } else {
+                var session =
+                    new Session(this, client, server, recorded ? login(parameters) : null);
+                sessions.add(session);
+                session.start(new Startup.Hello(client.hello().version(), parameters));
+              }
+            });
+  }
+
+  /** Call it on the loop that the client's wire is on. */
+  static void turnAway(FrontDoor.Client client, Throwable error) {
+    String why = "the gateway cannot reach PostgreSQL: " + Failure.describe(error);
+    client.wire().send(Backend.Report.fatal("08006", why));
+    client.wire().close();
+    client.ended().run();
+  }
+
+  @Nullable Recording recording() {
+    return recording;
+  }
+
+  boolean isHolding() {
+    return holding;
+  }
+
+  void ended(Session session) {
+    sessions.remove(session);
+  }
+
+  /** Holds new transactions back. */
+  void hold() {
+    holding = true;
+  }
+
+  /** Names a session that keeps a capture from starting. */
+  Optional<String> busySession() {
+    return sessions.stream().filter(Session::isBusy).findFirst().map(Session::toString);
+  }
+
+  void release() {
+    holding = false;
+    advanceAll();
+  }
+
+  void record(Control.Start start, RawWriter.Feed feed) {
+    recording = new Recording(env, start, feed);
+  }
+
+  /** Completes once its last records have been handed over. */
+  CompletableFuture<Done> stopRecording() {
+    CompletableFuture<Done> ended = recording == null ? Futures.done() : recording.end();
+    recording = null;
+    advanceAll();
+    return ended;
+  }
+
+  private void advanceAll() {
+    List.copyOf(sessions).forEach(Session::advance);
+  }
+
+  private @Nullable SessionState login(Map<String, String> parameters) {
+    if (!parameters.getOrDefault("replication", "off").matches("(?i)off|false|no|0")) {
+      return null;
+    }
+    var startup = new TreeMap<>(parameters);
+    String user = Objects.requireNonNullElse(startup.remove("user"), "");
+    startup.keySet().removeIf(name -> name.matches("database|replication|_pq_\\..*"));
+    return new SessionState(
+        user.equals(url.user()) ? "" : user, startup, Map.of(), List.of(), false);
+  }
+}
