@@ -3,6 +3,7 @@ package reprise.pgwire;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 import reprise.model.ByteReader;
@@ -48,6 +49,7 @@ public final class Wire {
   }
 
   private final Link link;
+  private final Outbox outbox;
   private Handler handler;
   private @Nullable Consumer<Startup> startup;
   private @Nullable Consumer<Boolean> tlsAnswer;
@@ -66,6 +68,7 @@ public final class Wire {
   public Wire(Link link, Handler handler) {
     this.link = link;
     this.handler = handler;
+    outbox = new Outbox(link, this::fail);
   }
 
   public void start() {
@@ -106,7 +109,7 @@ public final class Wire {
   public void send(Message message) {
     outgoing.truncate(0);
     message.writeTo(outgoing);
-    link.send(outgoing.array(), 0, outgoing.size());
+    outbox.send(outgoing.array(), 0, outgoing.size());
     if (outgoing.size() > KEPT_BUFFER_BYTES) {
       outgoing = new ByteWriter();
     }
@@ -116,18 +119,35 @@ public final class Wire {
   public void send(char type, byte[] body, int offset, int length) {
     outgoing.truncate(0);
     outgoing.int8(type).int32(length + Integer.BYTES);
-    link.send(outgoing.array(), 0, outgoing.size());
-    link.send(body, offset, length);
+    outbox.send(outgoing.array(), 0, outgoing.size());
+    outbox.send(body, offset, length);
+  }
+
+  /**
+   * Sends a message that is fetched once the peer has room for it. Later messages wait behind it.
+   * If it cannot be had, the handler hears of a violation.
+   */
+  public void sendFetched(Supplier<CompletableFuture<Message>> fetch) {
+    outbox.sendFetched(
+        () ->
+            fetch
+                .get()
+                .thenApply(
+                    message -> {
+                      var out = new ByteWriter();
+                      message.writeTo(out);
+                      return out.toArray();
+                    }));
   }
 
   /** Passes a message on as it is. */
   public void forward(Frame frame) {
-    link.send(frame.bytes(), frame.offset(), frame.length());
+    outbox.send(frame.bytes(), frame.offset(), frame.length());
   }
 
   /** Sends whole messages that were built ahead, or the one-byte answer to a request to encrypt. */
   public void sendRaw(byte[] bytes) {
-    link.send(bytes);
+    outbox.send(bytes, 0, bytes.length);
   }
 
   /** False while the peer is behind. {@link Handler#drained} tells when it has caught up. */
@@ -196,12 +216,16 @@ public final class Wire {
         used += size;
       }
     } catch (Failure malformed) {
-      handler.violated(Failure.describe(malformed));
-      close();
+      fail(malformed);
     } finally {
       delivering = false;
     }
     return closed ? length : used;
+  }
+
+  private void fail(Throwable cause) {
+    handler.violated(Failure.describe(cause));
+    close();
   }
 
   private int deliverOne(byte[] bytes, int offset, int available) {
@@ -272,6 +296,7 @@ public final class Wire {
 
     @Override
     public void drained() {
+      outbox.advance();
       handler.drained();
     }
 
@@ -282,6 +307,7 @@ public final class Wire {
         deliverUnread();
       }
       closed = true;
+      outbox.clear();
       handler.closed();
     }
   }

@@ -26,7 +26,7 @@ import reprise.vault.Vaults;
 
 /** The parts that put Reprise in front of PostgreSQL. */
 public final class PostgresBackend {
-  private static final int CORES_PER_WORKER = Integer.getInteger("cpw", 4);
+  private static final int CORES_PER_WORKER = 2;
   private static final int MAX_WORKERS = 8;
 
   private PostgresBackend() {}
@@ -58,7 +58,7 @@ public final class PostgresBackend {
     }
     return new FrontDoor(env, incarnation, proxy, FrontDoor.sessionLimit(env, 2))
         .open(node, control)
-        .thenApply(_ -> Attempt.backend(env, url));
+        .thenApply(_ -> Attempt.backend(env, vault, url));
   }
 
   public static CaptureSource captureSource(Env env, Cluster cluster) {

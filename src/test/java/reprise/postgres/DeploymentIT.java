@@ -19,7 +19,8 @@ import reprise.postgres.server.ServerUrl;
 import tools.jackson.databind.JsonNode;
 
 /**
- * TLS on both legs, a user with few rights, another encoding, and a result larger than any heap.
+ * TLS on both legs, a user with few rights, another encoding, and a result and a COPY larger than
+ * any heap.
  */
 class DeploymentIT {
   @Test
@@ -42,7 +43,8 @@ class DeploymentIT {
             INSERT INTO notes (body) VALUES ('hidden');
             ALTER TABLE notes ENABLE ROW LEVEL SECURITY;
             CREATE POLICY own ON notes USING (who = current_user);
-            GRANT SELECT, INSERT ON notes TO clerk;
+            CREATE TABLE bulk (n int, filler text);
+            GRANT SELECT, INSERT ON notes, bulk TO clerk;
             """);
       }
       cluster
@@ -87,6 +89,10 @@ class DeploymentIT {
                   .await()
                   .out())
           .contains("2147500000");
+      String load = "seq -f \"%.0f,$(printf %09999d 0)\" 30000 | psql -Xc \"$0\" \"$1\"";
+      List<String> command =
+          List.of("sh", "-c", load, "COPY bulk FROM STDIN CSV", clerk + "?sslmode=disable");
+      assertThat(cluster.startProgram(command).await().out()).contains("COPY 30000");
       cluster.run("capture", "stop", "c").expect(0);
 
       assertThat(cluster.run("restore", "c").expect(3).err()).contains("lacks the roles clerk");
@@ -95,6 +101,7 @@ class DeploymentIT {
       }
       JsonNode result = cluster.json("replay", "c", "--speed", "max");
       assertThat(result.get("verdict").asString()).isEqualTo("consistent");
+      assertThat(result.get("final_state").asString()).isEqualTo("equal");
       assertThat(result.get("reads_compared").asLong()).isEqualTo(2);
     }
   }

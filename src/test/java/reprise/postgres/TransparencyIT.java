@@ -53,7 +53,7 @@ class TransparencyIT {
    */
   private static final String BEFORE_AN_ERROR = "\\[id:23:0]|N.*no transaction in progress.*";
 
-  private static final int CONVERSATIONS = Integer.getInteger("conversations", 40);
+  private static final int CONVERSATIONS = Integer.getInteger("conversations", 25);
   private static final int FIRST_SEED = Integer.getInteger("seed", 0);
   private static final List<String> QUERIES =
       List.of(

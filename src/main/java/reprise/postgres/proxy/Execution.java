@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import reprise.model.ByteWriter;
 import reprise.model.Outcome;
 import reprise.model.OutcomeBuilder;
 import reprise.model.Statement;
@@ -33,7 +32,6 @@ final class Execution {
   private static final int MAX_BINDS = 20;
   private static final int LEAST_BINDS = 3;
   private static final long MAX_BINDING_MICROS = 20_000;
-  private static final int MAX_COPY_BYTES = 64 << 20;
 
   private final Tap tap;
   private final Pipe pipe;
@@ -44,7 +42,7 @@ final class Execution {
   private List<Integer> parameterFormats = List.of();
   private List<Integer> resultFormats = List.of();
   private @Nullable ResultDigest digest;
-  private @Nullable ByteWriter copied;
+  private @Nullable CopyIn copied;
   private boolean described;
   private boolean executed;
   private long boundAfter;
@@ -151,11 +149,7 @@ final class Execution {
     if (frame.type() == 'f' || frame.type() == 'X') {
       exchange.set(Exchange.Flag.ABANDONED, true);
     } else if (frame.type() == 'd' && copied != null) {
-      copied.raw(frame.bytes(), frame.bodyOffset(), frame.bodyLength());
-      if (copied.size() > MAX_COPY_BYTES) {
-        copied = null;
-        tap.recording.gap("a COPY FROM was over the limit of " + (MAX_COPY_BYTES >> 20) + " MiB");
-      }
+      copied.add(frame);
     }
   }
 
@@ -303,7 +297,7 @@ final class Execution {
               tap.show(piece, frame);
             }
             default -> {
-              copied = frame.type() == 'G' ? new ByteWriter() : copied;
+              copied = frame.type() == 'G' ? tap.newCopy() : copied;
               digest().add(frame);
               tap.show(piece, frame);
             }
@@ -388,7 +382,7 @@ final class Execution {
           columns.stream().map(c -> new Exchange.Origin(c.table(), c.attribute())).toList();
     }
     if (copied != null && !exchange.is(Exchange.Flag.ABANDONED)) {
-      exchange.copyData = copied.toArray();
+      exchange.copyData = copied.finish();
     }
     copied = null;
     tap.release(this);

@@ -1,26 +1,42 @@
 package reprise.postgres.proxy;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import reprise.capture.StreamWriter;
+import reprise.model.ByteWriter;
 import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.postgres.raw.CopyData;
 import reprise.postgres.raw.Exchange;
 import reprise.runtime.Env;
+import reprise.runtime.Futures;
 import reprise.vault.Vault;
 
 /** A gateway's raw stream in one capture. It lives on the main loop, and the workers feed it. */
 final class RawWriter {
+  private static final Duration UNTIL_STORED = Duration.ofDays(3650);
+  private static final Duration POLL = Duration.ofMillis(5);
+  private static final long PIECE_BUFFER_BYTES = 128 << 20;
+
   final String folder;
+  private final Vault vault;
   private final Env env;
   private final StreamWriter stream;
   private final long began;
   private final List<Feed> feeds = new ArrayList<>();
+
+  /** The memory of the COPY pieces that are not durable yet. Every worker adds to it. */
+  private final AtomicLong pieceBytes = new AtomicLong();
+
   private long records;
   private boolean closed;
 
   RawWriter(Env env, Vault vault, Control.Start start, String name) {
     this.env = env;
+    this.vault = vault;
     folder = start.folder();
     began = start.clock();
     stream = new StreamWriter(env, vault, Control.rawFolder(folder), name);
@@ -40,7 +56,27 @@ final class RawWriter {
   /** Call it once every worker has handed over its last records. */
   CompletableFuture<Done> seal() {
     closed = true;
-    return stream.seal();
+    return Futures.repeat(() -> Futures.sleep(env, POLL).thenApply(_ -> pieceBytes.get() > 0))
+        .thenCompose(_ -> stream.seal());
+  }
+
+  private void storePiece(String key, ByteWriter piece, long raw) {
+    Futures.detach(
+        env,
+        env.offload(() -> CopyData.pack(piece))
+            .thenAccept(
+                blob -> {
+                  pieceBytes.addAndGet(blob.length - raw);
+                  Futures.retry(env, UNTIL_STORED, () -> vault.put(folder, key, blob))
+                      .whenComplete(
+                          (_, error) -> {
+                            if (error != null) {
+                              stream.markGap(
+                                  "a COPY could not be stored: " + Failure.describe(error));
+                            }
+                            pieceBytes.addAndGet(-blob.length);
+                          });
+                }));
   }
 
   /** One worker's way into the stream. Its methods may be called from any loop. */
@@ -64,6 +100,17 @@ final class RawWriter {
             taken.complete(Done.DONE);
           });
       return taken;
+    }
+
+    /** Never waits: if the recorders are too far behind, the capture has a gap. */
+    void store(String key, ByteWriter piece) {
+      long raw = piece.array().length;
+      if (pieceBytes.get() >= PIECE_BUFFER_BYTES) {
+        gap("a COPY's data was dropped because two recorders did not confirm it in time");
+      } else {
+        pieceBytes.addAndGet(raw);
+        env.execute(() -> storePiece(key, piece, raw));
+      }
     }
 
     void gap(String cause) {

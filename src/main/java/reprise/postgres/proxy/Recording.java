@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import reprise.model.ByteWriter;
 import reprise.model.Done;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.Hints;
@@ -58,6 +59,13 @@ final class Recording {
   void append(Exchange exchange) {
     if (!closed) {
       batch.add(exchange);
+    }
+  }
+
+  /** Stores a piece of a COPY's data, which must not change afterwards. */
+  void store(String key, ByteWriter piece) {
+    if (!closed) {
+      feed.store(key, piece);
     }
   }
 

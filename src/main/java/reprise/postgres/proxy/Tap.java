@@ -167,6 +167,10 @@ final class Tap {
     return exchange;
   }
 
+  CopyIn newCopy() {
+    return new CopyIn(recording, session + "-" + statements);
+  }
+
   /** Stands for a request that is no statement, so that its failure is recorded. */
   Execution stray() {
     return new Execution(this, UNKNOWN_TEXT);

@@ -1,5 +1,6 @@
 package reprise.postgres.replay;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -9,15 +10,19 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import reprise.model.Codec;
 import reprise.model.Done;
+import reprise.model.Failure;
 import reprise.model.Json;
 import reprise.model.Statement;
 import reprise.pgwire.Wire;
 import reprise.postgres.objects.Catalog;
+import reprise.postgres.raw.CopyData;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.server.ServerUrl;
 import reprise.replay.ReplayBackend;
 import reprise.runtime.Env;
+import reprise.runtime.Futures;
 import reprise.runtime.Method;
+import reprise.vault.Vault;
 
 /** A test gateway's sessions in one run. */
 public final class Attempt implements ReplayBackend.Sessions {
@@ -25,6 +30,7 @@ public final class Attempt implements ReplayBackend.Sessions {
   public static final Method<Done, Long> CAPACITY =
       Method.of("postgres.capacity", Codec.DONE, Codec.LONG);
 
+  private static final Duration VAULT_PATIENCE = Duration.ofMinutes(5);
   private static final int MAX_SHAPES = 20_000;
 
   /**
@@ -41,10 +47,12 @@ public final class Attempt implements ReplayBackend.Sessions {
       List<String> settings,
       Map<Integer, Integer> types,
       Map<String, Map<String, String>> defaults,
-      List<String> changes) {
-    /** A run that an earlier release began has neither of the last two. */
+      List<String> changes,
+      String captureFolder) {
+    /** A run that an earlier release began has none of the last three. */
     Ticket {
       defaults = Objects.requireNonNullElse(defaults, Map.of());
+      captureFolder = Objects.requireNonNullElse(captureFolder, "");
       changes = Objects.requireNonNullElse(changes, List.of());
     }
 
@@ -54,20 +62,22 @@ public final class Attempt implements ReplayBackend.Sessions {
   }
 
   private final Env env;
+  private final Vault vault;
   private final Login login;
   private final Ticket ticket;
   private final Set<ReplaySession> sessions = new LinkedHashSet<>();
   private final Map<String, Shape> shapes = new HashMap<>();
 
-  private Attempt(Env env, Login login, Ticket ticket) {
+  private Attempt(Env env, Vault vault, Login login, Ticket ticket) {
+    this.vault = vault;
     this.env = env;
     this.login = login;
     this.ticket = ticket;
   }
 
-  public static ReplayBackend backend(Env env, ServerUrl url) {
+  public static ReplayBackend backend(Env env, Vault vault, ServerUrl url) {
     var login = new Login(env, url);
-    return attempt -> new Attempt(env, login, Ticket.parse(attempt));
+    return attempt -> new Attempt(env, vault, login, Ticket.parse(attempt));
   }
 
   @Override
@@ -84,6 +94,12 @@ public final class Attempt implements ReplayBackend.Sessions {
 
   void closed(ReplaySession session) {
     sessions.remove(session);
+  }
+
+  CompletableFuture<byte[]> copyPiece(String key) {
+    return Futures.retry(env, VAULT_PATIENCE, () -> vault.get(ticket.captureFolder, key))
+        .thenApply(blob -> blob.orElseThrow(() -> Failure.refused("no copy is left of " + key)))
+        .thenCompose(blob -> env.offload(() -> CopyData.unpack(blob)));
   }
 
   CompletableFuture<Wire> logIn(SessionState state) {

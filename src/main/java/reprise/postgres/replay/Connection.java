@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Call;
 import reprise.model.Done;
@@ -16,6 +17,7 @@ import reprise.pgwire.Backend;
 import reprise.pgwire.Frame;
 import reprise.pgwire.Frontend;
 import reprise.pgwire.Wire;
+import reprise.postgres.raw.CopyData;
 import reprise.postgres.server.Pipe;
 import reprise.postgres.text.Sql;
 import reprise.runtime.Env;
@@ -87,7 +89,12 @@ final class Connection implements Wire.Handler {
   }
 
   /** Follows a COPY FROM. A server that has refused the statement ignores its data. */
-  void sendCopy(byte[] data) {
+  void sendCopy(CopyData copy, Function<String, CompletableFuture<byte[]>> pieces) {
+    for (int piece = 0; piece < copy.pieces(); piece++) {
+      String key = CopyData.key(copy.name(), piece);
+      wire.sendFetched(() -> pieces.apply(key).thenApply(Frontend.CopyData::new));
+    }
+    byte[] data = copy.rest();
     for (int from = 0; from < data.length; from += COPY_PIECE_BYTES) {
       wire.send('d', data, from, Math.min(COPY_PIECE_BYTES, data.length - from));
     }

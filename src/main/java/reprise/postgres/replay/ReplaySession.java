@@ -20,6 +20,7 @@ import reprise.model.OutcomeBuilder;
 import reprise.model.Statement;
 import reprise.plan.Step;
 import reprise.postgres.objects.Values;
+import reprise.postgres.raw.CopyData;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.server.Database;
@@ -283,7 +284,7 @@ final class ReplaySession implements ReplayBackend.Session {
         sql(shape, call, directions), attempt.typesOf(call.statement()), call, directions, answer);
     answer.resetsUser = shape.resetsUser;
     if (shape.copiesIn) {
-      link.sendCopy(directions.copyData);
+      link.sendCopy(CopyData.decode(directions.copyData), attempt::copyPiece);
     }
     if (shape.setsByName && mentionsTimeout(call)) {
       attempt.resets().forEach(reset -> link.send(reset, List.of(), UNHEARD));

@@ -129,7 +129,8 @@ public final class TestServer implements TestDatabase {
             .toList(),
         typeIds(beginning.moment().catalog(), catalog),
         startups,
-        defaults.differences(users));
+        defaults.differences(users),
+        capture.folder());
   }
 
   @Override
