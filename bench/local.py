@@ -3,6 +3,7 @@ import contextlib
 import json
 import os
 import pathlib
+import shlex
 import subprocess
 import sys
 import tempfile
@@ -10,21 +11,22 @@ import tempfile
 LAUNCHER = pathlib.Path(__file__).resolve().parent.parent / "reprise"
 
 
-def run(*command):
+def run(*command, exits=(0,)):
     done = subprocess.run(command, capture_output=True, text=True, check=False)
-    if done.returncode != 0:
+    if done.returncode not in exits:
         sys.exit(f"{command} exited {done.returncode}: {done.stdout}{done.stderr[-999:]}")
     return done.stdout
 
 
-def reprise(command):
-    return json.loads(run(LAUNCHER, "--json", *command.split()))
+def reprise(command, exits=(0,)):
+    return json.loads(run(LAUNCHER, "--json", *shlex.split(command), exits=exits))
 
 
 @contextlib.contextmanager
-def local_cluster(up_flags):
+def local_cluster(up_flags, prepare=lambda folder: None):
     with tempfile.TemporaryDirectory(prefix="reprise-bench-") as folder:
         os.environ.update(REPRISE_CLUSTER=folder, PGPASSFILE=f"{folder}/pgpass")
+        prepare(folder)
         try:
             reprise(f"up {up_flags}")
             yield folder

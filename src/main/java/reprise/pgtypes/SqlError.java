@@ -21,7 +21,7 @@ public final class SqlError extends RuntimeException {
   public static final String DUPLICATE_COLUMN = "42701";
   public static final String AMBIGUOUS_COLUMN = "42702";
   public static final String UNDEFINED_COLUMN = "42703";
-  public static final String UNDEFINED_OBJECT = "42704";
+
   public static final String AMBIGUOUS_FUNCTION = "42725";
   public static final String GROUPING = "42803";
   public static final String TYPE_MISMATCH = "42804";

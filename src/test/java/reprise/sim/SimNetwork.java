@@ -23,16 +23,13 @@ public final class SimNetwork {
   private final Simulation sim;
   private final Set<Route> cut = new HashSet<>();
   private final List<SimLink> stalled = new ArrayList<>();
-  private long typicalNanos;
+
+  /** The mean one-way delay. */
+  private final long typicalNanos;
 
   SimNetwork(Simulation sim) {
     this.sim = sim;
     typicalNanos = sim.random.nextLong(20_000, 500_000);
-  }
-
-  /** The mean one-way delay. Unless set, the seed picks one from 20 to 500 µs. */
-  public void setLatency(Duration typical) {
-    typicalNanos = typical.toNanos();
   }
 
   /** Holds back what {@code from} sends to {@code to}, and leaves the other direction open. */
