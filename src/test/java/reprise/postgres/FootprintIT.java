@@ -39,6 +39,8 @@ class FootprintIT {
               CREATE FUNCTION dynamic(q text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE q; END';
               CREATE FUNCTION size(name text, OUT n int) LANGUAGE plpgsql
                 AS $$ BEGIN EXECUTE format('SELECT count(*) FROM %I', name) INTO n; END $$;
+              CREATE FUNCTION take(n int) RETURNS int LANGUAGE sql
+                AS 'UPDATE t SET v = v - n WHERE id = 1 RETURNING v';
               CREATE FUNCTION total() RETURNS bigint STABLE RETURN (SELECT sum(v) FROM t);
               """);
       schema = new Schema(Catalog.read(database));
@@ -130,7 +132,9 @@ class FootprintIT {
           SELECT count(*) FROM pg_class                   | SERVER_STATE
           SELECT xmin FROM t                              | SERVER_STATE
           SELECT id FROM t FOR UPDATE SKIP LOCKED         | SKIPS_LOCKED
-          REFRESH MATERIALIZED VIEW m                     |
+          SELECT take(v) FROM t                           | ARBITRARY
+          SELECT take(v) FROM t ORDER BY id               |
+          SELECT * FROM take(1)                           |
           INSERT INTO U&"\\00E9" DEFAULT VALUES            | UNREADABLE
           SELECT pg_reload_conf()                         | UNREPLAYED SERVER_STATE
           DO 'BEGIN COPY t TO PROGRAM ''cat''; END'       | UNREPLAYED

@@ -97,6 +97,7 @@ class SetbacksIT {
   @ValueSource(booleans = {false, true})
   void oneCopyWithAFlippedByteOrCutShortIsRepaired(boolean cutShort) throws Exception {
     LocalCluster.awaitUntil("all three have it", () -> verify("fewest_copies") == 3);
+    long damagedBefore = damagedCopies();
     try (var files = Files.walk(cluster.dir("recorder-1").resolve("data/blobs"))) {
       for (Path path :
           files
@@ -111,7 +112,9 @@ class SetbacksIT {
         }
       }
     }
-    assertThat(verify("repaired")).isPositive();
+    // The command's own read of the manifest may find the damage, before it counts repairs.
+    assertThat(verify("fewest_copies")).isEqualTo(3);
+    assertThat(damagedCopies()).isGreaterThan(damagedBefore);
     assertThat(verify("repaired")).isZero();
     rig.expectConsistent(capture);
   }
@@ -218,6 +221,10 @@ class SetbacksIT {
       assertThat(waiter.get()).containsExactly(12L);
       second.commit();
     }
+  }
+
+  private static long damagedCopies() {
+    return cluster.metric("recorder-1", "reprise_recorder_damaged_copies_total").orElseThrow();
   }
 
   private static long verify(String field) {

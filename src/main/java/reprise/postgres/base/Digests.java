@@ -7,12 +7,13 @@ import java.util.TreeMap;
 import reprise.model.Failure;
 import reprise.model.TableDigests;
 import reprise.model.TableDigests.Digest;
+import reprise.postgres.objects.Table;
 import reprise.postgres.server.Database;
 
 /** Digests a database's contents on the server, alike on every version. */
 public final class Digests {
   /** What comes before the name of a materialized view. */
-  public static final String VIEW = "materialized view ";
+  public static final String VIEW = Table.MATERIALIZED;
 
   /** What comes before the name of a sequence, whose digest is its increment. */
   public static final String SEQUENCE = "sequence ";

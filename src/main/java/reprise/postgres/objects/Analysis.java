@@ -21,24 +21,16 @@ final class Analysis {
   private static final Set<String> BEFORE_TABLE = Tokens.words("from join into update table copy");
   private static final Set<String> BEFORE_KNOWN_TABLE = Tokens.words(", ( using");
   private static final Set<String> CHANGES = Tokens.words("insert update delete merge");
-  private static final Set<String> CODE =
-      Tokens.words(
-          "view function procedure trigger rule policy sequence extension serial bigserial"
-              + " smallserial identity nextval rename aggregate operator");
   private static final Set<String> SCHEMA_WORDS =
       Tokens.words("create alter drop truncate refresh");
   private static final Set<String> SESSION_WORDS =
       Tokens.words("set set_config lock share nextval");
-  private static final Set<String> KEEPS_ROWS =
-      Tokens.words("lock vacuum analyze analyse cluster reindex comment refresh");
-  private static final Set<String> TEMPORARY = Tokens.words("temp temporary");
   private static final Set<String> DEFAULTS =
       Tokens.words("default including serial bigserial smallserial identity");
-  private static final Set<String> BEFORE_NEW_TABLE =
-      Tokens.words("table exists into temp temporary unlogged");
 
   private final Schema schema;
   private final Effects effects = new Effects();
+  private final Repeats repeats = new Repeats(effects);
   private final Writes writes;
   private final Builtins builtins;
   private final Choices choices;
@@ -62,7 +54,7 @@ final class Analysis {
 
   Analysis(Schema schema) {
     this.schema = schema;
-    writes = new Writes(this, effects, schema);
+    writes = new Writes(this, effects, schema, repeats);
     builtins = new Builtins(effects, schema);
     choices = new Choices(effects, schema);
   }
@@ -83,10 +75,10 @@ final class Analysis {
         if (sql.is(0, "explain") && !sql.hasAny(Set.of("analyze", "analyse"))) {
           effects.doubts.add(Doubt.SERVER_STATE);
         } else if (!sql.is(0, "prepare")) {
-          statement(sql, new Scope(false, false, null));
+          statement(sql);
         }
       }
-      case SCHEMA, MAINTENANCE, LOCK -> schemaChange(sql);
+      case SCHEMA, MAINTENANCE, LOCK -> new Definitions(this, effects, schema, writes).of(sql);
       case SAVEPOINT -> effects.maySubcommit = true;
       case SESSION -> builtins.sessionCommand(sql);
       default -> {}
@@ -96,7 +88,7 @@ final class Analysis {
     effects.indirect |=
         !(sql.isAny(0, CHANGES) || sql.is(0, "select")) || sql.is(0, "merge") || effects.opaque;
     effects.readsClock |= effects.opaque;
-    writes.judgeFirings();
+    repeats.judge();
     return effects;
   }
 
@@ -119,8 +111,9 @@ final class Analysis {
         effects.doubts.add(Doubt.REMOTE);
       } else if (builtins.makesValues(name)) {
         effects.doubts.add(Doubt.VOLATILE);
-      } else if (!routine.volatility().equals("i")) {
-        effects.opaque = true;
+      } else if (!routine.volatility().equals("i") && !builtins.isPure(name)) {
+        effects.opaque |= isVolatile;
+        effects.readsAnything = true;
         effects.doubts.add(Doubt.VOLATILE);
       }
     }
@@ -135,9 +128,13 @@ final class Analysis {
   void fill(Table table, Catalog.Column column) {
     Effects made = new Analysis(schema).of(Tokens.of("SELECT " + column.fill()), false);
     String sequence = Writes.sequenceOf(column.fill());
-    if (!sequence.isEmpty() || made.doubts.contains(Doubt.VOLATILE)) {
+    if (!sequence.isEmpty() || made.onlyMakesUpAValue()) {
       effects.generated.add(new Effects.Generated(table, column.name(), sequence));
+      made.doubts.retainAll(Set.of(Doubt.UNREPLAYED));
     }
+    effects.doubts.addAll(made.doubts);
+    effects.manySnapshots |= made.manySnapshots;
+    effects.readsAnything |= made.readsAnything;
     if (sequence.isEmpty()) {
       effects.generated.addAll(made.generated);
     }
@@ -188,6 +185,11 @@ final class Analysis {
                         || part.hasAny(SESSION_WORDS));
   }
 
+  /** Takes in the client's own statement. */
+  void statement(Tokens sql) {
+    statement(sql, new Scope(false, false, null));
+  }
+
   private void statement(Tokens sql, Scope scope) {
     boolean locking = scope.locking || sql.locksRows();
     var lone = new ArrayList<Mention>();
@@ -203,13 +205,15 @@ final class Analysis {
         routine(sql.get(i).text(), null);
       }
       routine("::" + name, null);
-      int lead = lead(sql, i);
+      int lead = sql.lead(i);
       boolean call = sql.is(i + 1, "(") && !sql.is(lead, "into") && !sql.is(lead, "copy");
       if (name.isEmpty() || sql.is(i + 1, ".") || sql.is(i, "only") || sql.is(i, "lateral")) {
         continue;
       }
       if (call) {
-        routine(name, null);
+        if (repeats.dependsOnOrder(() -> routine(name, null))) {
+          choices.callForEachRow(sql, i);
+        }
       } else if (isTable(sql, i, lead)) {
         var mention = new Mention(schema.table(name), sql, i, scope.nested, scope.triggeredBy);
         lone.add(mention);
@@ -246,20 +250,12 @@ final class Analysis {
         || (sql.isAny(lead, BEFORE_KNOWN_TABLE) && schema.hasTable(sql.name(index)));
   }
 
-  /** The index of the word that introduces a name, past its schema and ONLY. */
-  private static int lead(Tokens sql, int index) {
-    int lead = index - 1;
-    while (sql.is(lead, ".")) {
-      lead -= 2;
-    }
-    return sql.is(lead, "only") ? lead - 1 : lead;
-  }
-
   private void access(Mention mention, Tokens sql, int lead, Scope scope, boolean locking) {
     Table table = mention.table;
     boolean own = !scope.nested && lead <= 1;
     if (sql.is(lead - 1, "merge")) {
       writes.any(table);
+      repeats.manyRows(table, own);
       for (Tokens action : sql.split("when")) {
         Tokens set = action.from(action.find(0, Set.of("set")) + 1);
         collides(writes.mayCollide(table, Mention.computedNames(set)), own);
@@ -270,7 +266,7 @@ final class Analysis {
       // Where several rows of a query may compete for one row of a write, their order decides.
       choices.openUnless(!sql.has("do", "nothing") || !readsTables(sql.from(lead + 2)));
       if (readsTables(sql.from(lead + 2)) && mention.insertedRows().isEmpty()) {
-        writes.firesInAnyOrder(table, true, own);
+        repeats.manyRows(table, own);
       }
       writes.insert(mention, sql, own);
     } else if (sql.is(lead, "update")) {
@@ -278,22 +274,23 @@ final class Analysis {
       if (conditions.is(0, "from")) {
         choices.joinedUpdate(sql, mention, conditions);
       }
-      writes.dependsOnOrder(!mention.commutes());
+      repeats.write(mention.commutes());
       Rows rows = mention.selected(conditions);
       long exposed = exposed(mention, conditions, rows, own);
-      writes.firesInAnyOrder(table, !mention.selectsOneRow(conditions), own);
+      if (!mention.selectsOneRow(conditions)) {
+        repeats.manyRows(table, own);
+        collides(writes.mayCollide(table, Mention.computedNames(mention.set())), own);
+      }
       writes.update(table, rows, mention.columnsUsed(), exposed, mention.columnsAssigned(), own);
-      collides(
-          !mention.selectsOneRow(conditions)
-              && writes.mayCollide(table, Mention.computedNames(mention.set())),
-          own);
       if (mention.assignsDefault()) {
         writes.fills(table);
       }
     } else if (sql.is(lead - 1, "delete")) {
       Rows rows = mention.selected(mention.rest());
       long exposed = exposed(mention, mention.rest(), rows, own);
-      writes.firesInAnyOrder(table, !mention.selectsOneRow(mention.rest()), own);
+      if (!mention.selectsOneRow(mention.rest())) {
+        repeats.manyRows(table, own);
+      }
       writes.delete(table, rows, mention.columnsUsed(), exposed, own);
     } else {
       read(mention, sql, lead, scope, locking);
@@ -346,51 +343,6 @@ final class Analysis {
   private boolean readsTables(Tokens sql) {
     return IntStream.range(0, sql.size())
         .anyMatch(
-            i -> sql.isAny(lead(sql, i), Set.of("from", "join")) && schema.hasTable(sql.name(i)));
-  }
-
-  private void schemaChange(Tokens sql) {
-    effects.readsClock |= sql.is(0, "refresh");
-    effects.exclusive = !sql.hasAny(TEMPORARY);
-    if (effects.verb == Verb.SCHEMA && !sql.is(0, "truncate")) {
-      schema.catalog().eventTriggers().forEach(name -> routine(name, null));
-    }
-    if (sql.isAny(0, KEEPS_ROWS) || sql.isAny(1, Set.of("index"))) {
-      return;
-    }
-    if (sql.hasAny(CODE) && !sql.is(0, "truncate") && !sql.is(0, "drop")) {
-      effects.doubts.add(Doubt.SCHEMA_CHANGE);
-    }
-    effects.opaque |= sql.has("cascade");
-    boolean runsCode = !sql.hasAny(CODE);
-    if (runsCode && sql.has("select")) {
-      statement(sql, new Scope(false, false, null));
-    }
-    if (sql.has("including")) {
-      effects.doubts.add(Doubt.GENERATED);
-    }
-    for (int i = 0; i < sql.size(); i++) {
-      builtins.token(sql, i);
-      if (runsCode && sql.is(i + 1, "(")) {
-        routine(sql.name(i), null);
-      }
-      if (schema.hasTable(sql.name(i)) || sql.isAny(lead(sql, i), BEFORE_NEW_TABLE)) {
-        Table table = schema.table(sql.name(i));
-        boolean source =
-            sql.is(lead(sql, i), "like")
-                || (sql.isAny(lead(sql, i), Set.of("from", "join", ",")) && sql.has("select"));
-        effects.accesses.add(
-            source
-                ? new Effects.Access(
-                    table, Effects.Mode.READ, Rows.ANY, Table.ALL, Table.ALL, 0, false)
-                : new Effects.Access(table, Effects.Mode.DELETE, Rows.ANY, 0, 0, Table.ALL, false));
-        if (sql.is(0, "truncate")) {
-          writes.follow(table, Catalog.Trigger.TRUNCATE);
-        }
-      }
-    }
-    if (effects.doubts.contains(Doubt.VOLATILE)) {
-      effects.doubts.add(Doubt.SCHEMA_CHANGE);
-    }
+            i -> sql.isAny(sql.lead(i), Set.of("from", "join")) && schema.hasTable(sql.name(i)));
   }
 }

@@ -33,7 +33,7 @@ final class Builtins {
   private static final Set<String> RUNS_QUERIES =
       Tokens.words("query_to_xml table_to_xml schema_to_xml database_to_xml ts_stat");
   private static final Pattern EXTENSION_VALUES =
-      Pattern.compile("uuid_generate_v.*|gen_random_.*|gen_salt|pgp_.*_encrypt.*");
+      Pattern.compile("uuid_generate_v.*|gen_random_.*|gen_salt|moddatetime|pgp_.*_encrypt.*");
 
   private final Effects effects;
   private final Schema schema;
@@ -51,6 +51,11 @@ final class Builtins {
   /** Whether an extension's function is known to make up values, and to touch no table. */
   boolean makesValues(String routine) {
     return EXTENSION_VALUES.matcher(routine).matches();
+  }
+
+  /** Whether an extension's function is known to depend on no table, though it is not immutable. */
+  boolean isPure(String routine) {
+    return routine.equals("unaccent");
   }
 
   void sessionCommand(Tokens sql) {

@@ -34,6 +34,7 @@ public record Catalog(
    * @param key its primary key, if that is checked at once and covers all its rows
    * @param uniques the definitions of its other unique and exclusion indexes
    * @param onAccess the SQL that any access runs: a view's query, or policies
+   * @param checks the SQL that a write runs: constraints, or a materialized view's query
    * @param defers true if a constraint on it may be checked at commit
    */
   public record Relation(

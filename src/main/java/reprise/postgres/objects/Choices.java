@@ -97,6 +97,13 @@ final class Choices {
     }
   }
 
+  /** A call of code whose runs depend on each other. One in FROM runs once. */
+  void callForEachRow(Tokens sql, int index) {
+    Query query = around(sql, index);
+    boolean once = sql.is(sql.lead(index), "from") || !sql.slice(0, index).has("select");
+    openUnless(once || query.tellsApart(query.sorted()));
+  }
+
   /** An UPDATE takes any one of the joined rows that match its own. */
   void joinedUpdate(Tokens sql, Mention target, Tokens conditions) {
     openUnless(target.usesOnlyItself() || new Query(schema, sql, conditions).tellsApart(List.of()));

@@ -51,6 +51,9 @@ public final class Effects {
   /** It runs code that cannot be read, and so may touch anything. */
   boolean opaque;
 
+  /** It runs code that cannot be read, but that is stable and so cannot write. */
+  boolean readsAnything;
+
   boolean readsClock;
 
   /** It calls volatile code, each statement of which takes a snapshot of its own. */
@@ -99,6 +102,12 @@ public final class Effects {
 
   /** How many rows its own INSERT lists. */
   int listedRows;
+
+  /** Whether a replay would get another value, and loses nothing by taking production's instead. */
+  boolean onlyMakesUpAValue() {
+    return (doubts.contains(Doubt.VOLATILE) || doubts.contains(Doubt.SERVER_STATE))
+        && accesses.stream().allMatch(access -> access.changes == 0);
+  }
 
   public Verb verb() {
     return verb;

@@ -83,10 +83,10 @@ public final class Footprint {
     } else if (effects.advisoryUnlocks) {
       releases.add(ADVISORY);
     }
-    if (effects.opaque) {
+    if (effects.opaque || effects.readsAnything) {
       uses.add(new Cells(EVERYTHING.asRead(), Table.ALL));
       exposed.add(new Cells(EVERYTHING.asRead(), Table.ALL));
-      if (onlyQueried()) {
+      if (!effects.opaque || onlyQueried()) {
         reads.add(EVERYTHING.asRead());
       } else {
         lock(EVERYTHING);

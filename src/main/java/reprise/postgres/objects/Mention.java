@@ -130,13 +130,21 @@ final class Mention {
 
   /** Whether an UPDATE leaves the same values if it runs for several rows in any order. */
   boolean commutes() {
-    return sql.find(afterAlias, Set.of("returning")) == sql.size()
-        && assignments().stream()
+    return commutes(sql.slice(afterAlias + 1, sql.find(afterAlias, Set.of(";"))));
+  }
+
+  /** As {@link #commutes()}, for all that follows a SET. */
+  static boolean commutes(Tokens clauses) {
+    return !clauses.has("returning")
+        && clauses.slice(0, clauses.find(0, AFTER_SET)).split(",").stream()
             .allMatch(
-                item ->
-                    computedNames(item).isEmpty()
-                        || item.has("select")
-                        || (item.name(2).equals(item.name(0)) && item.isAny(3, Set.of("+", "-"))));
+                item -> {
+                  int operand = item.is(3, ".") && !item.is(2, "excluded") ? 4 : 2;
+                  boolean adds =
+                      item.name(operand).equals(item.name(0))
+                          && item.isAny(operand + 1, Set.of("+", "-"));
+                  return adds || item.has("select") || computedNames(item).isEmpty();
+                });
   }
 
   /** What follows the SET of an UPDATE. */

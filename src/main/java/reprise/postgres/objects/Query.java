@@ -65,7 +65,7 @@ final class Query {
     if (sql.size() == 0) {
       return false;
     }
-    List<Tokens> sorted = resolved(OrderBy.items(sql));
+    List<Tokens> sorted = sorted();
     List<Tokens> grouped = groups();
     if (!grouped.isEmpty()) {
       return covers(sorted, grouped) || tellsApart(sorted);
@@ -188,6 +188,10 @@ final class Query {
         && !list.has("over")
         && IntStream.range(0, list.size())
             .anyMatch(i -> list.isAny(i, AGGREGATES) && list.is(i + 1, "("));
+  }
+
+  List<Tokens> sorted() {
+    return resolved(OrderBy.items(sql));
   }
 
   List<Tokens> groups() {

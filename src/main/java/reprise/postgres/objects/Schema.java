@@ -96,7 +96,7 @@ public final class Schema {
    * Whether an expression makes up a value, other than from a sequence or the transaction's clock.
    */
   public boolean isVolatile(String expression) {
-    return effects("SELECT " + expression).doubts.contains(Doubt.VOLATILE);
+    return effects("SELECT " + expression).onlyMakesUpAValue();
   }
 
   public Hints hints() {

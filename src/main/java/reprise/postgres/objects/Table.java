@@ -21,6 +21,10 @@ import reprise.postgres.text.Tokens;
 public final class Table {
   public static final long EXISTENCE = Long.MIN_VALUE;
   public static final long ALL = -1;
+
+  /** What comes before the name of a materialized view in digests. */
+  public static final String MATERIALIZED = "materialized view ";
+
   static final Set<Long> FLOATS = Set.of(700L, 701L);
 
   /** A foreign key from another table to this one. */
@@ -54,7 +58,10 @@ public final class Table {
 
   /** Its names in digests. */
   public List<String> qualifiedNames() {
-    return parts.stream().map(Catalog.Relation::qualified).distinct().toList();
+    return parts.stream()
+        .map(part -> (part.kind().equals("m") ? MATERIALIZED : "") + part.qualified())
+        .distinct()
+        .toList();
   }
 
   /** The one relation that has this name, if rows can be told apart by its definition. */

@@ -1,7 +1,6 @@
 package reprise.postgres.objects;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -12,16 +11,11 @@ final class Writes {
   private final Analysis analysis;
   private final Effects effects;
   private final Schema schema;
+  private final Repeats repeats;
   private final Set<String> cascaded = new HashSet<>();
 
-  /** The tables whose row triggers are being followed. */
-  private final Set<Table> firing = new HashSet<>();
-
-  private final Set<Table> orderDependent = new HashSet<>();
-  private final Set<Table> firedByOwnRows = new HashSet<>();
-  private final Set<Table> firedByOtherRows = new HashSet<>();
-
-  Writes(Analysis analysis, Effects effects, Schema schema) {
+  Writes(Analysis analysis, Effects effects, Schema schema, Repeats repeats) {
+    this.repeats = repeats;
     this.analysis = analysis;
     this.effects = effects;
     this.schema = schema;
@@ -64,6 +58,7 @@ final class Writes {
     follow(table, Catalog.Trigger.INSERT);
     if (upsert) {
       Tokens set = sql.from(sql.find(0, Set.of("do")));
+      repeats.write(Mention.commutes(set.from(3)));
       long changed = set.size() == 0 ? Table.ALL : table.mentioned(set);
       update(table, table.uniqueMask() == 0 ? rows : Rows.ANY, Table.ALL, 0, changed, false);
     }
@@ -120,49 +115,6 @@ final class Writes {
         .forEach(column -> analysis.fill(table, column));
   }
 
-  /** Triggers fire for many rows in the order in which those lie on disk. */
-  void firesInAnyOrder(Table table, boolean manyRows, boolean own) {
-    if (manyRows && !table.all(Catalog.Relation::triggers).isEmpty()) {
-      effects.unordered |= !own;
-      (own ? firedByOwnRows : firedByOtherRows).add(table);
-    }
-  }
-
-  /** Notes whether the row triggers that are being followed leave what depends on their order. */
-  void dependsOnOrder(boolean depends) {
-    if (depends) {
-      orderDependent.addAll(firing);
-    }
-  }
-
-  /** Once all of the statement has been followed. */
-  void judgeFirings() {
-    effects.orderMatters |= !Collections.disjoint(firedByOwnRows, orderDependent);
-    if (!Collections.disjoint(firedByOtherRows, orderDependent)) {
-      effects.doubts.add(Doubt.ARBITRARY);
-    }
-  }
-
-  /** A row's trigger may also read what the trigger of an earlier row wrote. */
-  private void fire(Table table, Catalog.Trigger trigger) {
-    int before = effects.accesses.size();
-    boolean perRow = trigger.is(Catalog.Trigger.ROW) && firing.add(table);
-    analysis.code(trigger.definition(), trigger.condition().text(), table);
-    analysis.routine(trigger.routine(), table);
-    List<Effects.Access> made = effects.accesses.subList(before, effects.accesses.size());
-    for (Effects.Access read : made) {
-      dependsOnOrder(
-          (read.mode() == Effects.Mode.READ || read.mode() == Effects.Mode.LOCK)
-              && ((read.table() == table && trigger.is(Catalog.Trigger.BEFORE))
-                  || made.stream()
-                      .anyMatch(
-                          it -> it.table() == read.table() && (it.changes() & read.uses()) != 0)));
-    }
-    if (perRow) {
-      firing.remove(table);
-    }
-  }
-
   /** What runs on a kind of write. */
   void follow(Table table, int event) {
     // The defaults of a table that the catalog lacks, such as a temporary one, may read the clock.
@@ -178,7 +130,13 @@ final class Writes {
         if (trigger.is(event)) {
           effects.indirect |= !trigger.is(Catalog.Trigger.ROW) || maySkipRow(trigger);
           effects.defers |= trigger.definition().contains(" DEFERRABLE");
-          fire(table, trigger);
+          repeats.fire(
+              table,
+              trigger,
+              () -> {
+                analysis.code(trigger.definition(), trigger.condition().text(), table);
+                analysis.routine(trigger.routine(), table);
+              });
         }
       }
     }
@@ -222,7 +180,7 @@ final class Writes {
     if (!child.key().acts()) {
       share(table, Rows.ANY);
     } else if (cascaded.add(table.name + child.key())) {
-      firesInAnyOrder(table, true, false);
+      repeats.manyRows(table, false);
       update(table, Rows.ANY, Table.EXISTENCE, 0, table.mask(child.key().columns()), false);
       delete(table, Rows.ANY, Table.EXISTENCE, 0, false);
     }
@@ -244,7 +202,7 @@ final class Writes {
   }
 
   private long usedByTriggers(Table table) {
-    long used = builtInTriggers(table, 0).isEmpty() ? 0 : Table.ALL;
+    long used = compiledTriggers(table, 0).isEmpty() ? 0 : Table.ALL;
     var bodies = new ArrayList<>(triggerBodies(table, 0));
     table.all(Catalog.Relation::triggers).forEach(trigger -> bodies.add(trigger.condition()));
     for (Tokens body : bodies) {
@@ -260,7 +218,7 @@ final class Writes {
   private long assignedByTriggers(Table table, int event) {
     int type = event | Catalog.Trigger.BEFORE | Catalog.Trigger.ROW;
     long assigned = 0;
-    for (Catalog.Trigger trigger : builtInTriggers(table, type)) {
+    for (Catalog.Trigger trigger : compiledTriggers(table, type)) {
       assigned |= table.mask(trigger.arguments());
     }
     for (Tokens body : triggerBodies(table, type)) {
@@ -280,9 +238,12 @@ final class Writes {
   }
 
   /** Such as {@code tsvector_update_trigger}, whose arguments name the columns that it fills. */
-  private List<Catalog.Trigger> builtInTriggers(Table table, int type) {
+  private List<Catalog.Trigger> compiledTriggers(Table table, int type) {
     return table.all(Catalog.Relation::triggers).stream()
-        .filter(trigger -> trigger.is(type) && schema.routines(trigger.routine()).isEmpty())
+        .filter(trigger -> trigger.is(type))
+        .filter(
+            trigger ->
+                schema.routines(trigger.routine()).stream().noneMatch(Catalog.Routine::isReadable))
         .toList();
   }
 

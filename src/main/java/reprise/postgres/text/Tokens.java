@@ -113,6 +113,15 @@ public record Tokens(List<Token> list) {
     return size();
   }
 
+  /** The index of the word that introduces a name, past its schema and ONLY. */
+  public int lead(int index) {
+    int lead = index - 1;
+    while (is(lead, ".")) {
+      lead -= 2;
+    }
+    return is(lead, "only") ? lead - 1 : lead;
+  }
+
   /** What the bracket at the index encloses. */
   public Tokens inside(int open) {
     return slice(open + 1, find(open + 1, Set.of()));

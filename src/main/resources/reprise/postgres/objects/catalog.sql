@@ -79,7 +79,8 @@ WITH RECURSIVE spaces AS (
       (SELECT string_agg(concat_ws(';', pg_get_expr(polqual, polrelid),
         pg_get_expr(polwithcheck, polrelid)), ';') FROM pg_policy WHERE polrelid = c.oid),
       (SELECT string_agg(DISTINCT casts, ';') FROM columns WHERE attrelid = c.oid)) AS on_access,
-    concat_ws(';', (SELECT string_agg(pg_get_constraintdef(oid), ';') FROM pg_constraint
+    concat_ws(';', CASE WHEN relkind = 'm' THEN pg_get_viewdef(c.oid) END,
+      (SELECT string_agg(pg_get_constraintdef(oid), ';') FROM pg_constraint
         WHERE contype = 'c' AND conrelid = c.oid),
       (SELECT string_agg(DISTINCT checks, ';') FROM columns WHERE attrelid = c.oid)) AS checks,
     EXISTS (SELECT FROM pg_constraint WHERE condeferrable AND c.oid IN (conrelid, confrelid))

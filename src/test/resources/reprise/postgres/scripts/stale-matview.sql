@@ -1,6 +1,12 @@
 \schema
 CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 1);
+CREATE TABLE luck (v float8);
 CREATE MATERIALIZED VIEW m AS SELECT sum(v) AS total FROM t; UPDATE t SET v = 2;
+CREATE MATERIALIZED VIEW dated AS SELECT now(); CREATE MATERIALIZED VIEW lucky AS TABLE luck;
 \clients 1 1
 SELECT * FROM m
-\expect consistent|inconclusive
+INSERT INTO luck VALUES (random())
+REFRESH MATERIALIZED VIEW dated
+REFRESH MATERIALIZED VIEW public.lucky WITH DATA
+\expect inconclusive
+\counts mismatches=0
