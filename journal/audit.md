@@ -63,18 +63,17 @@ which helped: it widens races.
 Three more were fixed from reading alone, with no failing run first: `SET SESSION AUTHORIZATION DEFAULT` left a replayed
 session as the superuser, `ADD COLUMN` did not follow an extension's default, and binary arrays of enums show an OID.
 
-Each new doubt has a price: a real regression on the tables that it taints gives `inconclusive`, not `regressions`. Dynamic SQL
-taints every table. Recording all sequences around such statements would narrow that.
+Each new doubt has a price: a real regression on the tables that it taints gives `inconclusive`, not `regressions`. [postgres-row-order.md](postgres-row-order.md)
+tells how that was narrowed later.
 
 Suspicions that were wrong: semicolons inside `BEGIN ATOMIC` and rules, deferred keys under load, savepoints with deadlocks,
 partitions through views, `MERGE`, cursors, `COMMIT AND CHAIN`, clients' own lock timeouts and an exhausted sequence.
 
 ## Left open
 
-- The order of a result is not checked on columns that it does not show.
 - Where the server's log cannot be read, a write past the gateways that leaves no row is a doubt and not a gap
   ([postgres-bypass.md](postgres-bypass.md)).
-- Read in the code and not run: an `UPDATE` that breaks a unique key only in some orders; functions behind casts and
-  aggregates; `pg_terminate_backend` is replayed; a gateway that is paused for a slow client drops what it had read ahead
-  if the server then closes.
-- Towards a server beyond loopback, TLS does not verify the server unless the URL asks for it.
+- A C extension that reaches the network, other than the three that are known, runs in a replay. So does an `IMMUTABLE` function in
+  an untrusted language ([postgres-row-order.md](postgres-row-order.md)).
+- Dynamic SQL that writes to a table whose name it computes taints every table.
+- A password in a routine's source, or in a `PREPARE` from before the start, is in the capture.

@@ -75,6 +75,9 @@ class FootprintIT {
           DELETE FROM simple WHERE id = 1                       | simple t | simple t
           UPDATE products SET stock = 1                         | products | audit products
           DELETE FROM orders WHERE id = 1                       | lines orders orders/1 products | lines orders/1
+          DO $$ BEGIN EXECUTE format('DELETE FROM %2$I WHERE v %% 2 = %1$L', x, 't'); END $$ | t | t
+          DO $$ BEGIN EXECUTE format('DELETE FROM t WHERE %s', x); END $$ | * | *
+          DO $$ BEGIN EXECUTE format('SET ROLE %I', x); PERFORM FROM t; END $$ | t |
           SELECT size('t')                                      | * |
           SELECT dynamic('x')                                   | * | *
           """)

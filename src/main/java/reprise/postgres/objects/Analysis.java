@@ -23,8 +23,6 @@ final class Analysis {
   private static final Set<String> CHANGES = Tokens.words("insert update delete merge");
   private static final Set<String> SCHEMA_WORDS =
       Tokens.words("create alter drop truncate refresh");
-  private static final Set<String> SESSION_WORDS =
-      Tokens.words("set set_config lock share nextval");
   private static final Set<String> DEFAULTS =
       Tokens.words("default including serial bigserial smallserial identity");
 
@@ -144,7 +142,7 @@ final class Analysis {
   }
 
   private void scan(String key, String text, Scope scope) {
-    if (text.isEmpty() || !visited.add(key + scope.locking)) {
+    if (text.isEmpty() || !visited.add(key + scope.locking + scope.firstRow)) {
       return;
     }
     Tokens body = Tokens.of(text);
@@ -160,10 +158,11 @@ final class Analysis {
       }
       Tokens sql = body.slice(from, to);
       boolean changesSchema = sql.hasAny(SCHEMA_WORDS) && !sql.is(0, "create", "or", "replace");
-      boolean queries = sql.has("execute") && runsOnlyQueries(body);
-      dynamicQueries |= queries;
-      effects.opaque |= (sql.has("execute") && !queries) || sql.has("lock") || changesSchema;
-      if (sql.has("execute") || (changesSchema && sql.hasAny(DEFAULTS))) {
+      if (sql.has("execute")) {
+        execute(sql, body, scope);
+      }
+      effects.opaque |= sql.has("lock") || changesSchema;
+      if (changesSchema && sql.hasAny(DEFAULTS)) {
         effects.doubts.add(Doubt.UNREADABLE);
       }
       effects.unordered |= sql.has("loop") && readsTables(sql) && !sql.has("order", "by");
@@ -172,17 +171,21 @@ final class Analysis {
     }
   }
 
-  /** Whether the strings that code builds its dynamic SQL from are parts of plain queries. */
-  private static boolean runsOnlyQueries(Tokens code) {
-    List<Tokens> parts =
-        IntStream.range(0, code.size()).mapToObj(i -> Tokens.of(code.string(i))).toList();
-    return parts.stream().anyMatch(part -> part.is(0, "select"))
-        && parts.stream()
-            .noneMatch(
-                part ->
-                    part.hasAny(CHANGES)
-                        || part.hasAny(SCHEMA_WORDS)
-                        || part.hasAny(SESSION_WORDS));
+  private void execute(Tokens sql, Tokens body, Scope scope) {
+    String command = new DynamicSql(scope.triggeredBy).commandOf(sql).orElse(null);
+    if (command == null) {
+      boolean queries = DynamicSql.runsOnlyQueries(body);
+      dynamicQueries |= queries;
+      effects.opaque |= !queries;
+      effects.doubts.add(Doubt.UNREADABLE);
+      return;
+    }
+    boolean takesRowsInTurn = sql.has("into") || sql.has("for");
+    scan("command " + command, command, new Scope(true, false, null, takesRowsInTurn));
+    // No stand-in reaches into a string.
+    if (!Repeatable.rewrite(command).equals(command)) {
+      effects.doubts.add(Doubt.VOLATILE);
+    }
   }
 
   /** Takes in the client's own statement. */
