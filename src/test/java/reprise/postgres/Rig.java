@@ -126,17 +126,19 @@ final class Rig implements AutoCloseable {
     assertThat(replay.out()).as(replay.err()).isNotEmpty();
     JsonNode result = replay.json();
     if (replay.exitCode() != 0) {
-      String mismatches = cluster.run("mismatches", result.get("run").asString()).out();
-      throw new AssertionError(
-          replay.out()
-              + replay.err()
-              + mismatches.substring(0, Math.min(mismatches.length(), 6000)));
+      throw new AssertionError(replay.out() + replay.err() + mismatches(replay));
     }
     System.out.println(result.toString().replaceAll("\\s+", " "));
     assertThat(result.get("verdict").asString()).isEqualTo("consistent");
     assertThat(result.get("mismatches").asLong()).isZero();
     assertThat(result.get("final_state").asString()).isEqualTo("equal");
     return result;
+  }
+
+  /** The first of them, for a failure's message. */
+  String mismatches(Ran replay) {
+    String all = cluster.run("mismatches", replay.json().get("run").asString()).out();
+    return all.substring(0, Math.min(all.length(), 6000));
   }
 
   /** Runs clients side by side, spread over both gateways. */

@@ -54,7 +54,7 @@ abstract class ScriptRuns {
     Ran replay = script.captureAndReplay(rig);
     assertThat(script.errors.keySet()).as("" + script.errors).isSubsetOf(script.allowedErrors());
     assertThat(replay.json().get("verdict").asString())
-        .as(file + replay.out())
+        .as(() -> file + replay.out() + rig.mismatches(replay))
         .matches(script.verdicts());
     for (String count : script.counts()) {
       String field = count.substring(0, count.indexOf('='));
