@@ -39,7 +39,7 @@ final class Action {
   final Footprint footprint;
   final Verb verb;
 
-  /** These three are asked often, on the one thread that orders. */
+  /** These three are asked often, on the threads that order. */
   final boolean hadNoEffect;
 
   final boolean loose;

@@ -1,6 +1,7 @@
 package reprise.postgres.ordering;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -8,6 +9,8 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,10 +27,12 @@ import reprise.postgres.replay.Directions;
 
 /**
  * The ordering pass: takes the gateways' transactions, and gives out the capture's requests, with
- * their keys. It holds only what lies beyond the streams' horizons.
+ * their keys. It holds only what lies beyond the streams' horizons. The caller's thread puts events
+ * in order, and one more stamps them.
  */
 public final class Ordering {
   private static final long CONNECT_AHEAD_MICROS = 100_000;
+  private static final int BATCH = 4096;
 
   /**
    * What the pass found besides the order.
@@ -48,6 +53,10 @@ public final class Ordering {
   private final Set<Client> connected = new LinkedHashSet<>();
   private final ArrayDeque<Integer> freeConnections = new ArrayDeque<>();
   private final Set<String> users = new TreeSet<>();
+  private final ExecutorService stamping =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("stamping").factory());
+  private final Backlog backlog = new Backlog();
+  private List<Runnable> events = new ArrayList<>(BATCH);
   private int connections;
 
   /**
@@ -59,7 +68,7 @@ public final class Ordering {
     this.schema = schema;
     this.last = last;
     ledger = new Ledger(first);
-    timeline = new Timeline(first, last, ledger::observe);
+    timeline = new Timeline(first, last, ledger::observe, this::fire);
     output = new Output(first.clock(), batches);
     doubts = new Doubts(schema);
     stamper = new Stamper(output, doubts, ledger);
@@ -84,12 +93,28 @@ public final class Ordering {
   /** Ends the order at the last snapshot. What was open then is rolled back. */
   public Summary finish() {
     timeline.advance(Long.MAX_VALUE);
+    handOver();
+    backlog.await();
+    stamping.shutdown();
     stamper.finish(last.clock());
     for (Client client : List.copyOf(connected)) {
       disconnect(client, last.clock());
     }
     output.flush();
     return new Summary(doubts.caveats(), connections, users, ledger);
+  }
+
+  private void fire(Runnable event) {
+    events.add(event);
+    if (events.size() == BATCH) {
+      handOver();
+    }
+  }
+
+  private void handOver() {
+    List<Runnable> batch = events;
+    events = new ArrayList<>(BATCH);
+    backlog.add(earlier -> earlier.thenRunAsync(() -> batch.forEach(Runnable::run), stamping));
   }
 
   private void schedule(@Nullable Transaction transaction) {

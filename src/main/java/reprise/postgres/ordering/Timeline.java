@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import reprise.model.Failure;
 import reprise.postgres.raw.Snapshot;
@@ -45,19 +46,24 @@ final class Timeline {
   }
 
   private final Consumer<Snapshot> observer;
+  private final Executor firing;
   private final PriorityQueue<Event> timed = new PriorityQueue<>();
   private final PriorityQueue<Sighting> snapshots = new PriorityQueue<>();
   private final TreeMap<Long, Event> commits = new TreeMap<>();
+  private final Snapshot unbounded;
   private Snapshot current;
   private long serial;
-  private boolean ended;
 
-  /** Nothing fires after the last snapshot, whose clock must be from before it was taken. */
-  Timeline(Snapshot first, Snapshot last, Consumer<Snapshot> observer) {
+  /**
+   * Nothing fires after the last snapshot, whose clock must be from before it was taken. {@code
+   * firing} runs the events and the observer, in order.
+   */
+  Timeline(Snapshot first, Snapshot last, Consumer<Snapshot> observer, Executor firing) {
+    this.firing = firing;
     this.observer = observer;
     current = first;
-    var unbounded = new Snapshot(last.xmax(), last.running(), Long.MAX_VALUE - 1);
-    atSnapshot(new Line(), unbounded, last.clock(), () -> ended = true);
+    unbounded = new Snapshot(last.xmax(), last.running(), Long.MAX_VALUE - 1);
+    atSnapshot(new Line(), unbounded, last.clock(), () -> {});
   }
 
   void at(Line line, long time, Runnable fire) {
@@ -85,7 +91,7 @@ final class Timeline {
 
   /** Fires what is settled, given that every transaction begun before the horizon was added. */
   void advance(long horizon) {
-    while (!ended && !snapshots.isEmpty() && snapshots.element().snapshot.clock() < horizon) {
+    while (!current.equals(unbounded) && snapshots.element().snapshot.clock() < horizon) {
       Sighting next = snapshots.remove();
       if (next.snapshot.finished() < current.finished()) {
         throw disorder();
@@ -95,7 +101,7 @@ final class Timeline {
       }
       current = next.snapshot;
       fireChained(next.event);
-      observer.accept(current);
+      firing.execute(() -> observer.accept(next.snapshot));
     }
   }
 
@@ -132,7 +138,7 @@ final class Timeline {
     if (next != null && !next.chained) {
       timed.add(next);
     }
-    event.fire.run();
+    firing.execute(event.fire);
   }
 
   private static Failure disorder() {

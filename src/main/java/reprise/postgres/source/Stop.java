@@ -135,7 +135,11 @@ final class Stop {
     long after = Moment.clock(database);
     frozen = database;
     var moment = new Moment(snapshot, Catalog.read(database));
-    return new Ending(moment, after, database.serverIdentity(), Digests.of(database), catchUp());
+    // The snapshot stays for the ordering pass, but not the locks, which would hold up any DDL.
+    database.execute("SAVEPOINT digests");
+    TableDigests digests = Digests.of(database);
+    database.execute("ROLLBACK TO digests");
+    return new Ending(moment, after, database.serverIdentity(), digests, catchUp());
   }
 
   private String catchUp() {
