@@ -176,6 +176,21 @@ class BypassIT {
     rig.expectConsistent(capture);
   }
 
+  @Test
+  void aGatewayFollowsTheLogAfterTheFirstIsDrainedAndBeforeItIsRecycled() throws Exception {
+    String capture = rig.start();
+    client.close();
+    rig.cluster.run("drain", Rig.GATEWAY).expect(0);
+    Rig.execute(direct, "DELETE FROM t WHERE id = 1");
+    Rig.execute(direct, "SELECT pg_switch_wal()");
+    String following = "pg_stat_activity WHERE usename = 'reader' AND query LIKE '%wal_lsn%'";
+    LocalCluster.awaitUntil("the other gateway follows", () -> has(following));
+    Running.sleep(Duration.ofSeconds(1));
+    Rig.execute(direct, "CHECKPOINT");
+    expectGap(capture, "wrote to public.t");
+    rig.cluster.restartStopped();
+  }
+
   private static void expectDoubt(Rig.Work work, String cause) throws Exception {
     String capture =
         rig.capture(

@@ -1,6 +1,7 @@
 package reprise.postgres.ordering;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,17 +13,26 @@ import reprise.model.Touch;
 final class Touches {
   private static final int MAX_PER_TABLE = 1000;
 
+  /** Up to this many, searching a list is cheaper than building sets. */
+  private static final int FEW = 16;
+
   private final Map<String, Set<Touch>> byTable = new LinkedHashMap<>(4);
 
   static List<Touch> union(List<List<Touch>> lists) {
     var all = new ArrayList<Touch>(4);
     lists.forEach(all::addAll);
-    if (all.size() < 2) {
-      return all;
+    if (all.size() > FEW) {
+      var set = new Touches();
+      set.addAll(all);
+      return set.toList();
     }
-    var set = new Touches();
-    set.addAll(all);
-    return set.toList();
+    var kept = new ArrayList<Touch>(all.size());
+    for (Touch touch : all) {
+      if (!kept.contains(touch) && !isCovered(touch, kept)) {
+        kept.add(touch);
+      }
+    }
+    return kept;
   }
 
   static boolean conflict(List<Touch> first, List<Touch> second) {
@@ -39,7 +49,7 @@ final class Touches {
   void addAll(List<Touch> touches) {
     for (Touch touch : touches) {
       Set<Touch> table = byTable.computeIfAbsent(touch.table(), _ -> new LinkedHashSet<>(4));
-      if (!table.contains(widened(touch)) || touch.isWholeTable()) {
+      if (!isCovered(touch, table)) {
         table.add(table.size() < MAX_PER_TABLE || touch.isWholeTable() ? touch : widened(touch));
       }
     }
@@ -49,6 +59,10 @@ final class Touches {
     var all = new ArrayList<Touch>();
     byTable.values().forEach(all::addAll);
     return all;
+  }
+
+  private static boolean isCovered(Touch touch, Collection<Touch> by) {
+    return !touch.isWholeTable() && by.contains(widened(touch));
   }
 
   private static Touch widened(Touch touch) {

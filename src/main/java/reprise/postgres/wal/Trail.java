@@ -70,7 +70,17 @@ public final class Trail {
     Part part = newest();
     // The server writes out its log within a moment of any commit, and may otherwise wait.
     database.text("SELECT pg_current_xact_id()");
-    while (part.position < goal) {
+    try {
+      reach(database, part, goal);
+    } catch (Failure recycled) {
+      // A gateway may have read the missing file already, and saves that within a round.
+      loop.call(() -> Futures.sleep(loop.env(), ROUND.plusSeconds(1)));
+      reach(database, newest(), goal);
+    }
+  }
+
+  private void reach(Database database, Part from, long goal) {
+    for (Part part = from; part.position < goal; ) {
       Part next = follow(database, part, goal);
       if (next.position == part.position) {
         throw Failure.failed("the server does not write out its log");
