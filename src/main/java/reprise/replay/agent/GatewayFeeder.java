@@ -49,11 +49,12 @@ final class GatewayFeeder {
     }
   }
 
-  /** Whether a lane waits for a trade that the gateway should have answered by now. */
+  /** Whether a lane has waited too long for the trade that is under way. */
   boolean isOverdue() {
+    long since = env.nanoTime() - OVERDUE.toNanos();
     return sentNanos != null
-        && env.nanoTime() - sentNanos > OVERDUE.toNanos()
-        && !feeds.stream().allMatch(LaneFeed::isClosed);
+        && sentNanos - since < 0
+        && feeds.stream().anyMatch(feed -> !feed.isClosed() && feed.takenNanos - since < 0);
   }
 
   /** Cuts a long pause short, because a page has arrived. */

@@ -29,6 +29,7 @@ final class LaneFeed {
   private static final Duration FETCH_PATIENCE = Duration.ofMillis(300);
 
   final String attempt;
+  final long takenNanos;
 
   private final Env env;
   private final Poll.Lease lease;
@@ -65,6 +66,7 @@ final class LaneFeed {
     this.pages = pages;
     this.judge = judge;
     this.onPage = onPage;
+    takenNanos = env.nanoTime();
     resultPage = lease.mark().page();
     fetch();
   }
