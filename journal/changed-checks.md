@@ -36,6 +36,9 @@ The review found these. a23ddb9 closed them, apart from the two marked earlier.
 A run that compared nothing became inconclusive, where it had been consistent. The checker demanded the old verdict, so
 about one seed in 70 failed. It now demands the new one exactly when the capture holds no request that was not interrupted (a23ddb9).
 
+A commit's context gained a 4-byte hash, and in seed 1064144 three of its bytes read as a tag that no client had sent. Tags are now
+taken only from a commit that stands alone, the one kind that carries rows.
+
 ## The review of a23ddb9
 
 A model that wrote none of it read the diff, and ran nothing.
@@ -47,6 +50,8 @@ A model that wrote none of it read the diff, and ran nothing.
 | The step that takes a snapshot | Stricter. It does believe the product's flag for which step that is. |
 | The stall limit | Stricter on a busy machine, where it was skipped. A little laxer on an idle one: it takes off the machine's worst 2 s of the whole replay, which need not overlap the stall. The simulation and `tools/check-promises` keep the plain 2 s. |
 | The shared helpers | The same faults and lengths. |
+
+After that review, the machine's stall is taken off only where the check used to be skipped: at a load above the core count.
 
 ## The clocks of separate machines
 

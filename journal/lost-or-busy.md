@@ -52,3 +52,20 @@ The runs of 6 million had 60 faults each. The first row's stalls look good becau
 
 The price is that a paused gateway stalls a run for 10 s and no longer for 2, and that many agents lost at once, such as a
 paused machine of them, stall it for 5 s. A killed process closes its port, and is given up as fast as before.
+
+The 5 s timeout first brought a mistake of its own. A lane that came to an agent whose call was already overdue was reported as
+cut off at the next poll, so behind a paused gateway lanes moved ten times a second. Takeovers per seed rose from 2.5 to 9.4, which
+no check minded. A lane now waits its own second, and they are back at 2.5.
+
+## A large commit
+
+One commit of 110 MB (a COPY of 11,000 rows) caused 4, 3 and 1 elections in three tries on an 8-core VM, and took up to 12 s. The
+sequencer's loop was allocating arrays of that size for the log and for each of five connections, and followers suspect it after
+0.95 s. Each successor then had the same entry to send.
+
+| Option | Why not, or why |
+|---|---|
+| Fewer copies | It moves the size at which this starts, and a commit may be 240 MiB. |
+| Heartbeats from another thread | A sequencer whose loop is stuck would never be replaced. |
+| The client tells the sequencer what is coming, and heartbeats pass that on | Built and not kept, since the next is simpler. Four tries caused no election. |
+| The client tells all three voters (bb67301) | Chosen. The lease is unchanged, so it costs only a slower takeover in those seconds. |

@@ -31,8 +31,8 @@ have 608 tasks, and a fault landed at most 28 tasks after its mark. Replays run 
 command has ended before a fault.
 
 **The stall limit is the one timed assertion.** A thread naps for 10 ms at a time beside the replay, and adds up how late
-it wakes within any 2 s. The run's longest stall, less that, must be under 2 s. At first a miss was skipped when the load
-average was above the core count, so on a busy machine the test could not fail.
+it wakes within any 2 s. The run's longest stall must be under 2 s, less that much if the load average is above the core
+count. At first such a miss was skipped, so on a busy machine the test could not fail.
 
 **A killed test takes its servers with it.** A shutdown hook does not run on kill -9. So each cluster and PostgreSQL server
 has a shell that waits for the end of a pipe from the test's JVM, and then stops it.
@@ -78,6 +78,8 @@ have not been timed on a quiet machine.
   machine. The faults now end after a set time. For a while commands also got 8 s of peace after each fault, and the
   round built two plans in place of four, with fewer chunks. That was weaker (changed-checks.md) and is undone; the results
   above were taken with it.
+- On machines that give ports from 16,384 up to outgoing connections, one of those took a killed node's port, and the node could
+  not start again. `-Dreprise.lowestPort=4000` moves the tests' ports.
 - The test of a lost test gateway on PostgreSQL looked for the word "lost". The verdict was right, and said "no longer
   holds the run's sessions". The test now requires the gateway's name.
 

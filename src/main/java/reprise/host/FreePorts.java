@@ -15,7 +15,10 @@ import reprise.model.Failure;
  */
 public final class FreePorts implements AutoCloseable {
   public static final int COUNT = 127;
-  private static final int LOWEST = 20_000;
+
+  /** A system that gives these to outgoing connections needs a lower start. */
+  private static final int LOWEST = Integer.getInteger("reprise.lowestPort", 20_000);
+
   private static final int BLOCKS = 96;
 
   private final ServerSocket claim;

@@ -236,7 +236,11 @@ public final class Witness {
   private static String sql(Request request) {
     Call call = request.call();
     if (request.kind() == Request.Kind.COMMIT) {
-      return String.join("", Lists.tags(new String(call.context(), ISO_8859_1)));
+      // Only one that stands alone carries rows. Another's context is a hash, which can look like a
+      // tag.
+      return request.opens()
+          ? String.join("", Lists.tags(new String(call.context(), ISO_8859_1)))
+          : "";
     }
     String sql = call.statement().text();
     for (int i = call.arguments().size(); i > 0; i--) {

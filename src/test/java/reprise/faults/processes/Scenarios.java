@@ -1,5 +1,6 @@
 package reprise.faults.processes;
 
+import java.lang.management.ManagementFactory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reprise.faults.processes.Rig.awaitCommits;
 
@@ -144,7 +145,9 @@ final class Scenarios {
 
     Duration stall = Duration.ofMillis(result.get("longest_stall_ms").asLong());
     rig.note("the longest stall was " + stall + ", and the machine's own " + machinesOwn);
-    assertThat(stall.minus(machinesOwn)).isLessThan(STALL_LIMIT);
+    var system = ManagementFactory.getOperatingSystemMXBean();
+    boolean overloaded = system.getSystemLoadAverage() > system.getAvailableProcessors();
+    assertThat(overloaded ? stall.minus(machinesOwn) : stall).isLessThan(STALL_LIMIT);
   }
 
   static void coordinatorFails(Rig rig, String capture) {
