@@ -1,9 +1,9 @@
 package reprise.faults.processes;
 
-import java.lang.management.ManagementFactory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reprise.faults.processes.Rig.awaitCommits;
 
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
