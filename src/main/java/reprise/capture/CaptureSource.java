@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
 import reprise.model.TableDigests;
+import reprise.runtime.Progress;
 
 /** A production database and its gateways, as {@code capture start} and {@code stop} see them. */
 public interface CaptureSource {
@@ -15,7 +16,7 @@ public interface CaptureSource {
   CompletableFuture<Opening> start(String folder);
 
   /** Stops recording and has every gateway seal its stream. It may be repeated. */
-  CompletableFuture<Closing> stop(String folder, Opening opening);
+  CompletableFuture<Closing> stop(String folder, Opening opening, Progress progress);
 
   /**
    * Ends whatever a start into this folder left behind when its command was killed. It may be

@@ -279,7 +279,9 @@ public final class Captures {
         .closing()
         .thenCompose(
             decided ->
-                decided.isPresent() ? completedFuture(decided.get()) : stopSource(capture, source))
+                decided.isPresent()
+                    ? completedFuture(decided.get())
+                    : stopSource(capture, source, progress))
         .thenCompose(folder::decide);
   }
 
@@ -287,9 +289,10 @@ public final class Captures {
    * A source that no longer knows the capture, as after it was rebuilt, leaves a gap. It is asked
    * twice, because a racing stop can make it refuse once.
    */
-  private CompletableFuture<Closing> stopSource(Opened capture, CaptureSource source) {
+  private CompletableFuture<Closing> stopSource(
+      Opened capture, CaptureSource source, Progress progress) {
     Supplier<CompletableFuture<Closing>> stop =
-        () -> source.stop(capture.folder().path, capture.opening());
+        () -> source.stop(capture.folder().path, capture.opening(), progress);
     return Refusals.recover(
         stop.get(),
         _ ->

@@ -64,7 +64,7 @@ public final class Generator {
         .thenCompose(
             opening ->
                 run(stream)
-                    .thenCompose(_ -> source.stop(folder, opening))
+                    .thenCompose(_ -> source.stop(folder, opening, Progress.NONE))
                     .thenApply(closing -> new Captures.Written(opening, closing)));
   }
 

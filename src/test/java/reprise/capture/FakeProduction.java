@@ -25,6 +25,7 @@ import reprise.model.Touch;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
+import reprise.runtime.Progress;
 import reprise.sim.Machine;
 import reprise.vault.SimVault;
 import reprise.vault.Vault;
@@ -136,7 +137,7 @@ final class FakeProduction {
       }
 
       @Override
-      public CompletableFuture<Closing> stop(String folder, Opening opening) {
+      public CompletableFuture<Closing> stop(String folder, Opening opening, Progress progress) {
         if (!roster.containsKey(folder)) {
           return failedFuture(Failure.refused("no such window"));
         }

@@ -55,11 +55,12 @@ final class Bypass {
       search(strays, tables(), "the server's log could not be read (" + unread + ")");
     }
     search(early, tables(), "a transaction of another client was open at the start");
+    // Another access method has records of its own, which the trail passes over.
     List<String> unlogged =
         database.column(
-            "SELECT format('%I.%I', nspname, relname)"
-                + " FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace"
-                + " WHERE relkind = 'r' AND relpersistence = 'u'");
+            "SELECT format('%I.%I', nspname, relname) FROM pg_class JOIN pg_namespace n ON n.oid ="
+                + " relnamespace WHERE relkind = 'r' AND relpersistence <> 't' AND (relpersistence"
+                + " = 'u' OR relam <> (SELECT oid FROM pg_am WHERE amname = 'heap'))");
     if (!unlogged.isEmpty()) {
       search(traceless, unlogged, "writes to " + unlogged.getFirst() + " are not logged");
     }

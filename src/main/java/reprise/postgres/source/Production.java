@@ -27,6 +27,7 @@ import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Node;
+import reprise.runtime.Progress;
 import reprise.vault.Vault;
 
 /** A production PostgreSQL database and its gateways. */
@@ -64,8 +65,8 @@ public final class Production implements CaptureSource {
   }
 
   @Override
-  public CompletableFuture<Closing> stop(String folder, Opening opening) {
-    return env.offload(() -> new Stop(loop, url, vault, gateways, folder, opening).run());
+  public CompletableFuture<Closing> stop(String folder, Opening opening, Progress progress) {
+    return env.offload(() -> new Stop(loop, url, vault, gateways, folder, opening, progress).run());
   }
 
   @Override

@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import reprise.postgres.ordering.Intake;
 import reprise.postgres.ordering.Ordering;
 import reprise.postgres.raw.Exchange;
@@ -37,7 +38,8 @@ final class RawStream {
   }
 
   /** Always reads on from the stream that is furthest behind. */
-  static void merge(List<RawStream> streams, Ordering ordering) {
+  static void merge(List<RawStream> streams, Ordering ordering, LongConsumer blocksDone) {
+    long done = 0;
     var behind = new PriorityQueue<RawStream>(Comparator.comparingLong(stream -> stream.horizon));
     behind.addAll(streams);
     while (!behind.isEmpty()) {
@@ -49,6 +51,7 @@ final class RawStream {
         block.arrivals.forEach(ordering::add);
         stream.horizon = block.horizon;
         behind.add(stream);
+        blocksDone.accept(++done);
       }
     }
   }

@@ -36,6 +36,7 @@ import reprise.postgres.server.Database;
 import reprise.postgres.server.OffLoop;
 import reprise.postgres.server.ServerUrl;
 import reprise.postgres.wal.Trail;
+import reprise.runtime.Progress;
 import reprise.vault.Vault;
 
 /**
@@ -65,6 +66,7 @@ final class Stop {
   private final Trail trail;
   private final String folder;
   private final CaptureSource.Opening opening;
+  private final Progress progress;
   private final List<Gap> gaps = new ArrayList<>();
 
   /** Still sees the last snapshot, unless that was taken by an earlier stop. */
@@ -76,13 +78,15 @@ final class Stop {
       Vault vault,
       Gateways gateways,
       String folder,
-      CaptureSource.Opening opening) {
+      CaptureSource.Opening opening,
+      Progress progress) {
     this.loop = loop;
     this.url = url;
     this.vault = vault;
     this.gateways = gateways;
     this.folder = folder;
     this.opening = opening;
+    this.progress = progress;
     trail = new Trail(loop, vault, Control.rawFolder(folder));
   }
 
@@ -135,11 +139,8 @@ final class Stop {
     long after = Moment.clock(database);
     frozen = database;
     var moment = new Moment(snapshot, Catalog.read(database));
-    // The snapshot stays for the ordering pass, but not the locks, which would hold up any DDL.
-    database.execute("SAVEPOINT digests");
-    TableDigests digests = Digests.of(database);
-    database.execute("ROLLBACK TO digests");
-    return new Ending(moment, after, database.serverIdentity(), digests, catchUp());
+    report("digesting production's tables", 0, 0);
+    return new Ending(moment, after, database.serverIdentity(), Digests.of(database), catchUp());
   }
 
   private String catchUp() {
@@ -205,11 +206,13 @@ final class Stop {
             ending,
             () -> streams.stream().flatMap(RawBlocks::statements).collect(Collectors.toSet()));
     var ordering = new Ordering(schema, first, ending.moment.snapshot(), draft::append);
+    long blocks = streams.stream().mapToLong(stream -> stream.keys().size()).sum();
     RawStream.merge(
         streams.stream()
-            .map(blocks -> new RawStream(blocks, new Intake(schema, survivors), ending.after))
+            .map(stream -> new RawStream(stream, new Intake(schema, survivors), ending.after))
             .toList(),
-        ordering);
+        ordering,
+        done -> report("ordering blocks", done, blocks));
     Ordering.Summary summary = ordering.finish();
     draft.seal();
     Bypass.Finding bypass =
@@ -245,6 +248,10 @@ final class Stop {
     Snapshot last = ending.moment.snapshot();
     return new Survivors(schema, same ? database : null, first.xmax(), statements)
         .onlyWrittenBefore(last.running().length == 0 ? last.xmax() : last.running()[0]);
+  }
+
+  private void report(String phase, long done, long total) {
+    loop.env().execute(() -> progress.update(phase, done, total, ""));
   }
 
   private <T> T once(String key, Codec<T> codec, Supplier<T> work) {

@@ -15,6 +15,7 @@ import reprise.model.Failure;
 import reprise.model.TableDigests;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
+import reprise.runtime.Progress;
 import reprise.store.kv.Snapshot;
 import reprise.store.kv.Storage;
 import reprise.store.kv.StoreAdmin;
@@ -80,7 +81,7 @@ public final class StoreSource implements CaptureSource {
   }
 
   @Override
-  public CompletableFuture<Closing> stop(String folder, Opening opening) {
+  public CompletableFuture<Closing> stop(String folder, Opening opening, Progress progress) {
     // Recording stops first, even if the recorders are away.
     CompletableFuture<StoreAdmin.ClosedWindow> closed = admin.closeWindow(folder);
     return Agreement.chosen(vault, folder, CLOSING_KEY)

@@ -293,7 +293,8 @@ class WindowTest {
     production.start("it");
     a.run("update t set v = 0");
     Manifest capture = production.stop("it");
-    assertThat(sim.await(production.source.stop(capture.folder(), capture.opening())))
+    assertThat(
+            sim.await(production.source.stop(capture.folder(), capture.opening(), Progress.NONE)))
         .isEqualTo(capture.closing());
   }
 
