@@ -85,7 +85,10 @@ public final class Reports {
         one -> format.apply(decoder.mismatch(one.trace(), one.actual(), one.cause()));
     return runs.info(run)
         .thenCompose(
-            info -> capture(info).thenCompose(capture -> trace(info, capture, decode, consumer)));
+            info ->
+                capture(info)
+                    .thenCompose(
+                        capture -> trace(info, capture, Long.MAX_VALUE, decode, consumer)));
   }
 
   /** Any request of the run's capture, a mismatch or not. */
@@ -108,6 +111,7 @@ public final class Reports {
             _ ->
                 runs.findings(
                     run,
+                    request,
                     batch -> {
                       batch.stream()
                           .filter(finding -> finding.request() == request)
@@ -183,15 +187,22 @@ public final class Reports {
         one -> {
           tally.add(one.trace(), one.actual(), one.cause());
           progress.update(
-              "tracing mismatches", tally.size(), run.result().counts().mismatches(), "");
+              "tracing mismatches",
+              tally.size(),
+              Math.min(Report.MOST_TRACED, run.result().counts().mismatches()),
+              "");
         };
-    return trace(run.info(), capture, one -> one, count).thenApply(_ -> tally);
+    return trace(run.info(), capture, Report.MOST_TRACED, one -> one, count).thenApply(_ -> tally);
   }
 
   private <T> CompletableFuture<Done> trace(
-      RunInfo info, Manifest capture, Function<Traced, T> prepare, Consumer<T> consumer) {
+      RunInfo info,
+      Manifest capture,
+      long most,
+      Function<Traced, T> prepare,
+      Consumer<T> consumer) {
     var tracing = new Tracing<>(env, plans, info.plan(), capture, prepare, consumer);
-    return runs.findings(info.run(), tracing::add).thenCompose(_ -> tracing.finish());
+    return runs.findings(info.run(), most, tracing::add).thenCompose(_ -> tracing.finish());
   }
 
   private Written<Report> save(Report report) throws Exception {

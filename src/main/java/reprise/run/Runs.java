@@ -137,9 +137,13 @@ public final class Runs {
         .thenApply(timings -> timings.orElseGet(Timings::none));
   }
 
-  /** Hands over every finding in request order, a batch at a time, and waits for each batch. */
+  /**
+   * Hands over the first {@code most} findings in request order, a batch at a time, and waits for
+   * each batch.
+   */
   public CompletableFuture<Done> findings(
-      String run, Function<List<Finding>, CompletableFuture<?>> consumer) {
+      String run, long most, Function<List<Finding>, CompletableFuture<?>> consumer) {
+    long[] left = {most};
     RunFolder folder = folder(run);
     var unordered = new PriorityQueue<Finding>(Comparator.comparingLong(Finding::request));
     var batch = new ArrayList<Finding>();
@@ -147,15 +151,17 @@ public final class Runs {
         through ->
             Futures.repeat(
                 () -> {
-                  while (batch.size() < BATCH
+                  long wanted = Math.min(BATCH, left[0]);
+                  while (batch.size() < wanted
                       && !unordered.isEmpty()
                       && unordered.element().request() <= through) {
                     batch.add(unordered.remove());
                   }
-                  if (batch.isEmpty() || (batch.size() < BATCH && through != Long.MAX_VALUE)) {
+                  if (batch.isEmpty() || (batch.size() < wanted && through != Long.MAX_VALUE)) {
                     return completedFuture(false);
                   }
                   List<Finding> full = List.copyOf(batch);
+                  left[0] -= full.size();
                   batch.clear();
                   return consumer.apply(full).thenApply(_ -> true);
                 });
@@ -166,13 +172,15 @@ public final class Runs {
                     keys,
                     1,
                     key ->
-                        folder
-                            .get(key, RunFolder.Entry.CODEC)
-                            .thenCompose(
-                                entry -> {
-                                  unordered.addAll(entry.checkpoint().findings());
-                                  return release.apply(entry.checkpoint().compared());
-                                })))
+                        left[0] == 0
+                            ? Futures.done()
+                            : folder
+                                .get(key, RunFolder.Entry.CODEC)
+                                .thenCompose(
+                                    entry -> {
+                                      unordered.addAll(entry.checkpoint().findings());
+                                      return release.apply(entry.checkpoint().compared());
+                                    })))
         .thenCompose(_ -> release.apply(Long.MAX_VALUE));
   }
 

@@ -128,7 +128,16 @@ final class SimulatedReplay {
             .boxed()
             .toList();
     var found = new ArrayList<Finding>();
-    sim.await(runs.findings("run", batch -> completedFuture(found.addAll(batch))));
+    sim.await(runs.findings("run", Long.MAX_VALUE, batch -> completedFuture(found.addAll(batch))));
+    var firstHalf = new ArrayList<Long>();
+    sim.await(
+        runs.findings(
+            "run",
+            found.size() / 2,
+            batch ->
+                completedFuture(firstHalf.addAll(batch.stream().map(Finding::request).toList()))));
+    assertThat(firstHalf)
+        .isEqualTo(found.stream().limit(found.size() / 2).map(Finding::request).toList());
     assertThat(found).extracting(Finding::request).isEqualTo(wrong);
     assertThat(result.counts().mismatches()).isEqualTo(wrong.size());
     assertThat(sim.await(runs.result("run"))).contains(result);
