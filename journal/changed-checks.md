@@ -39,6 +39,9 @@ about one seed in 70 failed. It now demands the new one exactly when the capture
 A commit's context gained a 4-byte hash, and in seed 1064144 three of its bytes read as a tag that no client had sent. Tags are now
 taken only from a commit that stands alone, the one kind that carries rows.
 
+The soak read each plan back while recorders' disks were still being lost, and seeds 34 and 35 found a part gone. Plans are promised
+two copies, and commands build them again. The soak now does too, but only if two disks were lost since that build began.
+
 ## The review of a23ddb9
 
 A model that wrote none of it read the diff, and ran nothing.

@@ -159,7 +159,13 @@ final class Driver implements AutoCloseable {
     if (ran.exitCode() != REFUSED) {
       String digest = ran.expect(0).json().get("digest").asString();
       Manifest manifest = manifest(capture);
-      Plan plan = patiently(() -> new Plans(env, vault).find(manifest)).orElseThrow();
+      Plan plan =
+          patiently(
+              () ->
+                  new Plans(env, vault)
+                      .find(manifest)
+                      .thenApply(
+                          found -> found.orElseThrow(() -> Failure.failed("the plan is lost"))));
       assertThat(plan.digest()).as("the stored plan's digest").isEqualTo(digest);
       records.once(
           capture + ".edges",

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import reprise.harness.LocalCluster;
 import reprise.harness.Running;
@@ -37,6 +38,8 @@ final class Nemesis implements AutoCloseable {
   private final Rig rig;
   private final Map<String, List<Fault>> faultsOfGroup;
   private final Set<String> taken = ConcurrentHashMap.newKeySet();
+  private final AtomicInteger disksLost = new AtomicInteger();
+  private final AtomicInteger disksMended = new AtomicInteger();
   private final CountDownLatch closing = new CountDownLatch(1);
   private final List<CompletableFuture<?>> threads = new ArrayList<>();
 
@@ -58,6 +61,14 @@ final class Nemesis implements AutoCloseable {
     closing.countDown();
     threads.forEach(CompletableFuture::join);
     rig.heal();
+  }
+
+  int disksLost() {
+    return disksLost.get();
+  }
+
+  int disksMended() {
+    return disksMended.get();
   }
 
   static <T> T pick(RandomGenerator random, List<T> choices) {
@@ -108,10 +119,14 @@ final class Nemesis implements AutoCloseable {
     switch (fault) {
       case PAUSE -> cluster.pause(victim);
       case KILL -> cluster.kill(victim);
-      case EMPTY_DISK -> cluster.wipe(victim);
+      case EMPTY_DISK -> {
+        disksLost.incrementAndGet();
+        cluster.wipe(victim);
+      }
       case OLD_DISK -> {
         cluster.backUp(victim);
         waitFor(length);
+        disksLost.incrementAndGet();
         cluster.revertDisk(victim);
       }
     }
@@ -124,7 +139,10 @@ final class Nemesis implements AutoCloseable {
         waitFor(length);
         cluster.launch(victim);
       }
-      case EMPTY_DISK, OLD_DISK -> rig.bringBack(victim);
+      case EMPTY_DISK, OLD_DISK -> {
+        rig.bringBack(victim);
+        disksMended.incrementAndGet();
+      }
     }
   }
 

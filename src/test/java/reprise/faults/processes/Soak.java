@@ -11,12 +11,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import reprise.faults.processes.Nemesis.Fault;
 import reprise.harness.Ran;
 import reprise.harness.Running;
+import reprise.model.Failure;
 import tools.jackson.databind.JsonNode;
 
 /** The whole job under random, overlapping faults, on a new cluster for each seed. */
@@ -103,9 +105,25 @@ final class Soak implements Callable<Integer> {
     int chunks = pick(random, List.of(7, 50, 200));
     rig.driver.plan(capture, 4, chunks).expect(0);
     var faults = Map.of("recorder", ALL, "planner", OUTAGES, COMMAND, OUTAGES);
-    try (var _ = new Nemesis(rig, random, Duration.ofSeconds(4L * seconds), faults)) {
+    try (var nemesis = new Nemesis(rig, random, Duration.ofSeconds(4L * seconds), faults)) {
       for (int workers : List.of(1, 3, 8, 32)) {
+        plan(rig, nemesis, capture, workers, chunks);
+      }
+    }
+  }
+
+  /** A plan has two copies that are not repaired, so two lost disks can cost it a part. */
+  private static void plan(Rig rig, Nemesis nemesis, String capture, int workers, int chunks) {
+    while (true) {
+      int before = nemesis.disksMended();
+      try {
         rig.note("planned " + rig.driver.plan(capture, workers, chunks).expect(0).json());
+        return;
+      } catch (CompletionException error) {
+        if (nemesis.disksLost() - before < 2 || !Failure.describe(error).contains("is lost")) {
+          throw error;
+        }
+        rig.note("two disks took a part of the plan with them");
       }
     }
   }
