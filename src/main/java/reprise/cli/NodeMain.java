@@ -89,7 +89,7 @@ public final class NodeMain {
     return LoggerFactory.getLogger(NodeMain.class);
   }
 
-  private static CompletableFuture<Done> start(
+  static CompletableFuture<Done> start(
       Env env, Deployment deployment, Node node, NodeStatus status) {
     var control =
         new RpcServer(env)

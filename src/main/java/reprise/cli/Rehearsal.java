@@ -2,8 +2,11 @@ package reprise.cli;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import reprise.host.FreePorts;
 import reprise.host.Host;
 import reprise.host.Monitor;
@@ -15,17 +18,27 @@ import reprise.host.deploy.Layout;
 import reprise.host.deploy.Sizing;
 import reprise.model.Codec;
 import reprise.model.Done;
+import reprise.plan.Plan;
+import reprise.plan.Planning;
 import reprise.runtime.Node;
 import reprise.runtime.NodeStatus;
+import reprise.runtime.Progress;
 import reprise.runtime.RpcClient;
 import reprise.runtime.RpcServer;
+import reprise.vault.Vault;
+import reprise.vault.Vaults;
+import reprise.workload.Generator;
+import reprise.workload.Mix;
+import reprise.workload.Workload;
 
 /**
  * Goes through what every command and node does as it starts. The launcher runs it once after a
- * build, so that the JVM can cache the classes that this loads and links.
+ * build, so that the JVM can cache the classes that this loads and links. It also plans a small
+ * capture. The cache then holds the profiles of that code, so that a planner compiles it at once.
  */
 public final class Rehearsal {
   private static final Duration PATIENCE = Duration.ofMinutes(1);
+  private static final int REQUESTS = 150_000;
 
   private Rehearsal() {}
 
@@ -36,9 +49,38 @@ public final class Rehearsal {
       new Layout(null, null, null, null, ports.first(), Map.of()).applyTo(folder);
       Main.commands().execute("--cluster=" + folder.path(), "--json", "status");
       serveAndCall(folder.load());
+      plan(folder.load());
     } finally {
       PrivateFiles.delete(folder.path());
     }
+  }
+
+  private static void plan(Deployment deployment) {
+    var hosts = new ArrayList<Host>();
+    try {
+      for (Node node : deployment.settings().nodes()) {
+        if (node.role() == Node.Role.RECORDER || node.role() == Node.Role.PLANNER) {
+          Path data = deployment.folder().path().resolve(node.name());
+          hosts.add(new Host(data, deployment.credentials(node), Duration.ZERO));
+          NodeMain.start(hosts.getLast().startLoop("loop"), deployment, node, new NodeStatus(0, ""))
+              .join();
+        }
+      }
+      CommandLoop.run(deployment, Rehearsal::generateAndPlan);
+    } finally {
+      hosts.forEach(Host::close);
+    }
+  }
+
+  private static CompletableFuture<Plan> generateAndPlan(ClusterCommand.Context context) {
+    Vault vault = Vaults.connect(context.env(), context.cluster());
+    var workload = new Workload(Mix.named("hot-row"), Workload.SESSIONS, 40, 500, Workload.RATE, 1);
+    var options = new Planning.Options(0, 3, Plan.Granularity.ROW);
+    return Generator.generate(context.env(), vault, "small", workload, REQUESTS, Progress.NONE)
+        .thenCompose(
+            capture ->
+                Planning.build(
+                    context.env(), context.cluster(), vault, capture, options, Progress.NONE));
   }
 
   private static void serveAndCall(Deployment deployment) {

@@ -72,6 +72,9 @@ public record Sizing(List<Node> neighbours, int cores, long memoryMib) {
     flags.add("-Xmx" + heapMib + "m");
     flags.add("-Xms32m");
     flags.add("-XX:+UseCompactObjectHeaders");
+    if (NodeProcesses.LINUX && role != Node.Role.RECORDER && role != Node.Role.AGENT) {
+      flags.add("-XX:+UseTransparentHugePages");
+    }
     flags.addAll(
         switch (role) {
           case GATEWAY, STORE -> serving(heapMib);
@@ -119,9 +122,6 @@ public record Sizing(List<Node> neighbours, int cores, long memoryMib) {
     var flags = new ArrayList<>(List.of("-XX:+UseG1GC", "-Xmn" + youngMib + "m"));
     flags.add("-Xms" + 2 * youngMib + "m");
     flags.add("-XX:ParallelGCThreads=" + Math.clamp(cores / 4, Math.min(cores, 2), 8));
-    if (NodeProcesses.LINUX) {
-      flags.add("-XX:+UseTransparentHugePages");
-    }
     return flags;
   }
 
