@@ -1,7 +1,6 @@
 package reprise.postgres.ordering;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,26 +12,17 @@ import reprise.model.Touch;
 final class Touches {
   private static final int MAX_PER_TABLE = 1000;
 
-  /** Up to this many, searching a list is cheaper than building sets. */
-  private static final int FEW = 16;
-
   private final Map<String, Set<Touch>> byTable = new LinkedHashMap<>(4);
 
   static List<Touch> union(List<List<Touch>> lists) {
     var all = new ArrayList<Touch>(4);
     lists.forEach(all::addAll);
-    if (all.size() > FEW) {
-      var set = new Touches();
-      set.addAll(all);
-      return set.toList();
+    if (all.size() < 2) {
+      return all;
     }
-    var kept = new ArrayList<Touch>(all.size());
-    for (Touch touch : all) {
-      if (!kept.contains(touch) && !isCovered(touch, kept)) {
-        kept.add(touch);
-      }
-    }
-    return kept;
+    var set = new Touches();
+    set.addAll(all);
+    return set.toList();
   }
 
   static boolean conflict(List<Touch> first, List<Touch> second) {
@@ -49,7 +39,7 @@ final class Touches {
   void addAll(List<Touch> touches) {
     for (Touch touch : touches) {
       Set<Touch> table = byTable.computeIfAbsent(touch.table(), _ -> new LinkedHashSet<>(4));
-      if (!isCovered(touch, table)) {
+      if (!table.contains(widened(touch)) || touch.isWholeTable()) {
         table.add(table.size() < MAX_PER_TABLE || touch.isWholeTable() ? touch : widened(touch));
       }
     }
@@ -59,10 +49,6 @@ final class Touches {
     var all = new ArrayList<Touch>();
     byTable.values().forEach(all::addAll);
     return all;
-  }
-
-  private static boolean isCovered(Touch touch, Collection<Touch> by) {
-    return !touch.isWholeTable() && by.contains(widened(touch));
   }
 
   private static Touch widened(Touch touch) {
