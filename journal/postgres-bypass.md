@@ -37,7 +37,7 @@ checked, and a reader that fails only loses evidence. `DecoderIT` passes on 13, 
 
 The allowances were deleted, not kept as a fallback: without the log, a stray commit that no row shows is a *doubt*. That costs users
 of managed services, who cannot be granted the function. Their mismatches are listed, but the verdict is `inconclusive` once autovacuum has
-analysed a table. An earlier `consistent` replay of the same capture would clear the doubt in practice. That is not built.
+analysed a table. So one `consistent` replay clears the doubt: whatever the capture lacks has then changed no result and no final row.
 
 A doubt acts on the verdict and not on each request, because it is known only after the ordering pass has stamped them.
 

@@ -245,7 +245,9 @@ final class ReplayCommand extends ClusterCommand {
   private static void nameCaveats(Manifest capture) {
     CaptureSource.Closing closing = requireNonNull(capture.closing());
     if (closing.doubt() != null) {
-      LOG.warn("any difference will be inconclusive: {}", closing.doubt());
+      LOG.warn(
+          "any difference is inconclusive until one replay has been consistent: {}",
+          closing.doubt());
     }
     for (CaptureSource.Caveat caveat : closing.caveats()) {
       LOG.warn("up to {} requests may be undecidable. Each {}", caveat.requests(), caveat.reason());

@@ -151,6 +151,16 @@ class BypassIT {
   }
 
   @Test
+  void aConsistentReplayClearsADoubt() throws Exception {
+    Rig.execute(direct, "REVOKE " + READ_LOG + " FROM reader");
+    String capture =
+        rig.capture(() -> Rig.execute(client, SAVEPOINTS + "; COMMIT; SELECT answer()"));
+    assertThat(rig.cluster.json("capture", "show", capture).get("doubt").isString()).isTrue();
+    rig.expectConsistent(capture);
+    assertThat(replayChanged(capture).get("verdict").asString()).isEqualTo("regressions");
+  }
+
+  @Test
   void writesThatTheLogCannotTellApartAreDoubts() throws Exception {
     Rig.execute(direct, "ALTER TABLE t SET UNLOGGED");
     expectDoubt(

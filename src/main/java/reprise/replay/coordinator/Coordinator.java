@@ -196,7 +196,7 @@ final class Coordinator {
                     Job.PATIENCE,
                     () ->
                         job.database().finish(job.capture(), job.info().run(), standing.attempt())))
-        .thenApply(state -> Verdicts.ofFinished(job.capture(), job.info(), standing, state))
+        .thenApply(state -> Verdicts.ofFinished(job, standing, state))
         .exceptionally(
             error ->
                 Verdicts.ofStopped(

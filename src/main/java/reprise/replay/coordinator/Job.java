@@ -19,6 +19,7 @@ import reprise.runtime.Progress;
 /**
  * What one command works with while it drives a run.
  *
+ * @param doubt why a difference would prove no regression, or empty
  * @param until the last request to replay
  * @param interrupted completes when the user asks the command to stop
  */
@@ -29,6 +30,7 @@ record Job(
     TestDatabase database,
     TestGateways gateways,
     Manifest capture,
+    String doubt,
     RunInfo info,
     RunLog log,
     long until,

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -157,10 +158,37 @@ public final class Replays {
     }
   }
 
+  /**
+   * Once a run has matched in everything, no write that the capture may lack makes a difference.
+   */
+  private CompletableFuture<String> doubt(Manifest capture) {
+    String doubt = Objects.requireNonNull(capture.closing()).doubt();
+    if (doubt == null) {
+      return CompletableFuture.completedFuture("");
+    }
+    return runs.list()
+        .thenCompose(
+            all ->
+                Futures.all(
+                    all.stream()
+                        .filter(info -> info.plan().capture().equals(capture.folder()))
+                        .map(info -> runs.result(info.run()))
+                        .toList()))
+        .thenApply(
+            results ->
+                results.stream()
+                        .flatMap(Optional::stream)
+                        .anyMatch(result -> result.verdict() == RunResult.Verdict.CONSISTENT)
+                    ? ""
+                    : doubt
+                        + ". A consistent replay, as on an unchanged server, would settle that");
+  }
+
   private CompletableFuture<Job> claim(Manifest capture, RunInfo info, long until) {
     return runs.claim(info.run())
-        .thenApply(
-            log ->
+        .thenCombine(
+            doubt(capture),
+            (log, doubt) ->
                 new Job(
                     env,
                     cluster,
@@ -168,6 +196,7 @@ public final class Replays {
                     database,
                     gateways,
                     capture,
+                    doubt,
                     info,
                     log,
                     until,

@@ -31,7 +31,9 @@ final class Verdicts {
   }
 
   static RunResult ofFinished(
-      Manifest capture, RunInfo info, Checkpoint.Standing standing, TestDatabase.FinalState state) {
+      Job job, Checkpoint.Standing standing, TestDatabase.FinalState state) {
+    Manifest capture = job.capture();
+    RunInfo info = job.info();
     CaptureSource.Closing closing = requireNonNull(capture.closing());
     List<String> differing = closing.digests().differences(state.digests());
     FinalState finalState = differing.isEmpty() ? FinalState.EQUAL : FinalState.DIFFERENT;
@@ -40,9 +42,8 @@ final class Verdicts {
     if (!spoiled.isEmpty()) {
       return result(Verdict.INCONCLUSIVE, spoiled, capture, standing, finalState, differing);
     }
-    if (closing.doubt() != null && (counts.mismatches() > 0 || !differing.isEmpty())) {
-      return result(
-          Verdict.INCONCLUSIVE, closing.doubt(), capture, standing, finalState, differing);
+    if (!job.doubt().isEmpty() && (counts.mismatches() > 0 || !differing.isEmpty())) {
+      return result(Verdict.INCONCLUSIVE, job.doubt(), capture, standing, finalState, differing);
     }
     List<String> doubtful =
         Stream.concat(
