@@ -75,5 +75,6 @@ partitions through views, `MERGE`, cursors, `COMMIT AND CHAIN`, clients' own loc
   ([postgres-bypass.md](postgres-bypass.md)).
 - A C extension that reaches the network, other than the three that are known, runs in a replay. So does an `IMMUTABLE` function in
   an untrusted language ([postgres-row-order.md](postgres-row-order.md)).
+- A `LIMIT` or `EXISTS` that fails on some rows can mismatch on an unchanged server.
 - Dynamic SQL that writes to a table whose name it computes taints every table.
 - A password in a routine's source, or in a `PREPARE` from before the start, is in the capture.

@@ -10,7 +10,7 @@ which an unchanged server can differ from production, and also where a changed c
 | `hidden-order-ties`: ties in five forms, on a table in reverse order | 20 false mismatches in 151 requests | `consistent` |
 | `hidden-code`: a cast, an aggregate, a domain and a `WHEN` that read a changing row | 609 false mismatches in 1,662 | `consistent` |
 | `shifted-unique`: `SET place = place + 1` | 4 false mismatches in 6 | undecidable |
-| `trigger-order`: a running balance, and a `FOR` loop | 2 false mismatches in 6 | undecidable |
+| `trigger-order`, in its first form: a running balance, and a `FOR` loop | 2 false mismatches in 6 | undecidable |
 | `narrow-doubt`: a changed function, beside a dynamic query and a random value | `inconclusive` | `regressions` |
 
 ## Sort keys that the result does not show
@@ -52,6 +52,13 @@ A `LIMIT` with possible ties is still only undecidable when its rows differ. The
 
 A doubtful write tainted its columns in all rows. It now taints only its rows, unless a unique column changes: a value in one row then
 decides whether a write to any other fails.
+
+Ten scripts then aimed at taint itself, with values that always differ in a replay. Eight gave false mismatches, 14 in all. Taint did
+not pass through a `CHECK` on two columns, a child's foreign key, `SET NOT NULL`, `CREATE UNIQUE INDEX` or `set_config`. A random value was
+assumed never to fail a constraint, which would undo its whole transaction. Functions and defaults with an effect were not judged by
+the order of their calls, nor errors by which bad row came first. `tainted-constraints` and `trigger-order` keep them. Of 44 reads of a
+reversed table (`open-order`), two still mismatch and were left out: a `LIMIT` and an `EXISTS` that divide by zero on one row. Excusing
+those would excuse every new error in such a query.
 
 Dynamic SQL tainted everything, even a `count(*)`. Most of it is a constant text with quoted values, or an audit trigger's
 `TG_TABLE_NAME || '_log'`, and is now read like any other code. Of the rest, what looks like a query and left its transaction without

@@ -79,7 +79,7 @@ class SetbacksIT {
               .asLong();
       lockTimeout.join();
       assertThat(cluster.run("status").expect(0).out())
-          .containsPattern("replaying " + capture + " .* \\d+ of \\d+ requests")
+          .containsPattern("replaying " + capture + " .* \\d+ of \\d+ requests.*\\d s left")
           .contains("request " + commit + " waits for the test database");
       assertThat(Rig.run(holder, WAITERS)).as("only the commit has been sent").hasSize(1);
 

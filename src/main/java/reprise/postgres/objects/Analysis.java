@@ -112,6 +112,7 @@ final class Analysis {
       } else if (!routine.volatility().equals("i") && !builtins.isPure(name)) {
         effects.opaque |= isVolatile;
         effects.readsAnything = true;
+        effects.erratic = true;
         effects.doubts.add(Doubt.VOLATILE);
       }
     }
@@ -130,7 +131,11 @@ final class Analysis {
       effects.generated.add(new Effects.Generated(table, column.name(), sequence));
       made.doubts.retainAll(Set.of(Doubt.UNREPLAYED));
     }
+    if (made.accesses.stream().anyMatch(access -> access.changes() != 0)) {
+      repeats.orderedValue();
+    }
     effects.doubts.addAll(made.doubts);
+    effects.readsSettings |= made.readsSettings;
     effects.manySnapshots |= made.manySnapshots;
     effects.readsAnything |= made.readsAnything;
     if (sequence.isEmpty()) {
@@ -216,6 +221,9 @@ final class Analysis {
       if (call) {
         if (repeats.dependsOnOrder(() -> routine(name, null))) {
           choices.callForEachRow(sql, i);
+          if (sql.slice(0, i).has("update")) {
+            repeats.orderedValue();
+          }
         }
       } else if (isTable(sql, i, lead)) {
         var mention = new Mention(schema.table(name), sql, i, scope.nested, scope.triggeredBy);
@@ -282,6 +290,7 @@ final class Analysis {
       long exposed = exposed(mention, conditions, rows, own);
       if (!mention.selectsOneRow(conditions)) {
         repeats.manyRows(table, own);
+        choices.openUnless(!scope.firstRow || !sql.has("returning"));
         collides(writes.mayCollide(table, Mention.computedNames(mention.set())), own);
       }
       writes.update(table, rows, mention.columnsUsed(), exposed, mention.columnsAssigned(), own);
@@ -293,6 +302,7 @@ final class Analysis {
       long exposed = exposed(mention, mention.rest(), rows, own);
       if (!mention.selectsOneRow(mention.rest())) {
         repeats.manyRows(table, own);
+        choices.openUnless(!scope.firstRow || !sql.has("returning"));
       }
       writes.delete(table, rows, mention.columnsUsed(), exposed, own);
     } else {

@@ -25,6 +25,8 @@ final class Builtins {
       Tokens.words("information_schema current_catalog xmin xmax cmin cmax ctid tableoid oid");
   private static final Pattern RELATIVE_TIME =
       Pattern.compile("(?i)'?(now|today|tomorrow|yesterday)( [0-9:.+-]+| allballs)?'?");
+  private static final Pattern TIMES_AND_IDS =
+      Pattern.compile(".*(timestamp|uuid|txid|xact_id|backend_pid).*|timeofday|age|inet_.*");
   private static final Pattern SUMS =
       Pattern.compile("sum|avg|corr|variance|(stddev|var_|covar_|regr_).*");
   private static final Set<String> MAKE_FLOATS =
@@ -73,6 +75,7 @@ final class Builtins {
     effects.readsClock |= Repeatable.readsClock(sql, index);
     effects.peeksAtSequences |= Hints.PEEKS.contains(name) || !schema.sequences(name).isEmpty();
     effects.changesSession |= name.equals("set_config");
+    effects.readsSettings |= name.equals("current_setting");
     // The database's own routine may only overload a built-in one.
     if (call && (schema.routines(name).isEmpty() || schema.volatileBuiltins.contains(name))) {
       call(sql, index, name);
@@ -132,10 +135,12 @@ final class Builtins {
     } else if (SERVER_STATE.contains(name)
         || name.startsWith("pg_")
         || isServerSetting(name, arguments)) {
+      effects.erratic |= !TIMES_AND_IDS.matcher(name).matches();
       effects.doubts.add(Doubt.SERVER_STATE);
     } else if (schema.volatileBuiltins.contains(name)
         || name.equals("statement_timestamp")
         || (name.equals("age") && arguments.split(",").size() == 1)) {
+      effects.erratic |= !TIMES_AND_IDS.matcher(name).matches();
       effects.doubts.add(Doubt.VOLATILE);
     }
   }

@@ -2,6 +2,7 @@ package reprise.postgres.objects;
 
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reprise.model.Json;
@@ -100,8 +101,14 @@ public record Catalog(
    */
   public record Routine(
       String name, String language, String volatility, boolean firstRow, String body) {
+    private static final Pattern RETURNS_ROWS = Pattern.compile("(?i)return\\s+(query|next)");
+
     boolean isReadable() {
       return language.equals("sql") || language.equals("plpgsql") || isAggregate();
+    }
+
+    boolean mayReturnRows() {
+      return language.equals("sql") ? !firstRow : RETURNS_ROWS.matcher(body).find();
     }
 
     boolean isAggregate() {

@@ -50,6 +50,8 @@ final class Choices {
       var items = new ArrayList<>(OrderBy.items(arguments));
       items.add(arguments.slice(0, arguments.find(0, Set.of(","))));
       openUnless(around(sql, index).tellsApartInGroup(items));
+    } else if (sql.is(index - 2, ")", "with", "ordinality")) {
+      openUnless(!around(sql, index).callsSetReturningRoutine());
     } else if (sql.is(index, "current", "of")) {
       openUnless(false);
     }
@@ -101,7 +103,7 @@ final class Choices {
   void callForEachRow(Tokens sql, int index) {
     Query query = around(sql, index);
     boolean once = sql.is(sql.lead(index), "from") || !sql.slice(0, index).has("select");
-    openUnless(once || query.tellsApart(query.sorted()));
+    openUnless(once || !query.mayHaveFrom() || query.tellsApart(query.sorted()));
   }
 
   /** An UPDATE takes any one of the joined rows that match its own. */
@@ -153,8 +155,11 @@ final class Choices {
   /** Whether an aggregate sorts by what it gathers, so that ties cannot show. */
   private static boolean sortsItself(Tokens arguments) {
     Tokens gathered = arguments.from(arguments.is(0, "distinct") ? 1 : 0);
-    String value = gathered.slice(0, gathered.find(0, Set.of(",", "order", "::"))).canonical();
-    return OrderBy.items(arguments).stream().map(Tokens::canonical).anyMatch(value::equals);
+    List<String> sorted = OrderBy.items(arguments).stream().map(Tokens::canonical).toList();
+    return !sorted.isEmpty()
+        && gathered.slice(0, gathered.find(0, Set.of("order"))).split(",").stream()
+            .map(value -> value.slice(0, value.find(0, Set.of("::"))))
+            .allMatch(value -> Query.isConstant(value) || sorted.contains(value.canonical()));
   }
 
   private Query around(Tokens sql, int index) {

@@ -38,7 +38,7 @@ final class Definitions {
     if (sql.is(0, "refresh")) {
       refresh(schema.table(sql.name(sql.find(0, Set.of("with", ";")) - 1)));
     }
-    if (sql.isAny(0, KEEPS_ROWS) || sql.isAny(1, Set.of("index"))) {
+    if (sql.isAny(0, KEEPS_ROWS) || sql.is(1, "index")) {
       return;
     }
     if (sql.hasAny(CODE) && !sql.is(0, "truncate") && !sql.is(0, "drop")) {
@@ -52,6 +52,7 @@ final class Definitions {
     if (sql.has("including")) {
       effects.doubts.add(Doubt.GENERATED);
     }
+    long validated = sql.is(0, "alter") || sql.is(1, "unique") ? Table.ALL : 0;
     for (int i = 0; i < sql.size(); i++) {
       builtins.token(sql, i);
       if (runsCode && sql.is(i + 1, "(")) {
@@ -66,7 +67,8 @@ final class Definitions {
             source
                 ? new Effects.Access(
                     table, Effects.Mode.READ, Rows.ANY, Table.ALL, Table.ALL, 0, false)
-                : new Effects.Access(table, Effects.Mode.DELETE, Rows.ANY, 0, 0, Table.ALL, false));
+                : new Effects.Access(
+                    table, Effects.Mode.DELETE, Rows.ANY, validated, 0, Table.ALL, false));
         if (sql.is(0, "truncate")) {
           writes.follow(table, Catalog.Trigger.TRUNCATE);
         }

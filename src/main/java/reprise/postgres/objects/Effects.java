@@ -94,6 +94,14 @@ public final class Effects {
   /** Its own write may break a unique key, or fire triggers, differently in another row order. */
   boolean orderMatters;
 
+  /** It may write several rows, in the order in which it finds them. */
+  boolean manyRows;
+
+  /** It uses a value that is not recorded, and is neither a time nor a new identifier. */
+  boolean erratic;
+
+  boolean readsSettings;
+
   /** It adds values up, which for floating-point ones depends on their order. */
   boolean sums;
 
@@ -154,6 +162,14 @@ public final class Effects {
   /** Whether its own text is a query with an ORDER BY. */
   public boolean sortsItself() {
     return !command.is(0, "prepare") && !OrderBy.items(command).isEmpty();
+  }
+
+  public boolean changesSession() {
+    return changesSession;
+  }
+
+  public boolean readsSettings() {
+    return readsSettings || opaque;
   }
 
   public boolean anyRows() {

@@ -18,7 +18,7 @@ import reprise.postgres.text.Verb;
 public final class Footprint {
   private static final Touch ADVISORY = Touch.row(Touch.Mode.WRITE, "#advisory locks", 0);
   private static final Touch EVERYTHING = Touch.wholeTable(Touch.Mode.WRITE, Touch.EVERY_TABLE);
-  private static final Set<String> COLLISIONS = Set.of("23505", "23P01");
+  private static final Pattern BAD_ROW = Pattern.compile("(22|23|P0).*");
   private static final Pattern SERVER_SETTING =
       Pattern.compile("(?i)'?(server_version.*|transaction_.*|port|data_directory)'?");
 
@@ -63,8 +63,10 @@ public final class Footprint {
         .anyMatch(made -> uses.stream().anyMatch(used -> used.isChangedBy(made)))) {
       doubts.add(Doubt.GENERATED);
     }
-    if (effects.orderMatters
-        && (call.outcome.rowCount() > 1 || COLLISIONS.contains(call.outcome.sqlState()))) {
+    // Of several bad rows, the first decides the error.
+    if (call.outcome.failed()
+        ? effects.manyRows && BAD_ROW.matcher(call.outcome.sqlState()).matches()
+        : effects.orderMatters && call.outcome.rowCount() > 1) {
       doubts.add(Doubt.ARBITRARY);
     }
     List<Integer> types = call.statement.columnTypes();
@@ -118,10 +120,17 @@ public final class Footprint {
         && effects.accesses.stream().anyMatch(Effects.Access::own);
   }
 
+  /** Whether a constraint may turn away a value that comes out differently in a replay. */
+  public boolean mayBeRejected() {
+    return effects.erratic
+        && effects.accesses.stream()
+            .anyMatch(it -> (it.changes() & it.table().constrainedMask()) != 0);
+  }
+
   /** Whether it did no more than read and lock rows. */
   public boolean changesNothing() {
     return changes.isEmpty()
-        && !effects.opaque
+        && (!effects.opaque || onlyQueried())
         && !effects.changesSession
         && !effects.usesAdvisoryLocks()
         && effects.generated.isEmpty();

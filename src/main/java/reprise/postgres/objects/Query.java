@@ -70,8 +70,7 @@ final class Query {
     if (!grouped.isEmpty()) {
       return covers(sorted, grouped) || tellsApart(sorted);
     }
-    List<Tokens> shown =
-        selected().stream().filter(item -> item.size() > 1 || !isConstant(item)).toList();
+    List<Tokens> shown = selected().stream().filter(item -> !isConstant(item)).toList();
     boolean tiesAreAlike = !sql.locksRows() && !sql.is(1, "into") && covers(sorted, shown);
     return tiesAreAlike || isAggregate() || tellsApart(sorted);
   }
@@ -90,7 +89,7 @@ final class Query {
   boolean tellsApart(List<Tokens> items) {
     Tokens from = clause("from");
     if (from.size() == 0 || (listsItsRows(from) && groups().isEmpty())) {
-      return sql.size() > 0;
+      return sql.size() > 0 && !callsSetReturningRoutine();
     }
     List<Source> open = sources(from);
     if (open.isEmpty()) {
@@ -100,6 +99,16 @@ final class Query {
       // Each table that is fixed may fix others.
     }
     return open.isEmpty();
+  }
+
+  /** Whether it names one of the database's own functions that return rows, in any order. */
+  boolean callsSetReturningRoutine() {
+    return IntStream.range(0, sql.size())
+        .anyMatch(
+            i ->
+                sql.is(i + 1, "(")
+                    && schema.routines(sql.name(i)).stream()
+                        .anyMatch(Catalog.Routine::mayReturnRows));
   }
 
   /** Whether the clause is just VALUES or a built-in function, whose rows come in one order. */
@@ -178,8 +187,8 @@ final class Query {
         && open.stream().noneMatch(it -> it.mention.table.hasColumn(it.mention.columnOf(value)));
   }
 
-  private static boolean isConstant(Tokens item) {
-    return !item.is(0, Token.Kind.SYMBOL) && item.name(0).isEmpty();
+  static boolean isConstant(Tokens item) {
+    return item.size() == 1 && !item.is(0, Token.Kind.SYMBOL) && item.name(0).isEmpty();
   }
 
   private boolean isAggregate() {
@@ -188,6 +197,10 @@ final class Query {
         && !list.has("over")
         && IntStream.range(0, list.size())
             .anyMatch(i -> list.isAny(i, AGGREGATES) && list.is(i + 1, "("));
+  }
+
+  boolean mayHaveFrom() {
+    return sql.size() == 0 || clause("from").size() > 0;
   }
 
   List<Tokens> sorted() {

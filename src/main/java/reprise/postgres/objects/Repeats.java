@@ -15,13 +15,17 @@ final class Repeats {
   private final Set<Table> firedByOwnRows = new HashSet<>();
   private final Set<Table> firedByOtherRows = new HashSet<>();
   private int orderedWrites;
+  private boolean orderedValues;
+  private boolean manyOtherRows;
 
   Repeats(Effects effects) {
     this.effects = effects;
   }
 
-  /** Notes a write to a table that may fire its triggers many times. */
+  /** Notes a write to a table that may reach many rows, and fire its triggers for each. */
   void manyRows(Table table, boolean own) {
+    effects.manyRows = true;
+    manyOtherRows |= !own;
     if (!table.all(Catalog.Relation::triggers).isEmpty()) {
       effects.unordered |= !own;
       (own ? firedByOwnRows : firedByOtherRows).add(table);
@@ -31,6 +35,11 @@ final class Repeats {
   /** Notes an update, and whether several like it leave the same in any order. */
   void write(boolean commutes) {
     orderedWrites += commutes ? 0 : 1;
+  }
+
+  /** Notes a default or an assignment that calls code whose runs depend on each other. */
+  void orderedValue() {
+    orderedValues = true;
   }
 
   /** Follows a trigger. One that runs before its row also sees the rows that came earlier. */
@@ -63,8 +72,11 @@ final class Repeats {
 
   /** Once all of the statement has been followed. */
   void judge() {
-    effects.orderMatters |= !Collections.disjoint(firedByOwnRows, orderDependent);
-    if (!Collections.disjoint(firedByOtherRows, orderDependent)) {
+    effects.orderMatters |=
+        (orderedValues && effects.manyRows)
+            || !Collections.disjoint(firedByOwnRows, orderDependent);
+    if ((orderedValues && manyOtherRows)
+        || !Collections.disjoint(firedByOtherRows, orderDependent)) {
       effects.doubts.add(Doubt.ARBITRARY);
     }
   }

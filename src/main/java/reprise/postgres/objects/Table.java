@@ -36,6 +36,7 @@ public final class Table {
   private final Map<String, Long> bits = new HashMap<>();
   private List<Catalog.Column> key = List.of();
   private long uniqueMask;
+  private long checkMask;
 
   Table(String name) {
     this.name = name;
@@ -50,6 +51,7 @@ public final class Table {
             .toList();
     key = key.isEmpty() || !KeyValues.canPlace(key.getFirst()) ? List.of() : key;
     uniqueMask |= mentioned(Tokens.of(String.join(" ", relation.uniques())));
+    checkMask |= mentioned(Tokens.of(relation.checks()));
   }
 
   public String name() {
@@ -104,11 +106,25 @@ public final class Table {
 
   /** Whether a CHECK or a partition's bounds may turn a value of the column away. */
   boolean mayReject(String column) {
-    return parts.stream()
-        .anyMatch(
-            part ->
-                part.kind().equals("p")
-                    || (mentioned(Tokens.of(part.checks())) & mask(List.of(column))) != 0);
+    return parts.stream().anyMatch(part -> part.kind().equals("p"))
+        || (checkMask & mask(List.of(column))) != 0;
+  }
+
+  /** The columns that share a CHECK or a unique index with others that a write may change. */
+  long checkedWith(long changes) {
+    return ((changes & checkMask) == 0 ? 0 : checkMask)
+        | ((changes & uniqueMask) == 0 ? 0 : uniqueMask);
+  }
+
+  /** The columns under a key, a CHECK or a foreign key. */
+  long constrainedMask() {
+    return keyMask()
+        | uniqueMask
+        | checkMask
+        | mask(
+            all(Catalog.Relation::foreignKeys).stream()
+                .flatMap(it -> it.columns().stream())
+                .toList());
   }
 
   boolean hasColumn(String column) {

@@ -74,7 +74,7 @@ final class Writes {
         table,
         Effects.Mode.UPDATE,
         moves ? Rows.ANY : rows,
-        uses | usedByTriggers(table),
+        uses | usedByTriggers(table) | table.checkedWith(changes),
         exposed,
         moves ? Table.ALL : changes,
         own && !moves);
@@ -177,11 +177,12 @@ final class Writes {
 
   private void cascade(Table.Child child) {
     Table table = child.table();
+    long key = table.mask(child.key().columns());
     if (!child.key().acts()) {
-      share(table, Rows.ANY);
+      add(table, Effects.Mode.SHARE, Rows.ANY, Table.EXISTENCE | key, 0, 0, false);
     } else if (cascaded.add(table.name + child.key())) {
       repeats.manyRows(table, false);
-      update(table, Rows.ANY, Table.EXISTENCE, 0, table.mask(child.key().columns()), false);
+      update(table, Rows.ANY, Table.EXISTENCE | key, 0, key, false);
       delete(table, Rows.ANY, Table.EXISTENCE, 0, false);
     }
   }

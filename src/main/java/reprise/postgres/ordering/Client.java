@@ -28,6 +28,9 @@ final class Client {
 
   boolean advisoryLocks;
 
+  /** Whether a replay may have given one of its settings another value. */
+  boolean settingsInDoubt;
+
   /** Which of the replay's connections it has, once it has connected. */
   int connection;
 

@@ -69,6 +69,7 @@ final class Doubts {
     }
     if (action.transaction.doubtful
         || isTainted(footprint.uses)
+        || (action.transaction.client.settingsInDoubt && footprint.effects.readsSettings())
         || (advisoryLocksInDoubt && footprint.effects.usesAdvisoryLocks())) {
       doubts.add(Doubt.INHERITED);
     }
@@ -93,6 +94,8 @@ final class Doubts {
     } else if (doubts.isEmpty() && action.hidesTies()) {
       tally(Doubt.ROW_ORDER, statement).requests++;
     }
+    action.transaction.client.settingsInDoubt |=
+        !doubts.isEmpty() && footprint.effects.changesSession();
     advisoryLocksInDoubt |= !doubts.isEmpty() && footprint.effects.usesAdvisoryLocks();
     if (!action.transaction.committed && !action.verb.commitsUnseen()) {
       boolean writes = !doubts.isEmpty() && !footprint.releases.isEmpty();
@@ -115,7 +118,8 @@ final class Doubts {
       taint(Touch.wholeTable(Touch.Mode.WRITE, Touch.EVERY_TABLE), Table.ALL, cause, statement);
     }
     footprint.changes.forEach(cells -> taint(cells.rows(), cells.columns(), cause, statement));
-    if (!footprint.releases.isEmpty() && !Collections.disjoint(doubts, UPSETTING)) {
+    if (!footprint.releases.isEmpty()
+        && (footprint.mayBeRejected() || !Collections.disjoint(doubts, UPSETTING))) {
       action.transaction.doubtful = true;
       for (Touch locked : action.transaction.held()) {
         taint(locked, Table.ALL, cause, statement);

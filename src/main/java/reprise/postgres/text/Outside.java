@@ -1,5 +1,6 @@
 package reprise.postgres.text;
 
+import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -98,7 +99,8 @@ public final class Outside {
     }
     boolean namesLanguage = sql.is(index, "language") && runsCode(sql);
     return namesLanguage
-        && !SAFE_LANGUAGES.contains(sql.name(index + 1) + sql.string(index + 1))
+        && !SAFE_LANGUAGES.contains(
+            sql.name(index + 1) + sql.string(index + 1).toLowerCase(Locale.ROOT))
         && !sql.is(index - 1, "(")
         && !sql.is(index - 1, ",");
   }
