@@ -137,6 +137,9 @@ class FootprintIT {
           SELECT id FROM t FOR UPDATE SKIP LOCKED         | SKIPS_LOCKED
           SELECT take(v) FROM t                           | ARBITRARY
           SELECT take(v) FROM t ORDER BY id               |
+          SELECT take(v) FROM t ORDER BY id LIMIT 1       |
+          SELECT take(id) FROM t ORDER BY v LIMIT 1       | ARBITRARY any rows
+          UPDATE t SET v = 1 FROM simple s WHERE s.v = t.id RETURNING t.* |
           SELECT * FROM take(1)                           |
           INSERT INTO U&"\\00E9" DEFAULT VALUES            | UNREADABLE
           SELECT pg_reload_conf()                         | UNREPLAYED SERVER_STATE

@@ -87,6 +87,7 @@ final class Analysis {
         !(sql.isAny(0, CHANGES) || sql.is(0, "select")) || sql.is(0, "merge") || effects.opaque;
     effects.readsClock |= effects.opaque;
     repeats.judge();
+    choices.openUnless(!effects.anyRows || !(effects.changesRows() || effects.changesSession));
     return effects;
   }
 
@@ -131,7 +132,7 @@ final class Analysis {
       effects.generated.add(new Effects.Generated(table, column.name(), sequence));
       made.doubts.retainAll(Set.of(Doubt.UNREPLAYED));
     }
-    if (made.accesses.stream().anyMatch(access -> access.changes() != 0)) {
+    if (made.changesRows()) {
       repeats.orderedValue();
     }
     effects.doubts.addAll(made.doubts);
@@ -269,7 +270,7 @@ final class Analysis {
       repeats.manyRows(table, own);
       for (Tokens action : sql.split("when")) {
         Tokens set = action.from(action.find(0, Set.of("set")) + 1);
-        collides(writes.mayCollide(table, Mention.computedNames(set)), own);
+        collides(writes.mayCollide(table, new Assignments(set).computed()), own);
       }
     } else if (sql.is(lead, "into") || (sql.is(lead, "copy") && sql.has("from", "stdin"))) {
       effects.fixedOrder |= own && (sql.is(0, "copy") || !readsTables(sql.from(lead + 2)));
@@ -282,19 +283,20 @@ final class Analysis {
       writes.insert(mention, sql, own);
     } else if (sql.is(lead, "update")) {
       Tokens conditions = mention.updateConditions();
+      Assignments set = mention.assignments();
       if (conditions.is(0, "from")) {
         choices.joinedUpdate(sql, mention, conditions);
       }
-      repeats.write(mention.commutes());
+      repeats.write(set.commute());
       Rows rows = mention.selected(conditions);
       long exposed = exposed(mention, conditions, rows, own);
       if (!mention.selectsOneRow(conditions)) {
         repeats.manyRows(table, own);
         choices.openUnless(!scope.firstRow || !sql.has("returning"));
-        collides(writes.mayCollide(table, Mention.computedNames(mention.set())), own);
+        collides(writes.mayCollide(table, set.computed()), own);
       }
-      writes.update(table, rows, mention.columnsUsed(), exposed, mention.columnsAssigned(), own);
-      if (mention.assignsDefault()) {
+      writes.update(table, rows, mention.columnsUsed(), exposed, set.columns(table), own);
+      if (set.usesDefault()) {
         writes.fills(table);
       }
     } else if (sql.is(lead - 1, "delete")) {

@@ -108,7 +108,9 @@ final class Choices {
 
   /** An UPDATE takes any one of the joined rows that match its own. */
   void joinedUpdate(Tokens sql, Mention target, Tokens conditions) {
-    openUnless(target.usesOnlyItself() || new Query(schema, sql, conditions).tellsApart(List.of()));
+    openUnless(
+        target.assignments().useOnly(target)
+            || new Query(schema, sql, conditions).tellsApart(List.of()));
   }
 
   void openUnless(boolean settled) {

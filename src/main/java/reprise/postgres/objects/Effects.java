@@ -114,7 +114,11 @@ public final class Effects {
   /** Whether a replay would get another value, and loses nothing by taking production's instead. */
   boolean onlyMakesUpAValue() {
     return (doubts.contains(Doubt.VOLATILE) || doubts.contains(Doubt.SERVER_STATE))
-        && accesses.stream().allMatch(access -> access.changes == 0);
+        && !changesRows();
+  }
+
+  boolean changesRows() {
+    return accesses.stream().anyMatch(access -> access.changes != 0);
   }
 
   public Verb verb() {
@@ -159,9 +163,9 @@ public final class Effects {
     return advisoryLocks;
   }
 
-  /** Whether its own text is a query with an ORDER BY. */
+  /** Whether it is a query with an ORDER BY, and not the EXECUTE of one. */
   public boolean sortsItself() {
-    return !command.is(0, "prepare") && !OrderBy.items(command).isEmpty();
+    return !command.has(";", "execute") && !OrderBy.items(command).isEmpty();
   }
 
   public boolean changesSession() {

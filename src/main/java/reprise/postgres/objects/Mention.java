@@ -3,7 +3,6 @@ package reprise.postgres.objects;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.text.Tokens;
@@ -20,14 +19,12 @@ final class Mention {
           "where set join inner left right full cross natural on using order group limit for"
               + " values select default overriding returning union intersect except offset fetch"
               + " having window from to tablesample into loop with");
-  private static final Set<String> AFTER_SET = Tokens.words("where from returning ;");
-  private static final Set<String> CONSTANTS = Tokens.words("null true false current_timestamp");
   private static final Set<String> BEFORE_STAR = Tokens.words("select distinct all returning , .");
 
   final Table table;
   private final Tokens sql;
   private final int at;
-  private final String alias;
+  final String alias;
   private final int afterAlias;
   private final List<Catalog.Column> key;
   private final boolean nested;
@@ -85,81 +82,15 @@ final class Mention {
     return returned.has("*") ? Table.ALL : table.mentioned(returned);
   }
 
-  /** The left sides of an UPDATE's assignments. */
-  long columnsAssigned() {
-    return assignments().stream()
-        .mapToLong(item -> table.mentioned(item.slice(0, item.find(0, Set.of("=")))))
-        .reduce(0, (a, b) -> a | b);
-  }
-
-  /** The names on the left of those assignments that may give each row another value. */
-  static List<String> computedNames(Tokens set) {
-    var names = new ArrayList<String>();
-    for (Tokens item : set.split(",")) {
-      int equals = item.find(0, Set.of("="));
-      if (IntStream.range(equals, item.size()).anyMatch(i -> mayBeColumn(item, i))) {
-        IntStream.range(0, equals).mapToObj(item::name).forEach(names::add);
-      }
-    }
-    return names;
-  }
-
-  /** Whether an UPDATE stores and returns nothing of the tables that it joins. */
-  boolean usesOnlyItself() {
-    Tokens returned =
-        sql.slice(sql.find(afterAlias, Set.of("returning")) + 1, sql.find(afterAlias, Set.of(";")));
-    return Stream.of(set(), returned)
-        .allMatch(part -> IntStream.range(0, part.size()).allMatch(i -> isOwnOrConstant(part, i)));
-  }
-
-  private boolean isOwnOrConstant(Tokens part, int index) {
-    if (part.is(index, "*")) {
-      return index > 0 && !part.is(index - 1, ",");
-    }
-    return part.is(index + 1, ".")
-        ? part.name(index).equals(alias)
-        : !mayBeColumn(part, index) || table.hasColumn(part.name(index));
-  }
-
-  private static boolean mayBeColumn(Tokens sql, int index) {
-    return !sql.name(index).isEmpty()
-        && !sql.isAny(index, CONSTANTS)
-        && !sql.is(index + 1, "(")
-        && !sql.is(index - 1, "::");
-  }
-
-  /** Whether an UPDATE leaves the same values if it runs for several rows in any order. */
-  boolean commutes() {
-    return commutes(sql.slice(afterAlias + 1, sql.find(afterAlias, Set.of(";"))));
-  }
-
-  /** As {@link #commutes()}, for all that follows a SET. */
-  static boolean commutes(Tokens clauses) {
-    return !clauses.has("returning")
-        && clauses.slice(0, clauses.find(0, AFTER_SET)).split(",").stream()
-            .allMatch(
-                item -> {
-                  int operand = item.is(3, ".") && !item.is(2, "excluded") ? 4 : 2;
-                  boolean adds =
-                      item.name(operand).equals(item.name(0))
-                          && item.isAny(operand + 1, Set.of("+", "-"));
-                  return adds || item.has("select") || computedNames(item).isEmpty();
-                });
-  }
-
-  /** What follows the SET of an UPDATE. */
-  Tokens set() {
-    return sql.slice(afterAlias + 1, sql.find(afterAlias, AFTER_SET));
+  /** What an UPDATE sets. */
+  Assignments assignments() {
+    return new Assignments(sql.slice(afterAlias + 1, sql.find(afterAlias, Set.of(";"))));
   }
 
   /** The WHERE clause of an UPDATE, or all that follows its assignments if it joins. */
   Tokens updateConditions() {
-    int end = sql.find(afterAlias, AFTER_SET);
+    int end = sql.find(afterAlias, Assignments.AFTER);
     return sql.slice(end, sql.find(end, Set.of(";", "returning")));
-  }
-
-  boolean assignsDefault() {
-    return assignments().stream().anyMatch(item -> item.has("default"));
   }
 
   /** The rows that the WHERE at the start of these clauses confines a lone table to. */
@@ -284,10 +215,6 @@ final class Mention {
   boolean hasColumnList() {
     return sql.is(afterAlias, "(")
         && !sql.isAny(afterAlias + 1, Set.of("select", "with", "values"));
-  }
-
-  private List<Tokens> assignments() {
-    return set().split(",");
   }
 
   /** Splits at each AND but those of BETWEEN. Beside an OR, no term need hold. */

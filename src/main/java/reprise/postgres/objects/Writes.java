@@ -58,7 +58,7 @@ final class Writes {
     follow(table, Catalog.Trigger.INSERT);
     if (upsert) {
       Tokens set = sql.from(sql.find(0, Set.of("do")));
-      repeats.write(Mention.commutes(set.from(3)));
+      repeats.write(new Assignments(set.from(3)).commute());
       long changed = set.size() == 0 ? Table.ALL : table.mentioned(set);
       update(table, table.uniqueMask() == 0 ? rows : Rows.ANY, Table.ALL, 0, changed, false);
     }
