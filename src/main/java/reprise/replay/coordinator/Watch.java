@@ -76,15 +76,17 @@ final class Watch {
             : oldest.position() == Long.MAX_VALUE
                 ? "finishing"
                 : "request " + Math.max(1, oldest.position()) + " waits for " + oldest.waitsFor();
+    long done = counts.requests();
+    long atAverageRate = done == 0 ? -1 : (requests - done) * ledger.elapsedMillis() / done / 1000;
     return new RunStatus(
         info.run(),
         info.capture(),
         pacer.isPaused(),
-        counts.requests(),
+        done,
         requests,
         counts.mismatches(),
         rate,
-        rate == 0 ? -1 : (requests - counts.requests()) / rate,
+        rate == 0 ? atAverageRate : (requests - done) / rate,
         waitingFor);
   }
 }

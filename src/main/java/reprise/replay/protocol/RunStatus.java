@@ -3,7 +3,8 @@ package reprise.replay.protocol;
 /**
  * A running replay, as {@code status} shows it.
  *
- * @param secondsLeft at the recent rate, or -1 if there is none
+ * @param secondsLeft at the recent rate, or in a stall at the run's average; -1 before the first
+ *     request
  * @param waitingFor the oldest unfinished request, and what holds it up
  */
 public record RunStatus(
