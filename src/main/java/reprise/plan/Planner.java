@@ -3,7 +3,6 @@ package reprise.plan;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -26,22 +25,28 @@ public final class Planner {
 
   private record Key(String folder, Task.Id id, boolean again) {}
 
-  private record Waiting(long memory, CompletableFuture<Done> admitted) {}
+  /**
+   * Tasks that read at once, and tasks that store. If all shared the loop equally, they would all
+   * wait for it together and then all compute together.
+   */
+  private static final int TRANSFERS = Integer.getInteger("transfers", 3);
 
   private final Env env;
   private final Vault vault;
 
-  /** The rest of the heap is slack for the collector, and for estimates that are too low. */
-  private final long budget = Runtime.getRuntime().maxMemory() / 3 * 2;
-
+  private final Allowance memory;
+  private final Allowance reading;
+  private final Allowance storing;
   private final Map<Key, CompletableFuture<Task.Result>> underWay = new HashMap<>();
-  private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
-  private long memoryInUse;
   private long tasksRun;
 
   private Planner(Env env, Vault vault) {
     this.env = env;
     this.vault = vault;
+    // The rest of the heap is slack for the collector, and for estimates that are too low.
+    memory = new Allowance(env, Runtime.getRuntime().maxMemory() / 3 * 2);
+    reading = new Allowance(env, TRANSFERS);
+    storing = new Allowance(env, TRANSFERS);
   }
 
   /** Adds its handlers to {@code control}, and completes once the node may listen. */
@@ -57,7 +62,7 @@ public final class Planner {
     control.answer(Task.CORES, _ -> (long) Runtime.getRuntime().availableProcessors());
     Metrics metrics = env.metrics();
     metrics.counter("plan_tasks_total", "Planning tasks computed", () -> planner.tasksRun);
-    metrics.gauge("plan_memory_bytes", "Memory set aside for tasks", () -> planner.memoryInUse);
+    metrics.gauge("plan_memory_bytes", "Memory set aside for tasks", planner.memory::inUse);
   }
 
   /** A task that is sent again, after a lost connection or coordinator, joins its first run. */
@@ -83,11 +88,8 @@ public final class Planner {
               "a task needs about %d MiB, and the planner has %d: give a higher --chunks"
                   .formatted(task.memory() >> 20, Runtime.getRuntime().maxMemory() >> 20)));
     }
-    var admitted = new CompletableFuture<Done>();
-    waiting.add(new Waiting(task.memory(), admitted));
-    admit();
-    return admitted
-        .thenCompose(_ -> run.run())
+    return memory
+        .with(task.memory(), () -> run.run(reading, storing))
         .whenComplete(
             (result, error) -> {
               if (error != null) {
@@ -95,17 +97,6 @@ public final class Planner {
               } else if (result.lost().isEmpty()) {
                 tasksRun++;
               }
-              memoryInUse -= task.memory();
-              env.execute(this::admit);
             });
-  }
-
-  private void admit() {
-    while (!waiting.isEmpty()
-        && (memoryInUse == 0 || memoryInUse + waiting.element().memory <= budget)) {
-      Waiting next = waiting.remove();
-      memoryInUse += next.memory;
-      next.admitted.complete(Done.DONE);
-    }
   }
 }

@@ -64,12 +64,14 @@ final class TaskRun {
         : tryGet(vault, job.workFolder(), resultKey()).thenApply(blob -> blob.map(RESULT::decode));
   }
 
-  CompletableFuture<Task.Result> run() {
-    return prepare()
+  CompletableFuture<Task.Result> run(Allowance reading, Allowance storing) {
+    return reading
+        .with(1, this::prepare)
         .thenCompose(
             computation ->
                 lost.isEmpty()
-                    ? env.offload(computation).thenCompose(this::store)
+                    ? env.offload(computation)
+                        .thenCompose(output -> storing.with(1, () -> store(output)))
                     : completedFuture(new Task.Result(lost, 0, List.of(), Map.of(), null)));
   }
 

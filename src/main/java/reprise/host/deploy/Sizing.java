@@ -78,7 +78,8 @@ public record Sizing(List<Node> neighbours, int cores, long memoryMib) {
     flags.addAll(
         switch (role) {
           case GATEWAY, STORE -> serving(heapMib);
-          case RECORDER, PLANNER -> throughput(role);
+          case RECORDER -> recording(heapMib);
+          case PLANNER -> throughput(role);
           case AGENT -> count(role) < MANY_AGENTS ? throughput(role) : frugal();
         });
     return flags;
@@ -122,6 +123,13 @@ public record Sizing(List<Node> neighbours, int cores, long memoryMib) {
     var flags = new ArrayList<>(List.of("-XX:+UseG1GC", "-Xmn" + youngMib + "m"));
     flags.add("-Xms" + 2 * youngMib + "m");
     flags.add("-XX:ParallelGCThreads=" + Math.clamp(cores / 4, Math.min(cores, 2), 8));
+    return flags;
+  }
+
+  /** Its garbage is blobs that are passing through, so a larger young generation gains nothing. */
+  private List<String> recording(int heapMib) {
+    var flags = new ArrayList<>(throughput(Node.Role.RECORDER));
+    flags.add("-XX:MaxNewSize=" + heapMib / 8 + "m");
     return flags;
   }
 
