@@ -211,8 +211,13 @@ public final class Captures {
 
   /** Refused, naming the place, if no good copy is left. */
   public CompletableFuture<byte[]> readBlock(String folder, String key) {
+    return readBlock(folder, key, Integer.MAX_VALUE);
+  }
+
+  /** The same, cut off after {@code maxBytes}. */
+  public CompletableFuture<byte[]> readBlock(String folder, String key, int maxBytes) {
     return vault
-        .get(folder, key)
+        .get(folder, key, maxBytes)
         .thenApply(
             found ->
                 found.orElseThrow(

@@ -2,10 +2,7 @@ package reprise.plan;
 
 import it.unimi.dsi.fastutil.objects.ObjectHeapPriorityQueue;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-import reprise.capture.Captures;
 import reprise.capture.block.BlockReader;
 import reprise.model.Failure;
 import reprise.model.OrderKey;
@@ -58,18 +55,6 @@ final class MergedBlocks {
   }
 
   private MergedBlocks() {}
-
-  /** Fetches a slice's blocks, and keeps of each what {@code trim} leaves. */
-  static CompletableFuture<List<BlockReader>> fetch(
-      Captures captures, String folder, Ranks.Slice slice, UnaryOperator<BlockReader> trim) {
-    return Prefetch.list(
-        slice.blocks().size(),
-        16,
-        i ->
-            captures
-                .readBlock(folder, slice.blocks().get(i).key())
-                .thenApply(bytes -> trim.apply(new BlockReader(bytes))));
-  }
 
   static void visit(Ranks.Slice slice, List<BlockReader> blocks, Opener opener) {
     var open = new ObjectHeapPriorityQueue<Cursor>();

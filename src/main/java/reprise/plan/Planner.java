@@ -29,7 +29,7 @@ public final class Planner {
    * Tasks that read at once, and tasks that store. If all shared the loop equally, they would all
    * wait for it together and then all compute together.
    */
-  private static final int TRANSFERS = Integer.getInteger("transfers", 3);
+  private static final int TRANSFERS = 3;
 
   private final Env env;
   private final Vault vault;

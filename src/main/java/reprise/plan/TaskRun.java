@@ -11,7 +11,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.UnaryOperator;
 import reprise.capture.Captures;
 import reprise.capture.block.BlockReader;
 import reprise.capture.block.CallFormat;
@@ -79,7 +78,7 @@ final class TaskRun {
   private CompletableFuture<Callable<Task.Output>> prepare() {
     return switch (task.id().stage()) {
       case ORDER ->
-          blocks(BlockReader::stampsOnly)
+          blocks(BlockReader.Need.STAMPS)
               .thenApply(blocks -> () -> ChunkOrder.run(job, index, slice(), blocks));
       case SCAN ->
           input(Stage.ORDER, index)
@@ -92,7 +91,7 @@ final class TaskRun {
                   inputs(Stage.OBJECTS),
                   (local, crossing) -> () -> SessionSeam.run(job, index, local, crossing));
       case LAYOUT ->
-          blocks(BlockReader::withoutSamples)
+          blocks(BlockReader.Need.CALLS)
               .thenCombine(
                   inputs(Stage.SESSIONS),
                   (blocks, edges) -> () -> ChunkLayout.run(job, index, slice(), blocks, edges));
@@ -103,8 +102,8 @@ final class TaskRun {
     return Objects.requireNonNull(task.slice());
   }
 
-  private CompletableFuture<List<BlockReader>> blocks(UnaryOperator<BlockReader> trim) {
-    return MergedBlocks.fetch(new Captures(env, vault), job.capture(), slice(), trim);
+  private CompletableFuture<List<BlockReader>> blocks(BlockReader.Need need) {
+    return BlockFetch.of(new Captures(env, vault), job.capture(), slice(), need);
   }
 
   /** What each task of an earlier stage left for this one. */

@@ -126,7 +126,7 @@ final class Tracer {
 
   private CompletableFuture<List<Case>> readStretch(List<Long> ids) {
     Ranks.Slice slice = ranks.slice(ids.getFirst(), ids.getLast());
-    return MergedBlocks.fetch(captures, blobs.plan.capture(), slice, block -> block)
+    return BlockFetch.of(captures, blobs.plan.capture(), slice, BlockReader.Need.EVERYTHING)
         .thenCompose(blocks -> env.offload(() -> pick(ids, slice, blocks)));
   }
 

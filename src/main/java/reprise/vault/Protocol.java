@@ -29,6 +29,12 @@ final class Protocol {
     }
   }
 
+  record Get(Name name, int maxBytes) {
+    static Get whole(Name name) {
+      return new Get(name, Integer.MAX_VALUE);
+    }
+  }
+
   record Blob(String key, byte[] bytes) {}
 
   record Put(String folder, boolean durable, List<Blob> blobs) {}
@@ -104,7 +110,13 @@ final class Protocol {
   static final Method<Put, Status> PUT =
       Method.of("vault.put", new Codec<>(Protocol::writePut, Protocol::readPut), STATUS);
   static final Method<String, Status> DELETE = Method.of("vault.delete", Codec.STRING, STATUS);
-  static final Method<Name, Copy> GET = Method.of("vault.get", NAME, COPY);
+  static final Method<Get, Copy> GET =
+      Method.of(
+          "vault.get",
+          new Codec<>(
+              (get, out) -> out.value(get.name, NAME).varint(get.maxBytes),
+              in -> new Get(in.value(NAME), in.smallVarint())),
+          COPY);
 
   /** The name's key is a prefix. */
   static final Method<Name, Listing> KEYS =

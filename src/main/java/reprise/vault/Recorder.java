@@ -3,6 +3,7 @@ package reprise.vault;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -97,11 +98,16 @@ public final class Recorder {
     return status();
   }
 
-  private CompletableFuture<Protocol.Copy> get(Name name) {
+  private CompletableFuture<Protocol.Copy> get(Protocol.Get get) {
     List<String> awaited = repair.awaited();
     return store
-        .read(name)
-        .thenApply(read -> new Protocol.Copy(awaited, read.holding(), read.bytes()));
+        .read(get.name())
+        .thenApply(
+            read -> {
+              byte[] all = read.bytes();
+              byte[] asked = all.length > get.maxBytes() ? Arrays.copyOf(all, get.maxBytes()) : all;
+              return new Protocol.Copy(awaited, read.holding(), asked);
+            });
   }
 
   private CompletableFuture<Listing> keys(Name prefix) {

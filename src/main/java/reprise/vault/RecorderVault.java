@@ -111,11 +111,11 @@ final class RecorderVault implements Vault {
   }
 
   @Override
-  public CompletableFuture<Optional<byte[]>> get(String folder, String key) {
+  public CompletableFuture<Optional<byte[]>> get(String folder, String key, int maxBytes) {
     var name = new Name(folder, key);
     return patiently(
         () ->
-            Round.search(remotes, name, RecorderVault::provenAbsent)
+            Round.search(remotes, new Protocol.Get(name, maxBytes), RecorderVault::provenAbsent)
                 .thenApply(round -> found(name, round)));
   }
 

@@ -81,7 +81,7 @@ final class Repair {
       return underWay;
     }
     CompletableFuture<Predicate<Remote>> copy =
-        Round.search(peers, name, answers -> !answers.isEmpty())
+        Round.search(peers, Protocol.Get.whole(name), answers -> !answers.isEmpty())
             .thenCompose(round -> keep(name, round));
     copying.put(name, copy);
     copy.whenComplete((_, _) -> copying.remove(name));

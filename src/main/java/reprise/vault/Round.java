@@ -57,11 +57,11 @@ final class Round<R> {
 
   /** Asks for a blob until a recorder has it. */
   static CompletableFuture<Round<Protocol.Copy>> search(
-      List<Remote> remotes, Protocol.Name name, Predicate<List<Protocol.Copy>> enough) {
+      List<Remote> remotes, Protocol.Get get, Predicate<List<Protocol.Copy>> enough) {
     return run(
-        Remote.inTurn(remotes, name.home()),
+        Remote.inTurn(remotes, get.name().home()),
         Duration.ofMillis(100),
-        remote -> remote.call(Protocol.GET, name),
+        remote -> remote.call(Protocol.GET, get),
         copies -> copies.isEmpty() || !copies.getLast().holding().isGood() ? 1 : 0,
         enough);
   }

@@ -19,7 +19,12 @@ public interface Vault {
   CompletableFuture<Done> putRecomputable(String folder, Map<String, byte[]> blobs);
 
   /** A verified copy, or empty if it is proven that no confirmed blob has this key. */
-  CompletableFuture<Optional<byte[]>> get(String folder, String key);
+  default CompletableFuture<Optional<byte[]>> get(String folder, String key) {
+    return get(folder, key, Integer.MAX_VALUE);
+  }
+
+  /** The same, cut off after {@code maxBytes}. The recorder still verifies the whole copy. */
+  CompletableFuture<Optional<byte[]>> get(String folder, String key, int maxBytes);
 
   /** Sorted. Every confirmed key is there, and unconfirmed ones may be. */
   CompletableFuture<List<String>> keys(String folder, String prefix);

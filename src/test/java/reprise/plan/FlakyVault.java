@@ -38,10 +38,12 @@ final class FlakyVault implements Vault {
   }
 
   @Override
-  public CompletableFuture<Optional<byte[]>> get(String folder, String key) {
+  public CompletableFuture<Optional<byte[]>> get(String folder, String key, int maxBytes) {
     return hangs.test(key)
         ? new CompletableFuture<>()
-        : vault.get(folder, key).thenApply(blob -> blob.filter(_ -> !lost.contains(folder + key)));
+        : vault
+            .get(folder, key, maxBytes)
+            .thenApply(blob -> blob.filter(_ -> !lost.contains(folder + key)));
   }
 
   @Override

@@ -92,7 +92,8 @@ final class PlanBenchmark {
     for (int size = 20_000; size <= ranks.requests() && seconds < 0.9 * limitSeconds; ) {
       Ranks.Slice slice = ranks.slice(1, size);
       List<BlockReader> prefix =
-          await(() -> MergedBlocks.fetch(captures, capture.folder(), slice, block -> block));
+          await(
+              () -> BlockFetch.of(captures, capture.folder(), slice, BlockReader.Need.EVERYTHING));
       var baseline = new BackwardScans();
       MergedBlocks.visit(
           slice,

@@ -33,8 +33,10 @@ public final class MemoryVault implements Vault {
   }
 
   @Override
-  public CompletableFuture<Optional<byte[]>> get(String folder, String key) {
-    return completedFuture(Optional.ofNullable(blobs(folder).get(key)));
+  public CompletableFuture<Optional<byte[]>> get(String folder, String key, int maxBytes) {
+    return completedFuture(
+        Optional.ofNullable(blobs(folder).get(key))
+            .map(blob -> blob.length > maxBytes ? Arrays.copyOf(blob, maxBytes) : blob));
   }
 
   @Override

@@ -74,7 +74,7 @@ public final class SimVault {
                 Futures.retry(
                     sim.machine("inspector").env(),
                     Duration.ofSeconds(30),
-                    () -> direct.get(recorder).call(Protocol.GET, name)))
+                    () -> direct.get(recorder).call(Protocol.GET, Protocol.Get.whole(name))))
             .holding()
         == Holding.GOOD;
   }

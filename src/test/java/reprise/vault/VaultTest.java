@@ -3,6 +3,7 @@ package reprise.vault;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -38,6 +39,7 @@ class VaultTest {
     assertThat(sim.await(client.folders("x/"))).containsExactly("x/y z");
     assertThat(sim.await(client.get("other", "empty"))).hasValue(new byte[0]);
     assertThat(sim.await(client.get("x/y z", "b"))).isEmpty();
+    assertThat(sim.await(client.get("x/y z", "a", 3))).hasValue(Arrays.copyOf(BLOB, 3));
     vault.assertFails(Failure.Kind.FAILED, "other bytes", client.put("x/y z", "a", blob(1, 10)));
     vault.assertFails(Failure.Kind.BAD_INPUT, "cannot name", client.put("..", "a", BLOB));
 

@@ -18,6 +18,21 @@ public final class BlockReader {
   private final int count;
   private final int[] starts = new int[Section.values().length];
 
+  /** What a reader can serve from the start of a block alone. */
+  public enum Need {
+    /** {@link #heads}, {@link #tables} and {@link #stamps}. */
+    STAMPS(Section.STAMPS),
+    /** All but {@link #requests}. */
+    CALLS(Section.DIGESTS),
+    EVERYTHING(Section.SAMPLES);
+
+    private final int sections;
+
+    Need(Section last) {
+      sections = last.ordinal() + 1;
+    }
+  }
+
   /** Each request's order key, session and {@link Flags}. */
   public record Heads(long[] major, long[] minor, long[] session, byte[] flags) {}
 
@@ -52,14 +67,21 @@ public final class BlockReader {
     }
   }
 
-  /** A smaller copy that serves {@link #heads}, {@link #tables} and {@link #stamps}. */
-  public BlockReader stampsOnly() {
-    return before(Section.READS);
-  }
-
-  /** A smaller copy that serves all but {@link #requests}. */
-  public BlockReader withoutSamples() {
-    return before(Section.SAMPLES);
+  /**
+   * How many of a block's bytes serve the need, or -1 if {@code start} is too short to hold them.
+   */
+  public static int lengthFor(Need need, byte[] start) {
+    var in = new ByteReader(start);
+    try {
+      in.int8();
+      in.varint();
+      for (int section = 0; section < need.sections; section++) {
+        Packing.skip(in);
+      }
+      return in.position();
+    } catch (Failure _) {
+      return -1;
+    }
   }
 
   public int count() {
@@ -170,10 +192,6 @@ public final class BlockReader {
               Flags.check(flags)));
     }
     return requests;
-  }
-
-  private BlockReader before(Section section) {
-    return new BlockReader(Arrays.copyOf(bytes, starts[section.ordinal()]));
   }
 
   private ByteReader section(Section section) {

@@ -36,6 +36,19 @@ class BlockTest {
   }
 
   @Test
+  void theStartOfABlockServesOnlyIfItHoldsEverySectionNeeded() {
+    byte[] bytes = build(List.of(request(new Random(1)), request(new Random(2)))).bytes();
+    assertThat(BlockReader.lengthFor(BlockReader.Need.EVERYTHING, bytes)).isEqualTo(bytes.length);
+    int length = BlockReader.lengthFor(BlockReader.Need.STAMPS, bytes);
+    for (int cut = 0; cut <= bytes.length; cut++) {
+      assertThat(BlockReader.lengthFor(BlockReader.Need.STAMPS, Arrays.copyOf(bytes, cut)))
+          .isEqualTo(cut < length ? -1 : length);
+    }
+    assertThat(new BlockReader(Arrays.copyOf(bytes, length)).tables())
+        .isEqualTo(new BlockReader(bytes).tables());
+  }
+
+  @Test
   void refusesAnotherVersionAndACutBlock() {
     byte[] bytes = build(List.of(request(new Random(1)))).bytes();
     assertThatThrownBy(() -> Block.decode(Arrays.copyOf(bytes, bytes.length - 1)))
