@@ -189,9 +189,10 @@ public final class Proxy implements FrontDoor.Service {
     }
     LOG.info("recording into {}", start.folder());
     recording = new RawWriter(env, vault, start, incarnation.name());
+    var clock = new ServerClock(start.clock(), env.nanoTime());
     for (Worker worker : loads.keySet()) {
       RawWriter.Feed feed = recording.newFeed();
-      worker.env.execute(() -> worker.record(start, feed));
+      worker.env.execute(() -> worker.record(start.hints(), clock, feed));
     }
     watchForMissedStop(recording);
     release();

@@ -33,12 +33,12 @@ final class Recording {
   private List<Exchange> batch = new ArrayList<>();
   private boolean closed;
 
-  Recording(Env env, Control.Start start, RawWriter.Feed feed) {
+  Recording(Env env, Hints hints, ServerClock clock, RawWriter.Feed feed) {
     this.env = env;
     this.feed = feed;
-    hints = start.hints();
+    this.hints = hints;
     shapes = new Shapes(hints);
-    clock = new ServerClock(start.clock(), env.nanoTime());
+    this.clock = clock;
     keepHandingOver();
   }
 

@@ -1,31 +1,41 @@
 package reprise.postgres.proxy;
 
-/** Tells the earliest that the server's clock can have read at a moment of the gateway's own. */
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+
+/**
+ * Tells the earliest that the server's clock can have read at a moment of the gateway's own. All
+ * workers share one, so that a failure is never dated before the commit that it waited for.
+ */
 final class ServerClock {
   /** The two clocks may part by one in this many: what NTP slews at most. */
   private static final long DRIFT = 2000;
 
   private static final long JUMP_MICROS = 1000;
 
-  private long reading;
-  private long readByNanos;
+  private record Reading(long clock, long byNanos) {
+    long at(long nanos) {
+      long elapsed = nanos - byNanos;
+      return clock + Math.floorDiv(elapsed - Math.abs(elapsed) / DRIFT, 1000);
+    }
+  }
+
+  private final AtomicReference<Reading> best;
 
   ServerClock(long reading, long readByNanos) {
-    this.reading = reading;
-    this.readByNanos = readByNanos;
+    best = new AtomicReference<>(new Reading(reading, readByNanos));
   }
 
   long at(long nanos) {
-    long elapsed = nanos - readByNanos;
-    return reading + Math.floorDiv(elapsed - Math.abs(elapsed) / DRIFT, 1000);
+    return Objects.requireNonNull(best.get()).at(nanos);
   }
 
   /** Takes a reading made between two moments. Returns false if the clock was set back. */
   boolean observe(long clock, long askedNanos, long answeredNanos) {
     boolean steady = clock >= at(askedNanos) - JUMP_MICROS;
     if (!steady || clock > at(answeredNanos)) {
-      reading = clock;
-      readByNanos = answeredNanos;
+      var next = new Reading(clock, answeredNanos);
+      best.updateAndGet(known -> !steady || clock > known.at(answeredNanos) ? next : known);
     }
     return steady;
   }

@@ -15,6 +15,7 @@ import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.pgwire.Backend;
 import reprise.pgwire.Startup;
+import reprise.postgres.raw.Hints;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.server.Dialer;
 import reprise.postgres.server.ServerUrl;
@@ -99,8 +100,8 @@ final class Worker {
     advanceAll();
   }
 
-  void record(Control.Start start, RawWriter.Feed feed) {
-    recording = new Recording(env, start, feed);
+  void record(Hints hints, ServerClock clock, RawWriter.Feed feed) {
+    recording = new Recording(env, hints, clock, feed);
   }
 
   /** Completes once its last records have been handed over. */
