@@ -12,8 +12,9 @@ import reprise.runtime.Shape;
  * Shares one machine among the nodes on it.
  *
  * @param neighbours every node on the machine
+ * @param postgres whether the cluster is in front of PostgreSQL
  */
-public record Sizing(List<Node> neighbours, int cores, long memoryMib) {
+public record Sizing(List<Node> neighbours, int cores, long memoryMib, boolean postgres) {
   /** A fixed young generation stays in memory that is already mapped, and is collected seldom. */
   private static final int YOUNG_MIB = 512;
 
@@ -56,7 +57,8 @@ public record Sizing(List<Node> neighbours, int cores, long memoryMib) {
     return new Sizing(
         settings.nodes().stream().filter(other -> other.host().equals(node.host())).toList(),
         Runtime.getRuntime().availableProcessors(),
-        system.getTotalMemorySize() >> 20);
+        system.getTotalMemorySize() >> 20,
+        !settings.servers().isEmpty());
   }
 
   /** How many gateways a side gets in front of a store on this machine, unless it is told. */
@@ -88,8 +90,9 @@ public record Sizing(List<Node> neighbours, int cores, long memoryMib) {
   /** Polling pays only on a replay's critical path, and only with cores to spare. */
   public int pollMicros(NodeSettings entry) {
     Node.Role role = entry.node().role();
+    boolean proxies = postgres && entry.node().side() == Node.Side.PRODUCTION;
     boolean pays =
-        (role == Node.Role.GATEWAY || role == Node.Role.STORE)
+        ((role == Node.Role.GATEWAY && !proxies) || role == Node.Role.STORE)
             && hasSpareCores(entry.node().side());
     return entry.pollMicros().orElse(pays ? POLL_MICROS : 0);
   }
