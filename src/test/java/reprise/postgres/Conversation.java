@@ -39,6 +39,9 @@ final class Conversation {
       """
       SELECT * FROM t ORDER BY id
       SELECT count(*), 'é#' FROM t
+      SELECT v FROM t WHERE id = #
+      SELECT * FROM t WHERE t.id = #
+      SELECT v FROM t WHERE id = 1#
       SELECT date '2020-01-0#'
       INSERT INTO t VALUES (1#, 'new')
       INSERT INTO t VALUES (2#, 'new') RETURNING id
@@ -61,6 +64,8 @@ final class Conversation {
       FETCH 1 FROM c
       CLOSE ALL
       DEALLOCATE ALL
+      DEALLOCATE s
+      ANALYZE t
       -- nothing\\n
       """
           .lines()

@@ -12,6 +12,9 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.io.TempDir;
@@ -189,7 +192,32 @@ class TransparencyIT {
           softly.assertAll();
         };
     compare.run();
-    rig.expectConsistent(rig.capture(compare));
+    rig.expectConsistent(rig.capture(() -> amidCommits(rig, compare)));
+  }
+
+  /** Commits that land during a Bind make the gateway bind, or run, a query again. */
+  private static void amidCommits(Rig rig, Rig.Work work) throws Exception {
+    var done = new AtomicBoolean();
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor();
+        var writer = rig.production.connect("template1")) {
+      Future<?> commits =
+          threads.submit(
+              () -> {
+                while (!done.get()) {
+                  Rig.execute(
+                      writer,
+                      "DO 'BEGIN FOR i IN 1..100 LOOP PERFORM txid_current(); COMMIT; PERFORM"
+                          + " count(*) FROM generate_series(1, 500); END LOOP; END'");
+                }
+                return null;
+              });
+      try {
+        work.run();
+      } finally {
+        done.set(true);
+      }
+      commits.get();
+    }
   }
 
   /**

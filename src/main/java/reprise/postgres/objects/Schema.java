@@ -142,7 +142,29 @@ public final class Schema {
                     table.maskWhere(c -> !c.deterministic() && KeyValues.Family.TEXT.has(c.type()))
                         == 0);
     return new Hints(
-        drawn, settingsRead(), peeking, atomicRoutines(), outgoing, sortedSources(), plainText);
+        drawn,
+        settingsRead(),
+        peeking,
+        atomicRoutines(),
+        outgoing,
+        sortedSources(),
+        plainText,
+        plainKeys(),
+        catalog.routines().stream()
+            .filter(routine -> routine.volatility().equals("v"))
+            .map(Catalog.Routine::name)
+            .collect(Collectors.toSet()));
+  }
+
+  private Map<String, List<List<String>>> plainKeys() {
+    var keys = new TreeMap<String, List<List<String>>>();
+    for (Table table : new LinkedHashSet<>(tables.values())) {
+      if (table.parts.stream()
+          .allMatch(part -> part.kind().matches("[rp]") && part.onAccess().isEmpty())) {
+        keys.put(table.name, table.uniqueKeys());
+      }
+    }
+    return keys;
   }
 
   private Set<String> sortedSources() {

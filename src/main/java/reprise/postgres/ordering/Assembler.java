@@ -160,8 +160,10 @@ final class Assembler {
     if (sql.is(0, "prepare")) {
       client.prepare(call.statement.text());
     }
-    if (sql.is(0, "deallocate") && !name.equals("all")) {
-      return client.prepared.remove(name) != null;
+    if (sql.is(0, "deallocate") && !name.equals("all") && client.prepared.remove(name) == null) {
+      // Its statement came from a Parse message, so only a snapshot that it took is replayed.
+      call.statement = Step.NO_STATEMENT;
+      return call.before != null;
     }
     return !(sql.is(0, "set") && sql.hasAny(OWN_SETTINGS));
   }

@@ -2,6 +2,7 @@ package reprise.postgres.proxy;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Outcome;
@@ -12,7 +13,6 @@ import reprise.pgwire.Fields;
 import reprise.pgwire.Frame;
 import reprise.pgwire.Frontend;
 import reprise.postgres.raw.Exchange;
-import reprise.postgres.raw.Snapshot;
 import reprise.postgres.server.Pipe;
 import reprise.postgres.server.ResultDigest;
 import reprise.postgres.text.OrderBy;
@@ -22,16 +22,9 @@ import reprise.postgres.text.Verb;
 import reprise.sqltext.Template;
 import reprise.sqltext.Token;
 
-/**
- * One recorded statement, from its Bind to its last reply.
- *
- * <p>Under READ COMMITTED a query takes its snapshot somewhere inside Bind. If the probes on both
- * sides of the Bind agree, that is the snapshot. If not, the query is bound again.
- */
+/** One recorded statement, from its Bind to its last reply. */
 final class Execution {
-  private static final int MAX_BINDS = 20;
-  private static final int LEAST_BINDS = 3;
-  private static final long MAX_BINDING_MICROS = 20_000;
+  private static final Set<String> TAKE_A_SNAPSHOT = Tokens.words("close deallocate");
 
   private final Tap tap;
   private final Pipe pipe;
@@ -43,11 +36,10 @@ final class Execution {
   private List<Integer> resultFormats = List.of();
   private @Nullable ResultDigest digest;
   private @Nullable CopyIn copied;
+  private @Nullable Pin pin;
   private boolean described;
   private boolean executed;
   private long boundAfter;
-  private int binds;
-  private long bindingMicros;
 
   Execution(Tap tap, Prepared prepared) {
     this.tap = tap;
@@ -95,8 +87,8 @@ final class Execution {
     resultFormats = bind.resultFormats();
     boundAfter = tap.statements();
     if (isProbed() && !tap.transaction.hasOneSnapshot() && verb() == Verb.QUERY) {
-      tap.binding = this;
-      pin(piece, piece.frame().copy(), bind.portal());
+      pin = new Pin(tap, this, exchange, piece, bind.portal());
+      pin.start(piece, shape.keyLookup() && tap.syncCommitsNothing());
       return;
     }
     if (isProbed() && !tap.transaction.hasOneSnapshot()) {
@@ -110,7 +102,10 @@ final class Execution {
     pipe.send(piece.frame(), relay(piece, prepared::describe));
   }
 
-  void execute(Piece piece, String portal) {
+  void execute(Piece sent, String portal) {
+    boolean ahead = pin != null && pin.executing();
+    Piece piece = ahead ? sent.copy() : sent;
+    tap.binding = null;
     tap.running = this;
     if (executed) {
       long number = exchange.number;
@@ -124,12 +119,13 @@ final class Execution {
       }
     }
     executed = true;
+    probeIfFirstToTakeASnapshot(piece);
     var lastValues = new long[isProbed() ? shape.sequences().size() : 0];
     for (int i = 0; i < lastValues.length; i++) {
       int index = i;
       tap.probes.beforeDraw(shape.sequences().get(i), failed(piece), v -> lastValues[index] = v);
     }
-    boolean probed = isProbed();
+    boolean probed = isProbed() && !ahead;
     pipe.send(piece.frame(), results(piece, probed, lastValues));
     if (verb() == Verb.COPY) {
       pipe.flush();
@@ -141,6 +137,9 @@ final class Execution {
   /** Sends a simple query as it is. */
   void query(Piece piece) {
     tap.running = this;
+    if (tap.inBlock) {
+      probeIfFirstToTakeASnapshot(piece);
+    }
     pipe.send(piece.frame(), results(piece, false, new long[0]));
   }
 
@@ -201,6 +200,16 @@ final class Execution {
         && !isStrayCursor();
   }
 
+  /** Some commands read nothing, and still fix a REPEATABLE READ transaction's snapshot. */
+  private void probeIfFirstToTakeASnapshot(Piece piece) {
+    boolean standsAlone = verb() == Verb.MAINTENANCE || shape.tokens().is(0, "discard");
+    if (tap.transaction.needsFirstProbe()
+        && !tap.transaction.isAborted()
+        && (standsAlone ? tap.inBlock : shape.tokens().isAny(0, TAKE_A_SNAPSHOT))) {
+      probe(piece, _ -> {});
+    }
+  }
+
   /** It fails for want of a block, unless a probe has opened an implicit one. */
   private boolean isStrayCursor() {
     return !tap.inBlock && shape.tokens().is(0, "declare") && !shape.tokens().has("with", "hold");
@@ -211,32 +220,7 @@ final class Execution {
     return shape.mayCommit() && !tap.inBlock;
   }
 
-  private void pin(Piece piece, Frame bind, String portal) {
-    probeBefore(piece);
-    var again = new Piece(bind, Piece.Audience.PROXY_MUTED, piece.offset(), piece.last());
-    pipe.send(bind, relay(binds++ == 0 ? piece : again, _ -> {}));
-    probe(
-        piece,
-        reading -> {
-          Snapshot before = exchange.before;
-          Snapshot bound = reading.snapshot();
-          boolean pinned = before == null || before.finished() == bound.finished();
-          bindingMicros += before == null ? 0 : bound.clock() - before.clock();
-          if (pinned
-              || binds == MAX_BINDS
-              || (binds >= LEAST_BINDS && bindingMicros > MAX_BINDING_MICROS)) {
-            exchange.set(Exchange.Flag.PINNED, pinned);
-            tap.binding = null;
-          } else {
-            var close = new Piece(new Frontend.Close(true, portal), Piece.Audience.PROXY);
-            pipe.send(close.frame(), relay(close, _ -> {}));
-            pin(piece, bind, portal);
-          }
-        });
-    pipe.flush();
-  }
-
-  private void probeBefore(Piece piece) {
+  void probeBefore(Piece piece) {
     long start = tap.recording.now();
     probe(
         piece,
@@ -259,13 +243,18 @@ final class Execution {
         piece,
         reading -> {
           exchange.draws = draws;
-          exchange.after = reading.readCommitted() ? reading.snapshot() : null;
-          exchange.end = reading.snapshot().clock();
+          endsAt(reading);
           succeed(piece);
         });
   }
 
-  private void probe(Piece piece, Consumer<Probes.Reading> found) {
+  /** Takes a probe from after the statement had all its locks and snapshots. */
+  void endsAt(Probes.Reading reading) {
+    exchange.after = reading.readCommitted() ? reading.snapshot() : null;
+    exchange.end = reading.snapshot().clock();
+  }
+
+  void probe(Piece piece, Consumer<Probes.Reading> found) {
     long start = tap.transaction.probing(tap.recording.now());
     tap.probes.snapshot(
         failed(piece),
@@ -285,6 +274,13 @@ final class Execution {
     return listener(
         piece,
         frame -> {
+          if (pin != null && pin.missed()) {
+            if (frame.type() != 'D') {
+              tap.release(this);
+              tap.repeat(pin.repeat(piece));
+            }
+            return;
+          }
           switch (frame.type()) {
             case 'Z' -> tap.ready(piece, frame);
             case 'C', 'I', 's' -> completed(piece, frame, probed, lastValues);

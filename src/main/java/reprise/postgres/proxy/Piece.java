@@ -39,6 +39,11 @@ record Piece(Frame frame, Audience audience, int offset, boolean last) {
     return new Frame(out.array(), 0, out.size());
   }
 
+  /** One that may be kept. */
+  Piece copy() {
+    return new Piece(frame.copy(), audience, offset, last);
+  }
+
   boolean shows(Frame reply) {
     return switch (audience) {
       case CLIENT -> true;

@@ -31,7 +31,13 @@ final class Shapes {
    * @param mayCommit true for a CALL or DO that may end its own transaction
    * @param secret true if its strings or arguments may hold a password
    */
-  record Shape(Tokens tokens, Verb verb, List<Long> sequences, boolean mayCommit, boolean secret) {}
+  record Shape(
+      Tokens tokens,
+      Verb verb,
+      List<Long> sequences,
+      boolean mayCommit,
+      boolean secret,
+      boolean keyLookup) {}
 
   final Hints hints;
   private final Map<String, Shape> cache = new HashMap<>();
@@ -63,7 +69,14 @@ final class Shapes {
       boolean mayCommit =
           tokens.isAny(0, Set.of("call", "do")) && Hints.mayCommit(tokens, hints.atomic());
       boolean secret = Outside.mayHoldPassword(tokens, hints.outgoing());
-      shape = new Shape(tokens, verb, draws ? sequences(tokens) : List.of(), mayCommit, secret);
+      shape =
+          new Shape(
+              tokens,
+              verb,
+              draws ? sequences(tokens) : List.of(),
+              mayCommit,
+              secret,
+              verb == Verb.QUERY && KeyLookup.is(tokens, hints));
       cachedChars += text.length() * 16L;
       if (cachedChars > MAX_CACHED_CHARS) {
         cache.clear();

@@ -26,6 +26,8 @@ import reprise.postgres.text.Verb;
  */
 final class Tap {
   private static final Prepared UNKNOWN_TEXT = new Prepared(new Sql("", false), List.of(), false);
+  private static final Piece CLIENT_SYNC = new Piece(Frontend.Signal.SYNC, Piece.Audience.CLIENT);
+  private static final Piece FLUSH = new Piece(Frontend.Signal.FLUSH, Piece.Audience.PROXY);
 
   final Recording recording;
   final Pipe pipe;
@@ -36,7 +38,7 @@ final class Tap {
   boolean inBlock;
 
   /** The query whose snapshot is being pinned. */
-  @Nullable Execution binding;
+  @Nullable Pin binding;
 
   /** The statement whose replies are due. */
   @Nullable Execution running;
@@ -53,6 +55,7 @@ final class Tap {
   /** The last statement, kept until it is known whether its transaction ended with it. */
   private @Nullable Exchange last;
 
+  private Piece lastSync = CLIENT_SYNC;
   private long statements;
   private long busySince = Long.MAX_VALUE;
   private long syncedAt;
@@ -103,9 +106,9 @@ final class Tap {
 
   /** Sends what is left of a restated query. Returns whether a client's message may go next. */
   boolean isReadyFor(char type) {
-    while (restatement != null
+    while (isRestating()
         && mayTake(restated.isEmpty() ? 'Q' : restated.getFirst().frame().type())) {
-      if (!restated.isEmpty()) {
+      if (restatement == null || !restated.isEmpty()) {
         take(restated.removeFirst());
       } else if (restatement.isOver()) {
         restatement = null;
@@ -115,12 +118,23 @@ final class Tap {
         restated.addAll(restatement.proceed());
       }
     }
-    return pipe.isCopyingIn() || (restatement == null && type != 0 && mayTake(type));
+    return pipe.isCopyingIn() || (!isRestating() && type != 0 && mayTake(type));
   }
 
   /** Whether nothing is under way, so that the session can go on without its tap. */
   boolean isQuiet() {
-    return restatement == null && pipe.isSettled();
+    return !isRestating() && pipe.isSettled();
+  }
+
+  /** Whether a Sync after the next statement would leave all earlier ones as they are. */
+  boolean syncCommitsNothing() {
+    return inBlock || last == null;
+  }
+
+  /** Runs a query again, with the Sync or Flush that the client may have sent behind it. */
+  void repeat(List<Piece> pieces) {
+    restated.addFirst(pipe.awaitsReady() ? lastSync : FLUSH);
+    pieces.reversed().forEach(restated::addFirst);
   }
 
   void take(Frame frame) {
@@ -142,7 +156,7 @@ final class Tap {
 
   /** The session has ended, or goes on unrecorded. */
   void leave() {
-    Execution unanswered = running != null ? running : binding;
+    Execution unanswered = running != null || binding == null ? running : binding.execution;
     if (unanswered != null) {
       unanswered.lose();
     }
@@ -206,7 +220,7 @@ final class Tap {
   }
 
   void release(Execution execution) {
-    binding = binding == execution ? null : binding;
+    binding = binding != null && binding.execution == execution ? null : binding;
     running = running == execution ? null : running;
   }
 
@@ -259,7 +273,7 @@ final class Tap {
       }
       return;
     }
-    if (piece.shows(frame)) {
+    if (piece.shows(frame) && restated.isEmpty()) {
       showTag();
       client.forward(frame);
     }
@@ -281,11 +295,19 @@ final class Tap {
     busySince = Long.MAX_VALUE;
   }
 
+  private boolean isRestating() {
+    return restatement != null || !restated.isEmpty();
+  }
+
   private boolean mayTake(char type) {
-    if (binding != null || pipe.awaitsReady() || pipe.isCopyingIn()) {
+    if (pipe.awaitsReady() || pipe.isCopyingIn()) {
       return false;
     }
-    if (running == null) {
+    if (binding != null) {
+      if (!binding.mayRunAhead() || type == 'D' || type == 'E') {
+        return binding.mayRunAhead();
+      }
+    } else if (running == null) {
       // An error that is still on its way would make the server skip a Query.
       if (type != 'Q' || pipe.isAnswered()) {
         return true;
@@ -319,6 +341,7 @@ final class Tap {
       case 'C' -> close(piece, (Frontend.Close) Frontend.parse(frame));
       case 'S' -> {
         syncedAt = recording.now();
+        lastSync = piece.audience() == Piece.Audience.CLIENT ? CLIENT_SYNC : piece;
         pipe.send(frame, reply -> ready(piece, reply));
       }
       case 'F' -> passUnrecorded(piece, "a client made a fast-path call, as for a large object");
@@ -380,6 +403,7 @@ final class Tap {
   private void execute(Piece piece, String name) {
     Execution portal = portals.get(name);
     if (portal == null) {
+      binding = null;
       passUnknown(piece, "a client executed a cursor that it had made with DECLARE");
     } else {
       portal.execute(piece, name);

@@ -17,6 +17,8 @@ import reprise.postgres.text.Tokens;
  * @param outgoing the routines that may reach outside the database, and are not replayed
  * @param sorted the views and routines that sort their rows
  * @param plainText false if a column's collation counts different strings as equal
+ * @param keys the unique keys of each table that can be read without running any code
+ * @param changing the routines and operators that are volatile
  */
 public record Hints(
     Map<String, List<Long>> sequences,
@@ -25,7 +27,9 @@ public record Hints(
     Set<String> atomic,
     Set<String> outgoing,
     Set<String> sorted,
-    boolean plainText) {
+    boolean plainText,
+    Map<String, List<List<String>>> keys,
+    Set<String> changing) {
   /** These touch a sequence without drawing from it, after which {@code currval} may fail. */
   public static final Set<String> PEEKS =
       Tokens.words("setval restart last_value pg_sequence_last_value pg_sequences");

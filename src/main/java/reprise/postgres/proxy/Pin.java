@@ -1,0 +1,98 @@
+package reprise.postgres.proxy;
+
+import java.util.List;
+import reprise.pgwire.Frontend;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.raw.Snapshot;
+
+/**
+ * Finds the snapshot of a READ COMMITTED query, which takes it somewhere inside Bind. If the probes
+ * on both sides of the Bind agree, that is the snapshot. If not, the query is bound again.
+ *
+ * <p>Waiting for the probes costs a round trip, so a {@link KeyLookup} runs ahead of them. Their
+ * replies come before its row: if they differ, the row is dropped and the query starts over.
+ */
+final class Pin {
+  private static final int MAX_BINDS = 20;
+  private static final int LEAST_BINDS = 3;
+  private static final long MAX_BINDING_MICROS = 20_000;
+
+  final Execution execution;
+  private final Tap tap;
+  private final Exchange exchange;
+  private final Piece again;
+  private final Piece close;
+  private boolean mayRunAhead;
+  private boolean ranAhead;
+  private boolean missed;
+  private int binds;
+  private long bindingMicros;
+
+  Pin(Tap tap, Execution execution, Exchange exchange, Piece bind, String portal) {
+    this.tap = tap;
+    this.execution = execution;
+    this.exchange = exchange;
+    again = new Piece(bind.frame().copy(), Piece.Audience.PROXY_MUTED, bind.offset(), bind.last());
+    close = new Piece(new Frontend.Close(true, portal), Piece.Audience.PROXY);
+  }
+
+  void start(Piece bind, boolean repeatable) {
+    mayRunAhead = repeatable && bind.audience() != again.audience();
+    tap.binding = this;
+    bind(bind);
+  }
+
+  /** Whether its Describe and Execute need not wait for the probes. */
+  boolean mayRunAhead() {
+    return mayRunAhead;
+  }
+
+  /** Notes that the Execute goes now. Returns whether that is ahead of the probes' replies. */
+  boolean executing() {
+    ranAhead = tap.binding == this;
+    return ranAhead;
+  }
+
+  /** Whether it has run with an unknown snapshot, so that its result must be dropped. */
+  boolean missed() {
+    return missed;
+  }
+
+  /** The messages that run it once more. */
+  List<Piece> repeat(Piece execute) {
+    return List.of(close, again, execute);
+  }
+
+  private void bind(Piece piece) {
+    execution.probeBefore(piece);
+    tap.pipe.send(piece.frame(), execution.relay(piece, _ -> {}));
+    execution.probe(piece, this::judge);
+    if (!mayRunAhead) {
+      tap.pipe.flush();
+    }
+  }
+
+  private void judge(Probes.Reading reading) {
+    Snapshot before = exchange.before;
+    Snapshot bound = reading.snapshot();
+    boolean pinned = before == null || before.finished() == bound.finished();
+    bindingMicros += before == null ? 0 : bound.clock() - before.clock();
+    exchange.set(Exchange.Flag.PINNED, pinned);
+    mayRunAhead = false;
+    if (ranAhead) {
+      missed = !pinned;
+      execution.endsAt(reading);
+    }
+    if (tap.binding != this) {
+      return;
+    }
+    if (pinned
+        || ++binds == MAX_BINDS
+        || (binds >= LEAST_BINDS && bindingMicros > MAX_BINDING_MICROS)) {
+      tap.binding = null;
+    } else {
+      tap.pipe.send(close.frame(), execution.relay(close, _ -> {}));
+      bind(again);
+    }
+  }
+}
