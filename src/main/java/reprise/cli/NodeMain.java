@@ -6,6 +6,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reprise.capture.block.Packing;
 import reprise.host.Host;
 import reprise.host.LogRotation;
 import reprise.host.Monitor;
@@ -69,6 +70,9 @@ public final class NodeMain {
                   host.crashed().complete(error);
                 }
               });
+      if (node.role() == Node.Role.GATEWAY || node.role() == Node.Role.AGENT) {
+        serving.thenRunAsync(Packing::link);
+      }
       exit(host.crashed().join());
     }
   }

@@ -28,6 +28,11 @@ public final class Packing implements AutoCloseable {
     return out.toArray();
   }
 
+  /** Links the native code. Left to its first use, that would hold up a loop for some 0.2 s. */
+  public static void link() {
+    unpack(new ByteReader(of(new ByteWriter().raw(new byte[SMALLEST_WORTH_COMPRESSING]))));
+  }
+
   public void pack(ByteWriter section, ByteWriter out) {
     int raw = section.size();
     int packed = raw;

@@ -189,7 +189,7 @@ final class AgentPool {
     if (yetToAnswer == 0) {
       balance(member);
     }
-    env.schedule(INTERVAL, () -> poll(member));
+    env.schedule(ledger.pause(INTERVAL), () -> poll(member));
     return Done.DONE;
   }
 

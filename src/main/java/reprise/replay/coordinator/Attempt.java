@@ -85,20 +85,20 @@ final class Attempt {
     agents.failed.thenAccept(why -> ended.complete(new Ending.Stopped(why, true)));
     job.interrupted()
         .thenRun(() -> ended.complete(new Ending.Stopped("its command was stopped", true)));
-    links.forEach(link -> keepUp(BEAT_INTERVAL, () -> beat(link)));
-    keepUp(BEAT_INTERVAL, this::supervise);
-    keepUp(CHECKPOINT_INTERVAL, ledger::save);
-    keepUp(CHECKPOINT_INTERVAL, this::forgetSettled);
+    links.forEach(link -> keepUp(() -> ledger.pause(BEAT_INTERVAL), () -> beat(link)));
+    keepUp(() -> ledger.pause(BEAT_INTERVAL), this::supervise);
+    keepUp(() -> CHECKPOINT_INTERVAL, ledger::save);
+    keepUp(() -> CHECKPOINT_INTERVAL, this::forgetSettled);
     return ended.whenComplete((_, _) -> agents.close()).thenCompose(this::holdIfStopped);
   }
 
   /** Repeats a chore until the attempt ends. Its failure ends the attempt. */
-  private void keepUp(Duration interval, Supplier<CompletableFuture<Done>> chore) {
+  private void keepUp(Supplier<Duration> interval, Supplier<CompletableFuture<Done>> chore) {
     Futures.repeat(
             () ->
                 chore
                     .get()
-                    .thenCompose(_ -> Futures.sleep(env, interval))
+                    .thenCompose(_ -> Futures.sleep(env, interval.get()))
                     .thenApply(_ -> !ended.isDone()))
         .whenComplete(
             (_, error) -> {

@@ -1,5 +1,6 @@
 package reprise.replay.coordinator;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -118,6 +119,12 @@ final class Ledger {
 
   long elapsedMillis() {
     return (env.nanoTime() - originNanos) / 1_000_000;
+  }
+
+  /** A run starts, and is seen to end, through a chain of polls. So a young one polls sooner. */
+  Duration pause(Duration usual) {
+    return Duration.ofMillis(
+        Math.clamp(elapsedMillis() / 40, usual.toMillis() / 8, usual.toMillis()));
   }
 
   Checkpoint.Standing standing() {
