@@ -35,8 +35,6 @@ import reprise.workload.Workload;
  * Goes through what every command and node does as it starts. The launcher runs it once after a
  * build, so that the JVM can cache the classes that this loads and links. It also plans a small
  * capture. The cache then holds the profiles of that code, so that a planner compiles it at once.
- * And it replays a tiny one, or a first replay would wait for each node in turn to load its
- * classes.
  */
 public final class Rehearsal {
   private static final Duration PATIENCE = Duration.ofMinutes(1);
@@ -51,30 +49,17 @@ public final class Rehearsal {
       new Layout(null, null, null, null, ports.first(), Map.of()).applyTo(folder);
       Main.commands().execute("--cluster=" + folder.path(), "--json", "status");
       serveAndCall(folder.load());
-      planAndReplay(folder.load());
+      plan(folder.load());
     } finally {
       PrivateFiles.delete(folder.path());
     }
-    Interrupts.exit(0);
   }
 
-  /** Skips the command's search for node processes, since the nodes are in this one. */
-  private static void command(Deployment deployment, String words) {
-    ClusterCommand command =
-        Main.commands()
-            .parseArgs(words.split(" "))
-            .subcommand()
-            .commandSpec()
-            .commandLine()
-            .getCommand();
-    CommandLoop.run(deployment, command::run);
-  }
-
-  private static void planAndReplay(Deployment deployment) {
+  private static void plan(Deployment deployment) {
     var hosts = new ArrayList<Host>();
     try {
       for (Node node : deployment.settings().nodes()) {
-        if (node.side() != Node.Side.PRODUCTION) {
+        if (node.role() == Node.Role.RECORDER || node.role() == Node.Role.PLANNER) {
           Path data = deployment.folder().path().resolve(node.name());
           hosts.add(new Host(data, deployment.credentials(node), Duration.ZERO));
           NodeMain.start(hosts.getLast().startLoop("loop"), deployment, node, new NodeStatus(0, ""))
@@ -82,10 +67,6 @@ public final class Rehearsal {
         }
       }
       CommandLoop.run(deployment, Rehearsal::generateAndPlan);
-      command(
-          deployment,
-          "generate tiny --workload hot-row --requests 2000 --sessions 16 --tables 4 --rows 100");
-      command(deployment, "replay tiny --speed max");
     } finally {
       hosts.forEach(Host::close);
     }
