@@ -58,8 +58,7 @@ def drop_a_request(run):
 
 
 def accept_a_gap(run):
-    gap = next(it for it in run.captures if it.verdict["state"] == "gap")
-    gap.calls("returned", "plan")[-1]["code"] = 0
+    next(it for it in run.having("returned", code=3) if it["words"][0] == "plan")["code"] = 0
 
 
 def change_a_later_export(run):
