@@ -35,8 +35,8 @@ def connect(url):
                            tcp_user_timeout=40_000, keepalives_idle=5, keepalives_interval=2)
 
 
-def create_tables(url, postgres):
-    with connect(url) as connection:
+def create_tables(connection, postgres):
+    with connection.transaction():
         connection.execute("CREATE TABLE lists (id bigint PRIMARY KEY, items text NOT NULL)")
         connection.execute("CREATE TABLE receipts (id bigint PRIMARY KEY, number bigserial,"
                            " made timestamptz DEFAULT now())")

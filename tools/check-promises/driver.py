@@ -88,8 +88,7 @@ class Driver:
                             start=self.start, rest=rest)
 
     def create_tables(self):
-        self.on_database("production", lambda it: it.execute("SELECT 1"))
-        clients.create_tables(self.urls["production"][0], self.postgres)
+        self.on_database("production", lambda it: clients.create_tables(it, self.postgres))
         self.log.add("began", postgres=self.postgres)
         time.sleep(max(0, self.start - time.time()))
 
