@@ -42,16 +42,19 @@ taken only from a commit that stands alone, the one kind that carries rows.
 The soak read each plan back while recorders' disks were still being lost, and seeds 34 and 35 found a part gone. Plans are promised
 two copies, and commands build them again. The soak now does too, but only if two disks were lost since that build began.
 
-## The review of a23ddb9
+## The review of a23ddb9 to 8b330b2
 
-A model that wrote none of it read the diff, and ran nothing.
+A model that wrote none of it read the diffs, and ran nothing.
 
 | Change | As strict? |
 |---|---|
 | The verdict of a run that compared nothing | Yes. It demands one verdict, worked out from the capture's requests. |
 | Undecidable answers, late commits, streams, a repeated `capture start`, `PlanFaultTest` | Stricter. Each only adds a demand or a fault. |
 | The step that takes a snapshot | Stricter. It does believe the product's flag for which step that is. |
-| The stall limit | Stricter on a busy machine, where it was skipped. A little laxer on an idle one: it takes off the machine's worst 2 s of the whole replay, which need not overlap the stall. The simulation and `tools/check-promises` keep the plain 2 s. |
+| The stall limit | Stricter on a busy machine, where it was skipped. At first it also took the machine's own stall off on an idle one, which was laxer. Now only an overloaded machine gets that. |
+| Tags are read only from a commit that stands alone | Yes. Other commits' contexts were empty, and now hold a hash. A commit whose tags are missed shows as absent, so it cannot pass unseen. |
+| The soak plans again after a lost part | Yes, for what is promised: a plan has two copies, and one that is lost is built again. It excuses only the test's own read, and only after two disks were lost during that build. |
+| `SetbacksIT` repairs a copy | Yes. It demands a counted damaged copy and three good ones, and also cuts a file short. The `repaired` figure itself is left to the vault's tests. |
 | The shared helpers | The same faults and lengths. |
 
 After that review, the machine's stall is taken off only where the check used to be skipped: at a load above the core count.
