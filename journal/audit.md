@@ -69,12 +69,26 @@ tells how that was narrowed later.
 Suspicions that were wrong: semicolons inside `BEGIN ATOMIC` and rules, deferred keys under load, savepoints with deadlocks,
 partitions through views, `MERGE`, cursors, `COMMIT AND CHAIN`, clients' own lock timeouts and an exhausted sequence.
 
+## Other versions, and the hard cases at full size
+
+Each of these ran on a virtual machine of 8 cores, beside up to three other test classes, so the times show only the order of size.
+
+| Run | Result |
+|---|---|
+| pgbench, the reference workloads and the JDBC application: 13 to 18, 18 to 18, 15 to 15, 15 to 18 | No mismatch, nothing undecidable, equal final states. |
+| The random workload, about 7,300 requests | No mismatch. 4 undecidable from 13 to 18, and 1 from 18 to 18. |
+| 6,000 sessions at once, each with its own statement under one name | `consistent` in 8 and 10 s, and refused under a low open-file limit. The test takes a minute, so CI runs 80. |
+| 10,000 short sessions, half of them dropped, on 100 connections | `consistent` in 14 and 15 s. The test takes a minute, so CI runs 400. |
+| A result of 2 GiB through 256 MB heaps | `consistent`. CI runs it whole. |
+
+Checking the cases' wording against their tests found one miss: a stalled replay showed no time left, since its recent rate was zero.
+
 ## Left open
 
 - Where the server's log cannot be read, a write past the gateways that leaves no row is a doubt and not a gap
   ([postgres-bypass.md](postgres-bypass.md)).
 - A C extension that reaches the network, other than the three that are known, runs in a replay. So does an `IMMUTABLE` function in
   an untrusted language ([postgres-row-order.md](postgres-row-order.md)).
-- A `LIMIT` or `EXISTS` that fails on some rows can mismatch on an unchanged server.
+- A query that fails on some rows, other than by a division or a cast in its `WHERE`, can mismatch if it stops early.
 - Dynamic SQL that writes to a table whose name it computes taints every table.
 - A password in a routine's source, or in a `PREPARE` from before the start, is in the capture.

@@ -39,10 +39,16 @@ class ScriptsIT extends ScriptRuns {
   }
 
   @Test
-  void binaryCopyOfRowsThatLieInAnotherOrder() throws Exception {
+  void binaryCopyAndTiedParametersOnRowsThatLieInAnotherOrder() throws Exception {
     rig.reset("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (2), (1)");
     String capture =
-        rig.capture(() -> rig.cluster.psql(Rig.GATEWAY, "COPY t TO STDOUT BINARY").expect(0));
+        rig.capture(
+            () -> {
+              rig.cluster.psql(Rig.GATEWAY, "COPY t TO STDOUT BINARY").expect(0);
+              try (Connection client = rig.connect()) {
+                Rig.run(client, "SELECT id FROM t WHERE id > ? ORDER BY id * ?", -1, 0);
+              }
+            });
     rig.cluster.run("restore", capture).expect(0);
     rig.cluster.psql(Rig.TEST_GATEWAY, "CLUSTER t USING t_pkey").expect(0);
     rig.expectConsistent(rig.replay(capture, "--no-restore"));

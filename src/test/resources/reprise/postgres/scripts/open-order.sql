@@ -46,6 +46,8 @@ SELECT * FROM t a CROSS JOIN t b ORDER BY a.id LIMIT 3
 SELECT a.id, b.id FROM t a JOIN t b ON a.id = a.id AND b.id = b.id ORDER BY a.id LIMIT 3
 SELECT id FROM t WHERE id = v + 0 OR true FETCH FIRST ROW ONLY
 TABLE t LIMIT 2
+SELECT 1 FROM t WHERE 10 / (id - 1) > 0 LIMIT 1
+SELECT EXISTS (SELECT FROM t WHERE 10 / (id - 20) < 0)
 SELECT xmlagg(xmlelement(name a, id)) FROM t
 SELECT g FROM t ORDER BY point(g, 0) <-> point(0, 0), s USING <
 SELECT ALL id FROM t ORDER BY row(g, v)
@@ -55,5 +57,5 @@ SELECT query_to_xml('TABLE t', true, true, '')
 SELECT * FROM ts_stat('SELECT to_tsvector(s) FROM t')
 \test
 CREATE INDEX back ON t (id DESC); CLUSTER t USING back
-\expect inconclusive
+\expect inconclusive 22012
 \counts mismatches=0
