@@ -28,6 +28,7 @@ class FrontDoorTest implements FrontDoor.Service {
   private final Cluster cluster = new SimCluster(sim, Shape.DEFAULT).cluster();
   private final Node node = cluster.nodes(Node.Role.GATEWAY).getFirst();
   private final List<FrontDoor.Client> admitted = new ArrayList<>();
+  private final CompletableFuture<Done> cancelled = new CompletableFuture<>();
   private final Env gateway = sim.client(node.host());
   private final Env client = sim.client("client");
   private final FrontDoor door =
@@ -51,6 +52,16 @@ class FrontDoorTest implements FrontDoor.Service {
     sim.runFor(Duration.ofSeconds(59));
     assertThat(silent.isClosed()).isFalse();
     sim.runUntil(silent::isClosed, Duration.ofSeconds(2));
+  }
+
+  @Test
+  void aCancelsConnectionStaysOpenUntilItHasTakenEffect() {
+    sim.await(door.open(node, new RpcServer(gateway)));
+    var ended = WireClient.cancel(client, node.data(), new Startup.Cancel(1, new byte[32]));
+    sim.runFor(Duration.ofSeconds(1));
+    assertThat(ended).isNotDone();
+    cancelled.complete(Done.DONE);
+    sim.await(ended);
   }
 
   @Test
@@ -82,7 +93,7 @@ class FrontDoorTest implements FrontDoor.Service {
 
   @Override
   public CompletableFuture<Done> cancel(Startup.Cancel request) {
-    return Futures.done();
+    return cancelled;
   }
 
   @Override

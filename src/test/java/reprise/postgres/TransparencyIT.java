@@ -166,6 +166,8 @@ class TransparencyIT {
       rig.cluster.psql(Rig.GATEWAY, "CALL batch()").expect(0);
       rig.cluster.psql(Rig.GATEWAY, "DO 'BEGIN CALL batch(); END'").expect(0);
       rig.cluster.psql(Rig.GATEWAY, "INSERT INTO numbered SELECT rewind(true)").expect(0);
+      assertThat(rig.cluster.psql(Rig.GATEWAY, "LOCK t; PREPARE TRANSACTION 'p'").expect(0).err())
+          .contains("no transaction in progress");
       assertThat(rig.cluster.run("capture", "stop", gapped).expect(3).out()).contains("may commit");
     }
   }

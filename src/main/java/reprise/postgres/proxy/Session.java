@@ -119,7 +119,7 @@ final class Session {
     Recording recording = worker.recording();
     if (recording != null) {
       tap = new Tap(recording, pipe, client.wire(), client.session(), memory);
-      tap.greet(login, used);
+      Greeting.record(tap, memory, login, used);
       return tap.isReadyFor(type);
     }
     return !worker.isHolding()

@@ -56,14 +56,14 @@ final class SimpleQuery {
     if (innerSemicolon && whole.text().contains("\\'") && !session.hasPlainBackslashes()) {
       return false;
     }
-    boolean delicate = !isSingle() && (!isAscii() || whole.text().contains("\\"));
-    for (String part : parts.subList(0, parts.size() - 1)) {
-      Tokens sql = Tokens.of(part);
-      if (Verb.of(sql) == Verb.TWO_PHASE || (delicate && changesReading(sql, session))) {
-        return false;
-      }
+    if (isSingle()) {
+      return true;
     }
-    return true;
+    boolean delicate = !isAscii() || whole.text().contains("\\");
+    return parts.stream()
+        .map(Tokens::of)
+        .noneMatch(
+            sql -> Verb.of(sql) == Verb.TWO_PHASE || (delicate && changesReading(sql, session)));
   }
 
   /** A hash that queries share only if the server's parser accepts all of them or none. */

@@ -1,11 +1,9 @@
 package reprise.postgres.proxy;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Statement;
 import reprise.pgwire.Backend;
@@ -13,7 +11,6 @@ import reprise.pgwire.Frame;
 import reprise.pgwire.Frontend;
 import reprise.pgwire.Wire;
 import reprise.postgres.raw.Exchange;
-import reprise.postgres.raw.SessionState;
 import reprise.postgres.server.Pipe;
 import reprise.postgres.server.ResultDigest;
 import reprise.postgres.text.Sql;
@@ -72,36 +69,6 @@ final class Tap {
     this.memory = memory;
     probes = new Probes(pipe, recording);
     recording.join(this);
-  }
-
-  /** Records how the session stands. One that has been {@code used} is asked first. */
-  void greet(SessionState login, boolean used) {
-    Exchange hello = newExchange(Exchange.Type.HELLO);
-    Consumer<SessionState> record =
-        state -> {
-          hello.arguments = List.of(SessionState.CODEC.encode(state));
-          recording.append(hello);
-        };
-    if (!used) {
-      record.accept(login);
-      return;
-    }
-    var names = new ArrayList<>(List.of("session_authorization", "role"));
-    names.addAll(memory.customSettings);
-    names.addAll(recording.hints.settings());
-    probes.state(
-        names,
-        _ ->
-            recording.gap("the settings of a session that was open at the start could not be read"),
-        held ->
-            record.accept(
-                new SessionState(
-                    login.user(),
-                    login.startup(),
-                    held.settings(),
-                    held.prepared(),
-                    held.hidden())));
-    pipe.send(Frontend.Signal.SYNC, Pipe.UNHEARD);
   }
 
   /** Sends what is left of a restated query. Returns whether a client's message may go next. */
