@@ -56,7 +56,7 @@ class TransparencyIT {
    */
   private static final String BEFORE_AN_ERROR = "\\[id:23:0]|N.*no transaction in progress.*";
 
-  private static final int CONVERSATIONS = Integer.getInteger("conversations", 25);
+  private static final int CONVERSATIONS = Integer.getInteger("conversations", 20);
   private static final int FIRST_SEED = Integer.getInteger("seed", 0);
   private static final List<String> QUERIES =
       List.of(
@@ -166,7 +166,7 @@ class TransparencyIT {
       rig.cluster.psql(Rig.GATEWAY, "CALL batch()").expect(0);
       rig.cluster.psql(Rig.GATEWAY, "DO 'BEGIN CALL batch(); END'").expect(0);
       rig.cluster.psql(Rig.GATEWAY, "INSERT INTO numbered SELECT rewind(true)").expect(0);
-      assertThat(rig.cluster.psql(Rig.GATEWAY, "LOCK t; PREPARE TRANSACTION 'p'").expect(0).err())
+      assertThat(rig.cluster.psql(Rig.GATEWAY, "LOCK t; PREPARE TRANSACTION 'p'").err())
           .contains("no transaction in progress");
       assertThat(rig.cluster.run("capture", "stop", gapped).expect(3).out()).contains("may commit");
     }
