@@ -43,9 +43,11 @@ for. The verdict names the difference.
 
 ## Killed and paused nodes
 
-Reading found no way for an agent to cause a double write: only the gate starts a request, and it keeps the results. It found two
+Reading found no way for an agent to cause a double write: only the gate starts a request, and it keeps the results. It found three
 other faults.
 
 - A cancelled run's last write could commit after the next `--no-restore` run had checked the rows. The guard trigger took it for the
   replay's own, and the verdict was `consistent`. The guard now names its run, and is made before the check, which waits for open writers.
 - `set_config('idle_session_timeout', …)` passed the filter for `SET`, so a session that waited for a paused agent was ended.
+- A server that waits for a paused gateway to take a large result runs into the session's `statement_timeout`, and the verdict was
+  `regressions` (`SetbacksIT`). The statement's transaction is lost by then, so the run now ends as `inconclusive`.

@@ -189,6 +189,30 @@ class SetbacksIT {
     rig.expectConsistent(sessionsAtOnce(40));
   }
 
+  @Test
+  void aTimeoutThatAPausedGatewayCausedIsNoRegression() throws Exception {
+    String query =
+        "SELECT repeat('x', 1000000) FROM generate_series(1, 60), (SELECT pg_sleep(1) OFFSET 0) s";
+    String name =
+        rig.capture(
+            () -> {
+              try (Connection client = rig.connect()) {
+                Rig.execute(client, "SET statement_timeout = '5s'");
+                Rig.execute(client, query);
+              }
+            });
+    List<Node> gateways = cluster.cluster().nodes(Node.Role.GATEWAY, Node.Side.TEST);
+    try (Connection direct = rig.test.connect();
+        Running replay = cluster.start("replay", name, "--json")) {
+      awaitRow(direct, "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep'");
+      gateways.forEach(gateway -> cluster.pause(gateway.name()));
+      Running.sleep(Duration.ofMillis(5200));
+      gateways.forEach(gateway -> cluster.resume(gateway.name()));
+      assertThat(replay.await().json().get("verdict").asString())
+          .matches("inconclusive|consistent");
+    }
+  }
+
   private static String sessionsAtOnce(int count) throws Exception {
     var begun = new CountDownLatch(count);
     return rig.capture(

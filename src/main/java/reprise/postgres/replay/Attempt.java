@@ -61,6 +61,8 @@ public final class Attempt implements ReplayBackend.Sessions {
     }
   }
 
+  final Stalls stalls;
+
   private final Env env;
   private final Vault vault;
   private final Login login;
@@ -73,6 +75,7 @@ public final class Attempt implements ReplayBackend.Sessions {
     this.env = env;
     this.login = login;
     this.ticket = ticket;
+    stalls = new Stalls(env);
   }
 
   public static ReplayBackend backend(Env env, Vault vault, ServerUrl url) {
@@ -89,6 +92,7 @@ public final class Attempt implements ReplayBackend.Sessions {
 
   @Override
   public void close() {
+    stalls.close();
     List.copyOf(sessions).forEach(ReplaySession::close);
   }
 

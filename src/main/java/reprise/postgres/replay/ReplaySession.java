@@ -44,6 +44,7 @@ final class ReplaySession implements ReplayBackend.Session {
       FROM pg_catalog.to_regclass(pg_catalog.convert_from($1, 'UTF8')) AS relation
       WHERE relation IS NOT NULL
       """;
+  private static final String TIMED_OUT = "57014";
   private static final String BRIEFLY = "SET LOCAL lock_timeout = 2";
   private static final String FAIL = "SELECT 'this statement failed in production'::int";
 
@@ -137,6 +138,7 @@ final class ReplaySession implements ReplayBackend.Session {
 
   private CompletableFuture<Outcome> send(
       Connection link, Step.Work work, Directions directions, Shape shape, Answer answer) {
+    long sent = env.nanoTime();
     CompletableFuture<Long> answered;
     if (isSimpleQuery(work, directions, shape)) {
       answered = link.query(sql(shape, work.call(), directions), answer);
@@ -151,8 +153,17 @@ final class ReplaySession implements ReplayBackend.Session {
     return answered
         .thenApply(
             micros -> answer.outcome(work.expected(), shape.sampling.latency(micros, answer.alone)))
+        .thenApply(outcome -> unlessStarved(outcome, sent))
         .thenCompose(outcome -> judgeOrder(link, work, directions, outcome, answer))
         .thenCompose(outcome -> conclude(link, directions, work.expected(), outcome, answer));
+  }
+
+  /** A statement's timeout runs on while the server waits for a stalled gateway to take rows. */
+  private Outcome unlessStarved(Outcome outcome, long sentNanos) {
+    if (outcome.sqlState().equals(TIMED_OUT) && attempt.stalls.anySince(sentNanos)) {
+      throw Failure.failed("a statement timed out while the gateway stood still");
+    }
+    return outcome;
   }
 
   /** Whether the step is one statement that needs nothing of the extended protocol. */
