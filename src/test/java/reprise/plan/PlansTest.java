@@ -110,6 +110,15 @@ class PlansTest {
     assertThat(new StepCursor(beyond.bytes(), new StatementCache())).isExhausted();
   }
 
+  /** A stored plan that has lost a part is repaired only if it comes out the same again. */
+  @Test
+  void plansHaveTheBytesThatTheFirstReleaseGaveThem() {
+    Plan plan = rig.plan(rig.capture("c", Histories.of(10, Style.EVERY_MODE, 5000)), 3);
+    assertThat(rig.edges(plan)).as("joins").anyMatch(edge -> edge.to() > 5000);
+    assertThat(plan.digest())
+        .isEqualTo("65f6e84c5e2cc072ca4be50a11ed5ec85b2e4502f025e32d21f348e583cbdb91");
+  }
+
   @Test
   void anEmptyCaptureHasAnEmptyPlan() {
     Plan plan = rig.plan(rig.capture("c", history), 200);
