@@ -102,3 +102,42 @@ and a slowed one, and the second run serves in both comparisons. The cluster's f
 
 pgbench was stopped in its sixth round, when its time ran out. No slowed run flagged a statement of another table.
 **Nine finds in ten is missed on both**, so load was not the only cause. The weakest finds lie just above the allowance for scatter.
+
+## Measuring the noise
+
+To see why it missed, a patched agent saved every request's latency, and a script tried rules on those. There were nine series of
+24 to 36 runs, every third one slowed, and runs were paired with those up to four places away. The series ran on virtual machines
+of 8 cores, except the two marked *shared*. Those had 20 cores of a machine at load averages of 25 to 55.
+
+| Series | Identical runs move the busiest statement by (rms) | The slowdown shows as (median) | Wobble (median) |
+|---|---|---|---|
+| `hot-table`, quiet, with 2 and with 1 gateways | 1.0%, 1.0% | 19%, 18% | 3.6%, 2.6% |
+| pgbench, quiet, with 2 and with 4 gateways | 3.2%, 3.2% | 18%, 18% | 3.2%, 2.3% |
+| `hot-table` beside 20 processes that compute in bursts | 7% | 20% | 6% |
+| `hot-table` and pgbench, with more polling loops than the cores can hold | 6%, 14% | 22%, 18% | 18%, 23% |
+| `hot-table` and pgbench, shared | 16%, 23% | 16%, 19% | 10%, 15% |
+
+Noise differs twentyfold between machines, and the allowance was one number. It was far too wide for a quiet machine and too
+narrow for a busy one: the rule flagged half of the identical pgbench pairs in two series. On the quiet virtual machines it found
+every slowdown. On 32 cores the loops poll and a read takes tens of microseconds, and there a second mistake adds to the first. The
+half microsecond of rounding was multiplied by the margin for chance, about 3.6 to 4.5, as if it were a sampling error. At 30 µs that is
+another 9%, and the total is then the size of the weakest finds. That cause is worked out, not measured.
+
+The runs themselves show how noisy they were. The coordinator now keeps each statement's mean log latency for twelve stretches of
+equally many requests. The *wobble* is the standard deviation, over the stretches, of a statement's change against that of the others.
+Stretches are paired between the runs, so a workload's own phases cancel. Dividing it by the root of twelve, as for independent samples,
+would be wrong: a noisy spell outlasts many stretches. Nine in ten identical pairs stayed within 0.5 to 1.8 wobbles, so the allowance is one.
+
+| False alarms / found, in percent | Quiet `hot-table` | Quiet pgbench | Bursts | Polling | Shared |
+|---|---|---|---|---|---|
+| Fixed 10%, and the scatter between statements | 0/100, 0/100 | 2/100, 8/98 | 4/75 | 22/56, 50/60 | 19/47, 46/70 |
+| Fixed 5%, otherwise the same | 0/100, 0/100 | 7/100, 8/98 | 7/84 | 31/65, 89/81 | 19/56, 70/81 |
+| 6%, the wobble, and the scatter between statements | 0/100, 0/100 | 2/100, 8/98 | 5/81 | 8/30, 19/26 | 19/37, 14/51 |
+| **6% and the wobble**, as built | 0/100, 0/100 | 2/100, 8/98 | 5/90 | 17/56, 17/19 | 19/60, 14/39 |
+
+The scatter between statements says much the same as the wobble, so it went. On a noisy machine the rule now finds less and says
+so, with `noise_ratio`. It still raises more than one false alarm in ten there. Each series includes its cluster's first, cold run.
+
+With the lower allowance, a slower one of pgbench's three real statements would make the other two look faster, since the median of two
+is their mean. Counting each statement in its own median cured that, and cut the finds on the shared machine from 51% to 30%. Leaving
+out the statement that lies farthest from the median cures it too, and the last row includes that.
