@@ -1,7 +1,6 @@
 package reprise.capture;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import org.jspecify.annotations.Nullable;
 import reprise.model.OrderKey;
 import reprise.model.Request;
 
@@ -13,9 +12,12 @@ import reprise.model.Request;
 final class SessionOrder {
   private static final int REMEMBERED_SESSIONS = 1 << 16;
 
+  /** It holds numbers and not keys, which would each cost production's loop a cache miss. */
   private static final class Latest {
-    @Nullable OrderKey opened;
-    @Nullable OrderKey closed;
+    long openedMajor = Long.MIN_VALUE;
+    long openedMinor = Long.MIN_VALUE;
+    long closedMajor = Long.MIN_VALUE;
+    long closedMinor = Long.MIN_VALUE;
   }
 
   private final Long2ObjectLinkedOpenHashMap<Latest> sessions =
@@ -25,7 +27,7 @@ final class SessionOrder {
     if (request.kind() == Request.Kind.AUXILIARY || !(request.opens() || request.closes())) {
       return true;
     }
-    Latest latest = sessions.getAndMoveToLast(request.session());
+    Latest latest = sessions.get(request.session());
     if (latest == null) {
       latest = new Latest();
       sessions.put(request.session(), latest);
@@ -33,19 +35,18 @@ final class SessionOrder {
         sessions.removeFirst();
       }
     }
+    OrderKey key = request.key();
     boolean grows = true;
     if (request.opens()) {
-      grows = isAfter(request.key(), latest.opened);
-      latest.opened = request.key();
+      grows = key.compareTo(new OrderKey(latest.openedMajor, latest.openedMinor)) > 0;
+      latest.openedMajor = key.major();
+      latest.openedMinor = key.minor();
     }
     if (request.closes()) {
-      grows &= isAfter(request.key(), latest.closed);
-      latest.closed = request.key();
+      grows &= key.compareTo(new OrderKey(latest.closedMajor, latest.closedMinor)) > 0;
+      latest.closedMajor = key.major();
+      latest.closedMinor = key.minor();
     }
     return grows;
-  }
-
-  private static boolean isAfter(OrderKey key, @Nullable OrderKey earlier) {
-    return earlier == null || key.compareTo(earlier) > 0;
   }
 }
