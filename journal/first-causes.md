@@ -57,6 +57,12 @@ the flag by name. A commit that strays is no longer sent as a trial: the first h
 rolled back in the gateway. A hash cannot tell a subset from another set, so a transaction that writes fewer rows is rolled back as well.
 That adds knock-on effects and no first cause.
 
+One more way out of the stamp needed no witness. When a statement that failed in production succeeded, the statements after it ran,
+though production had refused them and so stamped nothing. The transaction is now aborted where production's was.
+
+Still open: a statement that failed part-way in production and now gets further, and a key update that matched no row in production.
+Either is nearly always a mismatch in every order, but what it returns can vary.
+
 ## Keeping the page small
 
 The tally keeps counts for 10,000 shapes and examples for the first 30. A shortened result keeps the rows that the other

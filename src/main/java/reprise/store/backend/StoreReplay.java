@@ -205,6 +205,9 @@ public final class StoreReplay implements ReplayBackend {
     private Outcome ended(Step.Work work, Outcome outcome) {
       if (work.closes()) {
         endTransaction();
+      } else if (work.expected().failed() && transaction != null) {
+        // Production ran none of the statements that follow, so no stamp orders their rows.
+        transaction.abort();
       }
       return outcome;
     }

@@ -334,8 +334,7 @@ class StampsTest {
             "1 insert into t values ($1, $2): 23505/0, not /1",
             "2 select v from t where k = $1: 25P02/0, not /1",
             "3 COMMIT: 25P02/0, not /0",
-            "4 insert into t values ($1, $2): /1, not 23505/0",
-            "5 delete from t: /4, not 25P02/0");
+            "4 insert into t values ($1, $2): /1, not 23505/0");
     assertThat(verdict.differentTables()).containsExactly("t");
   }
 
@@ -420,6 +419,16 @@ class StampsTest {
   void aLimitThatScansPastItsStampIsReportedWhateverItFindsThere() {
     a.run("select v from t limit 1");
     b.run("update t set v = 10 where k = 2");
+    assertThat(mismatchesAfter(production.finish("it"), "delete from t where k = 1")).hasSize(1);
+  }
+
+  @Test
+  void statementsThatProductionNeverRanStayUnrunWhenTheFailureBeforeThemIsGone() {
+    a.run("begin");
+    a.attempt("insert into t values (1, 0)");
+    a.attempt("insert into u values (1, 1)");
+    a.attempt("select 1");
+    b.run("insert into u values (1, 1)");
     assertThat(mismatchesAfter(production.finish("it"), "delete from t where k = 1")).hasSize(1);
   }
 
