@@ -1,6 +1,7 @@
 package reprise.capture;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import org.jspecify.annotations.Nullable;
 import reprise.model.OrderKey;
 import reprise.model.Request;
 
@@ -12,12 +13,9 @@ import reprise.model.Request;
 final class SessionOrder {
   private static final int REMEMBERED_SESSIONS = 1 << 16;
 
-  /** It holds numbers and not keys, which would each cost production's loop a cache miss. */
   private static final class Latest {
-    long openedMajor = Long.MIN_VALUE;
-    long openedMinor = Long.MIN_VALUE;
-    long closedMajor = Long.MIN_VALUE;
-    long closedMinor = Long.MIN_VALUE;
+    @Nullable OrderKey opened;
+    @Nullable OrderKey closed;
   }
 
   private final Long2ObjectLinkedOpenHashMap<Latest> sessions =
@@ -27,7 +25,7 @@ final class SessionOrder {
     if (request.kind() == Request.Kind.AUXILIARY || !(request.opens() || request.closes())) {
       return true;
     }
-    Latest latest = sessions.get(request.session());
+    Latest latest = sessions.getAndMoveToLast(request.session());
     if (latest == null) {
       latest = new Latest();
       sessions.put(request.session(), latest);
@@ -35,18 +33,19 @@ final class SessionOrder {
         sessions.removeFirst();
       }
     }
-    OrderKey key = request.key();
     boolean grows = true;
     if (request.opens()) {
-      grows = key.compareTo(new OrderKey(latest.openedMajor, latest.openedMinor)) > 0;
-      latest.openedMajor = key.major();
-      latest.openedMinor = key.minor();
+      grows = isAfter(request.key(), latest.opened);
+      latest.opened = request.key();
     }
     if (request.closes()) {
-      grows &= key.compareTo(new OrderKey(latest.closedMajor, latest.closedMinor)) > 0;
-      latest.closedMajor = key.major();
-      latest.closedMinor = key.minor();
+      grows &= isAfter(request.key(), latest.closed);
+      latest.closed = request.key();
     }
     return grows;
+  }
+
+  private static boolean isAfter(OrderKey key, @Nullable OrderKey earlier) {
+    return earlier == null || key.compareTo(earlier) > 0;
   }
 }

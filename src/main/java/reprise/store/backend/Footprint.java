@@ -16,11 +16,6 @@ final class Footprint {
 
   private Collection<Touch> touches = new ArrayList<>(FEW);
 
-  /**
-   * A bit for each touch's low end, so that most new touches need no look at older, colder ones.
-   */
-  private long lows;
-
   static List<Touch> bounded(List<Touch> touches) {
     return touches.size() <= MAX_TOUCHES ? touches : widen(touches);
   }
@@ -42,11 +37,9 @@ final class Footprint {
   }
 
   private void add(Touch touch) {
-    long bit = 1L << touch.low();
-    if ((lows & bit) != 0 && touches.contains(touch)) {
+    if (touches.contains(touch)) {
       return;
     }
-    lows |= bit;
     touches.add(touch);
     if (touches.size() > MAX_TOUCHES) {
       touches = new LinkedHashSet<>(widen(touches));
