@@ -55,6 +55,8 @@ block index so that ordering and scanning are one task.
 
 - A power loss on the recorders left unsynced blobs listed but torn, so the final check passed and a plan was published with
   lost parts. A recorder now reads such blobs once before it lists them.
+- One seed in 150 damaged one copy of a blob and cut the other recorder's power. The damaged copy was still listed, so the final check
+  passed. It now has the recorders read every blob that fewer than two of them list.
 - A command that was killed before any task had written left tasks running for a folder that the next command could not see.
   That folder was never deleted. A build now marks its folder first.
 - A trace of a commit treated its changes as reads. An amendment is not ordered against row commits, so the trace named a commit

@@ -84,7 +84,7 @@ final class Build {
   }
 
   private CompletableFuture<byte[]> graph(int chunk, int losses) {
-    return TaskRun.tryGet(vault, job.folder(), PlanFolders.graphKey(chunk))
+    return TaskRun.orLost(vault.get(job.folder(), PlanFolders.graphKey(chunk)))
         .thenCompose(
             blob ->
                 blob.isPresent()

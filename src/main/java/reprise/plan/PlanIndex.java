@@ -2,10 +2,11 @@ package reprise.plan;
 
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import reprise.capture.block.Packing;
@@ -13,6 +14,7 @@ import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
 import reprise.model.Failure;
 import reprise.runtime.Env;
+import reprise.runtime.Futures;
 import reprise.vault.Vault;
 
 /**
@@ -21,6 +23,7 @@ import reprise.vault.Vault;
  */
 final class PlanIndex {
   private static final int VERSION = 1;
+  private static final int CHECKS_AT_ONCE = 32;
 
   private final long[] joinsBefore;
   private final int[][] pages;
@@ -64,28 +67,42 @@ final class PlanIndex {
     }
   }
 
-  /** The tasks that made a blob of the plan which the folder no longer has. */
+  /**
+   * The tasks that made a blob of the plan which the folder no longer has. A blob that is down to
+   * one copy may be damaged, so its recorder must read it.
+   */
   CompletableFuture<List<Task.Id>> lost(Env env, Vault vault, String folder) {
-    return vault.keys(folder, "").thenCompose(keys -> env.offload(() -> lost(new HashSet<>(keys))));
+    var lost = new LinkedHashSet<Task.Id>();
+    return vault
+        .keysHeldTwice(folder)
+        .thenCompose(safe -> env.offload(() -> makersOfAllBut(safe)))
+        .thenCompose(
+            doubtful ->
+                Futures.forEach(
+                    doubtful.entrySet(),
+                    CHECKS_AT_ONCE,
+                    blob ->
+                        lost.contains(blob.getValue())
+                            ? Futures.done()
+                            : TaskRun.orLost(vault.get(folder, blob.getKey(), 0))
+                                .thenApply(found -> found.isEmpty() && lost.add(blob.getValue()))))
+        .thenApply(_ -> List.copyOf(lost));
   }
 
-  private List<Task.Id> lost(Set<String> keys) {
-    var lost = new ArrayList<Task.Id>();
+  private Map<String, Task.Id> makersOfAllBut(Set<String> keys) {
+    var makers = new LinkedHashMap<String, Task.Id>();
     for (int chunk = 0; chunk < pages.length; chunk++) {
-      if (!keys.contains(PlanFolders.commitsKey(chunk))) {
-        lost.add(new Task.Id(Stage.ORDER, chunk));
-      }
-      boolean whole = keys.contains(PlanFolders.graphKey(chunk));
+      var layout = new Task.Id(Stage.LAYOUT, chunk);
+      makers.put(PlanFolders.commitsKey(chunk), new Task.Id(Stage.ORDER, chunk));
+      makers.put(PlanFolders.graphKey(chunk), layout);
       for (int lane = 0; lane < Step.LANES; lane++) {
         for (int page = 0; page < pages[chunk][lane]; page++) {
-          whole &= keys.contains(PlanFolders.pageKey(chunk, lane, page));
+          makers.put(PlanFolders.pageKey(chunk, lane, page), layout);
         }
       }
-      if (!whole) {
-        lost.add(new Task.Id(Stage.LAYOUT, chunk));
-      }
     }
-    return lost;
+    keys.forEach(makers::remove);
+    return makers;
   }
 
   /** The ID of a chunk's first join, if it has one. */

@@ -46,21 +46,20 @@ final class TaskRun {
   }
 
   /** A recomputable blob that cannot be read counts as lost, whatever the cause. */
-  static CompletableFuture<Optional<byte[]>> tryGet(Vault vault, String folder, String key) {
-    return vault
-        .get(folder, key)
-        .exceptionallyCompose(
-            error ->
-                Failure.unwrap(error) instanceof Failure
-                    ? completedFuture(Optional.empty())
-                    : failedFuture(error));
+  static CompletableFuture<Optional<byte[]>> orLost(CompletableFuture<Optional<byte[]>> read) {
+    return read.exceptionallyCompose(
+        error ->
+            Failure.unwrap(error) instanceof Failure
+                ? completedFuture(Optional.empty())
+                : failedFuture(error));
   }
 
   /** The result of an earlier run of the task, if it may be used. */
   CompletableFuture<Optional<Task.Result>> earlierResult() {
     return task.again()
         ? completedFuture(Optional.empty())
-        : tryGet(vault, job.workFolder(), resultKey()).thenApply(blob -> blob.map(RESULT::decode));
+        : orLost(vault.get(job.workFolder(), resultKey()))
+            .thenApply(blob -> blob.map(RESULT::decode));
   }
 
   CompletableFuture<Task.Result> run(Allowance reading, Allowance storing) {
@@ -113,7 +112,7 @@ final class TaskRun {
 
   /** A lost input reads as empty, so that one run finds all that are lost. */
   private CompletableFuture<byte[]> input(Stage from, int producer) {
-    return tryGet(vault, job.workFolder(), from.key(producer, task.id().stage(), index))
+    return orLost(vault.get(job.workFolder(), from.key(producer, task.id().stage(), index)))
         .thenApply(
             blob -> {
               if (blob.isEmpty()) {

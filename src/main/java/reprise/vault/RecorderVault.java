@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import reprise.model.Done;
 import reprise.model.Failure;
@@ -151,6 +152,19 @@ final class RecorderVault implements Vault {
   }
 
   @Override
+  public CompletableFuture<Set<String>> keysHeldTwice(String folder) {
+    return listings(Protocol.KEYS, new Name(folder, ""), CHECK_SILENCE)
+        .thenApply(
+            listings -> {
+              var seen = new HashSet<String>();
+              return listings.stream()
+                  .flatMap(one -> one.names().stream())
+                  .filter(key -> !seen.add(key))
+                  .collect(Collectors.toSet());
+            });
+  }
+
+  @Override
   public CompletableFuture<List<String>> folders(String prefix) {
     return list(Protocol.FOLDERS, prefix)
         .thenApply(
@@ -160,13 +174,18 @@ final class RecorderVault implements Vault {
             });
   }
 
+  private <Q> CompletableFuture<List<Listing>> listings(
+      Method<Q, Listing> method, Q request, Duration silence) {
+    return gather(
+        new HashSet<>(),
+        silence,
+        remote -> remote.call(method, request),
+        listings -> listings.stream().filter(Listing::current).count() >= QUORUM);
+  }
+
   /** The union of the recorders' listings. */
   private <Q> CompletableFuture<Listing> list(Method<Q, Listing> method, Q request) {
-    return gather(
-            new HashSet<>(),
-            LIST_SILENCE,
-            remote -> remote.call(method, request),
-            listings -> listings.stream().filter(Listing::current).count() >= QUORUM)
+    return listings(method, request, LIST_SILENCE)
         .thenApply(
             listings ->
                 new Listing(

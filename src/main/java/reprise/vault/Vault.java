@@ -3,6 +3,7 @@ package reprise.vault;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import reprise.model.Done;
 
@@ -28,6 +29,9 @@ public interface Vault {
 
   /** Sorted. Every confirmed key is there, and unconfirmed ones may be. */
   CompletableFuture<List<String>> keys(String folder, String prefix);
+
+  /** The keys that two recorders list. A recorder lists a damaged copy until it has read it. */
+  CompletableFuture<Set<String>> keysHeldTwice(String folder);
 
   /** Sorted, on the same terms as {@link #keys}. */
   CompletableFuture<List<String>> folders(String prefix);

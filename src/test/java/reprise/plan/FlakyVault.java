@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import reprise.model.Done;
 import reprise.vault.MemoryVault;
 import reprise.vault.Vault;
@@ -46,11 +47,21 @@ final class FlakyVault implements Vault {
             .thenApply(blob -> blob.filter(_ -> !lost.contains(folder + key)));
   }
 
+  /** Lost blobs are listed, as is one whose last copy is damaged. */
   @Override
   public CompletableFuture<List<String>> keys(String folder, String prefix) {
+    return vault.keys(folder, prefix);
+  }
+
+  @Override
+  public CompletableFuture<Set<String>> keysHeldTwice(String folder) {
     return vault
-        .keys(folder, prefix)
-        .thenApply(keys -> keys.stream().filter(key -> !lost.contains(folder + key)).toList());
+        .keys(folder, "")
+        .thenApply(
+            keys ->
+                keys.stream()
+                    .filter(key -> !lost.contains(folder + key))
+                    .collect(Collectors.toSet()));
   }
 
   @Override

@@ -45,6 +45,11 @@ public final class MemoryVault implements Vault {
   }
 
   @Override
+  public CompletableFuture<Set<String>> keysHeldTwice(String folder) {
+    return keys(folder, "").thenApply(Set::copyOf);
+  }
+
+  @Override
   public CompletableFuture<List<String>> folders(String prefix) {
     return startingWith(folders.keySet(), prefix);
   }

@@ -90,6 +90,9 @@ class VaultTest {
       assertThat(vault.recorder(recorder).metric("recorder_read_bytes"))
           .isBetween(250_000L, 350_000L);
     }
+    assertThat(sim.await(client.keysHeldTwice("plan"))).isEqualTo(blobs.keySet());
+    vault.recorder(0).kill();
+    assertThat(sim.await(client.keysHeldTwice("plan"))).hasSizeBetween(250, 350);
   }
 
   @ParameterizedTest
