@@ -49,7 +49,9 @@ final class Stamper {
     if (action.tooLate) {
       return;
     }
-    action.waited = action.failed() && isLockedByOthers(action);
+    // A failure may stop before a locked row in production, and meet that row first in a replay,
+    // where rows lie in another order.
+    action.waited = action.failed() && !needsOneRow(action) && isLockedByOthers(action);
     if (freesLocks(action)) {
       release(transaction, freed(action), List.of());
     }
@@ -58,10 +60,12 @@ final class Stamper {
   void end(Action action) {
     Output.Place start = Objects.requireNonNull(running.remove(action));
     Footprint footprint = action.footprint;
+    // No probe can follow a failure, so it may be dated before the commit that it waited for.
+    boolean early = action.failed() && action.mayBeTried() && isLockedByOthers(action);
     if (action.isForced()) {
       start.fill(forced(action));
-    } else if (action.mayBeTried() && wasDisturbed(action)) {
-      endTries(action, start);
+    } else if (early || (action.mayBeTried() && wasDisturbed(action))) {
+      endTries(action, start, early);
     } else if (!action.tooLate && (action.waited || footprint.effects.isExclusive())) {
       action.transaction.block |= action.takesSnapshot();
       Step step = run(action, action.overtaken);
@@ -123,17 +127,9 @@ final class Stamper {
     return transaction;
   }
 
-  /**
-   * A statement that fails may stop before a locked row in production, and meet that row first in a
-   * replay, where rows lie in another order.
-   */
   private boolean isLockedByOthers(Action action) {
-    return !needsOneRow(action)
-        && open.values().stream()
-            .anyMatch(
-                other ->
-                    other != action.transaction
-                        && Touches.conflict(action.footprint.needs, other.held()));
+    return open.values().stream()
+        .anyMatch(other -> other != action.transaction && other.holds(action.footprint.needs));
   }
 
   private static boolean freesLocks(Action action) {
@@ -196,7 +192,7 @@ final class Stamper {
     return needs.size() == 1 && needs.getFirst().low() == needs.getFirst().high();
   }
 
-  private void endTries(Action action, Output.Place start) {
+  private void endTries(Action action, Output.Place start, boolean early) {
     action.transaction.block = true;
     Step first = lostOneRow(action) ? idle(action) : attempt(action, Directions.Action.TRY);
     if (action.failed()) {
@@ -204,7 +200,7 @@ final class Stamper {
     }
     Step last = counted(action, attempt(action, Directions.Action.LAST_TRY));
     Set<Doubt> reasons = doubts.of(action);
-    if (!lostOneRow(action)) {
+    if (early || !lostOneRow(action)) {
       reasons.add(Doubt.RACED);
     }
     last.check = doubts.judge(reasons, action.call.statement);

@@ -93,6 +93,11 @@ final class Transaction {
             && actions.getFirst().locksAllItReads();
   }
 
+  /** Whether it has locked any of these so far. */
+  boolean holds(List<Touch> needs) {
+    return Touches.conflict(needs, heldAtEnd) && Touches.conflict(needs, held());
+  }
+
   /** All that it has locked so far. At its end, that is the end's stamp. */
   List<Touch> held() {
     if (started == actions.size()) {
