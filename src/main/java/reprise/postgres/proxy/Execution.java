@@ -114,7 +114,10 @@ final class Execution {
       startedNanos = tap.recording.env.nanoTime();
     } else {
       exchange.set(Exchange.Flag.BOUND_EARLY, boundAfter != tap.statements());
-      if (prepared.columns == null && !described && verb().isProbed()) {
+      if (prepared.columns == null
+          && !described
+          && verb().isProbed()
+          && !tap.transaction.isAborted()) {
         describe(new Piece(new Frontend.Describe(true, portal), Piece.Audience.PROXY));
       }
     }
