@@ -85,6 +85,8 @@ Checking the cases' wording against their tests found one miss: a stalled replay
 
 ## Left open
 
+- Fast-path calls and two-phase commit make gaps, and `capture verify` does not cover the pieces of a large `COPY`
+  ([postgres-proxy.md](postgres-proxy.md)).
 - Where the server's log cannot be read, a write past the gateways that leaves no row is a doubt and not a gap
   ([postgres-bypass.md](postgres-bypass.md)).
 - A C extension that reaches the network, other than the three that are known, runs in a replay. So does an `IMMUTABLE` function in

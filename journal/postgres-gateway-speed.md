@@ -71,8 +71,7 @@ gave no throughput, so a production gateway in front of PostgreSQL now sleeps.
 | `tpcb-like`, recording | 2,900 (2,800 to 3,000) | 6,800 (6,600 to 7,000) | |
 | its p99 in ms | 23.2 | 12.3 | 15.0 |
 
-That is eight threads against PgBouncer's one. Thread for thread, recording is still slower than PgBouncer: that was not measured again, but the
-change that would matter for `tpcb-like` touches one of its seven statements.
+That is eight threads against PgBouncer's one. One worker was not timed against it, and is probably still slower while it records.
 
 Seven captures through two gateways, of 1,156,750 requests in all, replayed with no mismatch and nothing undecidable. They had all three protocol modes,
 both isolation levels, and key reads of 20 rows that other clients were updating.

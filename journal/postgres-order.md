@@ -88,4 +88,4 @@ only 4 to 6 s, and its slowest read-only round made 40,571 a second. Longer runs
 | Gateway, recording | 8,300, 14,460 | 2,900, 2,982 |
 
 The gateway's lead over PgBouncer did not last either: on the idle machine it is 6 to 13% behind. Recording takes 53% and 24% off
-its throughput, and raises its p99 from 1.6 to 3.7 ms and from 16.8 to 19.9 ms.
+its throughput, and raises its p99 from 1.6 to 3.7 ms and from 16.8 to 19.9 ms. [postgres-gateway-speed.md](postgres-gateway-speed.md) has what was done about that.
