@@ -26,9 +26,15 @@ Another connection commits meanwhile, so that Binds are repeated.
 | A server went on sending to a client that had left. | reading | Cut after 16 MiB. |
 | Direct TLS, a request sent ahead of the login's end, and a credential over 10,000 bytes were refused. | reading | Accepted. The last has no test. |
 
-The replays found four false regressions. A failed `ROLLBACK AND CHAIN`, an unknown statement in a failed transaction and `DISCARD ALL`
+The replays found five false regressions. A failed `ROLLBACK AND CHAIN`, an unknown statement in a failed transaction and `DISCARD ALL`
 in a pipeline were compared as if they could be repeated. And `DEALLOCATE`, `CLOSE` and `ANALYZE` read nothing but fix a REPEATABLE READ
-snapshot, which a replay then took too early: 70 false mismatches in the 248 reads of `early-snapshot.sql`.
+snapshot, which a replay then took too early: 70 false mismatches in the 248 reads of `early-snapshot.sql`. Last, an Execute of a portal whose Bind
+had failed was recorded with that Bind's text, so a replay ran a `ROLLBACK` that production never had.
+
+That one showed in 2 of 600 conversations, with production on 15 and on 18, and no client's reply differed in those runs. After the fix, the 180
+around them replayed without a mismatch. The last large run still found something, so a larger one may too: `-Dconversations=N -Dseed=S`.
+The comparison leaves out the source location in some errors, the timing of notifications and settings, and the two messages before an error that
+the manual names.
 
 Two faults were the server's, and the test avoids them. PostgreSQL 18 reports a block that is not open, and then XX000, if a Query follows
 a pipeline with no Sync. And after an Execute of the unnamed portal that a failed Query had left, one run lost its server connection, and

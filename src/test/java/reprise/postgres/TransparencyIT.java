@@ -322,6 +322,12 @@ class TransparencyIT {
         new Frontend.Execute("a", 0),
         sync());
     say(new Frontend.Query("COMMIT"));
+
+    say(new Frontend.Query("BEGIN"));
+    say(WireClient.bind("a", "all"), parse("", "ROLLBACK"), WireClient.bind("a", ""), sync());
+    say(new Frontend.Execute("a", 0), sync());
+    say(new Frontend.Query("SHOW work_mem"));
+    say(new Frontend.Query("ROLLBACK"));
   }
 
   private void copies() {

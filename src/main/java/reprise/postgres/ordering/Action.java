@@ -128,7 +128,7 @@ final class Action {
   /** Whether replay makes it fail without running it. */
   boolean isForced() {
     if (tooLate) {
-      return OUTSIDE.matcher(call.outcome.sqlState()).matches();
+      return call.is(Exchange.Flag.ABANDONED) || OUTSIDE.matcher(call.outcome.sqlState()).matches();
     }
     return failed()
         && (call.is(Exchange.Flag.ABANDONED)

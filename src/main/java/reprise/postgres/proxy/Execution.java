@@ -39,6 +39,7 @@ final class Execution {
   private @Nullable Pin pin;
   private boolean described;
   private boolean executed;
+  private boolean spoilt;
   private long boundAfter;
 
   Execution(Tap tap, Prepared prepared) {
@@ -56,6 +57,11 @@ final class Execution {
 
   Tokens tokens() {
     return shape.tokens();
+  }
+
+  /** Whether it failed or was skipped, so that a portal of its name is not, or no longer, its. */
+  boolean isSpoilt() {
+    return spoilt;
   }
 
   boolean isOf(Prepared statement) {
@@ -186,6 +192,7 @@ final class Execution {
 
       @Override
       public void skipped() {
+        spoilt |= exchange.number == 0;
         tap.release(Execution.this);
       }
 
@@ -334,6 +341,7 @@ final class Execution {
   }
 
   void fail(Piece piece, Frame error) {
+    spoilt = true;
     tap.showError(piece.placed(error));
     if (exchange.type == Exchange.Type.MORE_ROWS) {
       exchange.type = Exchange.Type.STATEMENT;

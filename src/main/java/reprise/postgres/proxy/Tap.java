@@ -360,7 +360,7 @@ final class Tap {
 
   private void describe(Piece piece, Frontend.Describe describe) {
     Execution portal = describe.portal() ? portals.get(describe.name()) : null;
-    if (portal != null) {
+    if (portal != null && !portal.isSpoilt()) {
       portal.describe(piece);
     } else {
       pipe.send(piece.frame(), stray().relay(piece, _ -> {}));
@@ -369,7 +369,7 @@ final class Tap {
 
   private void execute(Piece piece, String name) {
     Execution portal = portals.get(name);
-    if (portal == null) {
+    if (portal == null || portal.isSpoilt()) {
       binding = null;
       passUnknown(piece, "a client executed a cursor that it had made with DECLARE");
     } else {
