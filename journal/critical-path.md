@@ -23,7 +23,7 @@ The pass cannot be split, so whatever it does for each request bounds planning o
 | The serial pass gets | Its time a request | The command's peak memory at 180 million |
 |---|---|---|
 | Each chunk decoded into new arrays, as traces use them | not measured apart | 4.7 GiB. A young generation capped at 512 MiB made it 10.5 GiB, as the arrays were promoted. |
-| The inflated bytes (commit "Merge seams by object one group at a time") | 73 to 91 ns: 13 s or more at full size | |
+| The inflated bytes (commit 155a88b) | 73 to 91 ns: 13 s or more at full size | |
 | **Six sets of arrays that are used again, with sessions already numbered** | 17 ns, after 45 ns in parallel | 2.7 GiB |
 
 The oracle's tests run it with segments of two requests, so that most edges come from forgotten ones. For hot-row at full size the exact value is 1,712,740, which the old bound had also given.

@@ -20,6 +20,8 @@ Only the chosen side of these was built. The reasons are arguments, not measurem
 
 ## Measurements
 
+These are of the first release. [planning-speed.md](planning-speed.md) has what came after.
+
 hot-row, 18 million requests, 20 chunks, 23,679,434 edges. One planner, three recorders and the command were pinned to 8
 cores of a shared 32-core machine whose load was 17 to 37, so wall times are noisy.
 
