@@ -58,3 +58,11 @@ Several captures can be generated at once, since each keeps about two cores busy
 
 `load` held 6,000 connections to two gateways at 25,056 requests a second for 25 s, on 40 tables. Latency was 414 µs at
 p50 and 49 ms at p99, at a load average of 43.
+
+## A second look at speed
+
+On a quiet virtual machine of 8 cores, 8 million requests of `hot-row` took 49 and 53 s, loading included. With transparent huge pages
+they took 51 and 47 s, and with a fixed young generation as well 47 s. The capture had the same size each time. That gain is within the
+noise, so the launcher's flags stay. The profile is as flat as before: no method has over 6% of the simulating thread, and the leaders are
+cache misses in maps and in the row tree. Each value that a session writes depends on what it read, so the same bytes need that one
+thread. Nothing was changed.
