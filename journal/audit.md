@@ -88,7 +88,8 @@ Checking the cases' wording against their tests found one miss: a stalled replay
 - Fast-path calls and two-phase commit make gaps, and `capture verify` does not cover the pieces of a large `COPY`
   ([postgres-proxy.md](postgres-proxy.md)).
 - Where the server's log cannot be read, a write past the gateways that leaves no row is a doubt and not a gap
-  ([postgres-bypass.md](postgres-bypass.md)).
+  ([postgres-bypass.md](postgres-bypass.md)). So is a direct schema change during a client's `VACUUM FULL` or `REINDEX`.
+- A capture cannot start while some transaction is always open for a second, as under the `long-transactions` workload.
 - A C extension that reaches the network, other than the three that are known, runs in a replay. So does an `IMMUTABLE` function in
   an untrusted language ([postgres-row-order.md](postgres-row-order.md)).
 - A query that fails on some rows, other than by a division or a cast in its `WHERE`, can mismatch if it stops early.

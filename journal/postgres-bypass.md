@@ -33,7 +33,7 @@ Only the last was built. The others failed on paper, for these reasons.
   but no setting.
 
 The price of the last is some 400 lines that know the log's format, which is not a promised interface. Every record's checksum is
-checked, and a reader that fails only loses evidence. `DecoderIT` passes on 13, 15 and 18.
+checked, and a reader that fails only loses evidence. `DecoderIT` and `BypassIT` pass on 13, 15 and 18.
 
 The allowances were deleted, not kept as a fallback: without the log, a stray commit that no row shows is a *doubt*. That costs users
 of managed services, who cannot be granted the function. Their mismatches are listed, but the verdict is `inconclusive` once autovacuum has

@@ -11,7 +11,7 @@ take a lock early blocks the transaction that the graph is waiting for.
 Gateways write raw streams, and `capture stop` merges them. Stamping in the gateways would need them to exchange snapshots,
 and still could not know a transaction's footprint, its failure, or which commits raced with it. The pass streams: each raw
 record carries its gateway's horizon, the start of its oldest open transaction, and everything before all horizons is final.
-This was decided on paper. No online variant was built.
+This was decided on paper. No online variant was built. [postgres-stop-speed.md](postgres-stop-speed.md) has what the pass costs.
 
 One clock serves all gateways: the server's. Each gateway keeps a lower bound on it from its probes, so COMMIT, ROLLBACK and
 SAVEPOINT need no probe, and could not have one in a failed transaction. An event that frees locks may be dated early, and
@@ -46,6 +46,11 @@ only if it differs: in that workload, 0 to 3 requests a run.
 
 - **Advisory locks.** Each `pg_advisory_unlock` counted as having waited, so it went where it ended, after the session that it
   had woken. Eight clients on one lock gave 46 lock timeouts. An unlock now needs nothing, and sits where it began.
+- **A statement that outlasts the stop.** Its transaction had no last record, so it was scheduled only after all streams had ended, when
+  another gateway's snapshots had passed it. The capture got a false gap. Each stream now ends its own sessions.
+- **A failure dated too early.** No probe can follow an error, so its end is a gateway's lower bound, and can come before the commit
+  that it waited for. This was seen while one gateway's loops had separate clocks, and is possible between gateways. A failure whose
+  lock another transaction still holds at its end is now tried, and is undecidable if it differs.
 - **Probes that broke clients.** PostgreSQL 18 treats a pipeline as a transaction block, so a procedure's COMMIT failed behind
   a probe. A function that calls `setval(…, false)` reads the sequence's block as a draw does, and `currval` then failed.
   Statements that may do either now go without that probe.
