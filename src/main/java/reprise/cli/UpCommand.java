@@ -39,7 +39,7 @@ final class UpCommand extends BaseCommand {
       names = "--gateways",
       paramLabel = "N",
       description =
-          "On each side. Default: 2, or up to 4 for a store on a machine with many cores.")
+          "On each side. Default: 2, or up to 6 for a store on a machine with many cores.")
   private @Nullable Integer gateways;
 
   @Option(

@@ -21,9 +21,9 @@ public record Sizing(List<Node> neighbours, int cores, long memoryMib, boolean p
   /**
    * Each of a side's gateways wants a core, beside the store's six loops and their disk threads.
    */
-  private static final int CORES_PER_GATEWAY = 8;
+  private static final int CORES_PER_GATEWAY = 5;
 
-  private static final int MOST_GATEWAYS = 4;
+  private static final int MOST_GATEWAYS = 6;
 
   /** Heaps may take this share of the machine. The rest is for the JVMs and the page cache. */
   private static final double HEAP_SHARE = 0.75;
