@@ -48,6 +48,7 @@ Seeds hold only on the commit that they were found on.
 | The age of a window still came from wall clocks after a change of sequencer. | Seeds 400809 and 607743 at f1a6460, as hangs. | [The age is logged](window-age.md) (2f25353). |
 | The paused command woke after its successor's last comparison, and reset the store. The verdict was right, and the rows were the base's. | Seed 1010940, just before eb2ab7a. | A reset fails if a run has begun since the command last made sure that it was in charge (d69ffe9). |
 | A slow `--resume` claimed a run just after it had finished, and was killed. Only the latest term's result counted, so the verdict was gone until the next resume. | Seed 1014291, on the same code. | A finished result stands (d69ffe9). |
+| A command that had been taken over still ended the run, which removed the planted bug under its successor's attempt. | Seed 2189430 at 669ae69: other first causes. | Only the latest attempt's end counts. |
 
 None of them gave a wrong verdict. [lost-or-busy.md](lost-or-busy.md) has the stalls that seeds 101076 and 1000546 found.
 

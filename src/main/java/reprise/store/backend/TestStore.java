@@ -118,7 +118,10 @@ public final class TestStore implements TestDatabase {
   public CompletableFuture<FinalState> finish(Manifest capture, String run, String attempt) {
     return atLatest(this::rowData)
         .thenCompose(
-            found -> admin.endRun(run).thenApply(foreign -> new FinalState(found, foreign)));
+            found ->
+                admin
+                    .endRun(run, Long.parseLong(attempt))
+                    .thenApply(foreign -> new FinalState(found, foreign)));
   }
 
   private CompletableFuture<Done> checkSuits(Manifest capture) {

@@ -64,7 +64,7 @@ final class Replica implements Voter.Listener {
     ask(SequencerCalls.OPEN_WINDOW, (it, folder) -> it.openWindow(folder, env.wallMicros()));
     ask(SequencerCalls.CLOSE_WINDOW, Ledger::closeWindow);
     ask(SequencerCalls.BEGIN_ATTEMPT, (it, a) -> it.beginAttempt(a.run(), a.first(), a.fault()));
-    ask(SequencerCalls.END_RUN, Ledger::endRun);
+    ask(SequencerCalls.END_RUN, (it, end) -> it.endRun(end.run(), end.attempt()));
     tell(SequencerCalls.UNPIN, Ledger::unpin);
     tell(SequencerCalls.RESET, (it, reset) -> it.reset(reset.request(), reset.seen()));
     tell(SequencerCalls.LOAD, Ledger::load);

@@ -114,7 +114,13 @@ final class SequencerCalls {
           new Codec<>(
               (it, out) -> out.varint(it.attempt()).varint(it.position()),
               in -> new Ticket(in.varint(), in.varint())));
-  static final Method<String, Long> END_RUN = Method.of("store.endRun", Codec.STRING, Codec.LONG);
+  static final Method<End, Long> END_RUN =
+      Method.of(
+          "store.endRun",
+          new Codec<>(
+              (it, out) -> out.string(it.run()).varint(it.attempt()),
+              in -> new End(in.string(), in.varint())),
+          Codec.LONG);
 
   /**
    * To every voter: a commit is on its way that may stall their loops for that many milliseconds.
@@ -138,6 +144,8 @@ final class SequencerCalls {
     /** From a client that has never asked for a snapshot. */
     static final long NOTHING = Long.MAX_VALUE;
   }
+
+  record End(String run, long attempt) {}
 
   record Reset(long request, long seen) {}
 

@@ -183,8 +183,8 @@ public final class StoreClient implements Storage, StoreAdmin {
   }
 
   @Override
-  public CompletableFuture<Long> endRun(String run) {
-    return sequencer.call(SequencerCalls.END_RUN, run);
+  public CompletableFuture<Long> endRun(String run, long attempt) {
+    return sequencer.call(SequencerCalls.END_RUN, new SequencerCalls.End(run, attempt));
   }
 
   private static <T> CompletableFuture<T> tooLarge() {

@@ -260,9 +260,12 @@ public final class Ledger {
     }
   }
 
-  public long endRun(String name) {
+  public long endRun(String name, long ofAttempt) {
     Run ended = runNamed(name);
-    decide(new LogRecord.RunEnded());
+    // A command that was taken over must not remove the planted fault under its successor.
+    if (ofAttempt == attempt) {
+      decide(new LogRecord.RunEnded());
+    }
     return ended.foreignCommits;
   }
 

@@ -139,8 +139,8 @@ public final class MemoryStore implements Storage, StoreAdmin {
   }
 
   @Override
-  public CompletableFuture<Long> endRun(String run) {
-    return answer(() -> ledger.endRun(run));
+  public CompletableFuture<Long> endRun(String run, long attempt) {
+    return answer(() -> ledger.endRun(run, attempt));
   }
 
   private static CompletableFuture<Done> perform(Runnable work) {

@@ -57,7 +57,7 @@ public interface StoreAdmin {
   CompletableFuture<Done> forgetBelow(long attempt, long position);
 
   /** Stops the run's planted fault, and counts the commits since it began that had no ticket. */
-  CompletableFuture<Long> endRun(String run);
+  CompletableFuture<Long> endRun(String run, long attempt);
 
   /**
    * @param roster names each gateway incarnation that was told of the window

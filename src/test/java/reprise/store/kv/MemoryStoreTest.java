@@ -97,9 +97,19 @@ class MemoryStoreTest {
         .isEqualTo(won);
     store.forgetBelow(second, 2).join();
     assertFails(store.snapshot(new Ticket(second, 1)), Failure.Kind.REFUSED, "forget");
-    assertThat(store.endRun("run").join()).as("commits without a ticket").isEqualTo(3000);
+    assertThat(store.endRun("run", second).join()).as("commits without a ticket").isEqualTo(3000);
     store.reset().join();
     assertFails(store.beginAttempt("run", false, ""), Failure.Kind.REFUSED, "restored");
+  }
+
+  @Test
+  void onlyTheLatestAttemptEndsAPlantedFault() {
+    long first = store.beginAttempt("run", true, "phantom").join();
+    long second = store.beginAttempt("run", false, "phantom").join();
+    store.endRun("run", first).join();
+    assertThat(store.snapshot(new Ticket(second, 1)).join().fault()).isNotNull();
+    store.endRun("run", second).join();
+    assertThat(store.snapshot(new Ticket(second, 2)).join().fault()).isNull();
   }
 
   @Test
