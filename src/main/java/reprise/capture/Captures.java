@@ -192,7 +192,13 @@ public final class Captures {
                               new ArrayList<>(
                                   List.of(Layout.OPENING, Layout.CLOSING, Layout.MANIFEST));
                           keys.addAll(Proof.parts(capture.opening(), seals));
-                          return Proof.verify(vault, capture.folder(), keys, progress);
+                          return vault
+                              .keys(capture.folder(), Layout.POSTGRES)
+                              .thenCompose(
+                                  more -> {
+                                    keys.addAll(more);
+                                    return Proof.verify(vault, capture.folder(), keys, progress);
+                                  });
                         })
                     .thenApply(parts -> new Verified(capture, parts)));
   }

@@ -17,6 +17,9 @@ final class Layout {
   static final String NOTES = "note/";
   static final String SEALS = "seal/";
 
+  /** What else a replay on PostgreSQL needs, such as the pieces of a large COPY. */
+  static final String POSTGRES = "postgres/";
+
   private static final int VERSION = 1;
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9._-]{0,63}");
 

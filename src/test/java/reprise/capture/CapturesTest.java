@@ -197,6 +197,16 @@ class CapturesTest {
   }
 
   @Test
+  void verifyCoversWhatElseAReplayOnPostgresNeeds() {
+    Manifest capture = sim.await(command().start("a").thenCompose(_ -> command().stop("a")));
+    String key = Layout.POSTGRES + "copy/1";
+    sim.await(vault.client("writer").put(capture.folder(), key, new byte[100]));
+    assertThat(sim.await(command().captures().verify("a", Progress.NONE)).parts())
+        .extracting(Vault.Copies::key)
+        .contains(key);
+  }
+
+  @Test
   void aBaseThatWasLostBeforeTheStopIsAGap() {
     sim.await(command().start("a"));
     vault.settle();
