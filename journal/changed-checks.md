@@ -42,6 +42,14 @@ taken only from a commit that stands alone, the one kind that carries rows.
 The soak read each plan back while recorders' disks were still being lost, and seeds 34 and 35 found a part gone. Plans are promised
 two copies, and commands build them again. The soak now does too, but only if two disks were lost since that build began.
 
+Soak seed 41 at 669ae69 found a part gone after one lost disk. Two recorders that lack a blob prove it absent, which for a plan's
+unrepaired copy is wrong while the third is away. A command then builds the plan again in vain, and no promise breaks. The soak now reads the
+same plan again for up to 20 s, so a part that is really gone still fails it.
+
+A test woke a paused gateway at 75% of a replay. Since a silent gateway gets 10 s, the run is late by then and does its second half
+in a burst, while each look at the counters waits a second for the paused node. It once ended unseen. The gateway now wakes as soon as
+another executes requests of the next attempt, and the command must still be running.
+
 ## The review of a23ddb9 to 8b330b2
 
 A model that wrote none of it read the diffs, and ran nothing.

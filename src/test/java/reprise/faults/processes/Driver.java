@@ -49,6 +49,7 @@ import tools.jackson.databind.JsonNode;
 final class Driver implements AutoCloseable {
   private static final int REFUSED = 3;
   private static final Duration CLIENT_PATIENCE = Duration.ofSeconds(40);
+  private static final Duration LONGEST_OUTAGE = Duration.ofSeconds(20);
   private static final Duration RECOVERY_PATIENCE = Duration.ofMinutes(4);
 
   final Commands commands;
@@ -169,7 +170,7 @@ final class Driver implements AutoCloseable {
       assertThat(plan.digest()).as("the stored plan's digest").isEqualTo(digest);
       records.once(
           capture + ".edges",
-          first -> patiently(() -> witness.plan(capture, plan, workers, first)));
+          first -> whileACopyIsAway(() -> witness.plan(capture, plan, workers, first)));
     }
     return ran;
   }
@@ -240,6 +241,27 @@ final class Driver implements AutoCloseable {
     return patiently(() -> new Runs(env, vault).result(run))
         .filter(result -> result.finalState() != RunResult.FinalState.UNKNOWN)
         .isPresent();
+  }
+
+  /**
+   * With one of a plan's two copies lost and the other's recorder away, two recorders lack a part,
+   * which then looks lost. It must be there once that recorder is back.
+   */
+  private void whileACopyIsAway(Supplier<CompletableFuture<?>> read) {
+    long start = System.nanoTime();
+    while (true) {
+      try {
+        patiently(() -> read.get().thenApply(_ -> Done.DONE));
+        return;
+      } catch (CompletionException error) {
+        if (!Failure.describe(error).contains("is lost")
+            || System.nanoTime() - start > LONGEST_OUTAGE.toNanos()) {
+          throw error;
+        }
+        System.out.println("reading again: " + Failure.describe(error));
+        Running.sleep(Duration.ofSeconds(1));
+      }
+    }
   }
 
   /** Waits out nodes that are away. Any other failure is the cluster's answer. */

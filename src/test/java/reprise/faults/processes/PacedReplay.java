@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import reprise.harness.LocalCluster;
 import reprise.harness.Ran;
+import reprise.harness.Running;
 
 /** A replay at production's pace, whose faults are timed by its progress and not by the clock. */
 final class PacedReplay {
+  private static final String EXECUTED = "reprise_replayed_requests_total";
+
   private final Rig rig;
   private final long requests;
   private final Tally executed;
@@ -16,7 +19,7 @@ final class PacedReplay {
   PacedReplay(Rig rig, String capture, String... flags) {
     this.rig = rig;
     requests = rig.driver.manifest(capture).requests();
-    executed = new Tally(rig, "test-gateway", "reprise_replayed_requests_total");
+    executed = new Tally(rig, "test-gateway", EXECUTED);
     replay = rig.driver.new Replay(capture, List.of(flags));
   }
 
@@ -27,8 +30,28 @@ final class PacedReplay {
         () ->
             executed.sinceStart() * 100 >= requests * percent
                 || !rig.driver.commands.latest().isAlive());
+    strike(percent + "%", fault);
+  }
+
+  /**
+   * Pauses a test gateway, and wakes it once another is at work on a later attempt. It cannot wait
+   * for a share: the run is late by then, and catches up faster than a paused node can be asked.
+   */
+  void pauseUntilGivenUp(String gateway, String other) {
+    Running command = rig.driver.commands.latest();
+    int said = command.errSoFar().length();
+    rig.cluster.pause(gateway);
+    LocalCluster.awaitUntil(
+        gateway + " is given up",
+        () -> command.errSoFar().indexOf("was lost", said) >= 0 || !command.isAlive());
+    var later = new Tally(rig, other, EXECUTED);
+    LocalCluster.awaitUntil(other + " goes on", () -> later.sinceStart() > 0 || !command.isAlive());
+    strike("its next attempt", () -> rig.cluster.resume(gateway));
+  }
+
+  private void strike(String moment, Runnable fault) {
     assertThat(rig.driver.commands.latest().isAlive())
-        .as("the replay is running at %d%%: %s", percent, rig.driver.commands.latest().errSoFar())
+        .as("the replay is running at %s: %s", moment, rig.driver.commands.latest().errSoFar())
         .isTrue();
     fault.run();
   }

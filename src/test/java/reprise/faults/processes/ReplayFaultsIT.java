@@ -53,8 +53,7 @@ class ReplayFaultsIT extends OnOneRig {
     String sequencer = rig.sequencer("test");
     replay.at(15, () -> cluster.pause(sequencer));
     replay.at(35, () -> cluster.resume(sequencer));
-    replay.at(50, () -> cluster.pause("test-gateway-2"));
-    replay.at(75, () -> cluster.resume("test-gateway-2"));
+    replay.at(50, () -> replay.pauseUntilGivenUp("test-gateway-2", "test-gateway-1"));
     JsonNode result = replay.finish().expect(0).json();
     assertThat(result.get("attempts").asInt()).isGreaterThan(1);
     rig.assertOnlyTimeWasLost();

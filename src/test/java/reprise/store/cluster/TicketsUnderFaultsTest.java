@@ -74,7 +74,7 @@ class TicketsUnderFaultsTest {
         round = mark - 1;
       }
     }
-    assertThat(await(cluster.endRun("run", 0))).isZero();
+    assertThat(await(cluster.endRun("run", attempt))).isZero();
     assertThat(await(cluster.snapshot(null).thenCompose(cluster::digests)))
         .isEqualTo(await(calm.snapshot(null).thenCompose(calm::digests)));
   }
