@@ -54,9 +54,4 @@ public record Request(
      */
     UNDECIDABLE
   }
-
-  public Request withTouches(List<Touch> stamp) {
-    return new Request(
-        key, session, kind, opens, closes, startMicros, call, stamp, reads, outcome, check);
-  }
 }

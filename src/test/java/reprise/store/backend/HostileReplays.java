@@ -91,7 +91,22 @@ final class HostileReplays {
   void restamp(Function<Request, List<Touch>> stamp) {
     predecessors =
         byRule(
-            requests.stream().map(request -> request.withTouches(stamp.apply(request))).toList());
+            requests.stream().map(request -> withTouches(request, stamp.apply(request))).toList());
+  }
+
+  private static Request withTouches(Request request, List<Touch> stamp) {
+    return new Request(
+        request.key(),
+        request.session(),
+        request.kind(),
+        request.opens(),
+        request.closes(),
+        request.startMicros(),
+        request.call(),
+        stamp,
+        request.reads(),
+        request.outcome(),
+        request.check());
   }
 
   /** Orders the requests by a plan's edges in place of the all-pairs rule. */
