@@ -40,7 +40,7 @@ import reprise.vault.Vaults;
 final class ReplayCommand extends ClusterCommand {
   private static final Logger LOG = LoggerFactory.getLogger(ReplayCommand.class);
 
-  @Parameters(paramLabel = "NAME")
+  @Parameters(paramLabel = "NAME", description = "The capture's name.")
   String name;
 
   @Option(
@@ -285,7 +285,11 @@ final class ReplayCommand extends ClusterCommand {
     String advice =
         result.finished() ? "" : "\nTo go on: reprise replay " + info.capture() + " --resume";
     // Output that is no terminal often ends in a build log.
-    String text = TerminalText.of(written.content(), Output.isTerminal()).stripTrailing();
+    boolean values = Output.isTerminal();
+    String text = TerminalText.of(written.content(), values).stripTrailing();
+    if (!values && result.counts().mismatches() > 0) {
+      text += "\nValues are printed only to a terminal. The report has them.";
+    }
     return new Reply(
         result.verdict().exitCode,
         Summary.of(info.run(), result, written.html()),

@@ -77,7 +77,7 @@ final class ReplayCommands {
 
   @Command(name = "restore", description = "Put a capture's base into the test database.")
   static final class Restore extends ClusterCommand {
-    @Parameters(paramLabel = "NAME")
+    @Parameters(paramLabel = "NAME", description = "The capture's name.")
     String name;
 
     record Restored(String capture, double seconds) {}
@@ -189,7 +189,7 @@ final class ReplayCommands {
 
   @Command(name = "delete", description = "Delete a run from the recorders. Report files stay.")
   static final class DeleteRun extends ClusterCommand {
-    @Parameters(paramLabel = "RUN")
+    @Parameters(paramLabel = "RUN", description = "The run's name, as `runs` shows it.")
     String run;
 
     @Override

@@ -47,7 +47,7 @@ final class ReportCommands {
 
     private long printed;
 
-    @Parameters(paramLabel = "RUN")
+    @Parameters(paramLabel = "RUN", description = "The run's name, as `runs` shows it.")
     String run;
 
     @Override
@@ -80,7 +80,10 @@ final class ReportCommands {
 
   @Command(name = "explain", description = "Show one request, its results and its predecessors.")
   static final class Explain extends ReadsRuns {
-    @Parameters(index = "0", paramLabel = "RUN")
+    @Parameters(
+        index = "0",
+        paramLabel = "RUN",
+        description = "The run's name, as `runs` shows it.")
     String run;
 
     @Parameters(index = "1", paramLabel = "REQUEST", description = "The request's ID.")
@@ -96,7 +99,7 @@ final class ReportCommands {
 
   @Command(name = "report", description = "Write a run's report as HTML, JSON and JUnit XML.")
   static final class Report extends ReadsRuns {
-    @Parameters(paramLabel = "RUN")
+    @Parameters(paramLabel = "RUN", description = "The run's name, as `runs` shows it.")
     String run;
 
     @Override

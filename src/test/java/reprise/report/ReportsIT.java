@@ -73,6 +73,9 @@ class ReportsIT {
     Path html = Path.of(result.get("report").asString());
     assertThat(html).content().contains("Request " + first.get("request"), "pallets");
 
+    assertThat(run("replay c --speed max --inject lost-write").expect(1).out())
+        .contains("a first cause", "Values are printed only to a terminal")
+        .doesNotContain("pallets");
     run("report " + run + " --no-values").expect(0);
     for (String name : List.of("report.html", "report.json", "junit.xml")) {
       Path file = html.resolveSibling(name);

@@ -109,21 +109,27 @@ public record Layout(
       requireSame(folder, "--gateways", gateways, settings.count(Node.Role.GATEWAY, side));
       requireSame(folder, "--shards", shards, settings.count(Node.Role.STORE, side));
       PostgresUrl present = settings.servers().get(side);
-      requireSame(
-          folder,
-          "--" + TomlTable.spelling(side),
-          servers.get(side),
-          present == null ? "a store" : present);
+      String flag = "--" + TomlTable.spelling(side);
+      if (present == null) {
+        requireSame(folder, flag, servers.get(side), "a store");
+      } else {
+        requireSame(folder, flag, servers.get(side), present, "run `reprise down` and edit it");
+      }
     }
     requireSame(folder, "--base-port", basePort, settings.nodes().getFirst().port());
   }
 
   private static void requireSame(
       ClusterFolder folder, String flag, @Nullable Object asked, Object present) {
+    requireSame(folder, flag, asked, present, "use another --cluster");
+  }
+
+  private static void requireSame(
+      ClusterFolder folder, String flag, @Nullable Object asked, Object present, String remedy) {
     if (asked != null && !asked.toString().equals(present.toString())) {
       throw Failure.badInput(
-          "%s is %s, but %s has %s: leave the flag out, or use another --cluster"
-              .formatted(flag, asked, folder.settingsFile(), present));
+          "%s is %s, but %s has %s: leave the flag out, or %s"
+              .formatted(flag, asked, folder.settingsFile(), present, remedy));
     }
   }
 

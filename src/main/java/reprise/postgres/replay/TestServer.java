@@ -201,7 +201,12 @@ public final class TestServer implements TestDatabase {
 
   private static String newest(Database server) {
     return Restored.newest(server)
-        .orElseThrow(() -> Failure.refused("nothing has been restored on " + server.url()));
+        .orElseThrow(
+            () ->
+                Failure.refused(
+                    "nothing has been restored on "
+                        + server.url()
+                        + ": run `reprise restore` first"));
   }
 
   /** Refuses a capture that this server cannot, or must not, take. */
@@ -226,7 +231,7 @@ public final class TestServer implements TestDatabase {
     server.column("SELECT rolname FROM pg_roles").forEach(missing::remove);
     if (!missing.isEmpty()) {
       throw Failure.refused(
-          "the test server lacks the roles %s: pg_dumpall --roles-only copies them"
+          "the test server lacks the roles %s: pg_dumpall --roles-only --no-role-passwords copies them"
               .formatted(String.join(", ", missing)));
     }
     if (!needs.users().isEmpty() && !server.text("SHOW is_superuser").equals("on")) {

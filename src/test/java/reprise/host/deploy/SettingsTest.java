@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.EnumMap;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
@@ -124,5 +125,17 @@ class SettingsTest {
     assertThat(folder.load().secrets()).isEqualTo(secrets);
     assertThatThrownBy(() -> new Layout(null, 4, null, null, null, Map.of()).applyTo(folder))
         .hasMessageStartingWith("--shards is 4");
+  }
+
+  @Test
+  void anotherTestServerIsAnEditAndNotAnotherCluster() {
+    var servers = new EnumMap<Node.Side, PostgresUrl>(Node.Side.class);
+    servers.put(Node.Side.PRODUCTION, PostgresUrl.parse("postgresql://app@old/x", "--production"));
+    servers.put(Node.Side.TEST, PostgresUrl.parse("postgresql://app@new/x", "--test"));
+    new Layout(null, null, null, null, ports.first(), servers).applyTo(folder);
+
+    servers.put(Node.Side.TEST, PostgresUrl.parse("postgresql://app@newer/x", "--test"));
+    assertThatThrownBy(() -> new Layout(null, null, null, null, null, servers).applyTo(folder))
+        .hasMessageContainingAll("newer", "run `reprise down` and edit it");
   }
 }
