@@ -63,7 +63,7 @@ A model that wrote none of it read the diffs, and ran nothing.
 | Tags are read only from a commit that stands alone | Yes. Other commits' contexts were empty, and now hold a hash. A commit whose tags are missed shows as absent, so it cannot pass unseen. |
 | The soak plans again after a lost part | Yes, for what is promised: a plan has two copies, and one that is lost is built again. It excuses only the test's own read, and only after two disks were lost during that build. |
 | `SetbacksIT` repairs a copy | Yes. It demands a counted damaged copy and three good ones, and also cuts a file short. The `repaired` figure itself is left to the vault's tests. |
-| The shared helpers | The same faults and lengths. |
+| The set-up that the fault tests now share | The same faults and lengths. |
 
 After that review, the machine's stall is taken off only where the check used to be skipped: at a load above the core count.
 

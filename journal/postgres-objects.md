@@ -24,6 +24,8 @@ inserts on a sequence and cannot give back an interleaved run. Stand-in function
 
 ## Writes past the gateways
 
+This was the first release's design. [postgres-bypass.md](postgres-bypass.md) tells why the server's log replaced it.
+
 Every transaction ID that committed in the window must be a recorded transaction's. Subtransactions and autovacuum take IDs
 too, and no probe shows them. An ID is put down to a subtransaction only if it lies within a recorded transaction that could
 have one, and no snapshot ever listed it as running. The server's count of its own vacuums and analyses covers the rest, unless

@@ -152,4 +152,6 @@ At 147e609 the seeds 307431 and 401734 pass, and three still fail. Each costs ti
 - 101076: an agent that restarted and was then cut off one way stalled a replay for 3.2 s, against the promised 2.
 - 400809 and 607743: a paced replay did not end in five minutes. In both, a store node's clock jumped, the sequencer changed, and
   a gateway only then began to record. A window's age then rests on wall clocks, so its requests are probably due far in the
-  future. That cause is read from the logs and the code, and was not confirmed by a fix.
+  future. That cause was read from the logs and the code.
+
+Both were fixed later: see [lost-or-busy.md](lost-or-busy.md) and [window-age.md](window-age.md).
