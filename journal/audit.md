@@ -85,8 +85,7 @@ Checking the cases' wording against their tests found one miss: a stalled replay
 
 ## Left open
 
-- Fast-path calls and two-phase commit make gaps, and `capture verify` does not cover the pieces of a large `COPY`
-  ([postgres-proxy.md](postgres-proxy.md)).
+- Fast-path calls and two-phase commit make gaps ([postgres-proxy.md](postgres-proxy.md)).
 - Where the server's log cannot be read, a write past the gateways that leaves no row is a doubt and not a gap
   ([postgres-bypass.md](postgres-bypass.md)). So is a direct schema change during a client's `VACUUM FULL` or `REINDEX`.
 - A capture cannot start while some transaction is always open for a second, as under the `long-transactions` workload.

@@ -61,7 +61,7 @@ that it could have bound, and the server takes that for a downgrade. So the serv
 The data was part of its statement's record, which the ordering pass, the plan and the agents all hold whole. It now goes to blobs of its
 own, and the record names them. The first version slowed the client when the recorders fell behind. That broke the promise that production
 never waits for a recorder, so it buffers 128 MiB and then makes a gap. On 8 cores, a COPY of 1.06 GB took 10.9, 7.5 and 6.5 s directly and
-10.1, 9.1 and 7.8 s while recorded, and each replay was consistent. `capture verify` does not cover these blobs.
+10.1, 9.1 and 7.8 s while recorded, and each replay was consistent.
 
 ## Left as gaps
 
