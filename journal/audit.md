@@ -91,6 +91,8 @@ Checking the cases' wording against their tests found one miss: a stalled replay
 - A capture cannot start while some transaction is always open for a second, as under the `long-transactions` workload.
 - A C extension that reaches the network, other than the three that are known, runs in a replay. So does an `IMMUTABLE` function in
   an untrusted language ([postgres-row-order.md](postgres-row-order.md)).
-- A query that fails on some rows, other than by a division or a cast in its `WHERE`, can mismatch if it stops early.
+- An error on a row that production skipped is still a mismatch if only an implicit cast or a pattern raises it, or if the capture is
+  from release 0.1.0. In a write it ends the run ([postgres-bad-rows.md](postgres-bad-rows.md)).
+- Where a replay leaves a statement of a 0.1.0 capture out, its writes are tainted only if that release had doubted it.
 - Dynamic SQL that writes to a table whose name it computes taints every table.
 - A password in a routine's source, or in a `PREPARE` from before the start, is in the capture.

@@ -57,8 +57,8 @@ Ten scripts then aimed at taint itself, with values that always differ in a repl
 not pass through a `CHECK` on two columns, a child's foreign key, `SET NOT NULL`, `CREATE UNIQUE INDEX` or `set_config`. A random value was
 assumed never to fail a constraint, which would undo its whole transaction. Functions and defaults with an effect were not judged by
 the order of their calls, nor errors by which bad row came first. `tainted-constraints` and `trigger-order` keep them. Of 44 reads of a
-reversed table (`open-order`), two mismatched: a `LIMIT` and an `EXISTS` that divide by zero on one row. Doubting every query that stops
-early would hide most regressions, so the doubt is only for a division or a cast in its `WHERE`.
+reversed table (`open-order`), two mismatched: a `LIMIT` and an `EXISTS` that divide by zero on one row. [postgres-bad-rows.md](postgres-bad-rows.md)
+has the rule for those.
 
 Dynamic SQL tainted everything, even a `count(*)`. Most of it is a constant text with quoted values, or an audit trigger's
 `TG_TABLE_NAME || '_log'`, and is now read like any other code. Of the rest, what looks like a query and left its transaction without

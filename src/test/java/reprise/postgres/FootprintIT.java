@@ -153,6 +153,32 @@ class FootprintIT {
         .isEqualTo(doubts == null ? "" : doubts);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELECT f FROM t WHERE v > 0 AND 10 / v > 1                    | true
+          SELECT 10 / v FROM t LIMIT 1                                  | true
+          SELECT * FROM (SELECT 10 / v AS n FROM t WHERE v > 0) q WHERE n = 1 | true
+          SELECT * FROM t a JOIN t b ON sqrt(coalesce(a.v, 1)) = b.f    | true
+          DELETE FROM t WHERE f > 0 AND (t.f)::int = 1                  | true
+          SELECT f FROM t WHERE 10 / v > 1                              | false
+          SELECT 10 / v FROM t WHERE v > 0 AND f = 1 ORDER BY -v        | false
+          SELECT f FROM t WHERE id = 1 AND 10 / v > 1                   | false
+          SELECT t.*, count(*) FROM t WHERE v BETWEEN 1 AND 1 + 9 GROUP BY id LIMIT 1 | false
+          SELECT * FROM t WHERE (v IN (1, 2) OR lower(v::text) = 'a') LIMIT 1 | false
+          SELECT * FROM simple WHERE EXISTS (SELECT FROM t WHERE v = -1) | false
+          UPDATE t SET v = v + 1 WHERE f > 0 AND v < 9                  | false
+          INSERT INTO t (id, v) VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET v = t.v + 1 WHERE t.v + 1 < 9 AND t.f > 0 | false
+          INSERT INTO t (id, v) SELECT id, v FROM t WHERE v > 0 AND f > 0 | false
+          SELECT take(1)                                                | false
+          """)
+  void maySkipBadRows(String sql, boolean may) {
+    assertThat(footprint(sql).mayMeetBadRow()).isEqualTo(may);
+  }
+
   private static Footprint footprint(String sql) {
     var call = new Exchange(Exchange.Type.STATEMENT, 1);
     Template template = Template.of(sql);

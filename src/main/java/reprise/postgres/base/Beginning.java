@@ -14,14 +14,19 @@ import reprise.vault.Vault;
  */
 public record Beginning(int version, Moment moment, Shell shell, List<String> roster) {
   public static final String BACKEND = "postgres";
-  public static final int VERSION = 1;
+  public static final int VERSION = 2;
   public static final Codec<Beginning> CODEC = Codec.json(Beginning.class);
+
+  /** Whether its requests that reach outside the database are marked as such. */
+  public boolean marksOutsideCalls() {
+    return version > 1;
+  }
 
   public static Beginning read(OffLoop loop, Vault vault, String folder) {
     Beginning beginning = CODEC.decode(loop.require(vault, folder, Captures.baseKey(0)));
-    if (beginning.version != VERSION) {
+    if (beginning.version > VERSION) {
       throw Failure.refused(
-          "the capture is in format " + beginning.version + ", from another release");
+          "the capture is in format " + beginning.version + ", from a later release");
     }
     return beginning;
   }

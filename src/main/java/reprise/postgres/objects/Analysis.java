@@ -32,6 +32,7 @@ final class Analysis {
   private final Writes writes;
   private final Builtins builtins;
   private final Choices choices;
+  private final BadRows badRows;
   private final Set<String> visited = new HashSet<>();
   private boolean dynamicQueries;
 
@@ -55,6 +56,7 @@ final class Analysis {
     writes = new Writes(this, effects, schema, repeats);
     builtins = new Builtins(effects, schema);
     choices = new Choices(effects, schema);
+    badRows = new BadRows(effects, schema);
   }
 
   /** {@code foreign} is true if the text is not UTF-8, so that only its ASCII can be read. */
@@ -87,6 +89,7 @@ final class Analysis {
         !(sql.isAny(0, CHANGES) || sql.is(0, "select")) || sql.is(0, "merge") || effects.opaque;
     effects.readsClock |= effects.opaque;
     repeats.judge();
+    badRows.judge();
     choices.openUnless(!effects.anyRows || !(effects.changesRows() || effects.changesSession));
     return effects;
   }
@@ -242,6 +245,7 @@ final class Analysis {
     }
     choices.merges(sql, lone);
     builtins.sums(sql, lone);
+    badRows.statement(sql, lone, scope.nested);
   }
 
   private static boolean isObscureName(Token token, boolean foreign) {

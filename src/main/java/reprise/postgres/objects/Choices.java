@@ -36,8 +36,6 @@ final class Choices {
       cut(sql, index, nested);
     } else if (sql.is(index, "distinct", "on") || sql.is(index - 1, "array", "(", "select")) {
       openUnless(around(sql, index + 1).isTotallyOrdered());
-    } else if (sql.is(index, "exists", "(", "select")) {
-      openUnless(!around(sql, index + 2).maySkipAnError());
     } else if (sql.is(index, "over")) {
       window(sql, index);
     } else if (sql.is(index + 1, "(") && gathers(name)) {
@@ -124,7 +122,6 @@ final class Choices {
   /** A LIMIT picks the same rows again only under a total order. */
   private void cut(Tokens sql, int index, boolean nested) {
     Query query = around(sql, index);
-    openUnless(!query.maySkipAnError());
     if (sql.is(index, "limit", "all")
         || (query.isDirectlyAround(sql.get(index)) && query.isTotallyOrdered())) {
       return;

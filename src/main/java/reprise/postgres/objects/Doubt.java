@@ -13,6 +13,8 @@ public enum Doubt {
   ARBITRARY(
       "leaves the choice or order of rows to the database, as LIMIT with no total order does"),
   ROW_ORDER("sorts on values that it does not show, and its ties cannot be found"),
+  BAD_ROW(
+      "computes on rows that the plan may skip, so only an error from a row's values is in doubt"),
   SKIPS_LOCKED("skips or tests locks that other sessions hold"),
   GENERATED("stores a generated value that could not be recorded"),
   RACED("ran while another session changed what it depends on"),

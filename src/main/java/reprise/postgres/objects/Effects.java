@@ -1,12 +1,16 @@
 package reprise.postgres.objects;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.text.OrderBy;
+import reprise.postgres.text.Outside;
 import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
 
@@ -100,6 +104,12 @@ public final class Effects {
   /** It uses a value that is not recorded, and is neither a time nor a new identifier. */
   boolean erratic;
 
+  /** It does something that may fail with the values of each of several rows. */
+  boolean computesOnRows;
+
+  /** It may do so for rows that it has no use for, and need not come to. */
+  boolean maySkipBadRows;
+
   boolean readsSettings;
 
   /** It adds values up, which for floating-point ones depends on their order. */
@@ -143,8 +153,13 @@ public final class Effects {
     return exclusive;
   }
 
-  public boolean isUnreadable() {
-    return doubts.contains(Doubt.UNREADABLE);
+  /** Whether it acts outside the database, also by dynamic SQL that an argument gives. */
+  public boolean reachesOutside(List<byte @Nullable []> arguments) {
+    return doubts.contains(Doubt.UNREPLAYED)
+        || (doubts.contains(Doubt.UNREADABLE)
+            && arguments.stream()
+                .filter(Objects::nonNull)
+                .anyMatch(it -> Outside.isInCode("EXECUTE ;" + new String(it, ISO_8859_1))));
   }
 
   public boolean isOpaque() {

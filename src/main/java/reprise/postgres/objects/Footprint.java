@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
 import reprise.model.Statement;
 import reprise.model.Touch;
 import reprise.postgres.raw.Exchange;
-import reprise.postgres.text.Outside;
 import reprise.postgres.text.Verb;
 
 /** What one execution of a statement touched: its {@link Effects}, given its arguments. */
@@ -127,6 +126,13 @@ public final class Footprint {
             .anyMatch(it -> (it.changes() & it.table().constrainedMask()) != 0);
   }
 
+  /** Whether another plan or order of rows may decide if it fails, or with which error. */
+  public boolean mayMeetBadRow() {
+    return call.outcome.failed()
+        ? effects.computesOnRows && BadRows.mayCause(call.outcome)
+        : effects.maySkipBadRows;
+  }
+
   /** Whether it did no more than read and lock rows. */
   public boolean changesNothing() {
     return changes.isEmpty()
@@ -154,16 +160,10 @@ public final class Footprint {
   }
 
   private void noteArguments() {
-    if (call.is(Exchange.Flag.BLANKED)) {
+    if (call.is(Exchange.Flag.BLANKED) || effects.reachesOutside(call.arguments)) {
       doubts.add(Doubt.UNREPLAYED);
     }
     for (byte[] argument : call.arguments) {
-      if (argument != null && effects.isUnreadable()) {
-        String text = new String(argument, ISO_8859_1);
-        if (Outside.isInCode("EXECUTE ;" + text)) {
-          doubts.add(Doubt.UNREPLAYED);
-        }
-      }
       if (argument != null && argument.length < 32 && argument.length > 2 && argument[1] >= 'A') {
         String text = new String(argument, ISO_8859_1);
         if (Builtins.isRelativeTime(text)) {

@@ -21,8 +21,6 @@ final class Query {
   private static final Set<String> AFTER_SOURCE = Tokens.words(", join");
   private static final Set<String> JOIN_KINDS = Tokens.words("inner left cross natural");
   private static final Set<String> SET_OPERATORS = Tokens.words("union intersect except");
-  private static final Set<String> DIVISIONS = Tokens.words("/ %");
-  private static final Set<String> TEXT_TYPES = Tokens.words("text varchar character bpchar");
   private static final Set<String> AGGREGATES =
       Tokens.words(
           "count sum avg min max bool_and bool_or string_agg array_agg json_agg jsonb_agg"
@@ -101,21 +99,6 @@ final class Query {
       // Each table that is fixed may fix others.
     }
     return open.isEmpty();
-  }
-
-  /** Whether it may or may not come to a row that its WHERE fails on, if it stops early. */
-  boolean maySkipAnError() {
-    Tokens where = clause("where");
-    boolean mayFail =
-        IntStream.range(0, where.size())
-            .anyMatch(
-                i ->
-                    where.isAny(i, DIVISIONS)
-                        || (where.is(i, "cast", "(") && !where.name(i + 2).isEmpty())
-                        || (where.is(i, "::")
-                            && (where.is(i - 1, ")") || !where.name(i - 1).isEmpty())
-                            && !where.isAny(i + 1, TEXT_TYPES)));
-    return mayFail && sorted().isEmpty() && !tellsApart(List.of());
   }
 
   /** Whether it names one of the database's own functions that return rows, in any order. */

@@ -5,6 +5,8 @@ import reprise.postgres.text.Outside;
 
 /** A database's ways to other servers. A replay that took them would write to production's data. */
 public final class Remotes {
+  static final String CUT_OFF = "a replay reaches no other server";
+
   private Remotes() {}
 
   /**
@@ -23,14 +25,15 @@ public final class Remotes {
                           CASE prokind WHEN 'p' THEN 'PROCEDURE' ELSE 'FUNCTION' END,
                           pronamespace::regnamespace, proname, pg_get_function_arguments(p.oid),
                           'RETURNS ' || pg_get_function_result(p.oid),
-                          format('BEGIN %s RAISE ''a replay reaches no other server, so %% is cut off'', %L; END',
+                          format('BEGIN %s RAISE ''%s, so %% is cut off'', %L; END',
                             CASE WHEN pg_get_function_result(p.oid) = 'boolean' AND proargmodes IS NULL THEN
                               'IF current_setting(''reprise.run'', true) IS NULL THEN RETURN NULL; END IF;'
-                            END, proname))
+                            END, ?::text, proname))
             FROM pg_proc p JOIN pg_language l ON l.oid = prolang
             WHERE lanname = 'c' AND proname ~ ? AND proname NOT LIKE '%validator'
               OR lanname <> ALL (string_to_array(?, ' ')) AND provolatile <> 'i'
             """,
+            CUT_OFF,
             "^(" + Outside.REMOTE_ROUTINES.pattern() + ")$",
             String.join(" ", Outside.SAFE_LANGUAGES))
         .forEach(database::execute);

@@ -194,6 +194,10 @@ final class Action {
     directions.sortColumns = call.sortColumns;
     directions.copyData = call.copyData;
     directions.rowOrder = call.rowOrder;
+    directions.columnNames = call.columnNames;
+    if (footprint.mayMeetBadRow()) {
+      directions.flags.add(Directions.Flag.MAY_MEET_BAD_ROW);
+    }
     if (call.rowOrder.length > 0 && footprint.changesNothing()) {
       directions.flags.add(Directions.Flag.REPEATABLE);
     }

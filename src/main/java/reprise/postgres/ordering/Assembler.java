@@ -103,8 +103,7 @@ final class Assembler {
     Exchange subject = call;
     Tokens sql = effects.command();
     if (sql.is(0, "execute")) {
-      String prepared = client.prepared.getOrDefault(sql.name(1), "SELECT");
-      effects = schema.effects(prepared + "\n;" + call.statement.text());
+      effects = schema.effects(client.prepared.expand(call.statement.text()));
       call.rowOrder = OrderBy.items(effects.command()).isEmpty() ? RowOrder.NONE : call.rowOrder;
       subject = withoutArguments(call);
     }
@@ -158,9 +157,9 @@ final class Assembler {
       default -> {}
     }
     if (sql.is(0, "prepare")) {
-      client.prepare(call.statement.text());
+      client.prepared.note(call.statement.text());
     }
-    if (sql.is(0, "deallocate") && !name.equals("all") && client.prepared.remove(name) == null) {
+    if (sql.is(0, "deallocate") && !name.equals("all") && !client.prepared.forget(name)) {
       // Its statement came from a Parse message, so only a snapshot that it took is replayed.
       call.statement = Step.NO_STATEMENT;
       return call.before != null;

@@ -2,14 +2,10 @@ package reprise.postgres.ordering;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.SessionState;
-import reprise.postgres.text.Tokens;
-import reprise.sqltext.Lexer;
+import reprise.postgres.text.PreparedTexts;
 
 /** A captured session, while its records are being put in order. */
 final class Client {
@@ -17,8 +13,7 @@ final class Client {
   final SessionState state;
   final Timeline.Line line = new Timeline.Line();
 
-  /** The text behind each name that PREPARE has given. */
-  final Map<String, String> prepared = new HashMap<>();
+  final PreparedTexts prepared;
 
   /** The records of the transaction that has not ended yet. */
   final List<Exchange> pending = new ArrayList<>();
@@ -37,17 +32,6 @@ final class Client {
   Client(long id, SessionState state) {
     this.id = id;
     this.state = state;
-    state.prepared().stream()
-        .flatMap(text -> Lexer.statements(text).stream())
-        .forEach(this::prepare);
-  }
-
-  /** Notes the statement if it is a PREPARE. */
-  void prepare(String text) {
-    Tokens sql = Tokens.of(text);
-    int body = sql.find(0, Set.of("as")) + 1;
-    if (sql.is(0, "prepare") && body < sql.size()) {
-      prepared.put(sql.name(1), text.substring(sql.get(body).start()));
-    }
+    prepared = new PreparedTexts(state.prepared());
   }
 }

@@ -93,6 +93,8 @@ final class Doubts {
       tally(Doubt.ARBITRARY, statement).requests++;
     } else if (doubts.isEmpty() && action.hidesTies()) {
       tally(Doubt.ROW_ORDER, statement).requests++;
+    } else if (doubts.isEmpty() && footprint.mayMeetBadRow()) {
+      tally(Doubt.BAD_ROW, statement).requests++;
     }
     action.transaction.client.settingsInDoubt |=
         !doubts.isEmpty() && footprint.effects.changesSession();

@@ -250,6 +250,13 @@ final class Stamper {
     if (!undone) {
       doubts.spread(action, reasons);
     }
+    if (how == Directions.Action.RUN
+        && footprint.mayMeetBadRow()
+        && action.mayBeTried()
+        && !action.failed()) {
+      step.directions.flags.add(
+          action.transaction.block ? Directions.Flag.UNDONE : Directions.Flag.LONE_READ);
+    }
     boolean ownStamp = action.loose || footprint.effects.isExclusive();
     boolean covered = action.transaction.oneSnapshot && footprint.needs.isEmpty();
     if (!action.tooLate && !covered) {

@@ -14,6 +14,7 @@ import reprise.pgwire.Frame;
 import reprise.pgwire.Frontend;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.server.Pipe;
+import reprise.postgres.server.ResultColumns;
 import reprise.postgres.server.ResultDigest;
 import reprise.postgres.text.OrderBy;
 import reprise.postgres.text.Outside;
@@ -380,6 +381,11 @@ final class Execution {
     exchange.set(Exchange.Flag.PREPARED, prepared.named);
     exchange.set(Exchange.Flag.NEWLY_PREPARED, prepared.named && !prepared.recorded);
     prepared.recorded = true;
+    // The server holds a named statement to its first columns, except for an EXECUTE.
+    exchange.set(
+        Exchange.Flag.DESCRIBED,
+        !columns.isEmpty() && !(prepared.named && shape.tokens().is(0, "execute")));
+    exchange.columnNames = ResultColumns.hashOfNames(columns);
     exchange.sortColumns = orderBy().shown();
     if (digest != null && !outcome.failed() && !exchange.is(Exchange.Flag.SUSPENDED)) {
       exchange.rowOrder = digest.rowOrder();

@@ -63,7 +63,9 @@ public final class Exchange {
     /** It is the first execution under that name. */
     NEWLY_PREPARED,
     /** Its strings and arguments were left out, and it is never replayed. */
-    BLANKED
+    BLANKED,
+    /** Its record has the names of its columns, which those of release 0.1.0 lack. */
+    DESCRIBED
   }
 
   /**
@@ -120,6 +122,10 @@ public final class Exchange {
   public @Nullable Snapshot before;
 
   public @Nullable Snapshot after;
+
+  /** A hash of the names of its result's columns, if it is {@link Flag#DESCRIBED}. */
+  public int columnNames;
+
   public List<Integer> sortColumns = List.of();
   public List<Origin> origins = List.of();
   public List<Draw> draws = List.of();
@@ -170,6 +176,9 @@ public final class Exchange {
         snapshot.writeTo(out, start);
       }
     }
+    if (is(Flag.DESCRIBED)) {
+      out.int32(columnNames);
+    }
     out.list(sortColumns, COLUMN).list(origins, Origin.CODEC).list(draws, Draw.CODEC);
     var call = new Call(statement, arguments, out.bytes(copyData).raw(rowOrder).toArray());
     return new Request(
@@ -206,6 +215,7 @@ public final class Exchange {
     exchange.now = in.varint();
     exchange.before = in.bool() ? Snapshot.read(in, start) : null;
     exchange.after = in.bool() ? Snapshot.read(in, start) : null;
+    exchange.columnNames = exchange.is(Flag.DESCRIBED) ? in.int32() : 0;
     exchange.sortColumns = in.list(COLUMN);
     exchange.origins = in.list(Origin.CODEC);
     exchange.draws = in.list(Draw.CODEC);

@@ -4,7 +4,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Outcome;
 import reprise.model.OutcomeBuilder;
-import reprise.pgwire.Backend;
 import reprise.pgwire.Fields;
 import reprise.pgwire.Frame;
 import reprise.postgres.server.Pipe;
@@ -14,8 +13,10 @@ import reprise.postgres.server.ResultDigest;
 final class Answer implements Pipe.Listener {
   final ResultDigest digest;
 
-  /** Known only if it lists its rows. */
-  List<Backend.Column> columns = List.of();
+  Description description = new Description();
+
+  /** Whether the statement was planned, so that an error came from running it. */
+  boolean bound;
 
   String tag = "";
   boolean resetsUser;
@@ -23,13 +24,11 @@ final class Answer implements Pipe.Listener {
   /** Whether no other step was under way on its connection. */
   boolean alone = true;
 
-  private final boolean listsRows;
   private final Pipe.Listener next;
   private @Nullable Outcome error;
 
   Answer(List<Integer> sortColumns, boolean listsRows, Pipe.Listener next) {
     digest = new ResultDigest(sortColumns, listsRows);
-    this.listsRows = listsRows;
     this.next = next;
   }
 
@@ -40,8 +39,10 @@ final class Answer implements Pipe.Listener {
     next.reply(frame);
     if (frame.type() == 'C') {
       tag = Fields.string(frame.body());
-    } else if (frame.type() == 'T' && listsRows) {
-      columns = ((Backend.RowDescription) Backend.parse(frame)).columns();
+    } else if (frame.type() == 'T') {
+      description.take(frame);
+    } else if (frame.type() == '2') {
+      bound = true;
     }
   }
 

@@ -6,8 +6,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import reprise.model.Call;
 import reprise.model.Codec;
 import reprise.model.Done;
 import reprise.model.Failure;
@@ -15,9 +17,12 @@ import reprise.model.Json;
 import reprise.model.Statement;
 import reprise.pgwire.Wire;
 import reprise.postgres.objects.Catalog;
+import reprise.postgres.objects.ChangedCode;
 import reprise.postgres.raw.CopyData;
 import reprise.postgres.raw.SessionState;
+import reprise.postgres.server.Database;
 import reprise.postgres.server.ServerUrl;
+import reprise.postgres.text.PreparedTexts;
 import reprise.replay.ReplayBackend;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
@@ -40,6 +45,8 @@ public final class Attempt implements ReplayBackend.Sessions {
    * @param types the test database's OIDs for production's own types
    * @param defaults the settings that each user's sessions start with
    * @param changes how those differ from production's, in words
+   * @param changedCode as {@link ChangedCode#names} gives them
+   * @param screened whether the gateways must find the requests that reach outside
    */
   record Ticket(
       String database,
@@ -48,12 +55,16 @@ public final class Attempt implements ReplayBackend.Sessions {
       Map<Integer, Integer> types,
       Map<String, Map<String, String>> defaults,
       List<String> changes,
-      String captureFolder) {
-    /** A run that an earlier release began has none of the last three. */
+      String captureFolder,
+      Set<String> changedCode,
+      Boolean screened) {
+    /** A run that an earlier release began has none of the last five. */
     Ticket {
       defaults = Objects.requireNonNullElse(defaults, Map.of());
       captureFolder = Objects.requireNonNullElse(captureFolder, "");
       changes = Objects.requireNonNullElse(changes, List.of());
+      changedCode = Objects.requireNonNullElse(changedCode, Set.of());
+      screened = Objects.requireNonNullElse(screened, true);
     }
 
     static Ticket parse(String attempt) {
@@ -62,25 +73,38 @@ public final class Attempt implements ReplayBackend.Sessions {
   }
 
   final Stalls stalls;
+  final Ticket ticket;
+
+  /** Complete before any session has logged in. */
+  private final CompletableFuture<Optional<Screen>> screen;
 
   private final Env env;
   private final Vault vault;
   private final Login login;
-  private final Ticket ticket;
   private final Set<ReplaySession> sessions = new LinkedHashSet<>();
   private final Map<String, Shape> shapes = new HashMap<>();
 
-  private Attempt(Env env, Vault vault, Login login, Ticket ticket) {
+  private Attempt(Env env, Vault vault, ServerUrl url, Login login, Ticket ticket) {
     this.vault = vault;
     this.env = env;
     this.login = login;
     this.ticket = ticket;
     stalls = new Stalls(env);
+    screen =
+        ticket.screened
+            ? env.offload(() -> Optional.of(screenOf(url.withDatabase(ticket.database))))
+            : CompletableFuture.completedFuture(Optional.empty());
+  }
+
+  private static Screen screenOf(ServerUrl url) {
+    try (var database = new Database(url)) {
+      return new Screen(Catalog.read(database));
+    }
   }
 
   public static ReplayBackend backend(Env env, Vault vault, ServerUrl url) {
     var login = new Login(env, url);
-    return attempt -> new Attempt(env, vault, login, Ticket.parse(attempt));
+    return attempt -> new Attempt(env, vault, url, login, Ticket.parse(attempt));
   }
 
   @Override
@@ -107,7 +131,14 @@ public final class Attempt implements ReplayBackend.Sessions {
   }
 
   CompletableFuture<Wire> logIn(SessionState state) {
-    return login.open(ticket.database, SessionSetup.startup(state, ticket));
+    return screen.thenCompose(
+        _ -> login.open(ticket.database, SessionSetup.startup(state, ticket)));
+  }
+
+  /** Whether a statement must be left out, though its capture does not say so. */
+  boolean screensOut(Call call, PreparedTexts session) {
+    return ticket.screened
+        && screen.join().orElseThrow().stops(call.statement().text(), call.arguments(), session);
   }
 
   /** The statements that take back the replay's own settings, should code have changed them. */

@@ -30,10 +30,17 @@ final class Connection implements Wire.Handler {
 
   private record Parsed(Sql sql, List<Integer> types) {}
 
+  /** The server fails a statement whose columns change, so it is asked for them only once. */
+  private record Named(String name, Description description) {
+    Named(String name) {
+      this(name, new Description());
+    }
+  }
+
   private final Env env;
   private final Wire wire;
   private final Pipe pipe;
-  private final LinkedHashMap<Parsed, String> prepared = new LinkedHashMap<>(16, 0.75f, true);
+  private final LinkedHashMap<Parsed, Named> prepared = new LinkedHashMap<>(16, 0.75f, true);
   private final CompletableFuture<Done> closed = new CompletableFuture<>();
   private final ArrayDeque<CompletableFuture<Long>> unanswered = new ArrayDeque<>();
   private String lastWords = "it closed the connection";
@@ -54,33 +61,34 @@ final class Connection implements Wire.Handler {
   void send(String text, List<String> arguments, Pipe.Listener listener) {
     var values = new ArrayList<byte @Nullable []>();
     arguments.forEach(argument -> values.add(argument.getBytes(UTF_8)));
-    String name = parse(new Sql(text, false), List.of(), !arguments.isEmpty(), listener);
+    String name = parse(new Sql(text, false), List.of(), !arguments.isEmpty(), listener).name;
     pipe.send(new Frontend.Bind("", name, List.of(), values, List.of()), listener);
     pipe.send(EXECUTE, listener);
   }
 
   /** Sends a captured statement, under a name if its client had given it one. */
-  void send(
-      Sql sql, List<Integer> types, Call call, Directions directions, Pipe.Listener listener) {
+  void send(Sql sql, List<Integer> types, Call call, Directions directions, Answer answer) {
     Statement statement = call.statement();
     boolean keep = directions.is(Directions.Flag.PREPARED);
-    String stale =
+    Named stale =
         directions.is(Directions.Flag.NEWLY_PREPARED)
             ? prepared.remove(new Parsed(sql, types))
             : null;
     if (stale != null) {
-      pipe.send(new Frontend.Close(false, stale), listener);
+      pipe.send(new Frontend.Close(false, stale.name), answer);
     }
-    String name = parse(sql, types, keep, listener);
+    Named named = parse(sql, types, keep, answer);
+    answer.description = named.description;
     List<byte @Nullable []> arguments = statement.inline() ? List.of() : call.arguments();
     pipe.send(
         new Frontend.Bind(
-            "", name, statement.parameterFormats(), arguments, statement.resultFormats()),
-        listener);
-    if (directions.rowOrder.length > 0) {
-      pipe.send(new Frontend.Describe(true, ""), listener);
+            "", named.name, statement.parameterFormats(), arguments, statement.resultFormats()),
+        answer);
+    if ((directions.hasColumns() || directions.rowOrder.length > 0)
+        && named.description.columns.isEmpty()) {
+      pipe.send(new Frontend.Describe(true, ""), answer);
     }
-    pipe.send(new Frontend.Execute("", directions.rowLimit), listener);
+    pipe.send(new Frontend.Execute("", directions.rowLimit), answer);
   }
 
   /** Whether no transaction was open after the last batch. */
@@ -194,24 +202,24 @@ final class Connection implements Wire.Handler {
             + "), and its snapshot and locks with it");
   }
 
-  private String parse(Sql sql, List<Integer> types, boolean keep, Pipe.Listener listener) {
+  private Named parse(Sql sql, List<Integer> types, boolean keep, Pipe.Listener listener) {
     if (!keep) {
       pipe.send(sql.parse("", types), listener);
-      return "";
+      return new Named("");
     }
     var key = new Parsed(sql, types);
-    String known = prepared.get(key);
+    Named known = prepared.get(key);
     if (known != null) {
       return known;
     }
     if (prepared.size() == MAX_PREPARED) {
-      pipe.send(new Frontend.Close(false, prepared.pollFirstEntry().getValue()), listener);
+      pipe.send(new Frontend.Close(false, prepared.pollFirstEntry().getValue().name), listener);
     }
-    String name = "reprise_" + ++names;
-    prepared.put(key, name);
+    var named = new Named("reprise_" + ++names);
+    prepared.put(key, named);
     preparing++;
     pipe.send(
-        sql.parse(name, types),
+        sql.parse(named.name, types),
         new Pipe.Listener() {
           @Override
           public void reply(Frame frame) {
@@ -229,6 +237,6 @@ final class Connection implements Wire.Handler {
             preparing--;
           }
         });
-    return name;
+    return named;
   }
 }

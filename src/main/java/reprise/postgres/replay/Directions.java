@@ -7,6 +7,7 @@ import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
 import reprise.postgres.objects.Values;
 import reprise.postgres.raw.Exchange;
+import reprise.postgres.server.ResultColumns;
 import reprise.postgres.server.RowOrder;
 
 /** How to run one step: the context that the ordering pass gives each call. */
@@ -45,7 +46,18 @@ public final class Directions {
     /** An earlier statement with its text may have had other columns, and is not used again. */
     NEWLY_PREPARED,
     /** It changes nothing, so it may be run again to find which of its rows tie. */
-    REPEATABLE
+    REPEATABLE,
+    /** The plan and the order of rows may decide whether a row's values make it fail. */
+    MAY_MEET_BAD_ROW,
+    /** It had no effect and is undone, so that an error leaves its transaction whole. */
+    UNDONE,
+    /** It had no effect, and is all of its transaction. */
+    LONE_READ;
+
+    /** The action's bits lie between the eighth flag and the ninth. */
+    private int bit() {
+      return 1 << (ordinal() < 8 ? ordinal() : ordinal() + 4);
+    }
   }
 
   /** A savepoint that lets a doomed transaction give up its locks and keep its snapshot. */
@@ -53,7 +65,12 @@ public final class Directions {
 
   private static final Set<Flag> DESCRIPTIVE = EnumSet.of(Flag.FOREIGN_TEXT, Flag.REPEATABLE);
 
-  public final Action action;
+  /** The first two bytes hold the action, the flags and {@link #HAS_COLUMNS}. */
+  private static final int ACTION_MASK = 0xF << 8;
+
+  private static final int HAS_COLUMNS = 1 << 15;
+
+  public Action action;
   public final Set<Flag> flags = EnumSet.noneOf(Flag.class);
 
   /** A savepoint to roll back to afterwards, or empty. */
@@ -64,6 +81,9 @@ public final class Directions {
 
   /** How many rows to fetch, or 0 for all. */
   public int rowLimit;
+
+  /** Production's {@link ResultColumns#hashOfNames}. */
+  public int columnNames = ResultColumns.UNKNOWN;
 
   public List<Values.Given> given = List.of();
   public List<Integer> sortColumns = List.of();
@@ -78,6 +98,20 @@ public final class Directions {
 
   public boolean is(Flag flag) {
     return flags.contains(flag);
+  }
+
+  boolean hasColumns() {
+    return columnNames != ResultColumns.UNKNOWN;
+  }
+
+  /** Leaves the statement out, and keeps what comes before and after it. */
+  void skip() {
+    action =
+        switch (action) {
+          case RUN, LAST_TRY -> Action.SKIP;
+          case TRY -> Action.NOTHING;
+          default -> action;
+        };
   }
 
   /** Whether there is nothing to send. */
@@ -96,8 +130,13 @@ public final class Directions {
   }
 
   public byte[] encode() {
-    var out = new ByteWriter(32).int8(action.ordinal());
-    out.int8(flags.stream().mapToInt(flag -> 1 << flag.ordinal()).sum());
+    int bits = action.ordinal() << 8 | flags.stream().mapToInt(Flag::bit).sum();
+    var out = new ByteWriter(32);
+    if (hasColumns()) {
+      out.int16(bits | HAS_COLUMNS).int32(columnNames);
+    } else {
+      out.int16(bits);
+    }
     out.string(rollBackTo).varint(now).varint(rowLimit);
     out.list(given, Values.Given.CODEC).list(sortColumns, Exchange.COLUMN);
     return out.bytes(copyData).raw(rowOrder).toArray();
@@ -105,10 +144,11 @@ public final class Directions {
 
   public static Directions decode(byte[] context) {
     var in = new ByteReader(context);
-    var directions = new Directions(Action.values()[in.int8()]);
-    int bits = in.int8();
+    int bits = in.int16();
+    var directions = new Directions(Action.values()[(bits & ACTION_MASK) >> 8]);
+    directions.columnNames = (bits & HAS_COLUMNS) == 0 ? ResultColumns.UNKNOWN : in.int32();
     for (Flag flag : Flag.values()) {
-      if ((bits >> flag.ordinal() & 1) != 0) {
+      if ((bits & flag.bit()) != 0) {
         directions.flags.add(flag);
       }
     }

@@ -26,6 +26,7 @@ import reprise.postgres.raw.SessionState;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.Pipe;
 import reprise.postgres.text.OrderBy;
+import reprise.postgres.text.PreparedTexts;
 import reprise.postgres.text.Sql;
 import reprise.postgres.text.Tokens;
 import reprise.replay.ReplayBackend;
@@ -53,6 +54,7 @@ final class ReplaySession implements ReplayBackend.Session {
   private final ArrayDeque<CompletableFuture<Outcome>> sentAhead = new ArrayDeque<>();
   private @Nullable Connection connection;
   private @Nullable SessionState state;
+  private PreparedTexts prepared = new PreparedTexts(List.of());
 
   /** The try of the current statement that gave production's result. */
   private @Nullable Outcome matched;
@@ -98,7 +100,7 @@ final class ReplaySession implements ReplayBackend.Session {
     keptBack = false;
     Answer answer = answerFor(directions);
     followable = alone || needsAnswer(directions, shape) ? null : answer;
-    return send(link, work, directions, shape, answer);
+    return send(link, position, work, directions, shape, answer);
   }
 
   @Override
@@ -122,7 +124,7 @@ final class ReplaySession implements ReplayBackend.Session {
     followable.alone = false;
     followable = answerFor(directions);
     followable.alone = false;
-    return sentAhead.add(send(link, work, directions, shape, followable));
+    return sentAhead.add(send(link, position, work, directions, shape, followable));
   }
 
   private static boolean needsAnswer(Directions directions, Shape shape) {
@@ -137,7 +139,15 @@ final class ReplaySession implements ReplayBackend.Session {
   }
 
   private CompletableFuture<Outcome> send(
-      Connection link, Step.Work work, Directions directions, Shape shape, Answer answer) {
+      Connection link,
+      long position,
+      Step.Work work,
+      Directions directions,
+      Shape shape,
+      Answer answer) {
+    if (attempt.screensOut(work.call(), prepared)) {
+      directions.skip();
+    }
     long sent = env.nanoTime();
     CompletableFuture<Long> answered;
     if (isSimpleQuery(work, directions, shape)) {
@@ -154,6 +164,12 @@ final class ReplaySession implements ReplayBackend.Session {
         .thenApply(
             micros -> answer.outcome(work.expected(), shape.sampling.latency(micros, answer.alone)))
         .thenApply(outcome -> unlessStarved(outcome, sent))
+        .thenApply(
+            outcome ->
+                RowErrors.judge(
+                    position, work, directions, outcome, answer, attempt.ticket.changedCode()))
+        .thenApply(
+            outcome -> answer.description.judge(work, directions, outcome, attempt.ticket.types()))
         .thenCompose(outcome -> judgeOrder(link, work, directions, outcome, answer))
         .thenCompose(outcome -> conclude(link, directions, work.expected(), outcome, answer));
   }
@@ -191,6 +207,7 @@ final class ReplaySession implements ReplayBackend.Session {
 
   private CompletableFuture<Outcome> connect(SessionState captured) {
     state = captured;
+    prepared = new PreparedTexts(captured.prepared());
     return Futures.retry(
             env,
             CONNECT_PATIENCE,
@@ -243,7 +260,13 @@ final class ReplaySession implements ReplayBackend.Session {
    */
   private void act(Connection link, Step.Work work, Directions directions, Answer answer) {
     switch (directions.action) {
-      case RUN -> run(link, work.call(), directions, answer);
+      case RUN -> {
+        if (directions.is(Directions.Flag.UNDONE)) {
+          runAndUndo(link, work.call(), directions, answer);
+        } else {
+          run(link, work.call(), directions, answer);
+        }
+      }
       case TRY, LAST_TRY -> {
         if (matched == null) {
           runAndUndo(link, work.call(), directions, answer);
@@ -261,7 +284,7 @@ final class ReplaySession implements ReplayBackend.Session {
     }
     boolean concludes =
         switch (directions.action) {
-          case RUN, LAST_TRY, FAIL -> true;
+          case RUN, LAST_TRY, FAIL, SKIP -> true;
           default -> false;
         };
     if (concludes && work.expected().failed()) {
@@ -271,7 +294,9 @@ final class ReplaySession implements ReplayBackend.Session {
 
   private void runAndUndo(Connection link, Call call, Directions directions, Answer answer) {
     link.send("SAVEPOINT reprise_try", List.of(), answer::noteError);
-    link.send(BRIEFLY, List.of(), answer::noteError);
+    if (!directions.is(Directions.Flag.UNDONE)) {
+      link.send(BRIEFLY, List.of(), answer::noteError);
+    }
     run(link, call, directions, answer);
     link.sync(UNHEARD);
     link.send("ROLLBACK TO reprise_try", List.of(), UNHEARD);
@@ -317,7 +342,7 @@ final class ReplaySession implements ReplayBackend.Session {
       return CompletableFuture.completedFuture(outcome);
     }
     Statement sorted = work.call().statement();
-    Optional<String> query = OrderBy.tieQuery(Tokens.of(sorted.text()), answer.columns);
+    Optional<String> query = OrderBy.tieQuery(Tokens.of(sorted.text()), answer.description.columns);
     if (query.isEmpty() || !directions.is(Directions.Flag.REPEATABLE)) {
       return CompletableFuture.completedFuture(outcome.undecided());
     }
@@ -348,7 +373,8 @@ final class ReplaySession implements ReplayBackend.Session {
         boolean more = directions.action == Directions.Action.TRY;
         matched = more && outcome.sameResultAs(expected) ? outcome : null;
       }
-      case SKIP -> outcome = OutcomeBuilder.failed("0A000", "this statement is not replayed", 0);
+      case SKIP ->
+          outcome = OutcomeBuilder.failed("0A000", "this statement is not replayed", 0).undecided();
       default -> {}
     }
     if (answer.tag.equals("DEALLOCATE ALL") || answer.tag.equals("DISCARD ALL")) {

@@ -21,6 +21,7 @@ import reprise.postgres.base.Beginning;
 import reprise.postgres.base.Needs;
 import reprise.postgres.base.Sequences;
 import reprise.postgres.objects.Catalog;
+import reprise.postgres.objects.ChangedCode;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.OffLoop;
 import reprise.postgres.server.ServerUrl;
@@ -101,6 +102,7 @@ public final class TestServer implements TestDatabase {
     return onServer(
         server -> {
           try (var database = new Database(url.withDatabase(newest(server)))) {
+            Attempt.Ticket ticket = ticket(database, capture, run);
             StandIns.install(database, run);
             List<String> differing =
                 new Contents(database, capture.opening().digests()).differingRows();
@@ -109,7 +111,7 @@ public final class TestServer implements TestDatabase {
                   "the rows of %s are not the capture's base, in %s: restore it first"
                       .formatted(database.url(), String.join(", ", differing)));
             }
-            return Json.MAPPER.writeValueAsString(ticket(database, capture, run));
+            return Json.MAPPER.writeValueAsString(ticket);
           }
         });
   }
@@ -130,7 +132,9 @@ public final class TestServer implements TestDatabase {
         typeIds(beginning.moment().catalog(), catalog),
         startups,
         defaults.differences(users),
-        capture.folder());
+        capture.folder(),
+        ChangedCode.names(beginning.moment().catalog(), catalog),
+        !beginning.marksOutsideCalls());
   }
 
   @Override

@@ -1,0 +1,54 @@
+package reprise.postgres.replay;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import reprise.host.PostgresServer;
+import reprise.postgres.objects.Catalog;
+import reprise.postgres.server.Database;
+import reprise.postgres.server.ServerUrl;
+import reprise.postgres.text.PreparedTexts;
+
+class ScreenIT {
+  @Test
+  void stopsWhatActsOnTheServerAndNothingElse() {
+    try (var server = PostgresServer.start();
+        var database = new Database(ServerUrl.parse(server.url()))) {
+      database.execute(
+          """
+          SET search_path = public;
+          CREATE FUNCTION kick() RETURNS bool LANGUAGE sql AS 'SELECT pg_terminate_backend(0)';
+          CREATE FUNCTION fired() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM kick(); END';
+          CREATE FUNCTION run(q text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE q; END';
+          CREATE TABLE t (v int); CREATE VIEW kicks AS SELECT kick();
+          CREATE TRIGGER fired AFTER INSERT ON t EXECUTE FUNCTION fired();
+          """);
+      var screen = new Screen(Catalog.read(database));
+      var session = new PreparedTexts(List.of("SELECT 1; PREPARE early AS SELECT kick()"));
+
+      assertThat(
+              List.of(
+                  "TABLE t",
+                  "PREPARE late AS TABLE kicks",
+                  "PREPARE plain AS TABLE t",
+                  "EXECUTE plain"))
+          .noneMatch(text -> screen.stops(text, List.of(), session));
+      assertThat(
+              List.of(
+                  "SELECT pg_reload_conf()",
+                  "SELECT kick()",
+                  "INSERT INTO t VALUES (1)",
+                  "DO 'BEGIN PERFORM kick(); END'",
+                  "EXECUTE early",
+                  "EXECUTE late",
+                  "CREATE FUNCTION wrap() RETURNS bool LANGUAGE sql AS 'SELECT kick()'"))
+          .allMatch(text -> screen.stops(text, List.of(), session));
+      assertThat(List.of("SELECT pg_cancel_backend(1)", "SELECT 1"))
+          .filteredOn(
+              text -> screen.stops("SELECT run($1)", List.of(text.getBytes(UTF_8)), session))
+          .containsExactly("SELECT pg_cancel_backend(1)");
+    }
+  }
+}
