@@ -47,6 +47,9 @@ A doubt acts on the verdict and not on each request, because it is known only af
   backup would have ended the trail. It now checks only pages that it reads from.
 - The end of a session with temporary tables is a catalog change that no probe sees. It is told from a direct `DROP TABLE` by its
   commit record, which lists no file, and from `DROP VIEW` by the catalogs at the two ends.
+- A later review ran three cases that this missed. A session that ended with only a temporary function or type was a false gap, so routines and
+  types now count as views do. A view that a client made and another dropped directly is in neither catalog, and is now a doubt. A direct
+  transaction that filled an unlogged table and ran `ANALYZE` looked harmless, so unlogged tables are now searched for every stray commit.
 
 ## A stop that is killed
 

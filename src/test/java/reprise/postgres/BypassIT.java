@@ -85,6 +85,9 @@ class BypassIT {
         "VACUUM t | INSERT INTO t VALUES (30, 0) | TABLE t | wrote to public.t",
         "ANALYZE t | TRUNCATE t | TABLE t | changed the catalog",
         "CHECKPOINT | DROP VIEW shown | TABLE t | dropped a view",
+        "TABLE t | DROP FUNCTION answer | TABLE t | a routine",
+        "ALTER TABLE filled SET UNLOGGED | INSERT INTO filled VALUES (1); ANALYZE t | TABLE t |"
+            + " wrote to public.filled",
         SAVEPOINTS + " | DELETE FROM t WHERE id = 1 | COMMIT | wrote to public.t",
       })
   void aWriteBesideUnseenTransactionsIsAGap(String before, String write, String after, String cause)
@@ -169,6 +172,30 @@ class BypassIT {
           Rig.execute(direct, "DELETE FROM t WHERE id = 1");
         },
         "writes to public.t are not logged");
+  }
+
+  @Test
+  void theEndOfATemporaryFunctionIsNoGap() throws Exception {
+    String capture =
+        rig.capture(
+            () -> {
+              Rig.execute(
+                  client, "CREATE FUNCTION pg_temp.brief() RETURNS int LANGUAGE sql AS 'SELECT 1'");
+              Rig.execute(client, "DISCARD TEMP");
+            });
+    assertThat(rig.cluster.json("capture", "show", capture).path("doubt").isString()).isFalse();
+  }
+
+  @Test
+  void theDropOfAViewThatAClientMadeIsADoubt() throws Exception {
+    String capture =
+        rig.capture(
+            () -> {
+              Rig.execute(client, "CREATE VIEW late AS TABLE t");
+              Rig.execute(direct, "DROP VIEW late");
+            });
+    assertThat(rig.cluster.json("capture", "show", capture).get("doubt").asString())
+        .contains("dropping a view");
   }
 
   @Test

@@ -39,6 +39,7 @@ public final class Ledger {
   private long notedAt;
   private Snapshot latest;
   private boolean drops;
+  private boolean createsWithoutFile;
 
   Ledger(Snapshot first) {
     this.first = first;
@@ -78,11 +79,17 @@ public final class Ledger {
     return drops;
   }
 
+  /** Whether a recorded transaction made a lasting view, routine or type. */
+  public boolean createsWithoutFile() {
+    return createsWithoutFile;
+  }
+
   /** Takes a transaction as it ends. */
   void account(Transaction transaction) {
     if (transaction.committed && transaction.xid != 0) {
       recorded.set(bit(transaction.xid));
       drops |= transaction.mayDrop;
+      createsWithoutFile |= transaction.createsWithoutFile;
       if (transaction.nests) {
         claims.add(new Claim(Unseen.SUBTRANSACTIONS, transaction.xid, 0));
       }

@@ -25,6 +25,7 @@ final class Transaction {
   boolean oneSnapshot;
   boolean defers;
   boolean mayDrop;
+  boolean createsWithoutFile;
 
   /** Whether its reads or writes rest on something that a replay lacks. */
   boolean doubtful;
@@ -77,6 +78,7 @@ final class Transaction {
       endCounts |= committed && action.isCommittedWrite();
       defers |= action.footprint.effects.defers();
       mayDrop |= action.mayDrop();
+      createsWithoutFile |= action.createsWithoutFile();
       reads.add(action.footprint.reads);
       releases.add(action.locks());
       if (committed && !action.hadNoEffect) {

@@ -2,8 +2,10 @@ package reprise.postgres.source;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,7 @@ final class Bypass {
   private final Ledger ledger;
   private final BitSet early = new BitSet();
   private final BitSet traceless = new BitSet();
+  private final BitSet committed = new BitSet();
   private @Nullable String gap;
   private @Nullable String doubt;
 
@@ -63,6 +66,7 @@ final class Bypass {
                 + " = 'u' OR relam <> (SELECT oid FROM pg_am WHERE amname = 'heap'))");
     if (!unlogged.isEmpty()) {
       search(traceless, unlogged, "writes to " + unlogged.getFirst() + " are not logged");
+      findRow(committed, unlogged);
     }
     return new Finding(gap, gap == null ? doubt : null);
   }
@@ -72,6 +76,7 @@ final class Bypass {
     if (gap != null || !ledger.isStray(xid)) {
       return;
     }
+    committed.set(bit(xid));
     boolean catalog = writer.has(Mark.CATALOG) && !writer.dropsNoData();
     if (writer.has(Mark.EARLY)) {
       early.set(bit(xid));
@@ -85,11 +90,13 @@ final class Bypass {
       } else {
         gap = "a transaction " + (catalog ? "changed the catalog" : wrote(writer.file())) + PAST;
       }
-    } else if (writer.has(Mark.CATALOG) && dropped) {
+    } else if (writer.has(Mark.CATALOG) && (dropped || ledger.createsWithoutFile())) {
       if (ledger.drops()) {
-        doubt("dropping a view would look like the end of a session with temporary tables");
+        doubt(
+            "dropping a view or a routine would look like the end of a session with temporary"
+                + " tables");
       } else {
-        gap = "a transaction dropped a view or a type" + PAST;
+        gap = "a transaction dropped a view, a routine or a type" + PAST;
       }
     } else if (writer.has(Mark.ACCESS)) {
       doubt("roles' memberships or default settings changed on the server");
@@ -109,12 +116,15 @@ final class Bypass {
 
   /** The log does not tell whether these transactions wrote to these tables. */
   private void search(BitSet suspects, List<String> tables, String why) {
-    if (gap != null || !anyCommitted(suspects)) {
-      return;
+    if (gap == null && anyCommitted(suspects)) {
+      doubt(why);
+      findRow(suspects, tables);
     }
-    doubt(why);
+  }
+
+  private void findRow(BitSet suspects, List<String> tables) {
     // Once IDs have wrapped around, an old row may show the same 32 bits as a new transaction.
-    if (!frozen || ledger.base() + suspects.length() > 1L << 32) {
+    if (gap != null || !frozen || ledger.base() + suspects.length() > 1L << 32) {
       return;
     }
     var foreign = new BitSet();
@@ -158,9 +168,13 @@ final class Bypass {
     return Digests.tables(database).stream().map(table -> table.get(1) + table.get(0)).toList();
   }
 
-  /** Of the things that have no file. */
-  private static List<Long> ids(Catalog catalog) {
-    var ids = new ArrayList<Long>();
+  /** Of the things that have no file. A routine is known by its name, and how many have that. */
+  private static List<Object> ids(Catalog catalog) {
+    var ids = new ArrayList<Object>();
+    var overloads = new HashMap<String, Integer>();
+    for (Catalog.Routine routine : catalog.routines()) {
+      ids.add(Map.entry(routine.name(), overloads.merge(routine.name(), 1, Integer::sum)));
+    }
     catalog.relations().stream()
         .filter(relation -> !relation.kind().matches("[rm]"))
         .forEach(relation -> ids.add(relation.oid()));

@@ -47,6 +47,7 @@ final class Decoder {
 
   private static final Set<String> STATISTICS =
       Set.of("pg_statistic", "pg_toast_2619", "pg_statistic_ext_data", "pg_toast_3429");
+  private static final Set<String> OBJECTS = Set.of("pg_class", "pg_proc", "pg_type");
   private static final Set<String> ACCESS = Set.of("pg_auth_members", "pg_db_role_setting");
 
   private final Database database;
@@ -130,7 +131,7 @@ final class Decoder {
     }
     return Mark.CATALOG.bit()
         | (operation == INSERT ? Mark.ADDS_TO_CATALOG.bit() : 0)
-        | (operation == DELETE && catalog.equals("pg_class") ? Mark.DROPS_RELATION.bit() : 0);
+        | (operation == DELETE && OBJECTS.contains(catalog) ? Mark.DROPS_OBJECT.bit() : 0);
   }
 
   /** Joins a transaction with those of its subtransactions that were not rolled back. */

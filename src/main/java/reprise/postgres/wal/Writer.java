@@ -25,7 +25,7 @@ public record Writer(int xid, int marks, int file) {
     ACCESS,
     CATALOG,
     ADDS_TO_CATALOG,
-    DROPS_RELATION,
+    DROPS_OBJECT,
     /** Those of temporary tables do not count. */
     DROPS_FILE,
     /** It was writing before the log was followed, and may not have committed. */
@@ -40,9 +40,11 @@ public record Writer(int xid, int marks, int file) {
     return (marks & mark.bit()) != 0;
   }
 
-  /** Whether all that it did to the catalog was to drop temporary tables, views or row types. */
+  /**
+   * Whether all that it did to the catalog was to drop temporary tables, views, routines or types.
+   */
   public boolean dropsNoData() {
-    return has(Mark.DROPS_RELATION) && !has(Mark.ADDS_TO_CATALOG) && !has(Mark.DROPS_FILE);
+    return has(Mark.DROPS_OBJECT) && !has(Mark.ADDS_TO_CATALOG) && !has(Mark.DROPS_FILE);
   }
 
   Writer and(Writer other) {
