@@ -93,6 +93,7 @@ Checking the cases' wording against their tests found one miss: a stalled replay
   an untrusted language ([postgres-row-order.md](postgres-row-order.md)).
 - An error on a row that production skipped is still a mismatch if only an implicit cast or a pattern raises it, or if the capture is
   from release 0.1.0. In a write it ends the run ([postgres-bad-rows.md](postgres-bad-rows.md)).
+- A direct transaction that drops a temporary object, and otherwise only alters or deletes catalog rows, looks like a session's end.
 - Where a replay leaves a statement of a 0.1.0 capture out, its writes are tainted only if that release had doubted it.
 - Dynamic SQL that writes to a table whose name it computes taints every table.
 - A password in a routine's source, or in a `PREPARE` from before the start, is in the capture.
