@@ -50,7 +50,8 @@ Seeds hold only on the commit that they were found on.
 | A slow `--resume` claimed a run just after it had finished, and was killed. Only the latest term's result counted, so the verdict was gone until the next resume. | Seed 1014291, on the same code. | A finished result stands (d69ffe9). |
 | A command that had been taken over still ended the run, which removed the planted bug under its successor's attempt. | Seed 2189430 at 669ae69: other first causes. | Only the latest attempt's end counts. |
 
-None of them gave a wrong verdict. [lost-or-busy.md](lost-or-busy.md) has the stalls that seeds 101076 and 1000546 found.
+None of those gave a wrong verdict. Seed 4023612 at 05d9e1f did: [a false mismatch](replay-recovery.md#a-false-mismatch).
+ [lost-or-busy.md](lost-or-busy.md) has the stalls that seeds 101076 and 1000546 found.
 
 One change of the product needed a change of the checker: a commit whose answer was given up, and which took effect, is
 now captured as its changed rows in a session apart. The checker accepts that only for a transaction whose client got

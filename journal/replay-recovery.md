@@ -19,7 +19,8 @@ mechanism, a new *attempt*, and costs repeating about a second of work.
 ## What follows from it
 
 - **Snapshots need no sync.** A snapshot's record is ahead of every commit that it released in the log. If a crash loses
-  the snapshot, it loses those commits too, and the attempt ends with the sequencer's term, so no old notice is believed.
+  the snapshot, it loses those commits too, and the attempt ends with the sequencer's term, so no old notice is believed. Marks must wait for
+  the sync, though: see [below](#a-false-mismatch).
 - **A mark has two positions.** *Compared* says what has been counted. *Settled* lies before the lane's oldest open
   transaction, and is where a repeat starts. Run-ahead is bounded from *compared*: bounding it from *settled* would deadlock on
   a transaction longer than the bound.
@@ -39,6 +40,20 @@ mechanism, a new *attempt*, and costs repeating about a second of work.
 Marks were first a page and an offset. A join node shares its position with the request that it holds back, so a mark could fall
 between two steps of one position, and a dependency on the first would never be met after a restart. Marks now fall only where the
 position rises.
+
+## A false mismatch
+
+"Snapshots need no sync" had a hole, which the first release has too. Seed 4023612 at 05d9e1f gave one mismatch with no bug. A
+sequencer that was cut off, and still had its lease, gave a snapshot that it could not log. A join node waited for that snapshot, and its
+lane's mark moved past it, while the snapshot's own lane stayed behind. The next attempt skipped the join, so the commit behind it ran
+first, and the repeated snapshot saw it. The argument had covered the log, and not the marks.
+
+| Option | Why not, or why |
+|---|---|
+| Sync every snapshot | It puts a sync on the critical path. |
+| Walk settled joins again | It needs pages from before the marks, and a commit that wrote nothing under a bug passes an order on in the same way. |
+| Sync before saving a checkpoint | A failed sync would have to roll marks, counts and findings back. |
+| Sync before taking an agent's answer | Chosen, and the only one built. An answer can already be dropped whole, and no request waits for it. |
 
 ## Bugs that the simulator found
 

@@ -38,7 +38,11 @@ public interface TestDatabase {
   /** Whether a run can go on in a later attempt. If not, a silent gateway is worth waiting for. */
   boolean canRepeat();
 
-  /** Promises that no later attempt will repeat a request below this position. */
+  /**
+   * Promises that no later attempt will repeat a request below this position. Where attempts can be
+   * repeated, it completes only once all earlier answers are durable, and fails if the attempt is
+   * over.
+   */
   CompletableFuture<Done> forgetBelow(String attempt, long position);
 
   /** Ends the run. It may be repeated. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
@@ -14,9 +15,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import reprise.model.Done;
+import reprise.model.Failure;
 import reprise.replay.protocol.GateControl.Wish;
 import reprise.run.RunResult;
 import reprise.run.RunResult.Verdict;
+import reprise.runtime.Futures;
 import reprise.sim.Machine;
 import reprise.sim.Simulation;
 
@@ -149,6 +153,21 @@ class ReplayTest {
     replay.recorders.forEach(recorder -> recorder.disk().setDelay(Duration.ofMillis(900)));
     replay.start(FLAT_OUT, false, ALL);
     assertThat(replay.awaitExactVerdict().takeovers()).isZero();
+  }
+
+  @Test
+  void aLaterAttemptSkipsNothingThatTheDatabaseHadNotMadeDurable() {
+    var replay = new SimulatedReplay(1, 3000, true);
+    var durable = new CompletableFuture<Done>();
+    replay.database.durable = durable;
+    replay.start(1, false, ALL);
+    replay.runUntilStarted(1500);
+    replay.gateways.forEach(Machine::restart);
+    replay.database.durable = Futures.done();
+    replay.database.starts.clear();
+    durable.completeExceptionally(Failure.refused("the attempt is over"));
+    assertThat(replay.awaitExactVerdict().attempts()).isGreaterThan(1);
+    assertThat(replay.database.starts).hasSameSizeAs(replay.history);
   }
 
   @Test

@@ -40,6 +40,7 @@ final class StrictDatabase implements TestDatabase {
   private boolean overwritten;
   boolean overwriteAtFinish;
   long foreignWrites;
+  CompletableFuture<Done> durable = Futures.done();
 
   StrictDatabase(Simulation sim, List<Request> history, boolean canRepeat) {
     this.sim = sim;
@@ -170,7 +171,7 @@ final class StrictDatabase implements TestDatabase {
     if (Integer.parseInt(name) == attempt) {
       forgottenBelow = Math.max(forgottenBelow, position);
     }
-    return Futures.done();
+    return durable;
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +44,7 @@ final class AgentPool {
   private final Env env;
   private final RunInfo info;
   private final Ledger ledger;
+  private final Confirmations confirmations;
   private final PlanRepair repair;
   private final Map<Integer, String> gatewayOfLane;
   private final String attempt;
@@ -91,11 +93,12 @@ final class AgentPool {
     }
   }
 
-  AgentPool(Job job, Ledger ledger) {
+  AgentPool(Job job, Ledger ledger, Confirmations confirmations) {
     env = job.env();
     info = job.info();
     repair = job.repair();
     this.ledger = ledger;
+    this.confirmations = confirmations;
     gatewayOfLane = job.gatewayOfLane(ledger);
     attempt = ledger.standing().attempt();
     members = job.cluster().nodes(Node.Role.AGENT).stream().map(Member::new).toList();
@@ -166,14 +169,22 @@ final class AgentPool {
         member
             .client
             .call(Poll.METHOD, poll, CROWDED_PATIENCE)
+            .whenComplete((_, _) -> member.polledNanos = null)
+            .thenCompose(answer -> confirmed(poll, answer))
             .handle((answer, error) -> answered(member, poll, answer, error)));
+  }
+
+  private CompletableFuture<Poll.Answer> confirmed(Poll poll, Poll.Answer answer) {
+    boolean moved =
+        IntStream.range(0, poll.lanes().size())
+            .anyMatch(i -> !answer.lanes().get(i).mark().equals(poll.lanes().get(i).mark()));
+    return (moved ? confirmations.next() : Futures.done()).thenApply(_ -> answer);
   }
 
   private Done answered(Member member, Poll poll, Poll.Answer answer, @Nullable Throwable error) {
     if (closed) {
       return Done.DONE;
     }
-    member.polledNanos = null;
     member.answering = error == null;
     if (!member.tried) {
       member.tried = true;

@@ -78,7 +78,9 @@ final class Attempt {
         ledger.standing().gateways().stream()
             .map(gateway -> new Heartbeat(gateway, env.nanoTime()))
             .toList();
-    agents = new AgentPool(job, ledger);
+    var confirmations = new Confirmations(job, name);
+    confirmations.refused.thenAccept(why -> ended.complete(new Ending.Lost(why, List.of())));
+    agents = new AgentPool(job, ledger, confirmations);
   }
 
   CompletableFuture<Ending> run() {
