@@ -50,7 +50,7 @@ A test woke a paused gateway at 75% of a replay. Since a silent gateway gets 10 
 in a burst, while each look at the counters waits a second for the paused node. It once ended unseen. The gateway now wakes as soon as
 another executes requests of the next attempt, and the command must still be running.
 
-## The review of a23ddb9 to 8b330b2
+## The review of a23ddb9 to 9d71736
 
 A model that wrote none of it read the diffs, and ran nothing.
 
@@ -63,6 +63,8 @@ A model that wrote none of it read the diffs, and ran nothing.
 | Tags are read only from a commit that stands alone | Yes. Other commits' contexts were empty, and now hold a hash. A commit whose tags are missed shows as absent, so it cannot pass unseen. |
 | The soak plans again after a lost part | Yes, for what is promised: a plan has two copies, and one that is lost is built again. It excuses only the test's own read, and only after two disks were lost during that build. |
 | `SetbacksIT` repairs a copy | Yes. It demands a counted damaged copy and three good ones, and also cuts a file short. The `repaired` figure itself is left to the vault's tests. |
+| `FlakyVault` lists lost blobs | Stricter. The planner can no longer learn of a loss from the listing. |
+| A paused gateway wakes in the next attempt | Yes. It is now proved to have been given up, and the command must still be running. |
 | The set-up that the fault tests now share | The same faults and lengths. |
 
 After that review, the machine's stall is taken off only where the check used to be skipped: at a load above the core count.

@@ -1,0 +1,143 @@
+# Checking the promises from outside
+
+This is a model-made check, by a model that wrote none of the product.
+
+## The problem
+
+The fault tests were written beside the product. They share its build, read captures with its classes, and watch the gate
+from inside. A wrong belief could sit in both, and speed work was changing the commit path, the gate, the planner and the
+PostgreSQL proxy. So `tools/check-promises` was written from the docs alone, in Python on libpq, and uses only SQL, the commands,
+`/metrics` and PostgreSQL's own log.
+
+## The promises
+
+These come from the project's brief, the README and docs/.
+
+| Promise | How it is judged |
+|---|---|
+| No confirmed commit is lost | Each write appends a unique tag to a list. In production's final lists a confirmed transaction's tags stand once, a failed one's never, and an unknown one's all or none. |
+| Snapshot isolation, in real-time order | Each read must be a prefix of the final list. Each snapshot and commit is a moment between its request and its answer, and all of them must fit one order. |
+| The base and the end are exact | The test database after `restore`, and after a clean replay, enters that order as a read made during `capture start` or `capture stop`. |
+| A complete capture holds every answered request | A read of an empty table ties an exported session to a connection. From there each request's kind and each commit's rows must match, with none left over. |
+| Anything less is a gap, and is refused | A gateway is killed in one capture, and on PostgreSQL a write bypasses the gateways in another. `stop`, `plan`, `export` and `replay` must exit 3 on the first. A gap with no such cause fails. |
+| Captured means durable on two of three | Counts never fall while recording. After all faults each export has the same hash, and `verify` finds two copies. |
+| Production never waits for a recorder | While only recorders fail, no second passes without a commit. |
+| Plans are identical | The same digest for 1, 3 and 16 workers, and the same edges for 1, 7 and 40 chunks, with planners and the command killed. |
+| No request starts before its predecessors end | A commit that a reader sees in mid-replay brings all commits before it in the graph. On PostgreSQL, also each statement's first and last line in the server's log. |
+| Each write takes effect once | Every state of the test database is a prefix of production's lists, and the last holds each captured tag once. PostgreSQL's log has each statement once. |
+| No false mismatch | Clean runs are `consistent`. Beside a planted bug, requests that it cannot touch are not reported. |
+| Each mismatch is reported once, with a path | The check works out which reads of insert-only rows must differ: on the store those that `lost-write` lost, on PostgreSQL those that a changed function alters. Each path must follow edges or a session, from the commit that inserted the row, and `expected` must be what the client got. |
+| A lost agent stalls others for under 2 s | While only agents fail, both `longest_stall_ms` and the time in which a reader sees no progress. |
+| Someone else's write is never a regression | One is made 4 s after `replay` starts. |
+| Exit codes, and `--resume` | Each code fits its verdict. Killed commands are run again, and every job must end. No node may stop by itself. |
+| Nodes' logs hold no values or passwords, their folders are private, and other machines must use TLS | Looked at once, at 595e0c0, on several machines. |
+| The release's data opens whole, and its docs' commands work | See [The release](#the-release). |
+
+Not checked: speed and memory figures; jumps of the wall clock; full, slow or torn disks; a flipped byte on a recorder; a
+gateway's full buffer; stable first causes; `pause` and `cancel`; `compare`'s findings; which PostgreSQL requests are undecidable; and SQL
+beyond keyed reads, short ranges, updates, upserts and inserts.
+
+The order check is weaker on the store. No log there is independent of the product, so an early read shows only as a mismatch, and an early
+commit only in a later state or in one of about 20 that are read in mid-replay.
+
+## A run
+
+A run takes about nine minutes. Eight clients run throughout and 40 more during each 20 s capture, in all three protocol modes. For 85 s one
+recorder and then one agent at a time fails. For the next 365 s any node is killed or paused about every 2 s, and every 40 s one disk of each
+replicated group comes back empty, old or with a flipped byte, at times while its peers are killed too. Two in five long commands draw a time
+at which they get kill -9.
+
+| Set-up | Machines | Besides those faults |
+|---|---|---|
+| Store, one machine | 8 cores | Two power losses. From 8b330b2 on, polling and Unix sockets are turned on after 100 s. |
+| PostgreSQL 15 to 18, one machine | 8 cores | One power loss |
+| Store, several | 6, with TLS | Five partitions, one of them one-way; power loss of all, and of one |
+| PostgreSQL 15 to 18, several | 5, with TLS to the gateways | The same |
+
+All were virtual machines, on which a power loss drops unsynced writes. After most power losses one disk of each group came back empty.
+
+## Can it fail?
+
+| Trial | Result |
+|---|---|
+| `check plant` spoils a good record in 16 ways. One of them is a real `--unordered` run. | 16 caught on the store, and 16 on PostgreSQL |
+| A build whose gate lets one request in 500 pass early, on PostgreSQL | 80 requests or states out of order, a wrong end state and false mismatches |
+| A build that forgets a ticket's commit | 501 false mismatches after a new attempt. No write came twice, since the repeat lost its conflict. |
+| A build that never syncs, with a power loss | The tables were gone, and the job never ended. |
+
+## Rounds
+
+Each seed was run once. The counts are sums over a round's runs.
+
+| Commit | Runs | Kills, pauses, spoilt disks | Confirmed commits | Values read | Requests matched | Gaps | Plans | Clean replays | Planted mismatches | Broken |
+|---|---|---|---|---|---|---|---|---|---|---|
+| f1a6460 | 4 | 287, 320, 57 | 268,447 | 1,277,743 | 812,762 | 4 | 59 | 15 | 1,722 | none |
+| 595e0c0 | 4 | 343, 368, 77 | 273,524 | 1,296,466 | 691,847 | 7 | 49 | 13 | 2,071 | none |
+| bad49eb | 2 | 160, 207, 36 | 125,466 | 588,714 | 325,570 | 3 | 27 | 7 | 875 | none |
+| 8b330b2 | 4 | 308, 402, 75 | 270,551 | 1,283,504 | 625,766 | 7 | 49 | 13 | 1,656 | none |
+| 669ae69 | 4 | 316, 399, 69 | 258,334 | 1,229,329 | 688,039 | 6 | 54 | 14 | 1,957 | none |
+
+At f1a6460 the check was still being written: its PostgreSQL run on several machines, and one on one machine, broke off on mistakes in their
+set-up and are not counted. At 669ae69 one PostgreSQL replay was so slow that it ran into the storm, so that run says nothing of stalls.
+
+At 8b330b2, pgbench also ran 64 clients on two branches, through two gateways on two machines, one of them paused for a moment. All 18 captures,
+in three protocol modes and two isolation levels, replayed as `consistent`: 464,342 requests.
+
+At bad49eb the store's run carried a row of 400 kB that was overwritten all the time, so that checkpoints ran under the faults. Three began,
+and two were completed.
+
+### Mistakes of the check
+
+The check raised two false alarms. Each was traced to a rule in the docs, and the same record was judged again.
+
+| Alarm | Cause |
+|---|---|
+| 3,361 commits lacked their rows | They had an `amend` of the whole table, which covers them. |
+| 722 requests were out of place, and so 102 seemed early | An autocommit write that deadlocks is one request, and the check expected two. |
+
+Its first two runs spoilt no disk, because it looked for `1` where the metric says `1.0`. Only the printed count of faults showed that. The stall
+limit at first applied to any replay with only agents' faults. It never failed, but a resumed run reports its earlier parts' stalls, so it now
+applies only to the scene that is made for it.
+
+## Reading the store
+
+The log, the elections, the checkpoints and the files were read against Raft and POSIX. No hole was found in the elections within the stated limits.
+
+| Finding | Outcome |
+|---|---|
+| A kill between making a file and syncing its folder left a name that no later process synced. | Fixed in be07586. |
+| After a failed sync, a restarted node read the lost pages from the cache, and confirmed them. | Fixed in be07586. |
+| A stray file among the log's segments stopped the node from starting. | Fixed in be07586. |
+
+Three things are safe only for reasons that stand elsewhere in the code:
+
+- A follower drops its log before an origin without a sync. The leader drops its own only once the images are on two disks.
+- A restarted voter forgets its promise to the leader. It is untrusted until it hears from a leader again, so its vote elects nobody without the old leader's.
+- A trial commit is told that it lost before that is synced. Its winner is confirmed, and it writes nothing if it is repeated.
+
+The reading missed a wrong answer, and so did every run here. A ticket's snapshot is answered before its sync, which is safe while the commits
+that must follow it are behind it in the log, or wait for it again in the next attempt. A saved mark past a join node broke the second half. The
+simulation found it, at seed 4023612, and 9d71736 fixed it. Real runs, with their few elections, are no match for its sweeps.
+
+## Defaults
+
+Every warning, caveat and option in the docs and in `--help` was reread at f1a6460.
+
+| Default | Harm | Now |
+|---|---|---|
+| An empty capture replayed as `consistent`. | A wrong verdict when clients bypass the gateways | Inconclusive |
+| `down` during a capture made a gap, without a word. | A lost capture | It stops the capture first. |
+| `junit.xml` and `replay`'s output held customers' rows. | A leak to build servers | No values there, except on a terminal |
+| A routine with `COPY … TO PROGRAM` ran again in a replay, with no caveat. | Production's side effects, twice | Not run, and named |
+| A server beyond loopback was not verified. | A leak of passwords and rows | `verify-full` |
+
+One remains. A new build's `down` cannot stop an old build's capture. It warns, and stops the nodes anyway.
+
+## The release
+
+f1a6460 made recorded, generated and imported captures, plans, finished runs and a half-finished one, on the store and on PostgreSQL. The new
+build then took over the same folders. Exports, graphs, mismatches and the store's rows had to be the same, the half-finished run had to resume,
+and the released README's commands and the three demos had to give their exit codes. All 97 steps passed at 595e0c0 and 1126682. At 669ae69
+one `demo` exited 2 with a port in use: it picks ports from 20,000 on, and that machine gave the same range to outgoing connections.
+
+The new advice to drain the gateways before an upgrade in mid-capture gave a gap on PostgreSQL. The docs now say to stop such a capture with the old build.
