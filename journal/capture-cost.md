@@ -51,3 +51,11 @@ the same objects. It was taken back.
 
 Not built: sizing a request for the stream's buffer when it arrives and is still warm, which is two fifths of stamping's samples, and
 several loops in a gateway of the store. Neither is likely to halve the cost by itself.
+
+## More rounds, on 8 cores
+
+To settle p99, the paced part ran for 90 and for 70 rounds of 3 s on two virtual machines of 8 cores, the first with 9d884e2. It did not
+help. Their hosts were busy, and p99 without capture was 17 and 14 ms. The median round added 0.16 ms (-0.10 to +0.48) and 0.15 ms (-0.61 to +0.68).
+
+With the reference tables of 25,000 rows, `capture start` took 9 s and `capture stop` 3 s on such a machine, in three rounds. p99 was 33 and
+29 ms while they ran, against 10 ms without capture. In the 2 s after the start it was still 21 ms. Why was not looked into.

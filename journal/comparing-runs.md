@@ -141,3 +141,19 @@ so, with `noise_ratio`. It still raises more than one false alarm in ten there. 
 With the lower allowance, a slower one of pgbench's three real statements would make the other two look faster, since the median of two
 is their mean. Counting each statement in its own median cured that, and cut the finds on the shared machine from 51% to 30%. Leaving
 out the statement that lies farthest from the median cures it too, and the last row includes that.
+
+### Fresh runs
+
+The rule was frozen at 595e0c0, and then counted with `bench/compare` on new captures. On 32 cores there were six clusters for each capture, with
+two rounds each, so half of the identical pairs begin with a cluster's cold first run.
+
+| Machine | Capture | A warm run takes | False alarms | Found | `noise_ratio` |
+|---|---|---|---|---|---|
+| 8 cores, quiet | `hot-table`, 200,000 requests | 2.1 to 3.3 s | 0 of 10 | 10 of 10 | 1.07 to 1.08 |
+| 8 cores, quiet | pgbench, 137,000 requests | 4.8 to 7.6 s | 0 of 10 | 10 of 10 | 1.07 to 1.08 |
+| 32 cores, idle | `hot-table`, 200,000 requests | 1.8 to 3.8 s | **2 of 12** | 11 of 12 | 1.08 to 1.11 |
+| 32 cores, idle | pgbench, 94,000 requests | 2.6 to 4.1 s | 1 of 12 | 11 of 12 | 1.07 to 1.11 |
+
+Nine finds in ten now holds in every row. **One false alarm in ten is missed on `hot-table` with 32 cores**, where the old rule had none in
+ten. Each alarm was one statement, and three slowed runs also flagged one statement of another table. Twelve pairs cannot tell a
+rate of 17% from one of 10%. The rule was not changed after seeing these.
