@@ -46,7 +46,7 @@ columns change. Only an unnamed one costs a `Describe` each time. That cost was 
 
 Release 0.1.0 recorded `pg_terminate_backend` as any other undecidable call. Replacing it in the restored database does nothing, since
 built-in functions are called by OID, and a stand-in that fails would abort the caller's transaction and cause mismatches after it. So
-for such a capture each test gateway reads the test database's catalog, and leaves out what the stop would mark today.
+for such a capture each test gateway reads the test database's catalog, and leaves out what the stop would now mark.
 
 A capture by that release had four such calls: direct, through a function, through `EXECUTE`, and through dynamic SQL. Replayed by it,
 they ended a session that was waiting on the test server. Replayed now, the session lives, the four are undecidable, and nothing mismatches.
