@@ -83,7 +83,7 @@ same size. [The manual](../docs/postgres.md#speed) has the method and the idle r
 | Wrong reads on 20 rows | 54.5%, none | 69%, none |
 
 **Twice pgreplay's speed is missed**, at 1.7 and 1.8 times. The shared machine had suggested that it was met. Reprise's runs last
-only 4 to 6 s, and its slowest read-only round made 40,571 a second. Longer runs have not been measured.
+only 4 to 6 s, and its slowest read-only round made 40,571 a second. [Batches](postgres-replay-speed.md) later met it.
 
 | Transactions a second | `select-only`: shared, idle | `tpcb-like`: shared, idle |
 |---|---|---|

@@ -75,6 +75,28 @@ The rehearsal gained nothing: nodes still made their method handles afresh. Soon
 What is left of a cold start is the JIT, and the first touch of each gateway's young generation, which was 40% of their CPU on
 these virtual machines.
 
+## Old against new
+
+Statements a second on 32 idle cores, as the median and range of three alternating runs. The first four rows are of 669ae69. The rest are
+of a060a06, which also compares result columns, at a cost that the `light` rows put at about 4%, within their ranges.
+
+| Case | f1a6460 | Ratio to pgreplay | New | Ratio to pgreplay |
+|---|---|---|---|---|
+| `read-only:400000`, first | 54,300 (50,000 to 55,300) | 1.9 | 140,800 (137,300 to 142,900) | 4.8 |
+| `light:400000` | 50,100 (44,700 to 52,800) | 2.1 | 65,300 (59,400 to 68,100) | 2.5 |
+| `read-only:64000` | 45,300 (39,700 to 45,700) | 1.5 | 118,100 (114,500 to 125,000) | 4.1 |
+| `light:64000` | 33,600 (33,500 to 37,500) | 1.3 | 51,400 (46,600 to 53,200) | 2.2 |
+| `read-only:64000`, first | 22,400 (22,400 to 24,100) | 0.8 | 44,000 (43,400 to 45,700) | 1.6 |
+| `light:64000` | 35,400 (35,200 to 39,900) | 1.5 | 49,500 (48,300 to 51,600) | 2.2 |
+| `contended:64000` | 15,400 (15,000 to 15,500) | 0.8 | 15,500 (15,500 to 16,100) | 0.7 |
+| `tpcb:64000` | 33,100 (31,200 to 33,400) | | 35,700 (35,400 to 36,300) | |
+
+The old release already reached twice on the longer `light` run, so part of its miss was the shortness of the first measurement.
+The contended case did not get faster.
+
+On 8 cores `light:256000` made 40,200 (27,400 to 40,900) against pgreplay's 28,700 (23,300 to 32,200), 1.2 to 1.4 times in each pair.
+pgbench straight to such a server made only 41,000 to 70,000 statements a second, so twice is at or beyond that server's own limit.
+
 ## The contended case
 
 Batches hardly help on 20 rows, since nearly every request waits for another session. The plan of 64,000 statements has a critical
