@@ -55,6 +55,12 @@ first, and the repeated snapshot saw it. The argument had covered the log, and n
 | Sync before saving a checkpoint | A failed sync would have to roll marks, counts and findings back. |
 | Sync before taking an agent's answer | Chosen, and the only one built. An answer can already be dropped whole, and no request waits for it. |
 
+Seeds that only cut the sequencer off in paced replays gave 1 false mismatch in 10,000 before, and none after. That is too few to
+prove anything, so a direct test holds the sync back and demands that everything is repeated.
+
+The fix brought a fault of its own (seed 8144158 at 9d71736). With the store restored under gateways that had nothing left to run, each
+resume went on with their attempt and was refused. A run that stops on a refusal now has the gateways drop the attempt.
+
 ## Bugs that the simulator found
 
 - **A power loss took plan pages with it,** since they are not synced, and the run ended as inconclusive. The coordinator now builds

@@ -244,6 +244,22 @@ class ReplayTest {
   }
 
   @Test
+  void resumingStartsOverAfterARestoreUnderGatewaysThatHadNothingLeftToRun() {
+    var replay = new SimulatedReplay(12, 500, true);
+    replay.database.durable = new CompletableFuture<>();
+    replay.start(FLAT_OUT, false, ALL);
+    replay.runUntilStarted(500);
+    replay.coordinator.kill();
+    replay.sim.runFor(Duration.ofSeconds(1));
+    replay.database.durable = Futures.done();
+    replay.database.overwrite();
+    replay.resume();
+    assertThat(replay.await().verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    replay.resume();
+    replay.awaitExactVerdict();
+  }
+
+  @Test
   void pausesAndGoesOn() {
     var replay = new SimulatedReplay(6, 3000, false);
     replay.start(1, false, ALL);

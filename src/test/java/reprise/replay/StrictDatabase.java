@@ -168,9 +168,10 @@ final class StrictDatabase implements TestDatabase {
 
   @Override
   public CompletableFuture<Done> forgetBelow(String name, long position) {
-    if (Integer.parseInt(name) == attempt) {
-      forgottenBelow = Math.max(forgottenBelow, position);
+    if (Integer.parseInt(name) != attempt) {
+      return failedFuture(Failure.refused("the attempt is over"));
     }
+    forgottenBelow = Math.max(forgottenBelow, position);
     return durable;
   }
 

@@ -1,6 +1,7 @@
 package reprise.replay.coordinator;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.time.Duration;
 import java.util.List;
@@ -180,7 +181,13 @@ final class Coordinator {
     }
     return Futures.sleep(env, advanced ? Duration.ZERO : PAUSE)
         .thenCompose(_ -> beginAttempt(job, false))
-        .thenCompose(attempt -> join(attempt, lost.suspects()));
+        .thenCompose(attempt -> join(attempt, lost.suspects()))
+        // Gateways that kept a refused attempt would have every resume go on with it.
+        .exceptionallyCompose(
+            error ->
+                Failure.is(Failure.Kind.REFUSED, error)
+                    ? completedFuture(new Ending.Stopped(Failure.describe(error), false))
+                    : failedFuture(error));
   }
 
   private CompletableFuture<RunResult> finish() {
