@@ -80,6 +80,23 @@ The seeds of the first sweep that passed drew about 137,000 faults and replayed 
 reached 1,354 gaps, 13,756 agent takeovers, 7,010 further attempts, 5,988 resumes, 1,051 replays typed beside a paused
 one, and 39,478 reads of a capture without one disk.
 
+Later sweeps ran on 8-core VMs, at about 45 seeds a second each, while the store, the gate and the planner were being made faster.
+
+| Seeds | Commit | Failed |
+|---|---|---|
+| 8,000 | 2f25353 | 1: an agent's two outages in a row |
+| 8,000 | just before eb2ab7a | 2: the late reset, and the hidden result |
+| 96,000 | seven states from a23ddb9 to d0436d8 | 1: the checker took a hash for a tag |
+| 51,000 | 669ae69 | 1: the planted bug that ended early |
+| 34,000 | 05d9e1f | 1: the false mismatch |
+| 100,000 | 9d71736 | 1: the resume that its fix had broken |
+| 90,000 | 3b06f48 | 1, not fixed: seed 10183667 |
+
+In that seed two runs began in one second and drew the same 16 random bits for their names. The second command failed, saying that the
+run had been written before, and the test then resumed the first run in its place. No verdict was wrong.
+
+The false mismatch had passed some 160,000 seeds before it showed. Faults as rare as that may be left.
+
 ## Can the checks fail?
 
 `tools/break-promises`, at 6579f93:
@@ -93,6 +110,8 @@ one, and 39,478 reads of a capture without one disk.
 | The seam merge drops one edge in 16 | 2 | an observed order has no path |
 | The gate skips a request's last predecessor | 1 | a request started before its predecessor had finished |
 | A gateway is left off the roster | 10 | a gap where there should be none |
+
+At 3b06f48 all seven were caught again, in that order by seeds 11, 4, 2, 51, 2, 1 and 10. Two patches had to be brought up to date.
 
 The first try "caught" the fencing mutant on a seed that failed from the first bug above. The script now also runs each
 such seed with no mutant.

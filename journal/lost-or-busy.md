@@ -47,8 +47,14 @@ The second and third follow from the code, and the first fits the message. They 
 | A connection that is being made is kept, and a silent gateway gets 10 s | 12 million | 1, 360, 1.9 s | lost its first attempt, and was stopped |
 | Agents and the coordinator wait 5 s before they connect again (eb2ab7a) | 6 million | 1, 338, 1.1 s | 1, 1,183, 8.4 s |
 | Lanes stay for 5 s while a tenth of the agents are late (a23ddb9) | 6 million | 1, 91, 1.5 s | 1, 153, 1.5 s |
+| d0436d8 | 6 million | 1, 269, 1.1 s | 1, 131, 2.6 s |
+| 669ae69, on both VMs | 6 million | | 1, 120, 2.3 s, and 1, 89, 2.1 s |
+| 9d71736 | 6 million | 1, 263, 1.4 s | 1, 92, 2.7 s |
 
-The runs of 6 million had 60 faults each. The first row's stalls look good because the clock for stalls starts with the first request.
+With 200 agents, which is 25 a core, the later runs missed the 2 s and took 164 to 266 s, against 127 s at a23ddb9. Memory was nearly
+full, and the cause was not found. With 15 a core, as for 500 on 32 cores, every run of 6 million took 99 to 109 s.
+
+The runs of 6 million had 60 to 120 faults each. The first row's stalls look good because the clock for stalls starts with the first request.
 
 The price is that a paused gateway stalls a run for 10 s and no longer for 2, and that many agents lost at once, such as a
 paused machine of them, stall it for 5 s. A killed process closes its port, and is given up as fast as before.
@@ -68,4 +74,4 @@ sequencer's loop was allocating arrays of that size for the log and for each of 
 | Fewer copies | It moves the size at which this starts, and a commit may be 240 MiB. |
 | Heartbeats from another thread | A sequencer whose loop is stuck would never be replaced. |
 | The client tells the sequencer what is coming, and heartbeats pass that on | Built and not kept, since the next is simpler. Four tries caused no election. |
-| The client tells all three voters (bb67301) | Chosen. The lease is unchanged, so it costs only a slower takeover in those seconds. |
+| The client tells all three voters (bb67301) | Chosen. Three tries caused no election, and took 5, 2 and 1 s. The lease is unchanged, so it costs only a slower takeover in those seconds. |

@@ -66,6 +66,10 @@ All of this ran at low priority on a shared 32-core machine, at load averages fr
 The two seeds that failed passed after the fixes, as did the scripted tests of both bugs. Jobs that were stopped for a
 newer build are not counted. At most 0.02% of a job's requests were undecidable on PostgreSQL.
 
+Later rounds ran two jobs at a time on 8-core VMs, with the stricter faults. Up to 669ae69, six jobs on the store failed, all from the tests'
+own mistakes: two on taken ports, and four that changed-checks.md describes. From 05d9e1f to 3b06f48, all 14 jobs on the store and all 8 on
+PostgreSQL passed.
+
 The 26 scripted tests passed at dd734f6. With agents killed and paused, the longest stall was between 151 and 1,007 ms
 over nine runs. The tests took 17 minutes in all, in classes that run side by side where there are cores for it. They
 have not been timed on a quiet machine.
