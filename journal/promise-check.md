@@ -76,6 +76,10 @@ Each seed was run once. The counts are sums over a round's runs.
 | bad49eb | 2 | 160, 207, 36 | 125,466 | 588,714 | 325,570 | 3 | 27 | 7 | 875 | none |
 | 8b330b2 | 4 | 308, 402, 75 | 270,551 | 1,283,504 | 625,766 | 7 | 49 | 13 | 1,656 | none |
 | 669ae69 | 4 | 316, 399, 69 | 258,334 | 1,229,329 | 688,039 | 6 | 54 | 14 | 1,957 | none |
+| b6f3bb0 | 6 | 468, 619, 108 | 439,397 | 2,071,764 | 1,221,443 | 9 | 86 | 22 | 3,938 | none |
+
+b6f3bb0 is the final code. Its runs are the four set-ups, and two more on one machine without power losses, one of them from PostgreSQL 18 to 18.
+An earlier try from 18 had an older `pg_dump` on its path, which `capture start` rightly refused. The longest stall with a lost agent was 0.81 s.
 
 At f1a6460 the check was still being written: its PostgreSQL run on several machines, and one on one machine, broke off on mistakes in their
 set-up and are not counted. At 669ae69 one PostgreSQL replay was so slow that it ran into the storm, so that run says nothing of stalls.
@@ -131,13 +135,13 @@ Every warning, caveat and option in the docs and in `--help` was reread at f1a64
 | A routine with `COPY … TO PROGRAM` ran again in a replay, with no caveat. | Production's side effects, twice | Not run, and named |
 | A server beyond loopback was not verified. | A leak of passwords and rows | `verify-full` |
 
-One remains. A new build's `down` cannot stop an old build's capture. It warns, and stops the nodes anyway.
+Each new default was tried at b6f3bb0. One harm remains. A new build's `down` cannot stop an old build's capture. It warns, and stops the nodes anyway.
 
 ## The release
 
 f1a6460 made recorded, generated and imported captures, plans, finished runs and a half-finished one, on the store and on PostgreSQL. The new
 build then took over the same folders. Exports, graphs, mismatches and the store's rows had to be the same, the half-finished run had to resume,
-and the released README's commands and the three demos had to give their exit codes. All 97 steps passed at 595e0c0 and 1126682. At 669ae69
+and the released README's commands and the three demos had to give their exit codes. All 97 steps passed at 595e0c0, 1126682 and b6f3bb0. At 669ae69
 one `demo` exited 2 with a port in use: it picks ports from 20,000 on, and that machine gave the same range to outgoing connections.
 
 The new advice to drain the gateways before an upgrade in mid-capture gave a gap on PostgreSQL. The docs now say to stop such a capture with the old build.
