@@ -22,7 +22,7 @@ for. Walking back from the last one gives the chain that really set the pace, an
 | Requests/s, warm | 70,000 | | 149,000 | |
 
 The first run also shared its cores with three other processes, so the table shows where the time was and not the size of the gain.
-A clean comparison is at the end.
+A cleaner comparison is [below](#old-against-new).
 
 ## What we found
 
@@ -62,6 +62,26 @@ looked better here, so we tried that in the product a second time (the first is 
 the third's larger batches hold up the other two. `O_DIRECT` would save about 50 µs, and does not work on every file system.
 
 A tenuring threshold of 1 did not shorten the collector's pauses. They cost each of seven JVMs about 1%, and any one stalls the path.
+
+## Old against new
+
+hot-write, 3 million requests, 4 gateways, three alternating runs on an otherwise idle VM whose host was crowded. The new side had all
+of the above but the disk thread's polling and the rule for gateways, and carried the tracing patch.
+
+| Requests/s | | | |
+|---|---|---|---|
+| ec29d76 | 30,700 | 40,700 | 47,700 |
+| New | 107,300 | 101,600 | 117,600 |
+
+The old code had made 100,000 on a quiet host, so most of this gain is that stolen time no longer turns polling off. We did not time
+the changes one by one. docs/performance.md has the smaller ratios of a quiet host, against `baseline`.
+
+With polling on, the first 14 million requests of hot-row ran at a warm 363,000 a second with four gateways, 444,000 with six and
+431,000 with eight (2f43999, one run each). The default became six. The full capture then took 342 s. At 3b06f48 it took 384 s. We did
+not find out whether that is noise, or the price of syncing before a mark moves (replay-recovery.md).
+
+The first full run of hot-write became a fault test by accident: other work used up the machine's memory, and the kernel killed the
+sequencer at about nine tenths of the run. The verdict was consistent.
 
 ## Not built: urgent steps first
 

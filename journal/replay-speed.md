@@ -1,5 +1,7 @@
 # What limits a replay
 
+This is the first release. [critical-path-steps.md](critical-path-steps.md) found why these runs were so noisy, and overturns "a fifth gateway adds nothing".
+
 All figures are from otherwise idle 32-core VMs (AMD EPYC, one virtual disk), by `bench/replay`, one run each. The VMs'
 hosts had other tenants, and like runs on different VMs differed by about 15%. *Warm* is the median second of a run's later
 half. Every node starts cold, which costs a run about 5 s.
