@@ -77,9 +77,10 @@ Each seed was run once. The counts are sums over a round's runs.
 | 8b330b2 | 4 | 308, 402, 75 | 270,551 | 1,283,504 | 625,766 | 7 | 49 | 13 | 1,656 | none |
 | 669ae69 | 4 | 316, 399, 69 | 258,334 | 1,229,329 | 688,039 | 6 | 54 | 14 | 1,957 | none |
 | b6f3bb0 | 6 | 468, 619, 108 | 439,397 | 2,071,764 | 1,221,443 | 9 | 86 | 22 | 3,938 | none |
+| 2fdb5a7 | 4 | 323, 384, 70 | 255,612 | 1,213,793 | 684,351 | 6 | 44 | 12 | 2,220 | none |
 
-b6f3bb0 is the final code. Its runs are the four set-ups, and two more on one machine without power losses, one of them from PostgreSQL 18 to 18.
-An earlier try from 18 had an older `pg_dump` on its path, which `capture start` rightly refused. The longest stall with a lost agent was 0.81 s.
+2fdb5a7 is the final code, one small fix after b6f3bb0. The runs at b6f3bb0 are the four set-ups, and two more on one machine without power losses, one of them from PostgreSQL 18 to 18.
+An earlier try from 18 had an older `pg_dump` on its path, which `capture start` rightly refused. In those two rounds a lost agent stalled a replay for at most 0.81 s.
 
 At f1a6460 the check was still being written: its PostgreSQL run on several machines, and one on one machine, broke off on mistakes in their
 set-up and are not counted. At 669ae69 one PostgreSQL replay was so slow that it ran into the storm, so that run says nothing of stalls.
