@@ -3,7 +3,7 @@ package reprise.node;
 import java.util.concurrent.CompletableFuture;
 import reprise.capture.CaptureSource;
 import reprise.model.Done;
-import reprise.plan.Planner;
+import reprise.plan.build.Planner;
 import reprise.postgres.PostgresBackend;
 import reprise.replay.TestDatabase;
 import reprise.replay.agent.Agent;

@@ -2,7 +2,7 @@ package reprise.replay;
 
 import java.util.concurrent.CompletableFuture;
 import reprise.model.Outcome;
-import reprise.plan.Step;
+import reprise.plan.format.Step;
 
 /** The test database, as the gate in a test gateway sees it. */
 public interface ReplayBackend {

@@ -5,7 +5,7 @@ import java.util.List;
 import reprise.model.Hashes;
 import reprise.model.Request;
 import reprise.model.Touch;
-import reprise.plan.Trace;
+import reprise.plan.read.Trace;
 
 /**
  * Tells first causes from knock-on effects, given a run's mismatches in request order. A mismatch

@@ -11,7 +11,7 @@ import reprise.model.Outcome;
 import reprise.model.Statement;
 import reprise.pgtypes.Display;
 import reprise.pgwire.Fields;
-import reprise.plan.Trace;
+import reprise.plan.read.Trace;
 import reprise.sqltext.Lexer;
 import reprise.sqltext.Template;
 import reprise.sqltext.Token;

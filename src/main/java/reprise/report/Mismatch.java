@@ -4,7 +4,7 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Request;
-import reprise.plan.Trace;
+import reprise.plan.read.Trace;
 
 /**
  * A request with its results and its path: a line of {@code mismatches}, or what {@code explain}

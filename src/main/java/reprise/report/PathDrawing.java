@@ -2,7 +2,7 @@ package reprise.report;
 
 import java.util.ArrayList;
 import java.util.List;
-import reprise.plan.Trace;
+import reprise.plan.read.Trace;
 
 /**
  * A path laid out for drawing: a row for each request and a column for each session. The middle of

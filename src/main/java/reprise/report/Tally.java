@@ -6,7 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import reprise.model.Outcome;
-import reprise.plan.Trace;
+import reprise.plan.read.Trace;
 import reprise.report.Report.ErrorChange;
 import reprise.report.Report.Group;
 

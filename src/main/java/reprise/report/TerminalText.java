@@ -6,7 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
-import reprise.plan.Trace;
+import reprise.plan.read.Trace;
 
 /** Reports as plain lines. Captured text cannot move the cursor or start a line of its own. */
 public final class TerminalText {

@@ -1,7 +1,7 @@
 package reprise.run;
 
 import java.time.Instant;
-import reprise.plan.Plan;
+import reprise.plan.format.Plan;
 
 /**
  * What a run set out to do.

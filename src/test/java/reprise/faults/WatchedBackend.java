@@ -5,7 +5,7 @@ import reprise.faults.check.Fact;
 import reprise.model.Done;
 import reprise.model.Outcome;
 import reprise.node.Roles;
-import reprise.plan.Step;
+import reprise.plan.format.Step;
 import reprise.replay.ReplayBackend;
 import reprise.replay.gate.Gate;
 import reprise.runtime.Cluster;

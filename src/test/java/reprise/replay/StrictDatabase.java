@@ -16,7 +16,7 @@ import reprise.model.Failure;
 import reprise.model.Outcome;
 import reprise.model.Request;
 import reprise.model.TableDigests;
-import reprise.plan.Step;
+import reprise.plan.format.Step;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Progress;

@@ -10,7 +10,7 @@ import reprise.model.OutcomeBuilder;
 import reprise.model.Request;
 import reprise.model.Statement;
 import reprise.model.Touch;
-import reprise.plan.Trace;
+import reprise.plan.read.Trace;
 
 class CausesTest {
   private final Causes causes = new Causes();

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import reprise.plan.Plan;
+import reprise.plan.format.Plan;
 import reprise.sim.Simulation;
 import reprise.vault.MemoryVault;
 

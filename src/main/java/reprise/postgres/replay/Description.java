@@ -7,7 +7,7 @@ import reprise.model.Outcome;
 import reprise.model.OutcomeBuilder;
 import reprise.pgwire.Backend;
 import reprise.pgwire.Frame;
-import reprise.plan.Step;
+import reprise.plan.format.Step;
 import reprise.postgres.server.ResultColumns;
 
 /** The columns of a statement's result on the test server. */

@@ -18,7 +18,7 @@ import reprise.model.Failure;
 import reprise.model.Outcome;
 import reprise.model.OutcomeBuilder;
 import reprise.model.Statement;
-import reprise.plan.Step;
+import reprise.plan.format.Step;
 import reprise.postgres.objects.Values;
 import reprise.postgres.raw.CopyData;
 import reprise.postgres.raw.Exchange;

@@ -4,7 +4,7 @@ import java.util.Set;
 import reprise.model.Failure;
 import reprise.model.Outcome;
 import reprise.model.Request;
-import reprise.plan.Step;
+import reprise.plan.format.Step;
 import reprise.postgres.objects.BadRows;
 import reprise.postgres.objects.ChangedCode;
 import reprise.postgres.text.Tokens;

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 import reprise.model.ByteWriter;
 import reprise.model.Outcome;
 import reprise.model.Request;
-import reprise.plan.Step;
+import reprise.plan.format.Step;
 import reprise.replay.protocol.Poll;
 import reprise.run.Counts;
 import reprise.run.Finding;

@@ -17,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.model.Done;
 import reprise.model.Failure;
-import reprise.plan.PlanRepair;
+import reprise.plan.read.PlanRepair;
 import reprise.replay.protocol.Poll;
 import reprise.run.RunInfo;
 import reprise.runtime.Env;

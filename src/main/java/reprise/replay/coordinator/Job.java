@@ -7,7 +7,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import reprise.capture.Manifest;
 import reprise.model.Done;
-import reprise.plan.PlanRepair;
+import reprise.plan.read.PlanRepair;
 import reprise.replay.TestDatabase;
 import reprise.replay.protocol.GateControl;
 import reprise.run.RunInfo;

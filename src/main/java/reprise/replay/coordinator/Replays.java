@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 import reprise.capture.Manifest;
 import reprise.model.Done;
 import reprise.model.Failure;
-import reprise.plan.PlanRepair;
+import reprise.plan.read.PlanRepair;
 import reprise.replay.TestDatabase;
 import reprise.replay.protocol.GateControl;
 import reprise.replay.protocol.GateControl.Holding;

@@ -4,7 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import reprise.plan.StatementCache;
+import reprise.plan.format.StatementCache;
 import reprise.replay.ReplayBackend;
 import reprise.replay.protocol.Exchange;
 import reprise.replay.protocol.GateControl.Beat;

@@ -2,7 +2,7 @@ package reprise.replay.gate;
 
 import org.jspecify.annotations.Nullable;
 import reprise.model.Outcome;
-import reprise.plan.Step;
+import reprise.plan.format.Step;
 
 /** A step between its lane's page and its lane's results. */
 final class HeldStep {

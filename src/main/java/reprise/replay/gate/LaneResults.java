@@ -6,7 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import reprise.model.ByteWriter;
 import reprise.model.Outcome;
-import reprise.plan.Step;
+import reprise.plan.format.Step;
 import reprise.replay.protocol.Exchange;
 
 /**

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.model.Outcome;
-import reprise.plan.Step;
+import reprise.plan.format.Step;
 import reprise.replay.ReplayBackend;
 import reprise.replay.protocol.GateControl.Broken;
 import reprise.replay.protocol.GateControl.Pace;

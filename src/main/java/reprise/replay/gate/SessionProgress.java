@@ -4,7 +4,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
-import reprise.plan.Step;
+import reprise.plan.format.Step;
 import reprise.run.Mark;
 
 /** How far every session of the attempt is, on any gateway, and who waits for which. */

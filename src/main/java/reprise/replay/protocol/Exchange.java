@@ -6,7 +6,7 @@ import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
 import reprise.model.Codec;
 import reprise.model.Outcome;
-import reprise.plan.Page;
+import reprise.plan.format.Page;
 import reprise.runtime.Method;
 
 /**

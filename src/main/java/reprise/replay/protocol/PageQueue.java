@@ -5,10 +5,10 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
-import reprise.plan.Page;
-import reprise.plan.StatementCache;
-import reprise.plan.Step;
-import reprise.plan.StepCursor;
+import reprise.plan.format.Page;
+import reprise.plan.format.StatementCache;
+import reprise.plan.format.Step;
+import reprise.plan.format.StepCursor;
 
 /** A lane's pages in order, read one step at a time. A page is dropped once it has been read. */
 public final class PageQueue {

@@ -2,7 +2,7 @@ package reprise.replay.protocol;
 
 import java.util.List;
 import reprise.model.Codec;
-import reprise.plan.Plan;
+import reprise.plan.format.Plan;
 import reprise.run.Counts;
 import reprise.run.Finding;
 import reprise.run.Mark;

@@ -18,7 +18,7 @@ import reprise.model.Outcome;
 import reprise.model.Request;
 import reprise.model.Touch;
 import reprise.pgtypes.SqlError;
-import reprise.plan.Step;
+import reprise.plan.format.Step;
 import reprise.replay.ReplayBackend;
 import reprise.store.kv.Codecs;
 import reprise.store.kv.Storage;

@@ -1,0 +1,153 @@
+package reprise.plan.build;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.plan.format.LaidOut;
+import reprise.plan.format.Plan;
+import reprise.plan.format.PlanFolders;
+import reprise.plan.format.PlanIndex;
+import reprise.plan.format.Step;
+import reprise.plan.stages.Job;
+import reprise.plan.stages.Stage;
+import reprise.plan.stages.Task;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+import reprise.runtime.Progress;
+import reprise.vault.Vault;
+
+/** Takes one job through its stages, and publishes the plan. It holds nothing that must last. */
+final class Build {
+  private static final Logger LOG = LoggerFactory.getLogger(Build.class);
+
+  private final Env env;
+  private final Vault vault;
+  private final Job job;
+  private final Tasks tasks;
+  private final Progress progress;
+  private final PlanFolders folders;
+
+  Build(Env env, Vault vault, Job job, Tasks tasks, Progress progress) {
+    this.env = env;
+    this.vault = vault;
+    this.job = job;
+    this.tasks = tasks;
+    this.progress = progress;
+    folders = new PlanFolders(vault, job.capture());
+  }
+
+  CompletableFuture<Plan> run() {
+    List<Stage> beforeLayout = List.of(Stage.ORDER, Stage.SCAN, Stage.OBJECTS, Stage.SESSIONS);
+    return Futures.forEach(beforeLayout, 1, stage -> Futures.all(start(stage)))
+        .thenCompose(_ -> layOut())
+        .exceptionallyCompose(this::afterFailure);
+  }
+
+  private List<CompletableFuture<Task.Result>> start(Stage stage) {
+    int count = stage.tasks(job);
+    var done = new AtomicInteger();
+    LOG.debug("{}", stage.activity);
+    progress.update(stage.activity, 0, count, "");
+    return IntStream.range(0, count)
+        .mapToObj(index -> tasks.run(new Task.Id(stage, index)))
+        .map(
+            task ->
+                task.thenApply(
+                    result -> {
+                      progress.update(stage.activity, done.incrementAndGet(), count, "");
+                      return result;
+                    }))
+        .toList();
+  }
+
+  /** The critical path is serial, so it follows close behind the chunks as they are laid out. */
+  private CompletableFuture<Plan> layOut() {
+    List<CompletableFuture<Task.Result>> results = start(Stage.LAYOUT);
+    return CriticalPath.length(
+            env,
+            job.chunks(),
+            CriticalPath.SEGMENT_BITS,
+            chunk -> results.get(chunk).thenCompose(_ -> graph(chunk, 0)))
+        .thenCompose(
+            criticalPath -> {
+              LOG.debug("checking the plan");
+              List<LaidOut> chunks =
+                  results.stream().map(r -> Objects.requireNonNull(r.join().laidOut())).toList();
+              Plan plan = describe(chunks, criticalPath);
+              byte[] index = PlanIndex.encode(chunks);
+              return replaceLost(PlanIndex.decode(index), 0)
+                  .thenCompose(_ -> folders.publish(plan, index))
+                  .thenApply(_ -> plan);
+            });
+  }
+
+  private CompletableFuture<byte[]> graph(int chunk, int losses) {
+    return TaskRun.orLost(vault.get(job.folder(), PlanFolders.graphKey(chunk)))
+        .thenCompose(
+            blob ->
+                blob.isPresent()
+                    ? completedFuture(blob.get())
+                    : tasks
+                        .redo(new Task.Id(Stage.LAYOUT, chunk))
+                        .thenCompose(
+                            _ -> Tasks.unlessHopeless(losses, () -> graph(chunk, losses + 1))));
+  }
+
+  /** The plan's blobs are not synced, so some may have gone since their tasks finished. */
+  private CompletableFuture<Done> replaceLost(PlanIndex index, int losses) {
+    return Losses.find(env, vault, job.folder(), index)
+        .thenCompose(
+            lost ->
+                lost.isEmpty()
+                    ? Futures.done()
+                    : Futures.all(lost.stream().map(tasks::redo).toList())
+                        .thenCompose(
+                            _ ->
+                                Tasks.unlessHopeless(
+                                    losses, () -> replaceLost(index, losses + 1))));
+  }
+
+  private Plan describe(List<LaidOut> chunks, long criticalPath) {
+    byte[] digest = PlanIndex.sha256(chunks.stream().map(LaidOut::digest).toList());
+    return new Plan(
+        job.folder(),
+        job.capture(),
+        job.objects(),
+        chunks.size(),
+        HexFormat.of().formatHex(digest),
+        job.chunks().requests(),
+        chunks.stream().mapToLong(LaidOut::edges).sum(),
+        criticalPath,
+        IntStream.range(0, Step.LANES)
+            .filter(lane -> chunks.stream().anyMatch(chunk -> chunk.pages()[lane] > 0))
+            .boxed()
+            .toList());
+  }
+
+  /**
+   * A refusal may come from another command that shared this build, finished it and deleted its
+   * intermediates. Any other would only recur, so the build is deleted.
+   */
+  private CompletableFuture<Plan> afterFailure(Throwable error) {
+    if (!Failure.is(Failure.Kind.REFUSED, error) && !Failure.is(Failure.Kind.BAD_INPUT, error)) {
+      return failedFuture(error);
+    }
+    return folders
+        .finished(job.folder())
+        .thenCompose(
+            plan ->
+                plan.isPresent()
+                    ? completedFuture(plan.get())
+                    : folders.abandon(job.folder()).thenCompose(_ -> failedFuture(error)));
+  }
+}

@@ -1,0 +1,144 @@
+package reprise.plan.build;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import reprise.plan.format.ChunkGraph;
+import reprise.plan.format.Chunks;
+import reprise.plan.input.Prefetch;
+import reprise.runtime.Env;
+
+/**
+ * The longest chain of edges and session order, counted in requests.
+ *
+ * <p>A request's <em>depth</em> is the length of the longest chain that ends at it. To keep memory
+ * flat, only the latest segments of IDs keep their depths, and an older request counts as the
+ * deepest of its segment. So every depth is an upper bound, and its low bit says whether a real
+ * chain has that length. If the longest lacks the bit, a second pass keeps every segment.
+ */
+final class CriticalPath {
+  static final int SEGMENT_BITS = 18;
+  private static final int KEPT_SEGMENTS = 64;
+  private static final int CHUNKS_AHEAD = 6;
+  private static final long REAL = 1;
+  private static final long ONE_REQUEST = 2;
+  private static final int[] FORGOTTEN = {};
+
+  private final int segmentBits;
+  private final int keptSegments;
+
+  /** Unsigned, by segment and by ID within it. */
+  private final int[][] depths;
+
+  private final long[] deepestOfSegment;
+
+  /** The depth of each live session's latest request, and of each chain's latest join. */
+  private final Long2LongOpenHashMap latest = new Long2LongOpenHashMap();
+
+  private long longest = REAL;
+
+  private CriticalPath(long requests, int segmentBits, int keptSegments) {
+    this.segmentBits = segmentBits;
+    this.keptSegments = keptSegments;
+    depths = new int[Math.toIntExact((requests >> segmentBits) + 1)][];
+    deepestOfSegment = new long[depths.length];
+    latest.defaultReturnValue(REAL);
+  }
+
+  /** A segment has 2 to the power of {@code segmentBits} IDs. */
+  static CompletableFuture<Long> length(
+      Env env, Chunks chunks, int segmentBits, IntFunction<CompletableFuture<byte[]>> graphs) {
+    return new CriticalPath(chunks.requests(), segmentBits, KEPT_SEGMENTS)
+        .pass(env, chunks, graphs)
+        .thenCompose(
+            bound ->
+                (bound & REAL) != 0
+                    ? completedFuture(bound)
+                    : new CriticalPath(chunks.requests(), segmentBits, Integer.MAX_VALUE)
+                        .pass(env, chunks, graphs))
+        .thenApply(depth -> depth / ONE_REQUEST);
+  }
+
+  private CompletableFuture<Long> pass(
+      Env env, Chunks chunks, IntFunction<CompletableFuture<byte[]>> graphs) {
+    // Prefetch is done with a chunk before it loads the one that takes its outline.
+    List<GraphOutline> outlines = Stream.generate(GraphOutline::new).limit(CHUNKS_AHEAD).toList();
+    return Prefetch.offloaded(
+            env,
+            chunks.count(),
+            CHUNKS_AHEAD,
+            chunk ->
+                graphs
+                    .apply(chunk)
+                    .thenCompose(
+                        blob -> env.offload(() -> outlines.get(chunk % CHUNKS_AHEAD).read(blob))),
+            this::add)
+        .thenApply(_ -> longest);
+  }
+
+  private void add(GraphOutline graph) {
+    long[] ofSession = graph.sessions.longStream().map(session -> latest.get(session)).toArray();
+    for (int i = 0, edge = 0, joins = 0; i < graph.size; i++) {
+      long id = graph.first + i;
+      for (; joins < graph.joins.size() && graph.joins.get(joins).position() == id; joins++) {
+        add(graph.joins.get(joins));
+      }
+      long depth = ofSession[graph.sessionNumbers[i]];
+      for (; graph.targets[edge] == i; edge++) {
+        depth = deeper(depth, graph.sources[edge]);
+      }
+      depth += ONE_REQUEST;
+      ofSession[graph.sessionNumbers[i]] = depth;
+      keep(id, depth);
+    }
+    for (int number = 0; number < ofSession.length; number++) {
+      latest.put(graph.sessions.getLong(number), ofSession[number]);
+    }
+    graph.ended.forEach((long session) -> latest.remove(session));
+  }
+
+  private void add(ChunkGraph.Join join) {
+    long[] pairs = join.predecessors();
+    long depth = REAL;
+    for (int i = 0; i < pairs.length; i += 2) {
+      depth = deeper(depth, GraphOutline.source(pairs[i], pairs[i + 1]));
+    }
+    latest.put(join.chain(), depth);
+  }
+
+  private void keep(long id, long depth) {
+    int segment = (int) (id >> segmentBits);
+    if (depths[segment] == null && segment < keptSegments) {
+      depths[segment] = new int[1 << segmentBits];
+    } else if (depths[segment] == null) {
+      depths[segment] = depths[segment - keptSegments];
+      depths[segment - keptSegments] = FORGOTTEN;
+    }
+    depths[segment][offset(id)] = (int) depth;
+    deepestOfSegment[segment] = Math.max(deepestOfSegment[segment], depth);
+    longest = Math.max(longest, depth);
+  }
+
+  private long deeper(long depth, long source) {
+    if (source < 0) {
+      return Math.max(depth, latest.get(source));
+    }
+    int segment = (int) (source >> segmentBits);
+    if (deepestOfSegment[segment] <= depth) {
+      return depth;
+    }
+    return Math.max(
+        depth,
+        depths[segment].length == 0
+            ? deepestOfSegment[segment] & ~REAL
+            : Integer.toUnsignedLong(depths[segment][offset(source)]));
+  }
+
+  private int offset(long id) {
+    return (int) id & ((1 << segmentBits) - 1);
+  }
+}

@@ -1,0 +1,240 @@
+package reprise.plan.build;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.plan.stages.Stage;
+import reprise.plan.stages.Task;
+import reprise.runtime.Env;
+import reprise.runtime.Node;
+import reprise.runtime.RpcClient;
+
+/**
+ * Hands tasks to planners until each has a result. A planner that stops answering loses its tasks
+ * to the others, and a task that is slow gets a second copy.
+ */
+final class Dispatcher {
+  private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
+  private static final Duration HEARTBEAT = Duration.ofMillis(200);
+  private static final Duration SILENCE = Duration.ofSeconds(2);
+  private static final Duration TASK_TIMEOUT = Duration.ofHours(1);
+  private static final long REST_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** A task is slow once it has taken this long plus three times its stage's mean. */
+  private static final long SLOW_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** How long nothing may succeed, while planners or their tasks fail. */
+  private static final long PATIENCE_NANOS = Duration.ofSeconds(60).toNanos();
+
+  private final class Worker {
+    final Node node;
+    final RpcClient client;
+    final long neighbours;
+
+    /** Its share of its machine's cores, or 0 while it does not answer. */
+    int slots;
+
+    int running;
+    long restUntil = env.nanoTime();
+    boolean pinging;
+
+    Worker(Node node, long neighbours) {
+      this.node = node;
+      this.neighbours = neighbours;
+      client = new RpcClient(env, node.control());
+    }
+
+    double loadWithOneMore() {
+      return (running + 1.0) / slots;
+    }
+  }
+
+  private static final class Assignment {
+    final Task task;
+    final CompletableFuture<Task.Result> result = new CompletableFuture<>();
+    final List<Worker> copies = new ArrayList<>();
+    long started;
+
+    Assignment(Task task) {
+      this.task = task;
+    }
+  }
+
+  private final Env env;
+  private final int limit;
+  private final List<Worker> workers = new ArrayList<>();
+  private final ArrayDeque<Assignment> queue = new ArrayDeque<>();
+  private final Set<Assignment> active = new LinkedHashSet<>();
+  private final Map<Stage, LongSummaryStatistics> durations = new EnumMap<>(Stage.class);
+  private long lastSuccess;
+  private @Nullable Throwable ended;
+
+  /** {@code limit} is the number of tasks at once, or 0 for as many as there are cores. */
+  Dispatcher(Env env, List<Node> planners, int limit) {
+    this.env = env;
+    this.limit = limit;
+    for (Node node : planners) {
+      workers.add(
+          new Worker(node, planners.stream().filter(n -> n.host().equals(node.host())).count()));
+    }
+    lastSuccess = env.nanoTime();
+    tick();
+  }
+
+  CompletableFuture<Task.Result> run(Task task) {
+    if (ended != null) {
+      return failedFuture(ended);
+    }
+    var assignment = new Assignment(task);
+    queue.add(assignment);
+    assign();
+    return assignment.result;
+  }
+
+  /** Fails every task that has no result yet. */
+  void close(Throwable why) {
+    if (ended == null) {
+      ended = why;
+      List<Assignment> left = Stream.concat(active.stream(), queue.stream()).toList();
+      active.clear();
+      queue.clear();
+      workers.forEach(worker -> worker.client.close());
+      left.forEach(assignment -> assignment.result.completeExceptionally(why));
+    }
+  }
+
+  private void tick() {
+    if (ended == null) {
+      env.schedule(HEARTBEAT, this::tick);
+      workers.stream().filter(worker -> !worker.pinging).forEach(this::ping);
+      assign();
+    }
+  }
+
+  private void ping(Worker worker) {
+    worker.pinging = true;
+    worker
+        .client
+        .call(Task.CORES, Done.DONE, SILENCE)
+        .whenComplete(
+            (cores, error) -> {
+              worker.pinging = false;
+              if (error == null) {
+                worker.slots = (int) Math.ceilDiv(cores, worker.neighbours);
+                assign();
+              } else {
+                worker.slots = 0;
+                worker.client.close();
+                if (workers.stream().allMatch(other -> other.slots == 0)) {
+                  trouble("no planner answers: " + Failure.describe(error));
+                }
+              }
+            });
+  }
+
+  private void assign() {
+    while (!queue.isEmpty()) {
+      Worker worker = idlest(queue.element());
+      if (worker == null) {
+        return;
+      }
+      Assignment next = queue.remove();
+      next.started = env.nanoTime();
+      active.add(next);
+      send(next, worker);
+    }
+    for (Assignment assignment : List.copyOf(active)) {
+      Worker worker =
+          assignment.copies.size() == 1 && isSlow(assignment) ? idlest(assignment) : null;
+      if (worker != null) {
+        LOG.debug("{} is slow: {} runs a second copy", assignment.task.id(), worker.node.name());
+        send(assignment, worker);
+      }
+    }
+  }
+
+  private boolean isSlow(Assignment assignment) {
+    LongSummaryStatistics others = durations.get(assignment.task.id().stage());
+    return others != null
+        && env.nanoTime() - assignment.started > SLOW_NANOS + 3 * others.getAverage();
+  }
+
+  private @Nullable Worker idlest(Assignment assignment) {
+    if (limit > 0 && workers.stream().mapToInt(worker -> worker.running).sum() >= limit) {
+      return null;
+    }
+    return workers.stream()
+        .filter(worker -> worker.slots > 0 && env.nanoTime() - worker.restUntil >= 0)
+        .filter(worker -> limit > 0 || worker.running < worker.slots)
+        .filter(worker -> !assignment.copies.contains(worker))
+        .min(Comparator.comparingDouble(Worker::loadWithOneMore))
+        .orElse(null);
+  }
+
+  private void send(Assignment assignment, Worker worker) {
+    worker.running++;
+    assignment.copies.add(worker);
+    worker
+        .client
+        .call(Task.RUN, assignment.task, TASK_TIMEOUT)
+        .whenCompleteAsync(
+            (result, error) -> {
+              worker.running--;
+              assignment.copies.remove(worker);
+              if (active.contains(assignment)) {
+                if (error == null) {
+                  succeeded(assignment, result);
+                } else {
+                  failed(assignment, worker, error);
+                }
+              }
+              assign();
+            },
+            env);
+  }
+
+  private void succeeded(Assignment assignment, Task.Result result) {
+    active.remove(assignment);
+    lastSuccess = env.nanoTime();
+    durations
+        .computeIfAbsent(assignment.task.id().stage(), _ -> new LongSummaryStatistics())
+        .accept(lastSuccess - assignment.started);
+    assignment.result.complete(result);
+  }
+
+  private void failed(Assignment assignment, Worker worker, Throwable error) {
+    if (Failure.is(Failure.Kind.REFUSED, error) || Failure.is(Failure.Kind.BAD_INPUT, error)) {
+      close(error);
+      return;
+    }
+    worker.restUntil = env.nanoTime() + REST_NANOS;
+    if (assignment.copies.isEmpty()) {
+      active.remove(assignment);
+      queue.addFirst(assignment);
+    }
+    trouble(assignment.task.id() + " on " + worker.node.name() + ": " + Failure.describe(error));
+  }
+
+  private void trouble(String what) {
+    LOG.debug("{}", what);
+    if (env.nanoTime() - lastSuccess > PATIENCE_NANOS) {
+      close(Failure.unreachable("planning has stalled (" + what + "). Run it again to carry on."));
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package reprise.plan.build;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.plan.stages.Task;
+import reprise.runtime.Cluster;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+import reprise.runtime.Metrics;
+import reprise.runtime.Node;
+import reprise.runtime.RpcServer;
+import reprise.vault.Vault;
+import reprise.vault.Vaults;
+
+/** A node that runs planning tasks, as many at once as it is sent and has memory for. */
+public final class Planner {
+  private static final Logger LOG = LoggerFactory.getLogger(Planner.class);
+
+  private record Key(String folder, Task.Id id, boolean again) {}
+
+  /**
+   * Tasks that read at once, and tasks that store. If all shared the loop equally, they would all
+   * wait for it together and then all compute together.
+   */
+  private static final int TRANSFERS = 3;
+
+  private final Env env;
+  private final Vault vault;
+
+  private final Allowance memory;
+  private final Allowance reading;
+  private final Allowance storing;
+  private final Map<Key, CompletableFuture<Task.Result>> underWay = new HashMap<>();
+  private long tasksRun;
+
+  private Planner(Env env, Vault vault) {
+    this.env = env;
+    this.vault = vault;
+    // The rest of the heap is slack for the collector, and for estimates that are too low.
+    memory = new Allowance(env, Runtime.getRuntime().maxMemory() / 3 * 2);
+    reading = new Allowance(env, TRANSFERS);
+    storing = new Allowance(env, TRANSFERS);
+  }
+
+  /** Adds its handlers to {@code control}, and completes once the node may listen. */
+  public static CompletableFuture<Done> start(
+      Env env, Cluster cluster, Node node, RpcServer control) {
+    serve(env, Vaults.connect(env, cluster), control);
+    return Futures.done();
+  }
+
+  static void serve(Env env, Vault vault, RpcServer control) {
+    var planner = new Planner(env, vault);
+    control.on(Task.RUN, planner::accept);
+    control.answer(Task.CORES, _ -> (long) Runtime.getRuntime().availableProcessors());
+    Metrics metrics = env.metrics();
+    metrics.counter("plan_tasks_total", "Planning tasks computed", () -> planner.tasksRun);
+    metrics.gauge("plan_memory_bytes", "Memory set aside for tasks", planner.memory::inUse);
+  }
+
+  /** A task that is sent again, after a lost connection or coordinator, joins its first run. */
+  private CompletableFuture<Task.Result> accept(Task task) {
+    var key = new Key(task.job().folder(), task.id(), task.again());
+    CompletableFuture<Task.Result> result = underWay.get(key);
+    if (result == null) {
+      var run = new TaskRun(env, vault, task);
+      result =
+          run.earlierResult()
+              .thenCompose(
+                  earlier -> earlier.isPresent() ? completedFuture(earlier.get()) : run(task, run));
+      underWay.put(key, result);
+      result.whenComplete((_, _) -> underWay.remove(key));
+    }
+    return result;
+  }
+
+  private CompletableFuture<Task.Result> run(Task task, TaskRun run) {
+    if (task.memory() > Runtime.getRuntime().maxMemory()) {
+      return failedFuture(
+          Failure.badInput(
+              "a task needs about %d MiB, and the planner has %d: give a higher --chunks"
+                  .formatted(task.memory() >> 20, Runtime.getRuntime().maxMemory() >> 20)));
+    }
+    return memory
+        .with(task.memory(), () -> run.run(reading, storing))
+        .whenComplete(
+            (result, error) -> {
+              if (error != null) {
+                LOG.warn("{} failed: {}", task.id(), Failure.describe(error));
+              } else if (result.lost().isEmpty()) {
+                tasksRun++;
+              }
+            });
+  }
+}

@@ -1,0 +1,117 @@
+package reprise.plan.build;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import reprise.capture.Captures;
+import reprise.capture.Manifest;
+import reprise.model.Failure;
+import reprise.plan.format.Chunks;
+import reprise.plan.format.Plan;
+import reprise.plan.format.PlanFolders;
+import reprise.plan.format.Step;
+import reprise.plan.input.Ranks;
+import reprise.plan.stages.Job;
+import reprise.runtime.Cluster;
+import reprise.runtime.Env;
+import reprise.runtime.Node;
+import reprise.runtime.Progress;
+import reprise.vault.Vault;
+
+/** Builds a capture's plan on the cluster's planners. */
+public final class Planning {
+  private static final int MAX_CHUNKS = 10_000;
+  private static final long CHUNK_REQUESTS = 900_000;
+
+  /** Of compressed requests, samples aside. It cuts captures of large requests finer. */
+  private static final long CHUNK_BYTES = 48 << 20;
+
+  private static final long PART_REQUESTS = 3_000_000;
+
+  /**
+   * @param workers tasks at once over all planners, or 0 for as many as they have cores for
+   * @param chunks 0 for about a million requests each
+   */
+  public record Options(int workers, int chunks, Plan.Granularity objects) {
+    public static final Options DEFAULT = new Options(0, 0, Plan.Granularity.ROW);
+
+    public Options {
+      if (chunks > MAX_CHUNKS) {
+        throw Failure.badInput("--chunks must be at most " + MAX_CHUNKS + ", not " + chunks);
+      }
+    }
+  }
+
+  private Planning() {}
+
+  /** The capture's current plan, or one built with the default options if there is none. */
+  public static CompletableFuture<Plan> findOrBuild(
+      Env env, Cluster cluster, Vault vault, Manifest capture, Progress progress) {
+    return new PlanFolders(vault, capture.folder())
+        .latest(_ -> true)
+        .thenCompose(
+            plan ->
+                plan.isPresent()
+                    ? completedFuture(plan.get())
+                    : build(env, cluster, vault, capture, Options.DEFAULT, progress));
+  }
+
+  /**
+   * Builds the plan, and makes it the capture's current one. It carries on from a build with the
+   * same options that was cut short. Refused unless the capture is complete.
+   */
+  public static CompletableFuture<Plan> build(
+      Env env, Cluster cluster, Vault vault, Manifest capture, Options options, Progress progress) {
+    List<Node> planners = cluster.nodes(Node.Role.PLANNER);
+    if (planners.isEmpty()) {
+      return failedFuture(Failure.badInput("the cluster has no planner"));
+    }
+    return new Captures(env, vault)
+        .blocks(capture)
+        .thenCompose(blocks -> env.offload(() -> new Ranks(blocks)))
+        .thenCompose(
+            ranks ->
+                job(env, vault, capture, options, ranks.requests())
+                    .thenCompose(
+                        job -> {
+                          var dispatcher = new Dispatcher(env, planners, options.workers);
+                          var tasks = new Tasks(dispatcher, job, ranks, capture);
+                          return new Build(env, vault, job, tasks, progress)
+                              .run()
+                              .whenComplete(
+                                  (_, _) -> dispatcher.close(Failure.failed("planning has ended")));
+                        }));
+  }
+
+  private static CompletableFuture<Job> job(
+      Env env, Vault vault, Manifest capture, Options options, long requests) {
+    long usual =
+        Math.max(
+            Math.ceilDiv(requests, CHUNK_REQUESTS),
+            Math.ceilDiv(capture.bytes() - capture.rowBytes(), CHUNK_BYTES));
+    int chunks =
+        Math.clamp(
+            options.chunks > 0 ? options.chunks : usual, 1, Math.clamp(requests, 1, MAX_CHUNKS));
+    boolean imported = capture.opening().backend().equals("import");
+    return new PlanFolders(vault, capture.folder())
+        .choose(options.objects, chunks, env.random())
+        .thenApply(
+            folder ->
+                new Job(
+                    capture.folder(),
+                    folder,
+                    new Chunks(requests, chunks),
+                    parts(requests, chunks),
+                    options.objects,
+                    imported));
+  }
+
+  /** Parts grow with the capture, so that a seam task's memory does not. */
+  private static int parts(long requests, int chunks) {
+    return requests < PART_REQUESTS
+        ? Math.min(chunks, 4)
+        : (int) Math.min(Step.LANES, 32 * Math.ceilDiv(requests, 32 * PART_REQUESTS));
+  }
+}

@@ -1,0 +1,119 @@
+package reprise.plan.format;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
+import reprise.capture.block.CallFormat;
+import reprise.capture.block.Flags;
+import reprise.capture.block.Packing;
+import reprise.model.ByteWriter;
+
+/** Writes one lane's pages, one after another. {@link StepCursor} reads them. */
+public final class PageBuilder {
+  static final int VERSION = 1;
+
+  /** A step's head is its number of predecessors, shifted left over these bits. */
+  public static final int JOIN = 1;
+
+  public static final int LAST_OF_SESSION = 2;
+  public static final int HEAD_BITS = 2;
+
+  /** A page ends with the step that takes it past this size, before compression. */
+  private static final int FULL_BYTES = 256 << 10;
+
+  private static final int USUAL_STEP_BYTES = 36;
+
+  private final StatementTable statements;
+  private final ByteWriter steps;
+  private final IntArrayList statementNumbers;
+  private int count;
+
+  /** An upper bound: it counts a statement again each time that it is used. */
+  private long statementBytes;
+
+  private long position;
+  private long session;
+  private long startMicros;
+
+  public PageBuilder(StatementTable statements, int expectedSteps) {
+    this.statements = statements;
+    steps = new ByteWriter(USUAL_STEP_BYTES * expectedSteps);
+    statementNumbers = new IntArrayList(expectedSteps);
+  }
+
+  public static int head(int predecessors, int bits) {
+    return predecessors << HEAD_BITS | bits;
+  }
+
+  /** The bytes of one page that holds all these steps. */
+  public static byte[] encode(List<Step> steps) {
+    var statements = new StatementTable();
+    var page = new PageBuilder(statements, steps.size());
+    for (Step step : steps) {
+      Step.Work work = step.work();
+      int bits = work == null ? JOIN : work.lastOfSession() ? LAST_OF_SESSION : 0;
+      page.step(step.position(), step.session(), bits, step.predecessors());
+      if (work != null) {
+        long digest = work.expected().digest();
+        byte[] statement = CallFormat.encode(work.call().statement());
+        ByteWriter body =
+            page.work(
+                Flags.of(work.kind(), work.opens(), work.closes(), work.check(), digest),
+                statements.number(statement, 0, statement.length),
+                work.startMicros(),
+                digest);
+        CallFormat.writeBody(work.call(), work.expected(), body);
+      }
+    }
+    try (var packing = new Packing()) {
+      return page.finish(packing, new ByteWriter());
+    }
+  }
+
+  /** Adds a step, with its (session, position) pairs. A request's work must follow. */
+  public void step(long newPosition, long newSession, int headBits, long[] pairs) {
+    ByteWriter out = step(newPosition, newSession, head(pairs.length / 2, headBits));
+    Pairs.write(pairs, newSession, newPosition, out);
+  }
+
+  /** Begins a step, and returns where its {@link Pairs} must be written next. */
+  public ByteWriter step(long newPosition, long newSession, int head) {
+    steps.varint(head).signed(newPosition - position).signed(newSession - session);
+    position = newPosition;
+    session = newSession;
+    count++;
+    return steps;
+  }
+
+  /** Returns where the request's body must be written next. */
+  public ByteWriter work(int flags, int statement, long start, long digest) {
+    statementNumbers.add(statement);
+    statementBytes += statements.get(statement).length;
+    steps.int8(flags).signed(start - startMicros);
+    startMicros = start;
+    return Flags.hasDigest(flags) ? steps.int64(digest) : steps;
+  }
+
+  public boolean isEmpty() {
+    return count == 0;
+  }
+
+  public boolean isFull() {
+    return count >= Page.MAX_STEPS || statementBytes + steps.size() >= FULL_BYTES;
+  }
+
+  /** Returns the page, and starts an empty one. {@code out} is scratch space. */
+  public byte[] finish(Packing packing, ByteWriter out) {
+    out.truncate(0);
+    out.int8(VERSION).varint(count);
+    packing.pack(statements.section(statementNumbers), out);
+    packing.pack(steps, out);
+    steps.truncate(0);
+    statementNumbers.clear();
+    count = 0;
+    statementBytes = 0;
+    position = 0;
+    session = 0;
+    startMicros = 0;
+    return out.toArray();
+  }
+}

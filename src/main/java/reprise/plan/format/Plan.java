@@ -1,0 +1,32 @@
+package reprise.plan.format;
+
+import java.util.List;
+
+/**
+ * A finished plan.
+ *
+ * @param folder its vault folder
+ * @param capture the vault folder of its capture
+ * @param digest SHA-256 over the plan's bytes, in hex
+ * @param requests the highest request ID
+ * @param criticalPath the longest chain of edges and session order, in requests
+ * @param lanes those that have steps
+ */
+public record Plan(
+    String folder,
+    String capture,
+    Granularity objects,
+    int chunks,
+    String digest,
+    long requests,
+    long edges,
+    long criticalPath,
+    List<Integer> lanes) {
+
+  /** What counts as one object. */
+  public enum Granularity {
+    ROW,
+    TABLE,
+    DATABASE
+  }
+}

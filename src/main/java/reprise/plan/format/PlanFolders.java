@@ -1,0 +1,141 @@
+package reprise.plan.format;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import reprise.model.Codec;
+import reprise.model.Done;
+import reprise.runtime.Futures;
+import reprise.vault.Vault;
+
+/**
+ * Where a capture's plans are. Each build has a folder of its own, named with a serial number and
+ * its options. The plan in it exists once its description has been put there, last of all.
+ */
+public final class PlanFolders {
+  public static final String INDEX_KEY = "index";
+  private static final String BEGUN_KEY = "begun";
+  private static final String DESCRIPTION_KEY = "plan";
+  private static final String WORK = ".work";
+  private static final int SERIAL_DIGITS = 9;
+  private static final Codec<Plan> CODEC = Codec.json(Plan.class);
+
+  private final Vault vault;
+  private final String prefix;
+
+  public PlanFolders(Vault vault, String captureFolder) {
+    this.vault = vault;
+    this.prefix = captureFolder + "/plan-";
+  }
+
+  public static String workOf(String folder) {
+    return folder + WORK;
+  }
+
+  public static String pageKey(int chunk, int lane, int index) {
+    return chunk + "/" + lane + "." + index;
+  }
+
+  public static String graphKey(int chunk) {
+    return chunk + "/graph";
+  }
+
+  public static String commitsKey(int chunk) {
+    return "commits/" + chunk;
+  }
+
+  /** The latest finished plan that passes the test. */
+  public CompletableFuture<Optional<Plan>> latest(Predicate<Plan> test) {
+    return builds()
+        .thenCompose(folders -> Futures.all(folders.stream().map(this::finished).toList()))
+        .thenApply(
+            plans -> plans.reversed().stream().flatMap(Optional::stream).filter(test).findFirst());
+  }
+
+  public CompletableFuture<Optional<Plan>> finished(String folder) {
+    return vault.get(folder, DESCRIPTION_KEY).thenApply(blob -> blob.map(CODEC::decode));
+  }
+
+  /**
+   * The latest build if it is unfinished and has these options, or else a new folder. That is
+   * marked before any task can write there, so that a later command finds it.
+   */
+  public CompletableFuture<String> choose(
+      Plan.Granularity objects, int chunks, RandomGenerator random) {
+    String options = "-" + objects.name().toLowerCase(Locale.ROOT) + "-" + chunks + "-";
+    return builds()
+        .thenCompose(
+            folders -> {
+              if (folders.isEmpty()) {
+                return completedFuture(name(1, options, random));
+              }
+              String last = folders.getLast();
+              boolean same = last.startsWith(options, prefix.length() + SERIAL_DIGITS);
+              return finished(last)
+                  .thenApply(
+                      plan ->
+                          same && plan.isEmpty() ? last : name(serial(last) + 1, options, random));
+            })
+        .thenCompose(folder -> vault.put(folder, BEGUN_KEY, new byte[0]).thenApply(_ -> folder));
+  }
+
+  /**
+   * Makes the plan exist. Then it deletes the intermediates, earlier builds that were given up, and
+   * earlier plans with the same bytes. Other plans stay, as runs may refer to them.
+   */
+  public CompletableFuture<Done> publish(Plan plan, byte[] index) {
+    return vault
+        .put(plan.folder(), INDEX_KEY, index)
+        .thenCompose(_ -> vault.put(plan.folder(), DESCRIPTION_KEY, CODEC.encode(plan)))
+        .thenCompose(_ -> vault.delete(workOf(plan.folder())))
+        .thenCompose(_ -> deleteEarlier(plan, plan.digest()::equals));
+  }
+
+  /** Deletes the earlier builds that are unfinished, or whose digests are chosen. */
+  public CompletableFuture<Done> deleteEarlier(Plan plan, Predicate<String> chosen) {
+    return vault
+        .folders(prefix)
+        .thenCompose(
+            folders ->
+                Futures.forEach(
+                    folders.stream().filter(folder -> folder.compareTo(plan.folder()) < 0).toList(),
+                    4,
+                    folder -> deleteIf(folder, chosen)));
+  }
+
+  public CompletableFuture<Done> abandon(String folder) {
+    return vault.delete(workOf(folder)).thenCompose(_ -> vault.delete(folder));
+  }
+
+  private CompletableFuture<Done> deleteIf(String folder, Predicate<String> chosen) {
+    return finished(folder)
+        .thenCompose(
+            earlier ->
+                earlier.isEmpty() || chosen.test(earlier.get().digest())
+                    ? vault.delete(folder)
+                    : Futures.done());
+  }
+
+  private CompletableFuture<List<String>> builds() {
+    return vault
+        .folders(prefix)
+        .thenApply(folders -> folders.stream().filter(name -> !name.endsWith(WORK)).toList());
+  }
+
+  private int serial(String folder) {
+    return Integer.parseInt(folder, prefix.length(), prefix.length() + SERIAL_DIGITS, 10);
+  }
+
+  private String name(int serial, String options, RandomGenerator random) {
+    return prefix
+        + String.format(Locale.ROOT, "%0" + SERIAL_DIGITS + "d", serial)
+        + options
+        + HexFormat.of().toHexDigits(random.nextInt());
+  }
+}

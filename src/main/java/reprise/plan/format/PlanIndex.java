@@ -1,0 +1,93 @@
+package reprise.plan.format;
+
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+import java.util.List;
+import reprise.capture.block.Packing;
+import reprise.model.ByteReader;
+import reprise.model.ByteWriter;
+import reprise.model.Failure;
+
+/**
+ * How many joins each chunk of a plan has, and how many pages in each lane. A page's number is its
+ * chunk in the high 32 bits and its index among the lane's pages of that chunk in the low.
+ */
+public final class PlanIndex {
+  private static final int VERSION = 1;
+
+  private final long[] joinsBefore;
+  private final int[][] pages;
+
+  private PlanIndex(int chunks) {
+    joinsBefore = new long[chunks + 1];
+    pages = new int[chunks][Step.LANES];
+  }
+
+  public static byte[] encode(List<LaidOut> chunks) {
+    var counts = new ByteWriter().varint(chunks.size());
+    for (LaidOut chunk : chunks) {
+      counts.varint(chunk.joins());
+      Arrays.stream(chunk.pages()).forEach(counts::varint);
+    }
+    return new ByteWriter().int8(VERSION).raw(Packing.of(counts)).toArray();
+  }
+
+  public static PlanIndex decode(byte[] blob) {
+    var in = new ByteReader(blob);
+    int version = in.int8();
+    if (version != VERSION) {
+      throw Failure.refused("the plan has format version " + version + ": plan the capture again");
+    }
+    ByteReader counts = Packing.unpack(in);
+    var index = new PlanIndex(counts.count());
+    for (int chunk = 0; chunk < index.pages.length; chunk++) {
+      index.joinsBefore[chunk + 1] = index.joinsBefore[chunk] + counts.varint();
+      Arrays.setAll(index.pages[chunk], _ -> counts.smallVarint());
+    }
+    return index;
+  }
+
+  public static byte[] sha256(Iterable<byte[]> blobs) {
+    try {
+      var digest = MessageDigest.getInstance("SHA-256");
+      blobs.forEach(digest::update);
+      return digest.digest();
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every JDK has SHA-256", e);
+    }
+  }
+
+  public int chunks() {
+    return pages.length;
+  }
+
+  public int pages(int chunk, int lane) {
+    return pages[chunk][lane];
+  }
+
+  /** The ID of a chunk's first join, if it has one. */
+  public long firstJoinId(Plan plan, int chunk) {
+    return plan.requests() + 1 + joinsBefore[chunk];
+  }
+
+  public boolean hasJoins(int chunk) {
+    return joinsBefore[chunk + 1] > joinsBefore[chunk];
+  }
+
+  /** The lane's lowest page number that is at least {@code from}, or -1 if there is none. */
+  public long pageFrom(int lane, long from) {
+    for (long number = Math.max(0, from);
+        number >> 32 < pages.length;
+        number = ((number >> 32) + 1) << 32) {
+      if ((number & 0xFFFFFFFFL) < pages[(int) (number >> 32)][lane]) {
+        return number;
+      }
+    }
+    return -1;
+  }
+
+  public static String pageKey(int lane, long number) {
+    return PlanFolders.pageKey((int) (number >> 32), lane, (int) number);
+  }
+}

@@ -1,0 +1,136 @@
+package reprise.plan.objects;
+
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+import java.util.Map;
+import reprise.model.Hashes;
+import reprise.model.Touch;
+
+/**
+ * Turns one request's touches into <em>accesses</em>: a 62-bit hash of an object, and a mode in the
+ * low two bits. Accesses to one object conflict unless both observe or both change. Whenever two
+ * touches conflict, some of their accesses do.
+ */
+public final class ObjectMap {
+  public static final int OBSERVE = 1;
+  static final int CHANGE = 2;
+  public static final int EXCLUSIVE = OBSERVE | CHANGE;
+
+  /** Besides its cells, a table has an object for schema changes and one for amendments. */
+  private static final int SCHEMA = -1;
+
+  private static final int AMENDMENTS = -2;
+
+  /** A table's name as a hash, and its {@link Survey} bits. */
+  public record Table(long hash, int uses, boolean isEvery) {}
+
+  private final Map<String, Integer> survey;
+  private final Table every;
+  private final boolean someTableCommitted;
+  private long[] accesses = new long[64];
+  private int size;
+
+  public ObjectMap(Map<String, Integer> survey) {
+    this.survey = survey;
+    every = table(Touch.EVERY_TABLE);
+    someTableCommitted =
+        survey.entrySet().stream()
+            .anyMatch(
+                entry ->
+                    !entry.getKey().equals(Touch.EVERY_TABLE)
+                        && (entry.getValue() & Survey.COMMITTED) != 0);
+  }
+
+  public static long access(long object, int mode) {
+    return object << 2 | mode;
+  }
+
+  public static int mode(long access) {
+    return (int) access & EXCLUSIVE;
+  }
+
+  public static long object(long access) {
+    return access >>> 2;
+  }
+
+  public Table table(String name) {
+    return new Table(Hashes.of(name), survey.getOrDefault(name, 0), name.equals(Touch.EVERY_TABLE));
+  }
+
+  public void add(Touch.Mode mode, Table table, long low, long high) {
+    boolean replaces = mode == Touch.Mode.WRITE && low != high;
+    addIf(table, Survey.REPLACED, SCHEMA, replaces ? EXCLUSIVE : OBSERVE);
+    if (mode != Touch.Mode.WRITE) {
+      addIf(table, Survey.AMENDED, AMENDMENTS, mode == Touch.Mode.READ ? OBSERVE : CHANGE);
+    }
+    if (table.isEvery) {
+      if (mode == Touch.Mode.READ && someTableCommitted) {
+        add(every, Survey.WHOLE, 0, OBSERVE);
+      }
+      return;
+    }
+    addIf(every, Survey.REPLACED, SCHEMA, OBSERVE);
+    if (mode == Touch.Mode.READ || replaces) {
+      addIf(every, Survey.AMENDED, AMENDMENTS, OBSERVE);
+    }
+    if (mode == Touch.Mode.READ) {
+      addRange(table, low, high);
+      return;
+    }
+    addIf(every, 1 << Survey.WHOLE, Survey.WHOLE, CHANGE);
+    if (low == high) {
+      addRowWrite(table, low);
+    }
+  }
+
+  /**
+   * Ends the request: merges its accesses to one for each object, and returns how many there are.
+   * They stay readable until the next touch is added.
+   */
+  public int finish() {
+    Arrays.sort(accesses, 0, size);
+    int distinct = 0;
+    for (int i = 0; i < size; i++) {
+      if (distinct > 0 && object(accesses[distinct - 1]) == object(accesses[i])) {
+        accesses[distinct - 1] |= accesses[i];
+      } else {
+        accesses[distinct++] = accesses[i];
+      }
+    }
+    size = 0;
+    return distinct;
+  }
+
+  public long access(int index) {
+    return accesses[index];
+  }
+
+  private void addRange(Table table, long low, long high) {
+    if ((table.uses & Survey.ROWS_WRITTEN) != 0) {
+      int level = Survey.level(low, high);
+      long first = Survey.cell(low, level);
+      for (int i = Survey.cells(low, high, level) - 1; i >= 0; i--) {
+        add(table, level, first + i, OBSERVE);
+      }
+    }
+  }
+
+  private void addRowWrite(Table table, long position) {
+    add(table, 0, position, EXCLUSIVE);
+    for (int levels = table.uses & Survey.CELL_LEVELS; levels != 0; levels &= levels - 1) {
+      int level = Integer.numberOfTrailingZeros(levels);
+      add(table, level, Survey.cell(position, level), CHANGE);
+    }
+  }
+
+  private void addIf(Table table, int use, int level, int mode) {
+    if ((table.uses & use) != 0) {
+      add(table, level, 0, mode);
+    }
+  }
+
+  private void add(Table table, int level, long cell, int mode) {
+    accesses = LongArrays.grow(accesses, size + 1);
+    accesses[size++] = access(Hashes.of(table.hash + level, cell), mode);
+  }
+}

@@ -1,0 +1,62 @@
+package reprise.plan.read;
+
+import reprise.plan.format.ChunkGraph;
+import reprise.plan.format.Chunks;
+
+/** Finds a node's ID and statement in the graph and, if asked, where its transaction began. */
+final class NodeLookup implements GraphSweep.Walker {
+  final long session;
+  final long position;
+
+  /** For a join, its index in its chunk. */
+  int joinIndex;
+
+  String statement = "";
+
+  /** The request that opened the transaction. */
+  long opener;
+
+  /** The transaction's first request with a stamp, which took its snapshot. */
+  long snapshot;
+
+  private final boolean withTransaction;
+  private int wanted;
+
+  NodeLookup(Chunks chunks, long session, long position, boolean withTransaction) {
+    this.session = session;
+    this.position = position;
+    this.withTransaction = withTransaction;
+    opener = position;
+    snapshot = position;
+    wanted = chunks.holding(position);
+  }
+
+  @Override
+  public int wants() {
+    return wanted;
+  }
+
+  @Override
+  public void visit(ChunkGraph graph) {
+    int from = (int) Math.min(position - graph.first, graph.size() - 1);
+    if (session < 0) {
+      joinIndex = graph.joinIndex(position, session);
+    } else if (graph.first + from == position) {
+      statement = graph.statements.get(graph.statement[from]);
+    }
+    wanted = withTransaction && !findOpener(graph, from) ? wanted - 1 : GraphSweep.FINISHED;
+  }
+
+  private boolean findOpener(ChunkGraph graph, int from) {
+    for (int i = from; i >= 0; i--) {
+      if (graph.session[i] == session) {
+        opener = graph.first + i;
+        snapshot = graph.has(i, ChunkGraph.STAMPED) ? opener : snapshot;
+        if (graph.has(i, ChunkGraph.OPENS)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,77 @@
+package reprise.plan.read;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Failure;
+import reprise.plan.format.ChunkGraph;
+import reprise.plan.format.Chunks;
+import reprise.plan.format.Plan;
+import reprise.plan.format.PlanFolders;
+import reprise.plan.format.PlanIndex;
+import reprise.runtime.Env;
+import reprise.vault.Vault;
+
+/** Reads one plan's blobs, and follows the plan if a build with the same bytes has replaced it. */
+final class PlanBlobs {
+  final Plan plan;
+  final Chunks chunks;
+  private final Env env;
+  private final Vault vault;
+  private final @Nullable PlanRepair repair;
+  private String folder;
+  private @Nullable CompletableFuture<PlanIndex> index;
+
+  PlanBlobs(Env env, Vault vault, Plan plan, @Nullable PlanRepair repair) {
+    this.repair = repair;
+    this.env = env;
+    this.vault = vault;
+    this.plan = plan;
+    chunks = Chunks.of(plan);
+    folder = plan.folder();
+  }
+
+  CompletableFuture<PlanIndex> index() {
+    if (index == null || index.isCompletedExceptionally()) {
+      index = decoded(PlanFolders.INDEX_KEY, PlanIndex::decode);
+    }
+    return index;
+  }
+
+  CompletableFuture<ChunkGraph> graph(int chunk) {
+    return decoded(PlanFolders.graphKey(chunk), ChunkGraph::new);
+  }
+
+  <T> CompletableFuture<T> decoded(String key, Function<byte[], T> decode) {
+    return get(key).thenCompose(blob -> env.offload(() -> decode.apply(blob)));
+  }
+
+  CompletableFuture<byte[]> get(String key) {
+    String tried = folder;
+    return vault
+        .get(tried, key)
+        .thenCompose(blob -> blob.isPresent() ? completedFuture(blob.get()) : fromTwin(key, tried));
+  }
+
+  private CompletableFuture<byte[]> fromTwin(String key, String tried) {
+    return new PlanFolders(vault, plan.capture())
+        .latest(other -> other.digest().equals(plan.digest()))
+        .thenCompose(
+            twin -> {
+              if (twin.isEmpty() || twin.get().folder().compareTo(tried) <= 0) {
+                if (repair != null) {
+                  return repair.rebuild(plan).thenCompose(_ -> fromTwin(key, tried));
+                }
+                throw Failure.refused(
+                    "a part of the plan (%s) is lost: plan the capture again, with --chunks %d --objects %s"
+                        .formatted(
+                            key, plan.chunks(), plan.objects().name().toLowerCase(Locale.ROOT)));
+              }
+              folder = twin.get().folder();
+              return get(key);
+            });
+  }
+}

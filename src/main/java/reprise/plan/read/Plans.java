@@ -1,0 +1,97 @@
+package reprise.plan.read;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import reprise.capture.Captures;
+import reprise.capture.Manifest;
+import reprise.model.Done;
+import reprise.plan.format.Page;
+import reprise.plan.format.PageBuilder;
+import reprise.plan.format.Plan;
+import reprise.plan.format.PlanFolders;
+import reprise.plan.format.PlanIndex;
+import reprise.runtime.Env;
+import reprise.vault.Vault;
+
+/** Reads finished plans. Keep one for a whole replay: it remembers where a plan's pages are. */
+public final class Plans {
+  /** Takes a plan's edges. Join nodes have IDs above the last request's. */
+  public interface EdgeConsumer {
+    void accept(long from, long to);
+  }
+
+  private final Env env;
+  private final Vault vault;
+  private final @Nullable PlanRepair repair;
+  private @Nullable PlanBlobs recent;
+
+  public Plans(Env env, Vault vault) {
+    this(env, vault, null);
+  }
+
+  Plans(Env env, Vault vault, @Nullable PlanRepair repair) {
+    this.repair = repair;
+    this.env = env;
+    this.vault = vault;
+  }
+
+  /** The capture's plan that was built last. */
+  public CompletableFuture<Optional<Plan>> find(Manifest capture) {
+    return new PlanFolders(vault, capture.folder()).latest(_ -> true);
+  }
+
+  /**
+   * The lane's first page whose number is at least {@code fromNumber}. Past the lane's end, that is
+   * an empty last page.
+   */
+  public CompletableFuture<Page> page(Plan plan, int lane, long fromNumber) {
+    PlanBlobs blobs = blobsOf(plan);
+    return blobs
+        .index()
+        .thenCompose(
+            index -> {
+              long number = index.pageFrom(lane, fromNumber);
+              if (number < 0) {
+                return completedFuture(new Page(fromNumber, true, PageBuilder.encode(List.of())));
+              }
+              boolean last = index.pageFrom(lane, number + 1) < 0;
+              return blobs
+                  .get(PlanIndex.pageKey(lane, number))
+                  .thenApply(bytes -> new Page(number, last, bytes));
+            });
+  }
+
+  /**
+   * Hands over a trace for each ID, in order, on the loop. Memory is bounded, and one call with
+   * many IDs is much cheaper than many calls.
+   */
+  public CompletableFuture<Done> trace(
+      Plan plan, Manifest capture, long[] sortedIds, Consumer<Trace> consumer) {
+    return Tracer.trace(env, new Captures(env, vault), capture, blobsOf(plan), sortedIds, consumer);
+  }
+
+  /** Hands over every edge, by target and then source, off the loop and one at a time. */
+  public CompletableFuture<Done> edges(Plan plan, EdgeConsumer consumer) {
+    PlanBlobs blobs = blobsOf(plan);
+    return blobs.index().thenCompose(index -> new EdgeListing(env, blobs, index, consumer).run());
+  }
+
+  /** Deletes the capture's plans from before this one, but for those with these digests. */
+  public CompletableFuture<Done> deleteEarlier(Plan plan, Set<String> keptDigests) {
+    return new PlanFolders(vault, plan.capture())
+        .deleteEarlier(plan, digest -> !keptDigests.contains(digest));
+  }
+
+  private PlanBlobs blobsOf(Plan plan) {
+    if (recent == null || !recent.plan.folder().equals(plan.folder())) {
+      recent = new PlanBlobs(env, vault, plan, repair);
+    }
+    return recent;
+  }
+}

@@ -1,0 +1,94 @@
+package reprise.plan.stages;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import reprise.capture.block.Touches;
+import reprise.model.ByteWriter;
+import reprise.plan.format.Stamps;
+import reprise.plan.objects.ObjectMap;
+
+/**
+ * The stateful single forward scan of one chunk. It makes every edge that earlier chunks cannot
+ * change, and hands the rest of the work to the seams. Objects are independent, so it scans one
+ * group of them at a time.
+ */
+public final class ChunkScan {
+  private final long firstId;
+  private final int firstSettledPhase;
+  private final Accesses[] groups = new Accesses[Accesses.GROUPS];
+  private final SessionSpans spans;
+
+  /** By the numbers that {@link #spans} gives. */
+  private final LongArrayList sessions = new LongArrayList();
+
+  private final LaneEdges edges;
+  private final ObjectMemo memo;
+  private final SeamLog log;
+
+  private ChunkScan(Job job, int chunk) {
+    int size = job.chunks().size(chunk);
+    firstId = job.chunks().first(chunk);
+    firstSettledPhase = chunk == 0 ? 0 : ObjectMemo.FIRST_SETTLED_PHASE;
+    Arrays.setAll(groups, _ -> new Accesses(2 * (size / Accesses.GROUPS)));
+    spans = new SessionSpans(!job.imported());
+    edges = new LaneEdges(size / 2 * EdgeWriter.USUAL_BYTES);
+    memo = new ObjectMemo(edges);
+    log = new SeamLog(sessions, firstSettledPhase, chunk == job.chunks().count() - 1);
+  }
+
+  public static Task.Output run(Job job, int chunk, Map<String, Integer> survey, byte[] stamps) {
+    var scan = new ChunkScan(job, chunk);
+    scan.group(new Stamps(stamps), new ObjectMap(survey));
+    scan.spans.write(scan.edges::lane);
+    var blobs = new LinkedHashMap<String, byte[]>();
+    var exports = new ByteWriter();
+    for (int part = 0; part < job.parts(); part++) {
+      exports.truncate(0);
+      for (int group = job.firstOfPart(part); group < job.firstOfPart(part + 1); group++) {
+        scan.scan(scan.groups[group], exports);
+      }
+      blobs.put(Stage.SCAN.key(chunk, Stage.OBJECTS, part), exports.toArray());
+    }
+    return scan.edges.output(job, new Task.Id(Stage.SCAN, chunk), blobs);
+  }
+
+  private void group(Stamps stamps, ObjectMap objects) {
+    ObjectMap.Table[] tables =
+        stamps.tables.stream().map(objects::table).toArray(ObjectMap.Table[]::new);
+    var touch = new Touches();
+    while (stamps.next()) {
+      for (int left = stamps.touchCount; left > 0; left--) {
+        touch.read(stamps.touches);
+        objects.add(touch.mode, tables[touch.table], touch.low, touch.high);
+      }
+      request(stamps.id, stamps.session, stamps.flags, objects);
+    }
+  }
+
+  private void request(long id, long session, int flags, ObjectMap objects) {
+    int number = spans.add(session, id, flags);
+    if (number == sessions.size()) {
+      sessions.add(session);
+    }
+    int count = objects.finish();
+    for (int i = 0; i < count; i++) {
+      long access = objects.access(i);
+      groups[Accesses.groupOf(access)].add(access, (int) (id - firstId), number);
+    }
+  }
+
+  private void scan(Accesses group, ByteWriter exports) {
+    for (int i = 0; i < group.size(); i++) {
+      long access = group.access(i);
+      int slot = memo.slot(access);
+      int phase = memo.phaseOf(slot, access);
+      log.access(slot, phase, phase != memo.phase(slot));
+      long session = sessions.getLong(group.sessionNumber(i));
+      memo.add(slot, phase, access, session, firstId + group.offset(i), phase >= firstSettledPhase);
+    }
+    log.export(group, memo, exports);
+    memo.clear();
+  }
+}

@@ -1,0 +1,209 @@
+package reprise.plan.build;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import reprise.capture.CaptureSource;
+import reprise.capture.Captures;
+import reprise.capture.Manifest;
+import reprise.capture.StreamWriter;
+import reprise.model.Done;
+import reprise.model.Request;
+import reprise.model.TableDigests;
+import reprise.plan.format.Chunks;
+import reprise.plan.format.Page;
+import reprise.plan.format.Plan;
+import reprise.plan.format.PlanFolders;
+import reprise.plan.format.StatementCache;
+import reprise.plan.format.Step;
+import reprise.plan.format.StepCursor;
+import reprise.plan.read.Plans;
+import reprise.plan.read.Trace;
+import reprise.plan.stages.Stage;
+import reprise.runtime.Cluster;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+import reprise.runtime.Node;
+import reprise.runtime.Progress;
+import reprise.runtime.RpcServer;
+import reprise.runtime.Shape;
+import reprise.sim.Machine;
+import reprise.sim.SimCluster;
+import reprise.sim.Simulation;
+import reprise.vault.Vault;
+import reprise.vault.Vaults;
+
+/** Planners in the simulator, on a vault in memory or on simulated recorders. */
+public final class PlanRig {
+  public record Edge(int from, int to) {
+    static final Comparator<Edge> LISTED =
+        Comparator.comparingInt(Edge::to).thenComparingInt(Edge::from);
+  }
+
+  public final Simulation sim;
+  public final Cluster cluster;
+  final List<Machine> planners;
+  private final Function<Env, Vault> vaults;
+  public Env env;
+  Vault vault;
+
+  /** Grows with every task that a build sees finished. */
+  long progress;
+
+  /** Whether the latest build has seen all its tasks finished. */
+  boolean laidOut;
+
+  /** With a vault that all nodes share. */
+  public PlanRig(long seed, Vault shared) {
+    sim = new Simulation(seed);
+    cluster = new SimCluster(sim, Shape.DEFAULT).cluster();
+    vaults = _ -> shared;
+    planners =
+        cluster.nodes(Node.Role.PLANNER).stream()
+            .map(
+                node ->
+                    sim.machine(
+                        node.host(),
+                        nodeEnv -> {
+                          var control = new RpcServer(nodeEnv);
+                          Planner.serve(nodeEnv, shared, control);
+                          return control.listen(node.control());
+                        }))
+            .toList();
+    restartCoordinator();
+  }
+
+  /** With real recorders. */
+  PlanRig(long seed, int plannerCount) {
+    sim = new Simulation(seed);
+    var nodes = new SimCluster(sim, new Shape(2, 3, plannerCount, 2));
+    cluster = nodes.cluster();
+    vaults = client -> Vaults.connect(client, cluster);
+    nodes.boot(Node.Role.RECORDER);
+    planners = nodes.boot(Node.Role.PLANNER);
+    restartCoordinator();
+  }
+
+  /** Kills the coordinator, if there is one, and starts another. */
+  void restartCoordinator() {
+    if (env != null) {
+      sim.machine("coordinator").restart();
+      sim.runUntil(sim.machine("coordinator")::isReady, Duration.ofSeconds(10));
+      env = sim.machine("coordinator").env();
+    } else {
+      env = sim.client("coordinator");
+    }
+    vault = vaults.apply(env);
+  }
+
+  /** Stores a history as three overlapping streams of small blocks. */
+  public Manifest capture(String name, List<Request> history) {
+    return sim.await(
+        new Captures(env, vault)
+            .create(
+                name,
+                folder ->
+                    Futures.forEach(List.of(0, 1, 2), 3, stream -> write(folder, stream, history))
+                        .thenApply(_ -> written(List.of("g0", "g1", "g2"))),
+                Progress.NONE));
+  }
+
+  static Captures.Written written(List<String> streams) {
+    return new Captures.Written(
+        new CaptureSource.Opening("store", "production", 0, 0, TableDigests.NONE),
+        new CaptureSource.Closing(streams, 0, TableDigests.NONE, List.of(), List.of()));
+  }
+
+  CompletableFuture<Plan> start(Manifest capture, Planning.Options options) {
+    laidOut = false;
+    return Planning.build(env, cluster, vault, capture, options, this::update);
+  }
+
+  public Plan plan(Manifest capture, int chunks) {
+    return sim.await(start(capture, new Planning.Options(0, chunks, Plan.Granularity.ROW)));
+  }
+
+  public List<Edge> edges(Plan plan) {
+    var edges = new ArrayList<Edge>();
+    sim.await(new Plans(env, vault).edges(plan, (a, b) -> edges.add(new Edge((int) a, (int) b))));
+    return edges;
+  }
+
+  /** As if the plan were so long that the depths of all but 128 requests were forgotten. */
+  long criticalPathWithShortMemory(Plan plan) {
+    return sim.await(
+        CriticalPath.length(
+            env,
+            Chunks.of(plan),
+            1,
+            chunk ->
+                vault
+                    .get(plan.folder(), PlanFolders.graphKey(chunk))
+                    .thenApply(Optional::orElseThrow)));
+  }
+
+  /** Each lane's steps. */
+  Map<Integer, List<Step>> lanes(Plan plan) {
+    var plans = new Plans(env, vault);
+    var cache = new StatementCache();
+    var lanes = new TreeMap<Integer, List<Step>>();
+    for (int lane : plan.lanes()) {
+      var steps = new ArrayList<Step>();
+      Page page = null;
+      do {
+        page = sim.await(plans.page(plan, lane, page == null ? 0 : page.number() + 1));
+        var cursor = new StepCursor(page.bytes(), cache);
+        assertThat(cursor.remaining()).isBetween(1, Page.MAX_STEPS);
+        cursor.forEachRemaining(steps::add);
+      } while (!page.last());
+      lanes.put(lane, steps);
+    }
+    return lanes;
+  }
+
+  public Page page(Plan plan, long session, long number) {
+    return sim.await(new Plans(env, vault).page(plan, Step.laneOf(session), number));
+  }
+
+  public List<Trace> traces(Plan plan, Manifest capture, long... ids) {
+    var traces = new ArrayList<Trace>();
+    sim.await(new Plans(env, vault).trace(plan, capture, ids, traces::add));
+    return traces;
+  }
+
+  long tasksRun() {
+    return planners.stream().mapToLong(planner -> planner.metric("plan_tasks_total")).sum();
+  }
+
+  private void update(String phase, long done, long total, String detail) {
+    progress++;
+    laidOut = phase.equals(Stage.LAYOUT.activity) && done == total;
+  }
+
+  /** Some requests come late, as those of long transactions do. */
+  private CompletableFuture<Done> write(String folder, int stream, List<Request> history) {
+    var batches = new TreeMap<Integer, List<Request>>();
+    int batchSize = 7 + history.size() / (9 + 4 * stream);
+    for (int i = 0; i < history.size(); i++) {
+      if (history.get(i).session() % 3 == stream) {
+        int batch = i / batchSize + (i % 41 == 0 ? i % 7 : 0);
+        batches.computeIfAbsent(batch, _ -> new ArrayList<>()).add(history.get(i));
+      }
+    }
+    var writer = new StreamWriter(env, vault, folder, "g" + stream);
+    return Futures.forEach(
+            batches.values(),
+            1,
+            batch ->
+                writer.appendAll(batch).thenCompose(_ -> Futures.sleep(env, Duration.ofSeconds(2))))
+        .thenCompose(_ -> writer.seal());
+  }
+}
