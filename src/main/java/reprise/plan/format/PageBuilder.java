@@ -1,8 +1,6 @@
 package reprise.plan.format;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.List;
-import reprise.capture.block.CallFormat;
 import reprise.capture.block.Flags;
 import reprise.capture.block.Packing;
 import reprise.model.ByteWriter;
@@ -44,28 +42,10 @@ public final class PageBuilder {
     return predecessors << HEAD_BITS | bits;
   }
 
-  /** The bytes of one page that holds all these steps. */
-  public static byte[] encode(List<Step> steps) {
-    var statements = new StatementTable();
-    var page = new PageBuilder(statements, steps.size());
-    for (Step step : steps) {
-      Step.Work work = step.work();
-      int bits = work == null ? JOIN : work.lastOfSession() ? LAST_OF_SESSION : 0;
-      page.step(step.position(), step.session(), bits, step.predecessors());
-      if (work != null) {
-        long digest = work.expected().digest();
-        byte[] statement = CallFormat.encode(work.call().statement());
-        ByteWriter body =
-            page.work(
-                Flags.of(work.kind(), work.opens(), work.closes(), work.check(), digest),
-                statements.number(statement, 0, statement.length),
-                work.startMicros(),
-                digest);
-        CallFormat.writeBody(work.call(), work.expected(), body);
-      }
-    }
+  /** The bytes of a page without steps. */
+  public static byte[] empty() {
     try (var packing = new Packing()) {
-      return page.finish(packing, new ByteWriter());
+      return new PageBuilder(new StatementTable(), 0).finish(packing, new ByteWriter());
     }
   }
 

@@ -35,11 +35,6 @@ public final class StepCursor implements Iterator<Step> {
     remaining = page.smallVarint();
   }
 
-  /** The number of steps not yet returned. */
-  public int remaining() {
-    return remaining;
-  }
-
   @Override
   public boolean hasNext() {
     return remaining > 0;

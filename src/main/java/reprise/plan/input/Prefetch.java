@@ -20,7 +20,7 @@ public final class Prefetch {
   private Prefetch() {}
 
   /** Holds at most {@code width} items, and consumes one at a time. Stops on an error. */
-  static <T> CompletableFuture<Done> inOrder(
+  private static <T> CompletableFuture<Done> inOrder(
       int count,
       int width,
       IntFunction<CompletableFuture<T>> load,

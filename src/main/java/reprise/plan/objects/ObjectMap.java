@@ -15,6 +15,7 @@ public final class ObjectMap {
   public static final int OBSERVE = 1;
   static final int CHANGE = 2;
   public static final int EXCLUSIVE = OBSERVE | CHANGE;
+  public static final int MODE_BITS = 2;
 
   /** Besides its cells, a table has an object for schema changes and one for amendments. */
   private static final int SCHEMA = -1;
@@ -42,7 +43,7 @@ public final class ObjectMap {
   }
 
   public static long access(long object, int mode) {
-    return object << 2 | mode;
+    return object << MODE_BITS | mode;
   }
 
   public static int mode(long access) {
@@ -50,7 +51,7 @@ public final class ObjectMap {
   }
 
   public static long object(long access) {
-    return access >>> 2;
+    return access >>> MODE_BITS;
   }
 
   public Table table(String name) {
@@ -101,7 +102,8 @@ public final class ObjectMap {
     return distinct;
   }
 
-  public long access(int index) {
+  /** One of the accesses that {@link #finish} counted. */
+  public long get(int index) {
     return accesses[index];
   }
 

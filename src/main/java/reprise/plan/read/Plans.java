@@ -2,7 +2,6 @@ package reprise.plan.read;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -58,7 +57,7 @@ public final class Plans {
             index -> {
               long number = index.pageFrom(lane, fromNumber);
               if (number < 0) {
-                return completedFuture(new Page(fromNumber, true, PageBuilder.encode(List.of())));
+                return completedFuture(new Page(fromNumber, true, PageBuilder.empty()));
               }
               boolean last = index.pageFrom(lane, number + 1) < 0;
               return blobs

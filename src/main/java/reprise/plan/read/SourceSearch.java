@@ -111,7 +111,7 @@ final class SourceSearch {
       startAbove(commit.id);
       int count = open == 0 ? 0 : accesses(commit.touches);
       for (int i = 0; i < count; i++) {
-        long access = objects.access(i);
+        long access = objects.get(i);
         List<Query> filed = byObject.get(ObjectMap.object(access));
         if (filed != null && ObjectMap.mode(access) != ObjectMap.OBSERVE) {
           filed.removeIf(query -> query.commit != 0 || answers(commit, query));
@@ -127,7 +127,7 @@ final class SourceSearch {
       Query query = queries.get(started);
       int count = accesses(query.reads.stream().map(Touch::asRead).toList());
       for (int i = 0; i < count; i++) {
-        long object = ObjectMap.object(objects.access(i));
+        long object = ObjectMap.object(objects.get(i));
         byObject.computeIfAbsent(object, _ -> new ArrayList<>(2)).add(query);
       }
       open++;

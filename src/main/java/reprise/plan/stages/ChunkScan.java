@@ -74,7 +74,7 @@ public final class ChunkScan {
     }
     int count = objects.finish();
     for (int i = 0; i < count; i++) {
-      long access = objects.access(i);
+      long access = objects.get(i);
       groups[Accesses.groupOf(access)].add(access, (int) (id - firstId), number);
     }
   }

@@ -82,7 +82,7 @@ final class ObjectMemo {
 
   /** The number of the object's current phase, or 0 if it has none. */
   int phase(int slot) {
-    return objects[slot + PHASE_AND_MODE] >> 2;
+    return objects[slot + PHASE_AND_MODE] >> ObjectMap.MODE_BITS;
   }
 
   boolean isExclusive(int slot) {
@@ -138,7 +138,7 @@ final class ObjectMemo {
       release(ended);
       ended = member(chain, position, NONE);
     }
-    objects[slot + PHASE_AND_MODE] = phase << 2 | mode;
+    objects[slot + PHASE_AND_MODE] = phase << ObjectMap.MODE_BITS | mode;
     objects[slot + PREVIOUS] = ended;
     objects[slot + CURRENT] = NONE;
     objects[slot + ROOM] = FIRST_ROOM;

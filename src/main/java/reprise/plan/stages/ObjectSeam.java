@@ -53,10 +53,10 @@ public final class ObjectSeam {
         objects.add(ObjectMap.object(access));
         slots.add(slot);
       } else {
-        long again = in.varint();
-        int index = (int) ObjectMap.object(again);
-        access = ObjectMap.access(objects.getLong(index), ObjectMap.mode(again));
-        slot = slots.getInt(index);
+        long reference = in.varint();
+        int number = SeamLog.numberIn(reference);
+        access = ObjectMap.access(objects.getLong(number), SeamLog.modeIn(reference));
+        slot = slots.getInt(number);
       }
       int phase =
           (head & SeamLog.BEGINS_PHASE) != 0 ? memo.phase(slot) + 1 : memo.phaseOf(slot, access);

@@ -14,7 +14,7 @@ import reprise.plan.objects.ObjectMap;
  * that this follows, is the state that later chunks start from. All between is left out.
  *
  * <p>An exported access is the step in ID with its kind, and the step in session. Then comes the
- * access itself if its object is new, or else that object's number and the mode.
+ * access itself if its object is new, or else a {@link #reference} to that object.
  */
 final class SeamLog {
   /** Bits of an exported access. A tail's phases are marked, as they may not follow the head's. */
@@ -46,6 +46,19 @@ final class SeamLog {
     this.sessions = sessions;
     this.firstSettledPhase = firstSettledPhase;
     this.lastChunk = lastChunk;
+  }
+
+  /** Stands for an access to an object that the run has named before. They are numbered from 0. */
+  private static long reference(int number, int mode) {
+    return (long) number << ObjectMap.MODE_BITS | mode;
+  }
+
+  static int numberIn(long reference) {
+    return (int) (reference >>> ObjectMap.MODE_BITS);
+  }
+
+  static int modeIn(long reference) {
+    return (int) reference & ((1 << ObjectMap.MODE_BITS) - 1);
   }
 
   /** Notes where the group's next access went. */
@@ -82,7 +95,7 @@ final class SeamLog {
           ofObject[slot] = ++objects;
           out.int64(group.access(i));
         } else {
-          out.varint(ObjectMap.access(ofObject[slot] - 1, ObjectMap.mode(group.access(i))));
+          out.varint(reference(ofObject[slot] - 1, ObjectMap.mode(group.access(i))));
         }
         lastOffset = group.offset(i);
         lastSession = session;

@@ -160,9 +160,9 @@ public final class PlanRig {
       Page page = null;
       do {
         page = sim.await(plans.page(plan, lane, page == null ? 0 : page.number() + 1));
-        var cursor = new StepCursor(page.bytes(), cache);
-        assertThat(cursor.remaining()).isBetween(1, Page.MAX_STEPS);
-        cursor.forEachRemaining(steps::add);
+        int before = steps.size();
+        new StepCursor(page.bytes(), cache).forEachRemaining(steps::add);
+        assertThat(steps.size() - before).isBetween(1, Page.MAX_STEPS);
       } while (!page.last());
       lanes.put(lane, steps);
     }
