@@ -153,7 +153,20 @@ public final class Schema {
         catalog.routines().stream()
             .filter(routine -> routine.volatility().equals("v"))
             .map(Catalog.Routine::name)
-            .collect(Collectors.toSet()));
+            .collect(Collectors.toSet()),
+        deallocatingRoutines());
+  }
+
+  private Set<String> deallocatingRoutines() {
+    var found = new TreeSet<String>();
+    while (found.addAll(
+        catalog.routines().stream()
+            .filter(routine -> Hints.mayDeallocate(routine.body(), found))
+            .map(Catalog.Routine::name)
+            .toList())) {
+      // Each may be called by another.
+    }
+    return found;
   }
 
   private Map<String, List<List<String>>> plainKeys() {

@@ -1,6 +1,7 @@
 package reprise.postgres.raw;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import reprise.postgres.text.Repeatable;
@@ -19,6 +20,7 @@ import reprise.postgres.text.Tokens;
  * @param plainText false if a column's collation counts different strings as equal
  * @param keys the unique keys of each table that can be read without running any code
  * @param changing the routines and operators that are volatile
+ * @param deallocating the routines that may drop the session's prepared statements
  */
 public record Hints(
     Map<String, List<Long>> sequences,
@@ -29,10 +31,18 @@ public record Hints(
     Set<String> sorted,
     boolean plainText,
     Map<String, List<List<String>>> keys,
-    Set<String> changing) {
+    Set<String> changing,
+    Set<String> deallocating) {
   /** These touch a sequence without drawing from it, after which {@code currval} may fail. */
   public static final Set<String> PEEKS =
       Tokens.words("setval restart last_value pg_sequence_last_value pg_sequences");
+
+  /** Whether code may drop prepared statements, itself or in one of those routines. */
+  public static boolean mayDeallocate(String code, Set<String> deallocating) {
+    String text = code.toLowerCase(Locale.ROOT);
+    return text.contains("deallocate")
+        || deallocating.stream().anyMatch(name -> text.contains(name.toLowerCase(Locale.ROOT)));
+  }
 
   /**
    * Whether code may commit or roll back, itself or in a procedure that is not known to be atomic.

@@ -21,7 +21,8 @@ class KeyLookupTest {
           Set.of(),
           true,
           Map.of("t", List.of(List.of("id"), List.of("a", "b"))),
-          Set.of("bump", "@@@"));
+          Set.of("bump", "@@@"),
+ Set.of());
 
   @ParameterizedTest
   @CsvSource(
