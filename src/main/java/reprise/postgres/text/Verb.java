@@ -47,7 +47,7 @@ public enum Verb {
           sql.is(1, "prepared") ? TWO_PHASE : sql.has("to") ? ROLLBACK_TO : ROLLBACK;
       case "savepoint" -> SAVEPOINT;
       case "release" -> RELEASE;
-      case "prepare" -> sql.is(1, "transaction") && sql.size() <= 4 ? TWO_PHASE : DATA;
+      case "prepare" -> sql.is(1, "transaction") && !sql.has("as") ? TWO_PHASE : DATA;
       case "set" ->
           sql.is(1, "transaction") || sql.hasAny(Set.of("transaction_isolation")) ? BEGIN : SESSION;
       case "reset", "show", "fetch", "move", "close", "deallocate", "discard" -> SESSION;
