@@ -1,5 +1,6 @@
 package reprise.capture;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,11 @@ import reprise.runtime.Progress;
 
 /** A production database and its gateways, as {@code capture start} and {@code stop} see them. */
 public interface CaptureSource {
+  int PATIENCE_SECONDS = 60;
+
+  /** Limits a start's wait for long transactions to end, if this source must wait for them. */
+  default void waitAtMost(Duration time) {}
+
   /**
    * Starts recording into a vault folder, and saves the exact starting state there as blobs {@code
    * base/0}, {@code base/1} and so on. If it fails, nothing is left recording.

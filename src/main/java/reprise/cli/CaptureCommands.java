@@ -6,11 +6,13 @@ import java.io.InputStream;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import reprise.capture.CaptureSource;
 import reprise.capture.Captures;
@@ -52,11 +54,25 @@ final class CaptureCommands {
 
   @Command(name = "start", description = "Start recording, and return once it has begun.")
   static final class Start extends OnOneCapture {
+    @Option(
+        names = "--wait",
+        paramLabel = "SECONDS",
+        description =
+            "On PostgreSQL, how long to wait for a moment with no long transaction. The default is "
+                + CaptureSource.PATIENCE_SECONDS
+                + ".")
+    int patience = CaptureSource.PATIENCE_SECONDS;
+
     @Override
     CompletableFuture<Reply> run(Context context) {
+      if (patience < 0) {
+        throw Failure.badInput("--wait must be 0 or more");
+      }
+      CaptureSource source = source(context);
+      source.waitAtMost(Duration.ofSeconds(patience));
       context.progress().update("saving the base", 0, 0, "");
       return captures(context)
-          .start(name, source(context))
+          .start(name, source)
           .thenApply(
               capture ->
                   new Reply(

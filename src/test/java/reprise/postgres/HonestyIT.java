@@ -134,7 +134,7 @@ class HonestyIT {
     try (Connection blocker = rig.connect()) {
       blocker.setAutoCommit(false);
       Object process = Rig.run(blocker, "SELECT pg_backend_pid()").getFirst();
-      assertThat(rig.cluster.run("capture", "start", "blocked").expect(4).err())
+      assertThat(rig.cluster.run("capture", "start", "blocked", "--wait", "2").expect(4).err())
           .contains("server process " + process);
       rig.cluster.psql(Rig.GATEWAY, "SELECT 1").expect(0);
     }
