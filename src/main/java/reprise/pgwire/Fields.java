@@ -91,7 +91,8 @@ public final class Fields {
     return in.raw(in.remaining());
   }
 
-  static void end(ByteReader in) {
+  /** Requires that nothing is left. */
+  public static void end(ByteReader in) {
     if (in.hasMore()) {
       throw Failure.badInput("invalid message format");
     }

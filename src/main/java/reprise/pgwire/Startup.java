@@ -22,8 +22,8 @@ public sealed interface Startup extends Message {
       packet = new Cancel(in.int32(), Fields.rest(in));
     } else if (code >>> 16 == 3) {
       var parameters = new LinkedHashMap<String, String>();
-      for (String name = Fields.string(in); !name.isEmpty(); name = Fields.string(in)) {
-        parameters.put(name, Fields.string(in));
+      for (String name = Hello.read(in); !name.isEmpty(); name = Hello.read(in)) {
+        parameters.put(name, Hello.read(in));
       }
       packet = new Hello(code, parameters);
     } else {
@@ -68,17 +68,47 @@ public sealed interface Startup extends Message {
     public void writeBody(ByteWriter out) {}
   }
 
-  /** Opens a session. */
+  /** Opens a session. Its strings have no known encoding, and give back their exact bytes. */
   record Hello(int version, Map<String, String> parameters) implements Startup {
+    /** In a string that is not UTF-8, private characters from here on stand for the high bytes. */
+    private static final char RAW = 0xF700;
+
     @Override
     public void writeBody(ByteWriter out) {
       out.int32(version);
       parameters.forEach(
           (name, value) -> {
-            Fields.string(out, name);
-            Fields.string(out, value);
+            write(out, name);
+            write(out, value);
           });
       out.int8(0);
+    }
+
+    private static String read(ByteReader in) {
+      int start = in.position();
+      String text = Fields.string(in);
+      if (text.chars().noneMatch(c -> c == 0xFFFD || isRaw(c))) {
+        return text;
+      }
+      var raw = new StringBuilder();
+      for (int i = start; i < in.position() - 1; i++) {
+        byte next = in.array()[i];
+        raw.append((char) (next < 0 ? RAW | (next & 0xFF) : next));
+      }
+      return raw.toString();
+    }
+
+    private static void write(ByteWriter out, String text) {
+      if (text.chars().anyMatch(Hello::isRaw)) {
+        text.chars().forEach(c -> out.int8(c & 0xFF));
+        out.int8(0);
+      } else {
+        Fields.string(out, text);
+      }
+    }
+
+    private static boolean isRaw(int c) {
+      return (c & 0xFF80) == (RAW | 0x80);
     }
   }
 

@@ -38,6 +38,10 @@ class SetbacksIT {
 
   private static final String WAITERS = "SELECT 1 FROM pg_locks WHERE NOT granted";
 
+  private static final String READ_THE_CATALOG =
+      "SELECT pid FROM pg_stat_activity WHERE query LIKE '%catalog as one JSON value%' AND pid <>"
+          + " pg_backend_pid() ORDER BY query_start DESC";
+
   private static Rig rig;
   private static LocalCluster cluster;
 
@@ -142,6 +146,48 @@ class SetbacksIT {
     assertThat(cluster.json("capture", "stop", name).get("requests").asLong())
         .isGreaterThanOrEqualTo(8 * 2001);
     assertThat(rig.expectConsistent(name).get("reads_compared").asLong()).isEqualTo(8 * 2001);
+  }
+
+  @Test
+  void aStartWaitsForALongTransactionAndTriesAgainAfterASlowSnapshot() throws Exception {
+    try (Connection slow = rig.connect();
+        Connection other = cluster.connect(Rig.OTHER_GATEWAY);
+        Connection direct = rig.production.connect()) {
+      Object blocker = Rig.run(slow, "SELECT pg_backend_pid()").getFirst();
+      Rig.execute(slow, "BEGIN; INSERT INTO t VALUES (4, 0)");
+      String increment = "UPDATE t SET v = v + 1 WHERE id = 1 RETURNING v";
+      long lapsed =
+          cluster.metric(Rig.OTHER_GATEWAY, "reprise_gateway_holds_run_out_total").orElseThrow();
+      try (Running start = cluster.start("capture", "start", "late")) {
+        LocalCluster.awaitUntil(
+            "it says what it waits for",
+            () -> start.errSoFar().matches("(?s).*waiting.*server process " + blocker + " .*"));
+        assertThat(start.errSoFar()).as("nobody was held back").doesNotContain("trying again");
+        // The start's own server process stands still, and so does not give it a snapshot.
+        var own = (Integer) Rig.run(direct, READ_THE_CATALOG).getFirst();
+        Running.signal(own, "STOP");
+        try {
+          Rig.execute(slow, "COMMIT");
+          LocalCluster.awaitUntil(
+              "the hold has run out",
+              () ->
+                  cluster
+                          .metric(Rig.OTHER_GATEWAY, "reprise_gateway_holds_run_out_total")
+                          .orElseThrow()
+                      > lapsed);
+        } finally {
+          Running.signal(own, "CONT");
+        }
+        while (start.isAlive()) {
+          Rig.run(other, increment);
+          Running.sleep(Duration.ofMillis(10));
+        }
+        assertThat(start.await().expect(0).err()).contains("trying again", "snapshot took longer");
+      }
+      Rig.run(slow, "DELETE FROM t WHERE id = 4");
+    }
+    cluster.run("capture", "stop", "late").expect(0);
+    rig.expectConsistent("late");
   }
 
   @Test
@@ -255,7 +301,7 @@ class SetbacksIT {
     return cluster.json("capture", "verify", capture).get(field).asLong();
   }
 
-  private static void awaitRow(Connection connection, String query) {
+  static void awaitRow(Connection connection, String query) {
     LocalCluster.awaitUntil(
         "there is a row in " + query,
         () -> {

@@ -4,17 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
-import java.time.Duration;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,39 +20,34 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import reprise.host.PostgresServer;
 import reprise.host.TestHosts;
-import reprise.model.ByteWriter;
-import reprise.pgwire.Backend;
+import reprise.pgwire.Frame;
 import reprise.pgwire.Frontend;
 import reprise.pgwire.Message;
 import reprise.pgwire.WireClient;
 import reprise.runtime.Address;
 import reprise.runtime.Env;
-import reprise.runtime.Futures;
 
 /**
  * The same messages go to the server directly, through an idle gateway and through a recording one.
  * Every reply must be the same, and the recording must replay.
  */
 class TransparencyIT {
-  private static final String SCHEMA =
+  static final String SCHEMA =
       """
       CREATE TABLE t (id int PRIMARY KEY, v text);
       INSERT INTO t SELECT i, 'v' || i FROM generate_series(1, 5) i;
       CREATE TABLE late (id int PRIMARY KEY, t int REFERENCES t DEFERRABLE INITIALLY DEFERRED);
+      CREATE VIEW seen AS SELECT DISTINCT id FROM t;
       CREATE TABLE numbered (id serial PRIMARY KEY, v text);
       CREATE PROCEDURE batch() LANGUAGE plpgsql AS 'BEGIN UPDATE t SET v = v; COMMIT; END';
       CREATE FUNCTION rewind(back boolean) RETURNS bigint LANGUAGE sql AS $$ SELECT CASE WHEN back
         THEN setval('numbered_id_seq', 100, false) ELSE nextval('numbered_id_seq') END $$;
       CREATE PROCEDURE add(n int) LANGUAGE sql AS 'INSERT INTO t VALUES (n, ''added'')';
+      CREATE FUNCTION forget() RETURNS int LANGUAGE plpgsql AS 'BEGIN DEALLOCATE ALL; RETURN 1; END';
+      CREATE FUNCTION tidy() RETURNS int LANGUAGE sql AS 'SELECT forget()';
       CREATE FUNCTION loud(n int) RETURNS int LANGUAGE plpgsql IMMUTABLE
         AS $$ BEGIN RAISE NOTICE 'planned'; RETURN n; END $$;
       """;
-
-  /**
-   * A failing write's columns may be described first, and a COMMIT that fails in an implicit block
-   * may not warn first that no block is open.
-   */
-  private static final String BEFORE_AN_ERROR = "\\[id:23:0]|N.*no transaction in progress.*";
 
   private static final int CONVERSATIONS = Integer.getInteger("conversations", 20);
   private static final int FIRST_SEED = Integer.getInteger("seed", 0);
@@ -118,6 +111,13 @@ class TransparencyIT {
           "EXECUTE p(2)",
           "DEALLOCATE ALL",
           "SELECT 2",
+          "DO 'BEGIN DEALLOCATE ALL; END'",
+          "SELECT tidy()",
+          "UPDATE t SET v = loud(id) WHERE id = 2 RETURNING v",
+          "WITH twice AS (INSERT INTO t VALUES (1, 'a') RETURNING v) SELECT * FROM twice",
+          "SET client_encoding = LATIN1",
+          "SELECT 'é'; SELECT nope",
+          "RESET client_encoding",
           "SET datestyle = 'German'",
           "SELECT date '2020-01-02'",
           "DISCARD ALL",
@@ -136,11 +136,59 @@ class TransparencyIT {
           "SELECT * FROM made",
           "SELECT pg_advisory_lock(1), pg_advisory_unlock(1)");
 
+  /** Syncs that the server answers, and one that it ignores, in a COPY that fails. */
+  private static final List<List<Frame>> COPY_CASES =
+      Stream.of("COPY seen FROM STDIN", "COPY t FROM STDIN")
+          .flatMap(
+              copy ->
+                  Stream.of(
+                      frames(new Frontend.Query("SELECT 1; " + copy), data("bad\trow\n"), sync()),
+                      frames(
+                          parse("", copy),
+                          WireClient.bind("", ""),
+                          new Frontend.Execute("", 0),
+                          sync(),
+                          data("bad\trow\n"))))
+          .map(
+              start ->
+                  Stream.concat(
+                          start.stream(),
+                          frames(
+                              Frontend.Signal.COPY_DONE,
+                              parse("", "TABLE late"),
+                              sync(),
+                              new Frontend.Query("TABLE late"))
+                              .stream())
+                      .toList())
+          .toList();
+
+  private static final List<List<Frame>> UNRULY_CASES =
+      List.of(
+          Stream.of(
+                  new Frontend.Query("SELECT 1"),
+                  new Frontend.Close(false, ""),
+                  WireClient.bind("", ""))
+              .flatMap(
+                  it ->
+                      Stream.of(
+                          Conversation.resized(it, 1),
+                          Conversation.frame(sync()),
+                          Conversation.resized(it, -1),
+                          Conversation.frame(sync())))
+              .toList(),
+          frames(new Frontend.Query("PREPARE TRANSACTION 'x';;")),
+          frames(
+              new Frontend.Query("BEGIN; SELECT 1 / 0"),
+              parse("", "PREPARE TRANSACTION 'x'"),
+              WireClient.bind("", ""),
+              new Frontend.Execute("", 0),
+              sync(),
+              new Frontend.Query("LOCK t; SELECT 1")));
+
   @TempDir Path folder;
   private Env env;
   private WireClient client;
   private List<String> heard;
-  private boolean syncs;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -160,9 +208,14 @@ class TransparencyIT {
       rig.expectConsistent(capture);
 
       rig.reset(SCHEMA);
-      compareRandomConversations(rig, gateway);
+      Rig.Work orderly = randomConversations(rig, gateway, false);
+      Rig.Work unruly = randomConversations(rig, gateway, true);
+      orderly.run();
+      unruly.run();
+      rig.expectConsistent(rig.capture(() -> amidCommits(rig, orderly)));
 
       String gapped = rig.start();
+      amidCommits(rig, unruly);
       rig.cluster.psql(Rig.GATEWAY, "CALL batch()").expect(0);
       rig.cluster.psql(Rig.GATEWAY, "DO 'BEGIN CALL batch(); END'").expect(0);
       rig.cluster.psql(Rig.GATEWAY, "INSERT INTO numbered SELECT rewind(true)").expect(0);
@@ -172,29 +225,37 @@ class TransparencyIT {
     }
   }
 
-  private void compareRandomConversations(Rig rig, Address gateway) throws Exception {
+  /** Asks the server now, and returns the work of comparing a gateway's replies with those. */
+  private Rig.Work randomConversations(Rig rig, Address gateway, boolean unruly) throws Exception {
+    boolean syncs;
     try (var server = rig.production.connect()) {
       // Without them, PostgreSQL 18 itself loses track of its transaction.
       syncs = server.getMetaData().getDatabaseMajorVersion() >= 18;
     }
-    var direct = new ArrayList<List<String>>();
+    var server = new Address("127.0.0.1", rig.production.port());
+    var checks = new ArrayList<Consumer<SoftAssertions>>();
+    var conversations = new ArrayList<List<Frame>>();
     for (int i = 0; i < CONVERSATIONS; i++) {
-      direct.add(converse(rig, new Address("127.0.0.1", rig.production.port()), FIRST_SEED + i));
+      conversations.add(new Conversation(FIRST_SEED + i, syncs, unruly).messages);
     }
-    Rig.Work compare =
-        () -> {
-          var softly = new SoftAssertions();
-          for (int i = 0; i < CONVERSATIONS; i++) {
-            int seed = FIRST_SEED + i;
-            softly
-                .assertThat(String.join("\n", converse(rig, gateway, seed)))
-                .as(() -> "seed " + seed + ": " + new Conversation(seed, syncs).messages)
-                .isEqualTo(String.join("\n", direct.get(i)));
-          }
-          softly.assertAll();
-        };
-    compare.run();
-    rig.expectConsistent(rig.capture(() -> amidCommits(rig, compare)));
+    conversations.addAll(unruly ? UNRULY_CASES : COPY_CASES);
+    for (int i = 0; i < conversations.size(); i++) {
+      int seed = FIRST_SEED + i;
+      List<Frame> messages = conversations.get(i);
+      String direct = talk(rig, server, messages, seed);
+      checks.add(
+          softly ->
+              softly
+                  .assertThat(talk(rig, gateway, messages, seed))
+                  .as(() -> "seed " + seed + Talker.show(messages))
+                  .isEqualTo(direct));
+    }
+    return () -> SoftAssertions.assertSoftly(softly -> checks.forEach(it -> it.accept(softly)));
+  }
+
+  private String talk(Rig rig, Address address, List<Frame> messages, long seed) {
+    logIn(rig, address);
+    return String.join("\n", TestHosts.on(env, () -> Talker.talk(env, client, messages, seed)));
   }
 
   /** Commits that land during a Bind make the gateway bind, or run, a query again. */
@@ -222,58 +283,22 @@ class TransparencyIT {
     }
   }
 
-  /**
-   * Sends without waiting for replies, in bursts. Notifications and changed settings may come at
-   * any time, so only their sum counts.
-   */
-  private List<String> converse(Rig rig, Address address, long seed) {
-    logIn(rig, address);
-    CompletableFuture<List<Backend>> replies =
-        TestHosts.on(env, () -> CompletableFuture.completedFuture(client.untilClosed()));
-    var bursts = new Random(seed);
-    List<Frontend> messages = new Conversation(seed, syncs).messages;
-    for (int from = 0, to; from < messages.size(); from = to) {
-      to = Math.min(messages.size(), from + 1 + bursts.nextInt(12));
-      List<Frontend> burst = messages.subList(from, to);
-      TestHosts.on(
-          env,
-          () -> {
-            burst.forEach(client.wire::send);
-            return Futures.sleep(env, Duration.ofNanos(200_000));
-          });
-    }
-    var lines = new ArrayList<String>();
-    var untimed = new TreeMap<String, String>();
-    for (Backend reply : TestHosts.on(env, () -> replies)) {
-      if (reply instanceof Backend.ParameterStatus setting) {
-        untimed.put(setting.name(), setting.value());
-      } else if (reply.type() == 'A') {
-        untimed.put("notified", "yes");
-      } else {
-        if (reply.type() == 'E' && !lines.isEmpty() && lines.getLast().matches(BEFORE_AN_ERROR)) {
-          lines.removeLast();
-        }
-        lines.add(describe(reply));
-      }
-    }
-    untimed.values().removeIf(value -> value.equals("ISO, MDY"));
-    lines.add(untimed.toString());
-    return lines;
-  }
-
   private void logIn(Rig rig, Address address) {
-    Map<String, String> login = Map.of("user", PostgresServer.USER);
+    // The parser's notices come with their statements, and not ahead of the whole query.
+    Map<String, String> login =
+        Map.of("user", PostgresServer.USER, "database", "", "escape_string_warning", "off");
     client =
         TestHosts.on(env, () -> WireClient.connect(env, address, rig.production.password(), login));
   }
 
-  private List<String> converse(Rig rig, Address address) {
+  private List<String> converse(Rig rig, Address address) throws SQLException {
     heard = new ArrayList<>();
     logIn(rig, address);
     QUERIES.forEach(sql -> say(new Frontend.Query(sql)));
     pipelines();
     portals();
     copies();
+    earlySnapshot(rig, address);
     TestHosts.on(env, () -> client.send(Frontend.Signal.TERMINATE));
     return heard;
   }
@@ -304,6 +329,12 @@ class TransparencyIT {
     say(WireClient.bind("", "sum", "x", 1, 1, 1), new Frontend.Execute("", 0), sync());
     say(new Frontend.Close(false, "sum"), WireClient.bind("", "sum"), sync());
     say(new Frontend.Execute("none", 0), sync());
+    say(
+        parse("unused", "SELECT 1"),
+        parse("", "VACUUM t"),
+        WireClient.bind("", ""),
+        new Frontend.Execute("", 0),
+        sync());
     say(sync());
   }
 
@@ -328,6 +359,23 @@ class TransparencyIT {
     say(new Frontend.Execute("a", 0), sync());
     say(new Frontend.Query("SHOW work_mem"));
     say(new Frontend.Query("ROLLBACK"));
+
+    say(new Frontend.Query("BEGIN"));
+    say(parse("", "COPY t TO STDOUT"), WireClient.bind("unused", ""), sync());
+    say(new Frontend.Query("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ"));
+    say(
+        WireClient.bind("a", "all"),
+        WireClient.bind("b", "all"),
+        new Frontend.Execute("b", 0),
+        sync());
+    say(new Frontend.Query("SAVEPOINT s"));
+    say(WireClient.bind("a", "all"), sync());
+    say(new Frontend.Execute("a", 0), sync());
+    say(new Frontend.Query("ROLLBACK TO s"));
+    say(new Frontend.Execute("a", 0), sync());
+    say(new Frontend.Query("CLOSE ALL"));
+    say(new Frontend.Describe(true, "b"), sync());
+    say(new Frontend.Query("ROLLBACK"));
   }
 
   private void copies() {
@@ -342,6 +390,27 @@ class TransparencyIT {
     say(new Frontend.Query("SELECT * FROM numbered, t WHERE t.id > 39"));
   }
 
+  /** A Parse with no probe ahead of it takes a snapshot, which then misses another's commit. */
+  private void earlySnapshot(Rig rig, Address address) throws SQLException {
+    say(new Frontend.Query("SET default_transaction_isolation = 'repeatable read'"));
+    WireClient reader = client;
+    env.execute(
+        () ->
+            Stream.of(parse("", "SELECT 'early'"), Frontend.Signal.FLUSH)
+                .forEach(reader.wire::send));
+    try (var direct = rig.production.connect()) {
+      SetbacksIT.awaitRow(
+          direct,
+          "SELECT 1 FROM pg_stat_activity WHERE backend_xmin IS NOT NULL AND query = 'SELECT"
+              + " ''early'''");
+    }
+    logIn(rig, address);
+    say(new Frontend.Query("INSERT INTO t VALUES (50, 'unseen')"));
+    TestHosts.on(env, () -> client.send(Frontend.Signal.TERMINATE));
+    client = reader;
+    pipeline("SHOW work_mem", "SELECT v FROM t WHERE id = 50");
+  }
+
   private void pipeline(String... statements) {
     Stream<Frontend> messages =
         Stream.of(statements).flatMap(sql -> WireClient.extended(sql).stream());
@@ -351,30 +420,12 @@ class TransparencyIT {
   private void say(Message... messages) {
     WireClient.Reply reply = TestHosts.on(env, () -> client.send(messages));
     heard.add(
-        List.of(messages)
-            + " -> "
-            + reply.messages().stream().map(TransparencyIT::describe).toList());
+        List.of(messages) + " -> " + reply.messages().stream().map(Talker::describe).toList());
     heard.set(heard.size() - 1, heard.getLast().replaceAll("\\[B@\\w+", ""));
   }
 
-  /** Leaves out process IDs, tables' OIDs and where in the server's source a message is from. */
-  private static String describe(Backend message) {
-    return switch (message) {
-      case Backend.RowDescription row ->
-          row.columns().stream()
-              .map(c -> c.name() + ":" + c.type() + ":" + c.format())
-              .toList()
-              .toString();
-      case Backend.Other other -> "" + other.type();
-      default -> {
-        var out = new ByteWriter();
-        message.writeBody(out);
-        yield message.type()
-            + new String(out.toArray(), UTF_8)
-                .replace('\0', '|')
-                .replaceAll("\\|L\\d+|\\|R\\w*(Savepoint|TransactionBlock)", "");
-      }
-    };
+  private static List<Frame> frames(Frontend... messages) {
+    return Stream.of(messages).map(Conversation::frame).toList();
   }
 
   private static Frontend parse(String name, String sql, Integer... types) {

@@ -1,8 +1,10 @@
 package reprise.postgres.proxy;
 
 import java.time.Duration;
+import java.util.List;
 import reprise.model.Codec;
 import reprise.model.Done;
+import reprise.model.Failure;
 import reprise.postgres.raw.Hints;
 import reprise.runtime.Method;
 
@@ -11,12 +13,19 @@ public final class Control {
   /** How long a gateway holds new transactions back, at most, for one try at starting. */
   public static final Duration HOLD_LIMIT = Duration.ofSeconds(1);
 
-  /** How a hold's failure ends when it is worth trying again. */
-  public static final String BLOCKED = "is in a transaction that does not end";
+  /** The rest of a hold is kept for the snapshot, and for telling every gateway to record. */
+  public static final Duration DRAIN_LIMIT = HOLD_LIMIT.multipliedBy(3).dividedBy(4);
+
+  static final String BLOCKED = "is in a transaction that does not end";
+  static final String LAPSED = "the snapshot took longer than a gateway may hold its clients back";
+
+  /** Answers with each worker's oldest open transaction. It holds nobody back. */
+  public static final Method<Done, Oldest> OLDEST =
+      Method.of("postgres.oldest", Codec.DONE, Codec.json(Oldest.class));
 
   /**
-   * Holds new transactions back for a start into the given vault folder. Answers with the gateway's
-   * incarnation once none is open, or fails and names one.
+   * Holds new transactions back for a start into the given vault folder. Answers with the name of
+   * the gateway's stream once none is open, or fails and names one.
    */
   public static final Method<String, String> HOLD =
       Method.of("postgres.hold", Codec.STRING, Codec.STRING);
@@ -25,7 +34,7 @@ public final class Control {
   public static final Method<Start, Done> RECORD =
       Method.of("postgres.record", Codec.json(Start.class));
 
-  /** Ends the recording into the folder. Answers with the incarnation, once it has sealed. */
+  /** Ends the recording into the folder. Answers with the stream's name, once it has sealed. */
   public static final Method<String, String> STOP =
       Method.of("postgres.stop", Codec.STRING, Codec.STRING);
 
@@ -35,7 +44,18 @@ public final class Control {
   /** {@code clock} is a reading of the server's, from before this was sent. */
   public record Start(String folder, long clock, Hints hints) {}
 
+  /** A transaction's session, and its age. */
+  public record Open(String session, long millis) {}
+
+  public record Oldest(List<Open> transactions) {}
+
   private Control() {}
+
+  /** Whether a start that failed like this is worth another try. */
+  public static boolean mayPass(Failure failure) {
+    String why = String.valueOf(failure.getMessage());
+    return why.endsWith(BLOCKED) || why.endsWith(LAPSED);
+  }
 
   /** The vault folder of a capture's raw streams. */
   public static String rawFolder(String folder) {

@@ -1,43 +1,39 @@
 package reprise.postgres.proxy;
 
 import java.util.ArrayList;
-import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Outcome;
 import reprise.model.OutcomeBuilder;
-import reprise.model.Statement;
-import reprise.pgwire.Backend;
 import reprise.pgwire.Fields;
 import reprise.pgwire.Frame;
 import reprise.pgwire.Frontend;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.server.Pipe;
-import reprise.postgres.server.ResultColumns;
 import reprise.postgres.server.ResultDigest;
-import reprise.postgres.text.OrderBy;
-import reprise.postgres.text.Outside;
 import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
-import reprise.sqltext.Template;
 import reprise.sqltext.Token;
 
-/** One recorded statement, from its Bind to its last reply. */
+/** Runs one recorded statement between its probes, from its Bind to its last reply. */
 final class Execution {
-  private static final Set<String> TAKE_A_SNAPSHOT = Tokens.words("close deallocate");
-
+  final Shapes.Shape shape;
   private final Tap tap;
+  private final Diary diary;
   private final Pipe pipe;
   private final Prepared prepared;
-  private final Shapes.Shape shape;
+  private final Transcript transcript;
   private Exchange exchange;
   private long startedNanos;
-  private List<Integer> parameterFormats = List.of();
-  private List<Integer> resultFormats = List.of();
-  private @Nullable ResultDigest digest;
-  private @Nullable CopyIn copied;
   private @Nullable Pin pin;
+  private @Nullable Execution displaced;
+
+  /**
+   * A simple query's, which come only with its rows, after its notices and never with its error.
+   */
+  private @Nullable Frame heldColumns;
+
+  private boolean bound;
   private boolean described;
   private boolean executed;
   private boolean spoilt;
@@ -46,9 +42,11 @@ final class Execution {
   Execution(Tap tap, Prepared prepared) {
     this.tap = tap;
     this.prepared = prepared;
+    diary = tap.diary;
     pipe = tap.pipe;
     shape = tap.recording.shapes.of(prepared.shapeText());
-    exchange = tap.newExchange(Exchange.Type.STATEMENT);
+    transcript = new Transcript(prepared, shape, tap.recording.hints);
+    exchange = diary.newExchange(Exchange.Type.STATEMENT);
     startedNanos = tap.recording.env.nanoTime();
   }
 
@@ -60,9 +58,14 @@ final class Execution {
     return shape.tokens();
   }
 
-  /** Whether it failed or was skipped, so that a portal of its name is not, or no longer, its. */
-  boolean isSpoilt() {
-    return spoilt;
+  /** What its portal's name stands for now. A Bind that failed has left an earlier one there. */
+  @Nullable Execution portal() {
+    return !spoilt ? this : displaced == null ? null : displaced.portal();
+  }
+
+  /** If so, its record is closed, and a later request's error is not its own. */
+  boolean hasRun() {
+    return executed;
   }
 
   boolean isOf(Prepared statement) {
@@ -79,26 +82,33 @@ final class Execution {
     return !isProbed() || strayParameter;
   }
 
-  /** Under REPEATABLE READ, Parse alone takes the transaction's snapshot. */
+  /**
+   * Under REPEATABLE READ, Parse alone takes the transaction's snapshot. Outside a block the probe
+   * waits, since the server would count it as a pipeline's first statement.
+   */
   void parse(Piece piece, SessionMemory.Parsing parsing) {
     boolean takesSnapshot = verb() == Verb.QUERY || shape.tokens().isAny(0, Shapes.ROW_STATEMENTS);
-    if (isProbed() && takesSnapshot && tap.transaction.needsFirstProbe()) {
-      probe(piece, _ -> {});
+    if (isProbed() && takesSnapshot && diary.transaction.needsFirstProbe()) {
+      if (!diary.inBlock && diary.syncCommitsNothing()) {
+        diary.transaction.parsing(exchange.start);
+      } else {
+        probe(piece, _ -> {});
+      }
     }
     pipe.send(piece.frame(), parsing.then(relay(piece, _ -> {})));
   }
 
-  void bind(Piece piece, Frontend.Bind bind) {
+  void bind(Piece piece, Frontend.Bind bind, @Nullable Execution earlier) {
+    displaced = earlier;
     exchange.arguments = bind.arguments();
-    parameterFormats = bind.parameterFormats();
-    resultFormats = bind.resultFormats();
-    boundAfter = tap.statements();
-    if (isProbed() && !tap.transaction.hasOneSnapshot() && verb() == Verb.QUERY) {
+    transcript.bound(bind);
+    boundAfter = diary.statements();
+    if (isProbed() && !diary.transaction.hasOneSnapshot() && verb() == Verb.QUERY) {
       pin = new Pin(tap, this, exchange, piece, bind.portal());
-      pin.start(piece, shape.keyLookup() && tap.syncCommitsNothing());
+      pin.start(piece, shape.keyLookup() && diary.syncCommitsNothing());
       return;
     }
-    if (isProbed() && !tap.transaction.hasOneSnapshot()) {
+    if (isProbed() && !diary.transaction.hasOneSnapshot() && bindTakesASnapshot()) {
       probeBefore(piece);
     }
     pipe.send(piece.frame(), relay(piece, _ -> {}));
@@ -106,7 +116,18 @@ final class Execution {
 
   void describe(Piece piece) {
     described = true;
-    pipe.send(piece.frame(), relay(piece, prepared::describe));
+    pipe.send(
+        piece.frame(),
+        listener(
+            piece,
+            frame -> {
+              prepared.describe(frame);
+              if (shape.storesRows() && piece.audience() == Piece.Audience.SIMPLE) {
+                heldColumns = frame.copy();
+              } else {
+                tap.show(piece, frame);
+              }
+            }));
   }
 
   void execute(Piece sent, String portal) {
@@ -116,15 +137,18 @@ final class Execution {
     tap.running = this;
     if (executed) {
       long number = exchange.number;
-      exchange = tap.newExchange(Exchange.Type.MORE_ROWS);
+      exchange = diary.newExchange(Exchange.Type.MORE_ROWS);
       exchange.number = number;
       startedNanos = tap.recording.env.nanoTime();
     } else {
-      exchange.set(Exchange.Flag.BOUND_EARLY, boundAfter != tap.statements());
+      exchange.set(Exchange.Flag.BOUND_EARLY, boundAfter != diary.statements());
+      if (isProbed() && !diary.transaction.hasOneSnapshot() && !bindTakesASnapshot()) {
+        probeBefore(piece);
+      }
       if (prepared.columns == null
           && !described
           && verb().isProbed()
-          && !tap.transaction.isAborted()) {
+          && !diary.transaction.isAborted()) {
         describe(new Piece(new Frontend.Describe(true, portal), Piece.Audience.PROXY));
       }
     }
@@ -135,8 +159,12 @@ final class Execution {
       int index = i;
       tap.probes.beforeDraw(shape.sequences().get(i), failed(piece), v -> lastValues[index] = v);
     }
-    boolean probed = isProbed() && !ahead;
+    boolean probed =
+        isProbed() ? !ahead : (diary.transaction.owesProbe() && shape.keepsTransaction());
     pipe.send(piece.frame(), results(piece, probed, lastValues));
+    if (shape.mayDeallocate()) {
+      tap.probes.forget();
+    }
     if (verb() == Verb.COPY) {
       pipe.flush();
     } else if (probed) {
@@ -147,7 +175,7 @@ final class Execution {
   /** Sends a simple query as it is. */
   void query(Piece piece) {
     tap.running = this;
-    if (tap.inBlock) {
+    if (diary.inBlock) {
       probeIfFirstToTakeASnapshot(piece);
     }
     pipe.send(piece.frame(), results(piece, false, new long[0]));
@@ -157,8 +185,8 @@ final class Execution {
   void copy(Frame frame) {
     if (frame.type() == 'f' || frame.type() == 'X') {
       exchange.set(Exchange.Flag.ABANDONED, true);
-    } else if (frame.type() == 'd' && copied != null) {
-      copied.add(frame);
+    } else if (frame.type() == 'd') {
+      transcript.copied(frame);
     }
   }
 
@@ -187,13 +215,18 @@ final class Execution {
         if (frame.type() == 'E') {
           fail(piece, frame);
         } else {
+          if (frame.type() == '2') {
+            bound = true;
+            displaced = null;
+          }
           replies.accept(frame);
         }
       }
 
       @Override
       public void skipped() {
-        spoilt |= exchange.number == 0;
+        spoilt |= !bound;
+        executed &= exchange.number != 0;
         tap.release(Execution.this);
       }
 
@@ -206,29 +239,35 @@ final class Execution {
 
   private boolean isProbed() {
     return verb().isProbed()
-        && !tap.transaction.isAborted()
+        && !diary.transaction.isAborted()
         && !commitsInside()
         && !isStrayCursor();
   }
 
   /** Some commands read nothing, and still fix a REPEATABLE READ transaction's snapshot. */
   private void probeIfFirstToTakeASnapshot(Piece piece) {
-    boolean standsAlone = verb() == Verb.MAINTENANCE || shape.tokens().is(0, "discard");
-    if (tap.transaction.needsFirstProbe()
-        && !tap.transaction.isAborted()
-        && (standsAlone ? tap.inBlock : shape.tokens().isAny(0, TAKE_A_SNAPSHOT))) {
+    OpenTransaction transaction = diary.transaction;
+    boolean takes =
+        (shape.mayStandAlone() || transaction.owesProbe())
+            ? diary.inBlock
+            : shape.onlyTakesASnapshot();
+    if (takes && transaction.needsFirstProbe() && !transaction.isAborted()) {
       probe(piece, _ -> {});
     }
   }
 
+  private boolean bindTakesASnapshot() {
+    return shape.mayBeAnalysed() || !exchange.arguments.isEmpty();
+  }
+
   /** It fails for want of a block, unless a probe has opened an implicit one. */
   private boolean isStrayCursor() {
-    return !tap.inBlock && shape.tokens().is(0, "declare") && !shape.tokens().has("with", "hold");
+    return !diary.inBlock && shape.tokens().is(0, "declare") && !shape.tokens().has("with", "hold");
   }
 
   /** From PostgreSQL 18 on, a probe ahead of such a call would make its COMMIT an error. */
   private boolean commitsInside() {
-    return shape.mayCommit() && !tap.inBlock;
+    return shape.mayCommit() && !diary.inBlock;
   }
 
   void probeBefore(Piece piece) {
@@ -266,11 +305,11 @@ final class Execution {
   }
 
   void probe(Piece piece, Consumer<Probes.Reading> found) {
-    long start = tap.transaction.probing(tap.recording.now());
+    long start = diary.transaction.probing(tap.recording.now());
     tap.probes.snapshot(
         failed(piece),
         reading -> {
-          if (!tap.transaction.note(reading, start)) {
+          if (!diary.transaction.note(reading, start)) {
             tap.recording.gap("a procedure committed inside its call, where no probe can see");
           }
           found.accept(reading);
@@ -292,20 +331,23 @@ final class Execution {
             }
             return;
           }
+          if (heldColumns != null) {
+            tap.show(piece, heldColumns);
+            heldColumns = null;
+          }
           switch (frame.type()) {
             case 'Z' -> tap.ready(piece, frame);
             case 'C', 'I', 's' -> completed(piece, frame, probed, lastValues);
             case 'T' -> {
               prepared.describe(frame);
-              if (prepared.columnsOrNone().stream().anyMatch(column -> column.format() == 1)) {
-                // Only a binary cursor answers a simple query so.
-                resultFormats = List.of(1);
-              }
+              transcript.noteFormats();
               tap.show(piece, frame);
             }
             default -> {
-              copied = frame.type() == 'G' ? tap.newCopy() : copied;
-              digest().add(frame);
+              if (frame.type() == 'G') {
+                transcript.copying(diary.newCopy());
+              }
+              transcript.add(frame);
               tap.show(piece, frame);
             }
           }
@@ -314,7 +356,7 @@ final class Execution {
 
   /** The tag waits for the last probe, so that the client never gets both it and an error. */
   private void completed(Piece piece, Frame frame, boolean probed, long[] lastValues) {
-    digest().add(frame);
+    transcript.add(frame);
     exchange.set(Exchange.Flag.SUSPENDED, frame.type() == 's');
     if (frame.type() == 'C') {
       tap.tagged(shape, Fields.string(frame.body()), exchange);
@@ -334,7 +376,7 @@ final class Execution {
     if (!piece.last()) {
       tap.showTag();
     }
-    finish(digest().outcome(micros()));
+    finish(transcript.success(micros()));
   }
 
   private Consumer<Frame> failed(Piece piece) {
@@ -352,65 +394,9 @@ final class Execution {
   }
 
   private void finish(Outcome outcome) {
-    List<Backend.Column> columns = prepared.columnsOrNone();
-    Template template = prepared.template;
-    boolean unreplayed = verb() == Verb.UNREPLAYED;
-    // Such text may hold a password, so only its first words, or all but its values, are kept.
-    boolean secret = unreplayed || shape.secret();
-    boolean inline = !secret && template != null && template.statement().inline();
-    exchange.statement =
-        new Statement(
-            unreplayed
-                ? shape.tokens().slice(0, shape.tokens().is(0, "do") ? 1 : 2).canonical()
-                : secret ? Outside.blanked(shape.tokens()) : prepared.shapeText(),
-            inline,
-            prepared.parameterTypes,
-            parameterFormats,
-            resultFormats,
-            columns.stream().map(Backend.Column::type).toList());
-    exchange.arguments = template == null ? exchange.arguments : template.arguments();
-    if (secret) {
-      exchange.set(unreplayed ? Exchange.Flag.UNREPLAYED : Exchange.Flag.BLANKED, true);
-      exchange.arguments = List.of();
-      exchange.outcome =
-          outcome.failed() ? OutcomeBuilder.failed(outcome.sqlState(), "", micros()) : outcome;
-    } else {
-      exchange.outcome = outcome;
-    }
-    exchange.set(Exchange.Flag.FOREIGN_TEXT, prepared.sql.foreign());
-    exchange.set(Exchange.Flag.PREPARED, prepared.named);
-    exchange.set(Exchange.Flag.NEWLY_PREPARED, prepared.named && !prepared.recorded);
-    prepared.recorded = true;
-    // The server holds a named statement to its first columns, except for an EXECUTE.
-    exchange.set(
-        Exchange.Flag.DESCRIBED,
-        !columns.isEmpty() && !(prepared.named && shape.tokens().is(0, "execute")));
-    exchange.columnNames = ResultColumns.hashOfNames(columns);
-    exchange.sortColumns = orderBy().shown();
-    if (digest != null && !outcome.failed() && !exchange.is(Exchange.Flag.SUSPENDED)) {
-      exchange.rowOrder = digest.rowOrder();
-    }
-    if (verb() == Verb.DATA) {
-      exchange.origins =
-          columns.stream().map(c -> new Exchange.Origin(c.table(), c.attribute())).toList();
-    }
-    if (copied != null && !exchange.is(Exchange.Flag.ABANDONED)) {
-      exchange.copyData = copied.finish();
-    }
-    copied = null;
+    transcript.complete(exchange, outcome);
     tap.release(this);
-    tap.finished(exchange);
-  }
-
-  private ResultDigest digest() {
-    if (digest == null) {
-      digest = new ResultDigest(orderBy().shown(), orderBy().hides());
-    }
-    return digest;
-  }
-
-  private OrderBy orderBy() {
-    return prepared.orderBy(shape.tokens(), tap.recording.shapes.hints);
+    diary.finished(exchange);
   }
 
   private long micros() {

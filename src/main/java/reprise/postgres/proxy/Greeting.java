@@ -15,7 +15,7 @@ final class Greeting {
   /** A session that has been {@code used} since its login is asked first. */
   static void record(Tap tap, SessionMemory memory, SessionState login, boolean used) {
     Recording recording = tap.recording;
-    Exchange hello = tap.newExchange(Exchange.Type.HELLO);
+    Exchange hello = tap.diary.newExchange(Exchange.Type.HELLO);
     Consumer<SessionState> record =
         state -> {
           hello.arguments = List.of(SessionState.CODEC.encode(state));

@@ -1,16 +1,25 @@
 package reprise.postgres.proxy;
 
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.Snapshot;
 
-/** What the probes have shown of a session's current transaction. */
+/** A session's current transaction: its portals, and what the probes have shown of it. */
 final class OpenTransaction {
+  final Map<String, Execution> portals = new HashMap<>();
   private Probes.@Nullable Reading latest;
   private @Nullable Snapshot unrecorded;
   private long unrecordedStart;
+  private long parsedAt = Long.MAX_VALUE;
   private boolean probed;
   private boolean aborted;
+
+  @Nullable Execution portal(String name) {
+    Execution latest = portals.get(name);
+    return latest == null ? null : latest.portal();
+  }
 
   boolean needsFirstProbe() {
     return !probed;
@@ -30,6 +39,16 @@ final class OpenTransaction {
     probed = latest != null;
   }
 
+  /** Notes that a Parse, which may take the one snapshot, goes with no probe ahead of it. */
+  void parsing(long start) {
+    parsedAt = Math.min(parsedAt, start);
+  }
+
+  /** Whether it may have a snapshot that no probe has seen. */
+  boolean owesProbe() {
+    return !probed && parsedAt != Long.MAX_VALUE;
+  }
+
   /** Notes that a probe is being sent at the given time, and returns that. */
   long probing(long start) {
     probed = true;
@@ -41,7 +60,7 @@ final class OpenTransaction {
     boolean same = latest == null || latest.now() == reading.now();
     if (latest == null && !reading.readCommitted()) {
       unrecorded = reading.snapshot();
-      unrecordedStart = start;
+      unrecordedStart = Math.min(start, parsedAt);
     }
     latest = reading;
     return same;

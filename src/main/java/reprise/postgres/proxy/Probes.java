@@ -27,7 +27,7 @@ final class Probes {
   /** PostgreSQL counts time from the year 2000. */
   private static final long EPOCH_MICROS = 946_684_800_000_000L;
 
-  private static final String PORTAL = "reprise_probe";
+  static final String PORTAL = "reprise_probe";
   private static final Frontend EXECUTE = new Frontend.Execute(PORTAL, 0);
   private static final Frontend CLOSE = new Frontend.Close(true, PORTAL);
   private static final List<Integer> BINARY = List.of(1);

@@ -2,6 +2,8 @@ package reprise.postgres.proxy;
 
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,9 +40,6 @@ public final class Proxy implements FrontDoor.Service {
   private static final Duration POLL = Duration.ofMillis(1);
   private static final Duration ASK_IF_STOPPED = Duration.ofSeconds(2);
 
-  /** The end of a hold is kept for the snapshot, and for telling every gateway to record. */
-  private static final Duration DRAIN_LIMIT = Control.HOLD_LIMIT.multipliedBy(3).dividedBy(4);
-
   private final Env env;
   private final ServerUrl url;
   private final Dialer dialer;
@@ -51,9 +50,13 @@ public final class Proxy implements FrontDoor.Service {
   /** How many sessions each worker has. */
   private final Map<Worker, Integer> loads = new LinkedHashMap<>();
 
+  /** How many recordings into each folder were abandoned. */
+  private final Map<String, Integer> abandoned = new HashMap<>();
+
   private @Nullable Hold hold;
   private @Nullable RawWriter recording;
   private @Nullable Stopped stopped;
+  private long holdsRunOut;
   private boolean retired;
 
   private record Hold(String folder, Env.Timer end) {}
@@ -83,10 +86,16 @@ public final class Proxy implements FrontDoor.Service {
   /** Lets captures be started here. */
   public void answer(RpcServer control) {
     env.metrics().gauge("gateway_recording", "1 during a capture", () -> recording == null ? 0 : 1);
+    env.metrics()
+        .counter(
+            "gateway_holds_run_out",
+            "Pauses that ended with no capture started",
+            () -> holdsRunOut);
     control
+        .on(Control.OLDEST, _ -> oldest().thenApply(Control.Oldest::new))
         .on(Control.HOLD, this::hold)
         .answer(Control.RECORD, this::record)
-        .on(Control.STOP, folder -> stop(folder).thenApply(_ -> incarnation.name()))
+        .on(Control.STOP, folder -> stop(folder).thenApply(_ -> stream(folder)))
         .answer(Control.ABANDON, this::abandon);
   }
 
@@ -110,7 +119,8 @@ public final class Proxy implements FrontDoor.Service {
             arrival.session(),
             () -> env.execute(ended));
     Map<String, String> parameters = client.parameters();
-    String asked = parameters.getOrDefault("database", parameters.getOrDefault("user", ""));
+    String named = parameters.getOrDefault("database", "");
+    String asked = named.isEmpty() ? parameters.getOrDefault("user", "") : named;
     boolean ours = asked.equals(url.database());
     (ours ? database.get() : CompletableFuture.completedFuture(asked))
         .whenComplete(
@@ -158,17 +168,19 @@ public final class Proxy implements FrontDoor.Service {
     if (hold != null) {
       hold.end.cancel();
     }
-    var mine = new Hold(folder, env.schedule(Control.HOLD_LIMIT, this::release));
+    var mine = new Hold(folder, env.schedule(Control.HOLD_LIMIT, this::runOut));
     hold = mine;
     tellAll(Worker::hold);
-    long deadline = env.nanoTime() + DRAIN_LIMIT.toNanos();
+    long deadline = env.nanoTime() + Control.DRAIN_LIMIT.toNanos();
     return Futures.repeat(
             () ->
-                askAll(worker -> CompletableFuture.completedFuture(worker.busySession()))
+                oldest()
                     .thenCompose(
-                        answers -> {
+                        open -> {
                           Optional<String> busy =
-                              answers.stream().flatMap(Optional::stream).findFirst();
+                              open.stream()
+                                  .max(Comparator.comparingLong(Control.Open::millis))
+                                  .map(Control.Open::session);
                           if (busy.isEmpty()) {
                             return CompletableFuture.completedFuture(false);
                           }
@@ -180,15 +192,25 @@ public final class Proxy implements FrontDoor.Service {
                           }
                           return Futures.sleep(env, POLL).thenApply(_ -> true);
                         }))
-        .thenApply(_ -> incarnation.name());
+        .thenApply(_ -> stream(folder));
+  }
+
+  private CompletableFuture<List<Control.Open>> oldest() {
+    return askAll(worker -> CompletableFuture.completedFuture(worker.oldest()))
+        .thenApply(answers -> answers.stream().flatMap(Optional::stream).toList());
+  }
+
+  /** An abandoned try may have stored blocks, so the next one's stream has another name. */
+  private String stream(String folder) {
+    return incarnation.name() + (abandoned.containsKey(folder) ? "-" + abandoned.get(folder) : "");
   }
 
   private Done record(Control.Start start) {
     if (hold == null || !hold.folder.equals(start.folder())) {
-      throw Failure.failed("the snapshot took longer than a gateway may hold its clients back");
+      throw Failure.failed(Control.LAPSED);
     }
     LOG.info("recording into {}", start.folder());
-    recording = new RawWriter(env, vault, start, incarnation.name());
+    recording = new RawWriter(env, vault, start, stream(start.folder()));
     var clock = new ServerClock(start.clock(), env.nanoTime());
     for (Worker worker : loads.keySet()) {
       RawWriter.Feed feed = recording.newFeed();
@@ -237,11 +259,17 @@ public final class Proxy implements FrontDoor.Service {
     }
     if (recording != null && recording.folder.equals(folder)) {
       LOG.info("abandoning {}", folder);
+      abandoned.merge(folder, 1, Integer::sum);
       recording.discard();
       recording = null;
       tellAll(Worker::stopRecording);
     }
     return Done.DONE;
+  }
+
+  private void runOut() {
+    holdsRunOut++;
+    release();
   }
 
   private void release() {

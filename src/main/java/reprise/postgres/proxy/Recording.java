@@ -28,7 +28,7 @@ final class Recording {
   final Hints hints;
   final Shapes shapes;
   private final RawWriter.Feed feed;
-  private final Set<Tap> taps = new LinkedHashSet<>();
+  private final Set<Diary> diaries = new LinkedHashSet<>();
   private final ArrayDeque<CompletableFuture<Done>> untaken = new ArrayDeque<>();
   private List<Exchange> batch = new ArrayList<>();
   private boolean closed;
@@ -47,12 +47,12 @@ final class Recording {
     return clock.at(env.nanoTime());
   }
 
-  void join(Tap tap) {
-    taps.add(tap);
+  void join(Diary diary) {
+    diaries.add(diary);
   }
 
-  void leave(Tap tap) {
-    taps.remove(tap);
+  void leave(Diary diary) {
+    diaries.remove(diary);
   }
 
   /** The record must not change afterwards. */
@@ -81,7 +81,7 @@ final class Recording {
     return Futures.repeat(
             () ->
                 Futures.sleep(env, POLL)
-                    .thenApply(_ -> !taps.isEmpty() && env.nanoTime() - deadline < 0))
+                    .thenApply(_ -> !diaries.isEmpty() && env.nanoTime() - deadline < 0))
         .thenCompose(
             _ -> {
               closed = true;
@@ -99,8 +99,8 @@ final class Recording {
 
   private long horizon() {
     long horizon = now();
-    for (Tap tap : taps) {
-      horizon = Math.min(horizon, tap.busySince());
+    for (Diary diary : diaries) {
+      horizon = Math.min(horizon, diary.busySince());
     }
     return horizon;
   }

@@ -82,7 +82,7 @@ final class Restatement {
       return reject(rejection);
     }
     if (!checked) {
-      return tap.inBlock || pipe.isSettled() ? checkSyntax() : own("BEGIN");
+      return tap.diary.inBlock || pipe.isSettled() ? checkSyntax() : own("BEGIN");
     }
     String text = query.parts.get(next);
     current = prepared(new Sql(text, query.whole.foreign()));
@@ -93,16 +93,17 @@ final class Restatement {
           execution.needsNoProbe()
               || execution.verb() == Verb.SCHEMA
               || sql.isAny(0, NOTICE_A_BLOCK);
-      if (needsBlock && !query.isSingle() && !tap.inBlock) {
+      if (needsBlock && !query.isSingle() && !tap.diary.inBlock) {
         return own("BEGIN");
       }
     } else if (ownBlock && !sql.isAny(0, OPENS)) {
       // Outside any block, the client's statement then warns or fails as in an implicit one.
-      return own(execution.verb() == Verb.COMMIT && !Tap.chains(sql) ? "COMMIT" : "ROLLBACK");
+      return own(
+          execution.verb() == Verb.COMMIT && !execution.shape.chains() ? "COMMIT" : "ROLLBACK");
     }
     adopted = ownBlock && sql.isAny(0, OPENS);
     List<Piece> pieces = pieces(current.sql, !execution.needsNoProbe());
-    offset += text.codePointCount(0, text.length());
+    offset += memory.characters(current.sql);
     next++;
     return pieces;
   }
@@ -151,7 +152,7 @@ final class Restatement {
                 rejection = reply.copy();
               }
             });
-    boolean guarded = tap.inBlock && !tap.transaction.isAborted();
+    boolean guarded = tap.diary.inBlock && !tap.diary.transaction.isAborted();
     if (guarded) {
       pipe.send(new Frontend.Query("SAVEPOINT reprise_check"), listener);
     }

@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 import reprise.gateway.FrontDoor;
 import reprise.model.Failure;
 import reprise.pgwire.Backend;
-import reprise.pgwire.Fields;
 import reprise.pgwire.Frame;
 import reprise.pgwire.Frontend;
 import reprise.pgwire.Startup;
@@ -45,6 +44,7 @@ final class Session {
   private @Nullable Tap tap;
   private int waitingBytes;
   private long unreadBytes;
+  private long busySince;
   private int process;
   private boolean bindsChannel;
   private boolean challenged;
@@ -59,7 +59,14 @@ final class Session {
     this.server = server;
     this.login = login;
     toClient = client.wire()::forward;
-    pipe = new Pipe(server, toClient);
+    pipe =
+        new Pipe(
+            server,
+            frame -> {
+              if (tap == null || !tap.claims(frame)) {
+                toClient.reply(frame);
+              }
+            });
   }
 
   void start(Startup.Hello hello) {
@@ -73,6 +80,11 @@ final class Session {
   /** Whether it keeps a capture from starting. */
   boolean isBusy() {
     return login != null && !pipe.isIdle();
+  }
+
+  /** When its open transaction began, in the loop's nanoseconds. */
+  long busySince() {
+    return busySince;
   }
 
   /** Passes on what may go now. */
@@ -103,11 +115,12 @@ final class Session {
 
   /** Whether a message of this type may go to the server now. 0 stands for none. */
   private boolean admits(char type) {
-    if (tap != null && tap.recording != worker.recording() && tap.isQuiet()) {
-      dropTap();
-    }
     if (tap != null) {
-      return tap.isReadyFor(type) && type != 0;
+      boolean ready = tap.isReadyFor(type);
+      if (tap.recording == worker.recording() || !tap.isQuiet()) {
+        return ready && type != 0;
+      }
+      dropTap();
     }
     if (!started) {
       // Requests that are sent ahead wait for the login's end, so that nothing runs unseen.
@@ -119,6 +132,7 @@ final class Session {
     Recording recording = worker.recording();
     if (recording != null) {
       tap = new Tap(recording, pipe, client.wire(), client.session(), memory);
+      busySince = worker.env.nanoTime();
       Greeting.record(tap, memory, login, used);
       return tap.isReadyFor(type);
     }
@@ -135,19 +149,14 @@ final class Session {
       return;
     }
     used = true;
+    if (pipe.isIdle()) {
+      busySince = worker.env.nanoTime();
+    }
     if (tap != null) {
       tap.take(frame);
       return;
     }
-    Pipe.Listener listener = toClient;
-    if (frame.type() == 'P') {
-      listener = memory.parsing(frame).then(toClient);
-    } else if (frame.type() == 'C') {
-      listener = memory.closing((Frontend.Close) Frontend.parse(frame), toClient);
-    } else if (frame.type() == 'Q') {
-      memory.noteSettings(Fields.string(frame.body()));
-    }
-    pipe.send(frame, listener);
+    pipe.send(frame, memory.listener(frame, toClient));
   }
 
   private static boolean isChannelBinding(Frame credential) {
@@ -266,6 +275,10 @@ final class Session {
           client.wire().close();
         }
         pipe.received(frame);
+        if (frame.type() == 'Z' && pipe.status() == 'I' && isBusy()) {
+          // The next transaction was sent ahead.
+          busySince = worker.env.nanoTime();
+        }
       } else {
         handshake(frame);
       }

@@ -1,5 +1,7 @@
 package reprise.postgres.proxy;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -11,12 +13,15 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import reprise.model.ByteReader;
+import reprise.model.Failure;
 import reprise.pgwire.Backend;
 import reprise.pgwire.Fields;
 import reprise.pgwire.Frame;
 import reprise.pgwire.Frontend;
 import reprise.postgres.server.Pipe;
 import reprise.postgres.text.Sql;
+import reprise.postgres.text.Tokens;
+import reprise.sqltext.Lexer;
 
 /**
  * What a capture that starts later will need to know of a session, and cannot ask the server: its
@@ -36,6 +41,9 @@ final class SessionMemory {
 
   final Set<String> customSettings = new TreeSet<>();
 
+  /** Taken for the text of any Execute, since drivers parse each DEALLOCATE afresh. */
+  private String lastParsed = "";
+
   private String standardStrings = "on";
   private String clientEncoding = "";
   private String serverEncoding = "";
@@ -49,6 +57,60 @@ final class SessionMemory {
         case "server_encoding" -> serverEncoding = status.value();
         default -> {}
       }
+    }
+  }
+
+  /** Looks at a client's message that no tap records, and wraps its listener. */
+  Pipe.Listener listener(Frame frame, Pipe.Listener next) {
+    try {
+      return switch (frame.type()) {
+        case 'P' -> {
+          Parsing parsing = parsing(frame);
+          lastParsed = parsing.prepared.sql.text();
+          yield parsing.then(next);
+        }
+        case 'C' -> closing((Frontend.Close) Frontend.parse(frame), next);
+        case 'E' -> running(lastParsed, next);
+        case 'Q' -> {
+          String text = Fields.string(frame.body());
+          noteSettings(text);
+          yield running(text, next);
+        }
+        default -> next;
+      };
+    } catch (Failure malformed) {
+      // The server answers it with an error, and goes on.
+      return next;
+    }
+  }
+
+  /** Wraps the listener of a request that runs this text, to hear of what it deallocates. */
+  private Pipe.Listener running(String text, Pipe.Listener next) {
+    return new Pipe.Listener() {
+      private int statement;
+
+      @Override
+      public void reply(Frame frame) {
+        if (frame.type() == 'C') {
+          String tag = frame.body().int8() == 'D' ? Fields.string(frame.body()) : "";
+          if (tag.startsWith("DEALLOCATE") || tag.equals("DISCARD ALL")) {
+            List<String> all = Lexer.statements(text);
+            tagged(tag, Tokens.of(statement < all.size() ? all.get(statement) : ""));
+          }
+          statement++;
+        }
+        next.reply(frame);
+      }
+    };
+  }
+
+  /** Forgets the statements that a command has dropped, or whose name it has taken over. */
+  void tagged(String tag, Tokens sql) {
+    switch (tag) {
+      case "DEALLOCATE ALL", "DISCARD ALL" -> confirmed.keySet().removeIf(name -> !name.isEmpty());
+      case "DEALLOCATE" -> confirmed.remove(sql.name(sql.find(0, Set.of(";")) - 1));
+      case "PREPARE" -> confirmed.remove(sql.name(1));
+      default -> {}
     }
   }
 
@@ -72,6 +134,16 @@ final class SessionMemory {
   boolean takesAsIs(Sql sql) {
     return clientEncoding.equals(serverEncoding)
         && !(sql.foreign() && clientEncoding.matches("UTF8|EUC.*"));
+  }
+
+  /** The text's length as an error's position counts it. Only UTF-8 is taken to join bytes. */
+  int characters(Sql sql) {
+    String encoding = clientEncoding.equals("SQL_ASCII") ? serverEncoding : clientEncoding;
+    boolean joins = encoding.equals("UTF8") && !serverEncoding.equals("SQL_ASCII");
+    String text = sql.text();
+    return joins || sql.foreign()
+        ? text.codePointCount(0, text.length())
+        : text.getBytes(UTF_8).length;
   }
 
   @Nullable Prepared statement(String name) {

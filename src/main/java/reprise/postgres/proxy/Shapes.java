@@ -21,6 +21,11 @@ final class Shapes {
 
   private static final int MAX_CACHED_CHARS = 8 << 20;
   private static final int MAX_FORMS = 100_000;
+  private static final Set<String> HOLD_A_QUERY = Tokens.words("call create");
+  private static final Set<String> DROP_STATE = Tokens.words("close deallocate");
+  private static final Set<String> READS = Tokens.words("select values table with (");
+  private static final Set<String> WRITES = Tokens.words("insert update delete merge");
+  private static final Set<String> AROUND_A_CTE = Tokens.words("( )");
   private static final Set<String> MAY_DRAW =
       Tokens.words("insert update delete merge copy call do execute nextval");
 
@@ -29,17 +34,54 @@ final class Shapes {
    *
    * @param sequences those to probe around it
    * @param mayCommit true for a CALL or DO that may end its own transaction
+   * @param mayDeallocate true if it may drop the probes' statements, whatever its tag says
    * @param secret true if its strings or arguments may hold a password
+   * @param storesRows true if the server runs it to its end before it sends the first row
    */
   record Shape(
       Tokens tokens,
       Verb verb,
       List<Long> sequences,
       boolean mayCommit,
+      boolean mayDeallocate,
       boolean secret,
-      boolean keyLookup) {}
+      boolean storesRows,
+      boolean keyLookup) {
+    /** Whether it ends a transaction and begins the next. */
+    boolean chains() {
+      return tokens.has("and", "chain");
+    }
 
-  final Hints hints;
+    /** Whether the server runs it in a failed transaction. Other portals outlast a refusal. */
+    boolean runsWhenAborted() {
+      return verb.endsTransaction()
+          || verb == Verb.ROLLBACK_TO
+          || verb == Verb.TWO_PHASE
+          || tokens.size() == 0;
+    }
+
+    /** Whether its Bind may take a snapshot even if it has no arguments. */
+    boolean mayBeAnalysed() {
+      return tokens.isAny(0, ROW_STATEMENTS) || tokens.isAny(0, HOLD_A_QUERY);
+    }
+
+    /** Whether it reads nothing, and still takes a snapshot. */
+    boolean onlyTakesASnapshot() {
+      return tokens.isAny(0, DROP_STATE);
+    }
+
+    /** Whether it takes a snapshot, but outside a block may fail if a probe comes first. */
+    boolean mayStandAlone() {
+      return (verb.commitsUnseen() && !tokens.is(0, "checkpoint")) || tokens.is(0, "discard");
+    }
+
+    /** Whether it needs no probe, and one behind it is sure to be in the same transaction. */
+    boolean keepsTransaction() {
+      return (verb == Verb.SESSION || verb == Verb.BEGIN) && !tokens.is(0, "discard", "all");
+    }
+  }
+
+  private final Hints hints;
   private final Map<String, Shape> cache = new HashMap<>();
   private final LongOpenHashSet wellFormed = new LongOpenHashSet();
   private long cachedChars;
@@ -75,7 +117,9 @@ final class Shapes {
               verb,
               draws ? sequences(tokens) : List.of(),
               mayCommit,
+              Hints.mayDeallocate(text, hints.deallocating()),
               secret,
+              verb == Verb.DATA && storesRows(tokens),
               verb == Verb.QUERY && KeyLookup.is(tokens, hints));
       cachedChars += text.length() * 16L;
       if (cachedChars > MAX_CACHED_CHARS) {
@@ -85,6 +129,12 @@ final class Shapes {
       cache.put(text, shape);
     }
     return shape;
+  }
+
+  private static boolean storesRows(Tokens sql) {
+    return !sql.isAny(0, READS)
+        || IntStream.range(0, sql.size())
+            .anyMatch(i -> sql.isAny(i, WRITES) && sql.isAny(i - 1, AROUND_A_CTE));
   }
 
   private boolean peeks(Tokens sql) {

@@ -1,38 +1,34 @@
 package reprise.postgres.proxy;
 
 import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import reprise.model.Statement;
+import reprise.model.ByteReader;
+import reprise.model.Failure;
 import reprise.pgwire.Backend;
+import reprise.pgwire.Fields;
 import reprise.pgwire.Frame;
 import reprise.pgwire.Frontend;
 import reprise.pgwire.Wire;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.server.Pipe;
-import reprise.postgres.server.ResultDigest;
 import reprise.postgres.text.Sql;
-import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
 
 /**
- * Records one session. It lets one statement through at a time, so that it always knows the state
- * of the transaction that it sends a probe into.
+ * Stands between a recorded session's client and its server. It lets one statement through at a
+ * time, so that it always knows the state of the transaction that it sends a probe into.
  */
 final class Tap {
   private static final Prepared UNKNOWN_TEXT = new Prepared(new Sql("", false), List.of(), false);
   private static final Piece CLIENT_SYNC = new Piece(Frontend.Signal.SYNC, Piece.Audience.CLIENT);
+  private static final Piece OWN_SYNC = new Piece(Frontend.Signal.SYNC, Piece.Audience.PROXY);
   private static final Piece FLUSH = new Piece(Frontend.Signal.FLUSH, Piece.Audience.PROXY);
 
   final Recording recording;
   final Pipe pipe;
   final Probes probes;
-  OpenTransaction transaction = new OpenTransaction();
-
-  /** Whether a BEGIN is in force. The pipe's status tells that only after a Sync. */
-  boolean inBlock;
+  final Diary diary;
 
   /** The query whose snapshot is being pinned. */
   @Nullable Pin binding;
@@ -41,21 +37,14 @@ final class Tap {
   @Nullable Execution running;
 
   private final Wire client;
-  private final long session;
   private final SessionMemory memory;
+  private final CopySyncs copySyncs;
   private final ArrayDeque<Piece> restated = new ArrayDeque<>();
-  private final Map<String, Execution> portals = new HashMap<>();
   private @Nullable Restatement restatement;
   private @Nullable Execution parsed;
   private @Nullable Frame heldTag;
 
-  /** The last statement, kept until it is known whether its transaction ended with it. */
-  private @Nullable Exchange last;
-
   private Piece lastSync = CLIENT_SYNC;
-  private long statements;
-  private long busySince = Long.MAX_VALUE;
-  private long syncedAt;
   private boolean flushed;
 
   /** Whether the unnamed statement and portal are a restatement's. A Query would leave neither. */
@@ -65,10 +54,10 @@ final class Tap {
     this.recording = recording;
     this.pipe = pipe;
     this.client = client;
-    this.session = session;
+    diary = new Diary(recording, session);
     this.memory = memory;
     probes = new Probes(pipe, recording);
-    recording.join(this);
+    copySyncs = new CopySyncs(pipe);
   }
 
   /** Sends what is left of a restated query. Returns whether a client's message may go next. */
@@ -85,17 +74,20 @@ final class Tap {
         restated.addAll(restatement.proceed());
       }
     }
+    if (!isRestating() && !pipe.awaitsReady()) {
+      copySyncs.answer(client);
+    }
     return pipe.isCopyingIn() || (!isRestating() && type != 0 && mayTake(type));
   }
 
   /** Whether nothing is under way, so that the session can go on without its tap. */
   boolean isQuiet() {
-    return !isRestating() && pipe.isSettled();
+    return !isRestating() && pipe.isSettled() && !copySyncs.isSkipping();
   }
 
-  /** Whether a Sync after the next statement would leave all earlier ones as they are. */
-  boolean syncCommitsNothing() {
-    return inBlock || last == null;
+  /** Takes a message that no request waits for. Returns false if it goes to the client. */
+  boolean claims(Frame reply) {
+    return copySyncs.claims(reply);
   }
 
   /** Runs a query again, with the Sync or Flush that the client may have sent behind it. */
@@ -105,6 +97,9 @@ final class Tap {
   }
 
   void take(Frame frame) {
+    if (!copySyncs.passes(frame)) {
+      return;
+    }
     if (pipe.isCopyingIn() && running != null) {
       running.copy(frame);
       pipe.send(frame, Pipe.UNHEARD);
@@ -113,7 +108,7 @@ final class Tap {
       }
       return;
     }
-    if (leftovers && "PBDE".indexOf(frame.type()) >= 0) {
+    if (leftovers && "PBDEC".indexOf(frame.type()) >= 0) {
       leftovers = false;
       pipe.send(new Frontend.Close(false, ""), Pipe.UNHEARD);
       pipe.send(new Frontend.Close(true, ""), Pipe.UNHEARD);
@@ -127,38 +122,12 @@ final class Tap {
     if (unanswered != null) {
       unanswered.lose();
     }
-    appendLast();
-    recording.append(newExchange(Exchange.Type.GOODBYE));
-    recording.leave(this);
-  }
-
-  /** No later than the start of all that this session has yet to record of open transactions. */
-  long busySince() {
-    return busySince;
-  }
-
-  long statements() {
-    return statements;
-  }
-
-  Exchange newExchange(Exchange.Type type) {
-    var exchange = new Exchange(type, session);
-    exchange.start = recording.now();
-    busySince = Math.min(busySince, exchange.start);
-    return exchange;
-  }
-
-  CopyIn newCopy() {
-    return new CopyIn(recording, session + "-" + statements);
+    diary.close();
   }
 
   /** Stands for a request that is no statement, so that its failure is recorded. */
   Execution stray() {
     return new Execution(this, UNKNOWN_TEXT);
-  }
-
-  static boolean chains(Tokens end) {
-    return end.has("and", "chain");
   }
 
   void show(Piece piece, Frame frame) {
@@ -173,6 +142,7 @@ final class Tap {
     if (restatement != null) {
       restatement.fail();
     }
+    copySyncs.failed(restatement != null, reply -> ready(OWN_SYNC, reply));
   }
 
   void holdTag(Frame tag) {
@@ -193,73 +163,27 @@ final class Tap {
 
   /** Learns from a command's tag what it did to the session. */
   void tagged(Shapes.Shape shape, String tag, Exchange exchange) {
-    Verb verb = shape.verb();
-    if (tag.equals("BEGIN") || tag.equals("START TRANSACTION")) {
-      inBlock = true;
-    } else if (verb.endsTransaction()) {
-      inBlock = chains(shape.tokens());
-      exchange.set(tag.equals("COMMIT") ? Exchange.Flag.COMMITS : Exchange.Flag.ROLLS_BACK, true);
-    } else if (verb == Verb.ROLLBACK_TO) {
-      transaction.setAborted(false);
-    } else if (verb == Verb.TWO_PHASE) {
-      recording.gap("a client used two-phase commit, which cannot be recorded");
-    } else if (tag.equals("DEALLOCATE ALL") || tag.equals("DISCARD ALL")) {
+    memory.tagged(tag, shape.tokens());
+    diary.tagged(shape, tag, exchange);
+    if (tag.equals("DEALLOCATE ALL") || tag.equals("DISCARD ALL")) {
       probes.forget();
     }
-    if (tag.equals("VACUUM") || tag.equals("DISCARD ALL")) {
-      // These commit at once, even in a pipeline.
-      exchange.set(Exchange.Flag.COMMITS, true);
-      exchange.closing = recording.now();
-    }
   }
 
-  void finished(Exchange exchange) {
-    appendLast();
-    if (exchange.type == Exchange.Type.STATEMENT) {
-      exchange.number = ++statements;
-    }
-    exchange.end = exchange.end == 0 ? recording.now() : exchange.end;
-    transaction.describe(exchange);
-    last = exchange;
-    if (exchange.is(Exchange.Flag.COMMITS) || exchange.is(Exchange.Flag.ROLLS_BACK)) {
-      exchange.closing = Math.max(exchange.closing, exchange.start);
-      endTransaction();
-    }
-  }
-
-  /** Takes the reply to a Sync or a Query. A transaction with no BEGIN ends there. */
+  /** Takes the reply to a Sync or a Query. */
   void ready(Piece piece, Frame frame) {
     if (frame.type() == 'E') {
       showError(frame);
-      if (last != null) {
-        Exchange commit = newExchange(Exchange.Type.STATEMENT);
-        commit.start = Math.max(last.end, syncedAt);
-        commit.statement = Statement.COMMIT;
-        commit.outcome = ResultDigest.failure(frame, 0);
-        finished(commit);
-      }
+      diary.commitFailed(frame);
       return;
     }
     if (piece.shows(frame) && restated.isEmpty()) {
       showTag();
       client.forward(frame);
     }
-    if (frame.type() != 'Z') {
-      return;
+    if (frame.type() == 'Z') {
+      diary.ready(pipe.status());
     }
-    inBlock = pipe.status() != 'I';
-    if (inBlock) {
-      transaction.setAborted(pipe.status() == 'E');
-      appendLast();
-      return;
-    }
-    if (last != null) {
-      boolean failed = last.outcome.failed();
-      last.set(failed ? Exchange.Flag.ROLLS_BACK : Exchange.Flag.COMMITS, true);
-      last.closing = Math.max(last.end, syncedAt);
-    }
-    endTransaction();
-    busySince = Long.MAX_VALUE;
   }
 
   private boolean isRestating() {
@@ -292,6 +216,19 @@ final class Tap {
   }
 
   private void take(Piece piece) {
+    try {
+      route(piece);
+    } catch (Failure malformed) {
+      // The server answers it with an error, and goes on.
+      if (piece.frame().type() == 'Q') {
+        stray().query(piece);
+      } else {
+        passUnknown(piece, "the server took a message that the gateway could not read");
+      }
+    }
+  }
+
+  private void route(Piece piece) {
     Frame frame = piece.frame();
     Execution justParsed = parsed;
     parsed = null;
@@ -307,7 +244,7 @@ final class Tap {
       case 'E' -> execute(piece, ((Frontend.Execute) Frontend.parse(frame)).portal());
       case 'C' -> close(piece, (Frontend.Close) Frontend.parse(frame));
       case 'S' -> {
-        syncedAt = recording.now();
+        diary.syncing();
         lastSync = piece.audience() == Piece.Audience.CLIENT ? CLIENT_SYNC : piece;
         pipe.send(frame, reply -> ready(piece, reply));
       }
@@ -322,7 +259,9 @@ final class Tap {
       new Execution(this, restatement.current()).query(piece);
       return;
     }
-    var query = new SimpleQuery(Sql.read(piece.frame().body()));
+    ByteReader in = piece.frame().body();
+    var query = new SimpleQuery(Sql.read(in));
+    Fields.end(in);
     if (query.canBeSplit(memory)) {
       restatement = new Restatement(this, query, memory);
     } else {
@@ -346,21 +285,27 @@ final class Tap {
   private void bind(Piece piece, Frontend.Bind bind, @Nullable Execution justParsed) {
     Prepared prepared = memory.statement(bind.statement());
     if (prepared == null) {
-      portals.remove(bind.portal());
-      passUnknown(piece, "a client bound a statement that it had made with PREPARE");
+      pipe.send(
+          piece.frame(),
+          stray()
+              .relay(
+                  piece,
+                  _ -> {
+                    diary.transaction.portals.remove(bind.portal());
+                    recording.gap("a client bound a statement that it had made with PREPARE");
+                  }));
       return;
     }
     Execution execution =
         justParsed != null && justParsed.isOf(prepared)
             ? justParsed
             : new Execution(this, prepared);
-    portals.put(bind.portal(), execution);
-    execution.bind(piece, bind);
+    execution.bind(piece, bind, diary.transaction.portals.put(bind.portal(), execution));
   }
 
   private void describe(Piece piece, Frontend.Describe describe) {
-    Execution portal = describe.portal() ? portals.get(describe.name()) : null;
-    if (portal != null && !portal.isSpoilt()) {
+    Execution portal = describe.portal() ? diary.transaction.portal(describe.name()) : null;
+    if (portal != null && !portal.hasRun() && !diary.transaction.isAborted()) {
       portal.describe(piece);
     } else {
       pipe.send(piece.frame(), stray().relay(piece, _ -> {}));
@@ -368,8 +313,8 @@ final class Tap {
   }
 
   private void execute(Piece piece, String name) {
-    Execution portal = portals.get(name);
-    if (portal == null || portal.isSpoilt()) {
+    Execution portal = diary.transaction.portal(name);
+    if (portal == null || (diary.transaction.isAborted() && !portal.shape.runsWhenAborted())) {
       binding = null;
       passUnknown(piece, "a client executed a cursor that it had made with DECLARE");
     } else {
@@ -379,7 +324,7 @@ final class Tap {
 
   private void close(Piece piece, Frontend.Close close) {
     if (close.portal()) {
-      portals.remove(close.name());
+      diary.transaction.portals.remove(close.name());
     }
     pipe.send(piece.frame(), memory.closing(close, stray().relay(piece, _ -> {})));
   }
@@ -393,18 +338,5 @@ final class Tap {
     recording.gap(cause);
     probes.forget();
     pipe.send(piece.frame(), reply -> ready(piece, reply));
-  }
-
-  private void endTransaction() {
-    appendLast();
-    transaction = new OpenTransaction();
-    portals.clear();
-  }
-
-  private void appendLast() {
-    if (last != null) {
-      recording.append(last);
-      last = null;
-    }
   }
 }

@@ -1,5 +1,6 @@
 package reprise.postgres.proxy;
 
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -90,9 +91,15 @@ final class Worker {
     holding = true;
   }
 
-  /** Names a session that keeps a capture from starting. */
-  Optional<String> busySession() {
-    return sessions.stream().filter(Session::isBusy).findFirst().map(Session::toString);
+  /** The oldest of the transactions that keep a capture from starting. */
+  Optional<Control.Open> oldest() {
+    long now = env.nanoTime();
+    return sessions.stream()
+        .filter(Session::isBusy)
+        .max(Comparator.comparingLong(session -> now - session.busySince()))
+        .map(
+            session ->
+                new Control.Open(session.toString(), (now - session.busySince()) / 1_000_000));
   }
 
   void release() {

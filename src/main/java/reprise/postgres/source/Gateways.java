@@ -2,6 +2,7 @@ package reprise.postgres.source;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.postgres.proxy.Control;
 import reprise.postgres.server.OffLoop;
@@ -37,7 +39,14 @@ final class Gateways {
     }
   }
 
-  /** Returns each gateway's incarnation once none has a transaction open. */
+  /** The oldest transaction that is open on any gateway. */
+  Optional<Control.Open> oldest() {
+    return all(Control.OLDEST, Done.DONE).stream()
+        .flatMap(answer -> answer.transactions().stream())
+        .max(Comparator.comparingLong(Control.Open::millis));
+  }
+
+  /** Returns the name of each gateway's stream once none has a transaction open. */
   List<String> hold(String folder) {
     return all(Control.HOLD, folder);
   }

@@ -42,6 +42,7 @@ public final class Production implements CaptureSource {
   private final ServerUrl url;
   private final Vault vault;
   private final Gateways gateways;
+  private Duration patience = Duration.ofSeconds(PATIENCE_SECONDS);
 
   public Production(Env env, Cluster cluster, Vault vault) {
     this.env = env;
@@ -49,6 +50,11 @@ public final class Production implements CaptureSource {
     loop = new OffLoop(env);
     url = ServerUrl.of(cluster, Node.Side.PRODUCTION);
     gateways = new Gateways(env, cluster);
+  }
+
+  @Override
+  public void waitAtMost(Duration time) {
+    patience = time;
   }
 
   @Override
@@ -116,9 +122,11 @@ public final class Production implements CaptureSource {
   private Snapshot beginRecording(
       Database database, String folder, Hints hints, List<String> roster) {
     gateways.abandon(folder);
+    var lull = new Lull(loop, gateways, patience);
     for (int tried = 1; ; tried++) {
-      long began = System.nanoTime();
       try {
+        lull.await();
+        long began = System.nanoTime();
         List<String> held = gateways.hold(folder);
         Snapshot snapshot = Moment.freeze(database);
         gateways.record(new Control.Start(folder, snapshot.clock(), hints));
@@ -127,9 +135,12 @@ public final class Production implements CaptureSource {
         return snapshot;
       } catch (Failure failure) {
         gateways.abandon(folder);
-        if (tried == TRIES || !String.valueOf(failure.getMessage()).contains(Control.BLOCKED)) {
+        if (tried == TRIES || !Control.mayPass(failure)) {
           throw new Failure(failure.kind, "the capture could not start: " + failure.getMessage());
         }
+        LOG.warn("trying again: {}", failure.getMessage());
+        // Otherwise the next try would keep this one's snapshot.
+        database.execute("ROLLBACK");
         loop.call(() -> Futures.sleep(env, BETWEEN_TRIES));
       }
     }

@@ -11,7 +11,7 @@ import reprise.postgres.raw.Hints;
 import reprise.postgres.text.Tokens;
 
 class KeyLookupTest {
-  private static final Hints HINTS =
+  static final Hints HINTS =
       new Hints(
           Map.of(),
           List.of(),
@@ -22,7 +22,7 @@ class KeyLookupTest {
           true,
           Map.of("t", List.of(List.of("id"), List.of("a", "b"))),
           Set.of("bump", "@@@"),
- Set.of());
+          Set.of());
 
   @ParameterizedTest
   @CsvSource(

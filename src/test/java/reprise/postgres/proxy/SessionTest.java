@@ -3,13 +3,19 @@ package reprise.postgres.proxy;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLEngine;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import reprise.gateway.FrontDoor;
+import reprise.host.TestHosts;
+import reprise.model.ByteReader;
 import reprise.model.Done;
 import reprise.pgwire.Backend;
 import reprise.pgwire.Frame;
@@ -17,11 +23,15 @@ import reprise.pgwire.Frontend;
 import reprise.pgwire.Message;
 import reprise.pgwire.Startup;
 import reprise.pgwire.Wire;
+import reprise.postgres.raw.SessionState;
 import reprise.postgres.server.ServerUrl;
+import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Link;
+import reprise.vault.MemoryVault;
 
 class SessionTest {
+  private static final ServerUrl URL = ServerUrl.parse("postgresql://localhost");
   private static final Backend WELCOME =
       new Backend.Authentication(Backend.Authentication.OK, new byte[0]);
 
@@ -86,6 +96,61 @@ class SessionTest {
     assertThat(server.heard).contains("early");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"café", "caf\u00c3\u00a9", "\u00ef\u009e\u0080"})
+  void aLoginKeepsItsBytesInAnyEncoding(String bytes) {
+    String packet = "\0\3\0\0user\0" + bytes + "\0\0";
+    var server = new Peer(true);
+    server.wire.send(Startup.parse(new ByteReader(packet.getBytes(ISO_8859_1))));
+    assertThat(server.heard).endsWith(packet);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "DEALLOCATE pdo_1, DEALLOCATE, false",
+    "deallocate prepare \"pdo_1\";, DEALLOCATE, false",
+    "DEALLOCATE pdo_2, DEALLOCATE, true",
+    "DISCARD ALL, DISCARD ALL, false"
+  })
+  void aDeallocatedStatementIsForgotten(String sql, String tag, boolean kept) {
+    var memory = new SessionMemory();
+    memory
+        .listener(Piece.frameOf(new Frontend.Parse("pdo_1", "SELECT 1", List.of())), _ -> {})
+        .reply(Piece.frameOf(Backend.Signal.PARSE_COMPLETE));
+    var replies = memory.listener(Piece.frameOf(new Frontend.Query("SELECT 2; " + sql)), _ -> {});
+    replies.reply(Piece.frameOf(new Backend.CommandComplete("SELECT 1")));
+    replies.reply(Piece.frameOf(new Backend.CommandComplete(tag)));
+    assertThat(memory.statement("pdo_1") != null).isEqualTo(kept);
+  }
+
+  @Test
+  void aClientThatAlwaysSendsAheadIsNotProbedAfterTheStop(@TempDir Path folder) {
+    try (var hosts = new TestHosts()) {
+      Env env = hosts.loop(folder);
+      String heard =
+          TestHosts.on(
+              env,
+              () -> {
+                var worker = new Worker(env, URL);
+                var writer = new RawWriter(env, new MemoryVault(), ProxyTest.START, "gateway.1");
+                worker.record(
+                    ProxyTest.START.hints(), new ServerClock(1, env.nanoTime()), writer.newFeed());
+                var client = new Peer(true);
+                var server =
+                    connect(
+                        client, worker, new SessionState("", Map.of(), Map.of(), List.of(), false));
+                server.say(new Backend.Ready('I'));
+                client.say(new Frontend.Query("SHOW work_mem"));
+                client.say(new Frontend.Query("SELECT 1"));
+                worker.stopRecording();
+                server.say(new Backend.CommandComplete("SHOW"));
+                server.say(new Backend.Ready('I'));
+                return CompletableFuture.completedFuture(server.heard.toString());
+              });
+      assertThat(heard).contains("SELECT 1").doesNotContain(Probes.PORTAL);
+    }
+  }
+
   private static Peer logIn(Peer client) {
     Peer server = connect(client);
     server.say(WELCOME);
@@ -95,11 +160,14 @@ class SessionTest {
 
   /** Returns the server's end. */
   private static Peer connect(Peer client) {
+    return connect(client, new Worker(null, URL), null);
+  }
+
+  private static Peer connect(Peer client, Worker worker, SessionState login) {
     var server = new Peer(true);
     var hello = new Startup.Hello(Startup.VERSION_3, Map.of("user", "postgres"));
     var arrival = new FrontDoor.Client(client.wire, hello, true, 1, () -> {});
-    var worker = new Worker(null, ServerUrl.parse("postgresql://localhost"));
-    new Session(worker, arrival, server.wire, null).start(hello);
+    new Session(worker, arrival, server.wire, login).start(hello);
     return server;
   }
 

@@ -1,0 +1,144 @@
+package reprise.postgres.proxy;
+
+import org.jspecify.annotations.Nullable;
+import reprise.model.Statement;
+import reprise.pgwire.Frame;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.server.ResultDigest;
+import reprise.postgres.text.Verb;
+
+/** One session's records, and where its transactions begin and end among them. */
+final class Diary {
+  OpenTransaction transaction = new OpenTransaction();
+
+  /** Whether a BEGIN is in force. The pipe's status tells that only after a Sync. */
+  boolean inBlock;
+
+  private final Recording recording;
+  private final long session;
+
+  /** The last statement, kept until it is known whether its transaction ended with it. */
+  private @Nullable Exchange last;
+
+  private long statements;
+  private long busySince = Long.MAX_VALUE;
+  private long syncedAt;
+
+  Diary(Recording recording, long session) {
+    this.recording = recording;
+    this.session = session;
+    recording.join(this);
+  }
+
+  /** No later than the start of all that this session has yet to record of open transactions. */
+  long busySince() {
+    return busySince;
+  }
+
+  long statements() {
+    return statements;
+  }
+
+  Exchange newExchange(Exchange.Type type) {
+    var exchange = new Exchange(type, session);
+    exchange.start = recording.now();
+    busySince = Math.min(busySince, exchange.start);
+    return exchange;
+  }
+
+  CopyIn newCopy() {
+    return new CopyIn(recording, session + "-" + statements + "-" + recording.now());
+  }
+
+  /** Whether a Sync after the next statement would leave all earlier ones as they are. */
+  boolean syncCommitsNothing() {
+    return inBlock || last == null;
+  }
+
+  /** Learns from a command's tag what it did to the transaction. */
+  void tagged(Shapes.Shape shape, String tag, Exchange exchange) {
+    Verb verb = shape.verb();
+    if (tag.equals("BEGIN") || tag.equals("START TRANSACTION")) {
+      inBlock = true;
+    } else if (verb.endsTransaction() || verb == Verb.TWO_PHASE) {
+      inBlock = shape.chains();
+      exchange.set(tag.equals("COMMIT") ? Exchange.Flag.COMMITS : Exchange.Flag.ROLLS_BACK, true);
+    } else if (verb == Verb.ROLLBACK_TO) {
+      transaction.setAborted(false);
+    } else if (tag.equals("DECLARE CURSOR")) {
+      transaction.portals.remove(shape.tokens().name(1));
+    } else if (tag.equals("VACUUM") || tag.equals("DISCARD ALL")) {
+      // These commit at once, even in a pipeline.
+      exchange.set(Exchange.Flag.COMMITS, true);
+      exchange.closing = recording.now();
+    }
+    if (verb == Verb.TWO_PHASE) {
+      recording.gap("a client used two-phase commit, which cannot be recorded");
+    }
+  }
+
+  void finished(Exchange exchange) {
+    appendLast();
+    if (exchange.type == Exchange.Type.STATEMENT) {
+      exchange.number = ++statements;
+    }
+    exchange.end = exchange.end == 0 ? recording.now() : exchange.end;
+    transaction.describe(exchange);
+    last = exchange;
+    if (exchange.is(Exchange.Flag.COMMITS) || exchange.is(Exchange.Flag.ROLLS_BACK)) {
+      exchange.closing = Math.max(exchange.closing, exchange.start);
+      endTransaction();
+    }
+  }
+
+  /** Notes that a Sync goes to the server now. */
+  void syncing() {
+    syncedAt = recording.now();
+  }
+
+  /** Takes the error of a Sync. */
+  void commitFailed(Frame error) {
+    if (last != null) {
+      Exchange commit = newExchange(Exchange.Type.STATEMENT);
+      commit.start = Math.max(last.end, syncedAt);
+      commit.statement = Statement.COMMIT;
+      commit.outcome = ResultDigest.failure(error, 0);
+      finished(commit);
+    }
+  }
+
+  /** Takes a ReadyForQuery's status. A transaction with no BEGIN ends there. */
+  void ready(char status) {
+    inBlock = status != 'I';
+    if (inBlock) {
+      transaction.setAborted(status == 'E');
+      appendLast();
+      return;
+    }
+    if (last != null) {
+      boolean failed = last.outcome.failed();
+      last.set(failed ? Exchange.Flag.ROLLS_BACK : Exchange.Flag.COMMITS, true);
+      last.closing = Math.max(last.end, syncedAt);
+    }
+    endTransaction();
+    busySince = Long.MAX_VALUE;
+  }
+
+  void close() {
+    appendLast();
+    recording.append(newExchange(Exchange.Type.GOODBYE));
+    recording.leave(this);
+  }
+
+  private void endTransaction() {
+    appendLast();
+    transaction = new OpenTransaction();
+  }
+
+  private void appendLast() {
+    if (last != null) {
+      recording.append(last);
+      last = null;
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package reprise.postgres.proxy;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Outcome;
+import reprise.model.OutcomeBuilder;
+import reprise.model.Statement;
+import reprise.pgwire.Backend;
+import reprise.pgwire.Frame;
+import reprise.pgwire.Frontend;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.raw.Hints;
+import reprise.postgres.server.ResultColumns;
+import reprise.postgres.server.ResultDigest;
+import reprise.postgres.text.OrderBy;
+import reprise.postgres.text.Outside;
+import reprise.postgres.text.Verb;
+import reprise.sqltext.Template;
+
+/** What a record keeps of a statement's text, its data and its result. */
+final class Transcript {
+  private final Prepared prepared;
+  private final Shapes.Shape shape;
+  private final Hints hints;
+  private List<Integer> parameterFormats = List.of();
+  private List<Integer> resultFormats = List.of();
+  private @Nullable ResultDigest digest;
+  private @Nullable CopyIn copied;
+
+  Transcript(Prepared prepared, Shapes.Shape shape, Hints hints) {
+    this.prepared = prepared;
+    this.shape = shape;
+    this.hints = hints;
+  }
+
+  void bound(Frontend.Bind bind) {
+    parameterFormats = bind.parameterFormats();
+    resultFormats = bind.resultFormats();
+  }
+
+  /** Call it once a simple query is described. Only a binary cursor answers one in binary. */
+  void noteFormats() {
+    if (prepared.columnsOrNone().stream().anyMatch(column -> column.format() == 1)) {
+      resultFormats = List.of(1);
+    }
+  }
+
+  void copying(CopyIn copy) {
+    copied = copy;
+  }
+
+  void copied(Frame data) {
+    if (copied != null) {
+      copied.add(data);
+    }
+  }
+
+  /** Takes a part of the result. */
+  void add(Frame reply) {
+    digest().add(reply);
+  }
+
+  Outcome success(long micros) {
+    return digest().outcome(micros);
+  }
+
+  /** Writes it all into the record. */
+  void complete(Exchange exchange, Outcome outcome) {
+    List<Backend.Column> columns = prepared.columnsOrNone();
+    Template template = prepared.template;
+    boolean unreplayed = shape.verb() == Verb.UNREPLAYED;
+    // Such text may hold a password, so only its first words, or all but its values, are kept.
+    boolean secret = unreplayed || shape.secret();
+    boolean inline = !secret && template != null && template.statement().inline();
+    exchange.statement =
+        new Statement(
+            unreplayed
+                ? shape.tokens().slice(0, shape.tokens().is(0, "do") ? 1 : 2).canonical()
+                : secret ? Outside.blanked(shape.tokens()) : prepared.shapeText(),
+            inline,
+            prepared.parameterTypes,
+            parameterFormats,
+            resultFormats,
+            columns.stream().map(Backend.Column::type).toList());
+    exchange.arguments = template == null ? exchange.arguments : template.arguments();
+    if (secret) {
+      exchange.set(unreplayed ? Exchange.Flag.UNREPLAYED : Exchange.Flag.BLANKED, true);
+      exchange.arguments = List.of();
+      exchange.outcome =
+          outcome.failed()
+              ? OutcomeBuilder.failed(outcome.sqlState(), "", outcome.micros())
+              : outcome;
+    } else {
+      exchange.outcome = outcome;
+    }
+    exchange.set(Exchange.Flag.FOREIGN_TEXT, prepared.sql.foreign());
+    exchange.set(Exchange.Flag.PREPARED, prepared.named);
+    exchange.set(Exchange.Flag.NEWLY_PREPARED, prepared.named && !prepared.recorded);
+    prepared.recorded = true;
+    // The server holds a named statement to its first columns, except for an EXECUTE.
+    exchange.set(
+        Exchange.Flag.DESCRIBED,
+        !columns.isEmpty() && !(prepared.named && shape.tokens().is(0, "execute")));
+    exchange.columnNames = ResultColumns.hashOfNames(columns);
+    exchange.sortColumns = orderBy().shown();
+    if (digest != null && !outcome.failed() && !exchange.is(Exchange.Flag.SUSPENDED)) {
+      exchange.rowOrder = digest.rowOrder();
+    }
+    if (shape.verb() == Verb.DATA) {
+      exchange.origins =
+          columns.stream().map(c -> new Exchange.Origin(c.table(), c.attribute())).toList();
+    }
+    if (copied != null && !exchange.is(Exchange.Flag.ABANDONED)) {
+      exchange.copyData = copied.finish();
+    }
+    copied = null;
+  }
+
+  private ResultDigest digest() {
+    if (digest == null) {
+      digest = new ResultDigest(orderBy().shown(), orderBy().hides());
+    }
+    return digest;
+  }
+
+  private OrderBy orderBy() {
+    return prepared.orderBy(shape.tokens(), hints);
+  }
+}

@@ -1,0 +1,73 @@
+package reprise.postgres.proxy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import reprise.capture.StreamWriter;
+import reprise.gateway.Incarnation;
+import reprise.host.TestHosts;
+import reprise.postgres.server.ServerUrl;
+import reprise.runtime.Address;
+import reprise.runtime.Env;
+import reprise.runtime.Method;
+import reprise.runtime.RpcClient;
+import reprise.runtime.RpcServer;
+import reprise.vault.MemoryVault;
+
+class ProxyTest {
+  static final Control.Start START = new Control.Start("folder", 1, KeyLookupTest.HINTS);
+
+  private static final Duration LIMIT = Duration.ofMinutes(1);
+
+  private Env env;
+  private RpcClient gateway;
+
+  /** One gateway's hold may run out while another's does not, and that one has begun to record. */
+  @Test
+  void aSecondTryDoesNotWriteIntoTheFirstOnesStream(@TempDir Path folder) {
+    try (var hosts = new TestHosts()) {
+      env = hosts.loop(folder);
+      Address address = hosts.node("127.0.0.1", 0).control();
+      var vault = new MemoryVault();
+      TestHosts.on(
+          env,
+          () -> {
+            var control = new RpcServer(env);
+            var url = ServerUrl.parse("postgresql://localhost");
+            new Proxy(env, List.of(env), url, new Incarnation("gateway.1", 0), vault, null)
+                .answer(control);
+            gateway = new RpcClient(env, address);
+            return control.listen(address);
+          });
+      String first = begin();
+      call(Control.ABANDON, START.folder());
+      String second = begin();
+      assertThat(second).isNotEqualTo(first);
+      assertThat(Incarnation.gatewayOf(second)).isEqualTo("gateway");
+      assertThat(call(Control.STOP, START.folder())).isEqualTo(second);
+      assertThat(
+              TestHosts.on(
+                  env,
+                  () -> StreamWriter.isSealed(vault, Control.rawFolder(START.folder()), second)))
+          .isTrue();
+    }
+  }
+
+  /** Both go in one turn, so that the hold cannot run out between them. */
+  private String begin() {
+    return TestHosts.on(
+        env,
+        () ->
+            gateway
+                .call(Control.HOLD, START.folder(), LIMIT)
+                .thenCombine(gateway.call(Control.RECORD, START, LIMIT), (stream, _) -> stream));
+  }
+
+  private <Q, R> R call(Method<Q, R> method, Q request) {
+    return TestHosts.on(env, () -> gateway.call(method, request, LIMIT));
+  }
+}
