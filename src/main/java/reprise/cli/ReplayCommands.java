@@ -137,7 +137,7 @@ final class ReplayCommands {
 
   @Command(name = "runs", description = "List the replays.", subcommands = DeleteRun.class)
   static final class ListRuns extends ClusterCommand {
-    private static final String LAYOUT = "%-20s  %-12s  %12s  %s";
+    private static final String LAYOUT = "%-28s  %-12s  %12s  %s";
 
     record Row(String run, String capture, Instant started, String verdict, long mismatches) {
       static Row of(RunInfo info, Optional<RunResult> result, Optional<RunStatus> running) {

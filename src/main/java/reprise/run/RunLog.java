@@ -12,7 +12,7 @@ import reprise.runtime.Futures;
 
 /** One coordinator's hold on a run: the only writer of its checkpoints, timings and result. */
 public final class RunLog {
-  /** A term's low bits are random, so that two coordinators that start at once differ. */
+  /** A term's low bits are random, so that two coordinators that start at once seldom tie. */
   private static final int RANDOM_BITS = 16;
 
   private final RunFolder folder;
@@ -33,10 +33,21 @@ public final class RunLog {
             last -> {
               long number = (last.map(RunFolder::termOf).orElse(0L) >> RANDOM_BITS) + 1;
               long term = number << RANDOM_BITS | folder.env().random().nextInt(1 << RANDOM_BITS);
-              return folder
-                  .put(RunFolder.key(RunFolder.TERMS, term, 0), Codec.DONE, Done.DONE)
-                  .thenApply(_ -> new RunLog(folder, term));
+              return takeAlone(folder, term)
+                  .thenCompose(
+                      alone -> alone ? completedFuture(new RunLog(folder, term)) : claim(folder));
             });
+  }
+
+  /** Each claim has a key of its own, so of two that take one term at least one sees the other. */
+  private static CompletableFuture<Boolean> takeAlone(RunFolder folder, long term) {
+    String own = RunFolder.key(RunFolder.TERMS, term, folder.env().random().nextLong());
+    return folder
+        .put(own, Codec.DONE, Done.DONE)
+        .thenCompose(_ -> folder.keys(RunFolder.TERMS))
+        .thenApply(
+            keys ->
+                keys.stream().allMatch(key -> key.equals(own) || RunFolder.termOf(key) != term));
   }
 
   public long term() {

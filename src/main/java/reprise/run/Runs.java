@@ -39,10 +39,10 @@ public final class Runs {
     this.vault = vault;
   }
 
-  /** A name that sorts by time. */
+  /** A name that sorts by time. Its 48 random bits keep the runs of one second apart. */
   public String newName(Instant started) {
     return String.format(
-        Locale.ROOT, "%s-%04x", STAMP.format(started), env.random().nextInt(1 << 16));
+        Locale.ROOT, "%s-%012x", STAMP.format(started), env.random().nextLong(1L << 48));
   }
 
   /** Dates the run after every earlier one, so that a clock set back cannot hide it behind them. */
