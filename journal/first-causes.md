@@ -60,8 +60,23 @@ That adds knock-on effects and no first cause.
 One more way out of the stamp needed no witness. When a statement that failed in production succeeded, the statements after it ran,
 though production had refused them and so stamped nothing. The transaction is now aborted where production's was.
 
-Still open: a statement that failed part-way in production and now gets further, and a key update that matched no row in production.
-Either is nearly always a mismatch in every order, but what it returns can vary.
+## Statements that stopped short
+
+A statement that failed part-way in production had stamped only the rows up to there, and a key update that moved no row had no witness.
+On a faulty database either can go on to rows that nothing orders. Seven such histories in `StampsTest` each gave more than one list
+of mismatches over 20 orders. In several, one list was empty: the statement met the same SQLSTATE on a later row. So first causes could vary, and a bug that
+showed nowhere else could be missed in one run and found in the next. A bug-free database was never blamed, since there the statement stops where it did.
+
+| Option | Why not |
+|---|---|
+| A witness of a failed statement's reads | A change of the engine's page sizes would then be a mismatch on old captures. |
+| Every failed statement reads its whole table | An insert that expects its duplicate key is common, and would wait for every writer of the table. |
+| **Only a statement with keys still to come reads its whole table** | chosen |
+
+That only adds edges, and changes no format. Older captures keep their stamps, and the race with them.
+
+Still open: a key update that moved rows in production and now moves them elsewhere is a mismatch in every order, but if a later row
+fails too, the SQLSTATE can vary. A schema change of several tables that failed on one has not read the tables after it.
 
 ## Keeping the page small
 

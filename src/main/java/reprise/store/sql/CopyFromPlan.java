@@ -150,14 +150,16 @@ final class CopyFromPlan implements Plan {
       if (fullBatches.isEmpty()) {
         return Futures.done();
       }
-      return Futures.repeat(
-          () -> {
-            List<byte[]> lines = fullBatches.remove();
-            return draws
-                .reserve(execution.frame, lines.size())
-                .thenCompose(_ -> writer.insert(rows(lines)))
-                .thenApply(_ -> !fullBatches.isEmpty());
-          });
+      return execution.readAllIfFails(
+          table,
+          Futures.repeat(
+              () -> {
+                List<byte[]> lines = fullBatches.remove();
+                return draws
+                    .reserve(execution.frame, lines.size())
+                    .thenCompose(_ -> writer.insert(rows(lines)))
+                    .thenApply(_ -> !fullBatches.isEmpty());
+              }));
     }
 
     private List<@Nullable Object[]> rows(List<byte[]> lines) {

@@ -1,6 +1,7 @@
 package reprise.store.sql;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import reprise.model.ByteWriter;
 import reprise.model.Touch;
 import reprise.store.sql.expr.Frame;
@@ -56,10 +57,29 @@ final class Execution {
     } else if (rowReads < Workspace.MAX_ROW_TOUCHES) {
       reads.add(touch);
     } else if (rowReads == Workspace.MAX_ROW_TOUCHES) {
-      reads.subList(firstRead, reads.size()).clear();
-      reads.add(Touch.wholeTable(Touch.Mode.READ, touch.table()));
+      readAll(touch.table());
     }
     rowReads++;
+  }
+
+  /** Replaces the statement's reads, later ones too, with one of its whole table. */
+  void readAll(String table) {
+    reads.subList(firstRead, reads.size()).clear();
+    reads.add(Touch.wholeTable(Touch.Mode.READ, table));
+    rowReads = Workspace.MAX_ROW_TOUCHES + 1;
+  }
+
+  /**
+   * For work that notes its reads as it goes. If it fails, a replay on a faulty database may get
+   * further, and the rows that it finds there must be ordered too.
+   */
+  <T> CompletableFuture<T> readAllIfFails(Table table, CompletableFuture<T> work) {
+    return work.whenComplete(
+        (_, error) -> {
+          if (error != null) {
+            readAll(table.name());
+          }
+        });
   }
 
   /** Replaces the latest {@link #readRows}, when a scan stops short of its range's end. */

@@ -126,6 +126,10 @@ final class InsertPlan implements Plan {
     }
     var writer = new RowWriter(table, returning, execution);
     if (update != null) {
+      if (update.changeKey) {
+        // Which rows it moves, and so which keys it looks up, depends on the conflicts it meets.
+        execution.readAll(table.name());
+      }
       return new Upsert(update, writer, execution.frame).all(proposed);
     }
     return toleratesConflicts ? writer.insert(proposed, (_, _, _) -> {}) : writer.insert(proposed);

@@ -46,12 +46,18 @@ final class Scan {
 
   /** Hands over each page, which may be empty, and waits for it to be dealt with. */
   CompletableFuture<Done> forEach(Function<List<Match>, CompletableFuture<Done>> action) {
+    boolean notesAllAtOnce =
+        access.isByKey()
+            ? prefixes.size() <= MAX_PAGE_ROWS
+            : prefixes.size() <= 1 && wanted == Long.MAX_VALUE;
     CompletableFuture<Done> first = next().thenCompose(action);
-    return first.thenCompose(
-        _ ->
-            hasMore()
-                ? Futures.repeat(() -> next().thenCompose(action).thenApply(_ -> hasMore()))
-                : first);
+    CompletableFuture<Done> all =
+        first.thenCompose(
+            _ ->
+                hasMore()
+                    ? Futures.repeat(() -> next().thenCompose(action).thenApply(_ -> hasMore()))
+                    : first);
+    return notesAllAtOnce ? all : execution.readAllIfFails(access.table, all);
   }
 
   boolean hasMore() {

@@ -41,7 +41,8 @@ final class UpdatePlan implements Plan {
     Frame frame = execution.frame;
     var writer = new RowWriter(access.table, returning, execution);
     var scan = new Scan(access, execution, Long.MAX_VALUE);
-    return scan.forEach(
+    CompletableFuture<Done> updated =
+        scan.forEach(
             page -> {
               if (assignments.changeKey && scan.hasMore()) {
                 // A row that moves ahead of the scan must not be found again.
@@ -50,8 +51,20 @@ final class UpdatePlan implements Plan {
               return draws
                   .reserve(frame, page.size())
                   .thenCompose(_ -> update(page, writer, frame));
-            })
+            });
+    return (assignments.changeKey ? orderingUnseenKeys(updated, execution) : updated)
         .thenApply(_ -> execution.result("UPDATE"));
+  }
+
+  /** Unless it moved all its rows and has their witness, a replay could move one to any key. */
+  private CompletableFuture<Done> orderingUnseenKeys(
+      CompletableFuture<Done> updated, Execution execution) {
+    return updated.whenComplete(
+        (_, error) -> {
+          if (error != null || execution.rowCount == 0) {
+            execution.readAll(access.table.name());
+          }
+        });
   }
 
   private CompletableFuture<Done> update(List<Match> page, RowWriter writer, Frame frame) {

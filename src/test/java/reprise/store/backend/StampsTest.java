@@ -2,6 +2,7 @@ package reprise.store.backend;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reprise.store.backend.HostileReplays.conflict;
 
@@ -9,9 +10,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import reprise.capture.Gap;
 import reprise.model.Done;
 import reprise.model.Failure;
@@ -300,11 +302,13 @@ class StampsTest {
     String rows =
         IntStream.range(0, 60_000)
             .mapToObj(k -> k + "\t" + (k % 2 == 0 ? "\\N" : k) + "\n")
-            .collect(Collectors.joining());
-    assertThat(copy(a, rows, Frontend.Signal.COPY_DONE).tags()).containsExactly("COPY 60000");
+            .collect(joining());
+    assertThat(copy(a, "u", rows, Frontend.Signal.COPY_DONE).tags()).containsExactly("COPY 60000");
     assertThat(b.run("select count(*), count(v) from u")).containsExactly("60000|30000");
-    assertThat(copy(b, "-1\t1\n", new Frontend.CopyFail("no more")).sqlState()).isEqualTo("57014");
-    assertThat(copy(b, "-2\t1\n" + rows, Frontend.Signal.COPY_DONE).sqlState()).isEqualTo("23505");
+    assertThat(copy(b, "u", "-1\t1\n", new Frontend.CopyFail("no more")).sqlState())
+        .isEqualTo("57014");
+    assertThat(copy(b, "u", "-2\t1\n" + rows, Frontend.Signal.COPY_DONE).sqlState())
+        .isEqualTo("23505");
     assertThat(c.run("select count(*) from u")).containsExactly("60000");
     HostileReplays replays = production.finish("it");
     assertThat(replays.outline())
@@ -432,6 +436,65 @@ class StampsTest {
     assertThat(mismatchesAfter(production.finish("it"), "delete from t where k = 1")).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "select 1 / (v - 10) from t limit 1",
+        "update t set k = 2 + 0 / (v - 10) where k = 1",
+        "insert into t values (1, 0) on conflict (k) do update set k = 2 + 0 / (t.v - 10)"
+      })
+  void aStatementThatFailedPartWayAndNowGetsFurtherHasOneResult(String statement) {
+    assertThat(a.attempt(statement).sqlState()).isEqualTo("22012");
+    b.run("update t set v = 10 where k = 2");
+    b.run("delete from t where k = 2");
+    String change =
+        statement.startsWith("select")
+            ? "delete from t where k = 1"
+            : "update t set v = 9 where k = 1";
+    assertThat(mismatchesAfter(production.finish("it"), change)).hasSize(1);
+  }
+
+  @Test
+  void aScanThatFailedBeforeItsLastKeysHasOneResult() {
+    String keys = IntStream.rangeClosed(-1022, 2).mapToObj(k -> "" + k).collect(joining(", "));
+    assertThat(a.attempt("select 1 / (v - 10) from t where k in (" + keys + ")").sqlState())
+        .isEqualTo("22012");
+    b.run("update t set v = 10 where k = 2");
+    assertThat(mismatchesAfter(production.finish("it"), "delete from t where k = 1")).hasSize(1);
+  }
+
+  @Test
+  void aCopyThatFailedBeforeItsLastRowsHasOneResult() {
+    String rows = IntStream.range(-1022, 2).mapToObj(k -> k + "\t0\n").collect(joining());
+    assertThat(copy(a, "t", rows + "4\t0\n", Frontend.Signal.COPY_DONE).sqlState())
+        .isEqualTo("23505");
+    b.run("insert into t values (4, 40)");
+    assertThat(mismatchesAfter(production.finish("it"), "delete from t where k = 1")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "update t set k = 4 where k = 1 and v = 11",
+        "insert into t values (1, 0) on conflict (k) do update set k = 4 where t.v = 11"
+      })
+  void aKeyUpdateThatMovedNoRowAndNowDoesHasOneResult(String statement) {
+    a.run(statement);
+    b.run("insert into t values (4, 40)");
+    assertThat(mismatchesAfter(production.finish("it"), "update t set v = 11 where k = 1"))
+        .hasSize(2);
+  }
+
+  @Test
+  void aStatementThatFailedWithAllItsKeysKnownReadsOnlyThose() {
+    a.attempt("insert into t values (1, 0)");
+    a.attempt("select 1 / (v - 10) from t where k = 1");
+    assertThat(production.finish("it").requests)
+        .hasSize(2)
+        .flatExtracting(Request::touches)
+        .allMatch(touch -> touch.low() == touch.high());
+  }
+
   /** What a change to the base causes, which must be the same in every order of replay. */
   private List<String> mismatchesAfter(HostileReplays replays, String change) {
     List<List<String>> found =
@@ -445,8 +508,8 @@ class StampsTest {
   }
 
   /** Sends the data in messages that end in the middle of rows. */
-  private WireClient.Reply copy(Client client, String rows, Frontend end) {
-    assertThat(client.attempt("copy u from stdin").types()).isEqualTo("G");
+  private WireClient.Reply copy(Client client, String table, String rows, Frontend end) {
+    assertThat(client.attempt("copy " + table + " from stdin").types()).isEqualTo("G");
     byte[] data = rows.getBytes(UTF_8);
     for (int at = 0; at < data.length; at += 4099) {
       client.wire.wire.send(
