@@ -56,6 +56,6 @@ final class CommandLoop {
             + " "
             + RpcClient.OTHER_BUILD
             + " than this command. Use that build, or restart the nodes with `reprise down` and"
-            + " `reprise up`. If a capture is recording, stop it with the old build first.");
+            + " `reprise up`.");
   }
 }

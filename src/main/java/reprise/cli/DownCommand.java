@@ -4,12 +4,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
-import reprise.capture.Captures;
-import reprise.capture.Manifest;
-import reprise.cli.ClusterCommand.Context;
+import picocli.CommandLine.Option;
 import reprise.host.deploy.ClusterFolder;
 import reprise.host.deploy.NodeProcesses;
 import reprise.model.Done;
@@ -23,7 +19,11 @@ import reprise.runtime.RpcClient;
 @Command(name = "down", description = "Stop any capture and then every node, and keep the data.")
 final class DownCommand extends BaseCommand {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
-  private static final Logger LOG = LoggerFactory.getLogger(DownCommand.class);
+
+  @Option(
+      names = "--allow-gap",
+      description = "Stop the nodes even if a capture cannot be stopped first, and so is lost.")
+  private boolean allowGap;
 
   /**
    * @param silent nodes of other machines that did not answer, and so may or may not be running
@@ -33,8 +33,8 @@ final class DownCommand extends BaseCommand {
   @Override
   Reply reply() {
     ClusterFolder folder = clusterFolder();
-    endRecording(folder);
-    List<String> here = folder.pidFiles().stop(folder.pidFiles().nodes());
+    new RecordingGuard(folder, allowGap).beforeNodesStop();
+    List<String> here = folder.pidFiles().stop(folder.pidFiles().running());
     Stopped result;
     try {
       result = stopElsewhere(folder, folder.settings().nodes(), here);
@@ -51,39 +51,6 @@ final class DownCommand extends BaseCommand {
         result.silent.isEmpty()
             ? text
             : text + " No answer from " + String.join(", ", result.silent) + ".");
-  }
-
-  /** Stopped gateways would cost the whole capture. The nodes must stop even if this fails. */
-  private static void endRecording(ClusterFolder folder) {
-    try {
-      var processes = new NodeProcesses(folder, folder.settings());
-      if (folder.settings().nodes().stream()
-          .anyMatch(node -> node.role() == Node.Role.RECORDER && !processes.isStopped(node))) {
-        CommandLoop.run(folder.load(), DownCommand::stopCaptures);
-      }
-    } catch (RuntimeException error) {
-      LOG.warn("if a capture is recording, it gets a gap: {}", Failure.describe(error));
-    }
-  }
-
-  private static CompletableFuture<Done> stopCaptures(Context context) {
-    Captures captures = CaptureCommands.captures(context);
-    CompletableFuture<List<Manifest>> listed = captures.list();
-    context
-        .env()
-        .schedule(
-            PATIENCE,
-            () -> listed.completeExceptionally(Failure.failed("the recorders do not answer")));
-    return listed.thenCompose(
-        all ->
-            Futures.forEach(
-                all.stream().filter(it -> it.state() == Manifest.State.RECORDING).toList(),
-                1,
-                recording ->
-                    captures
-                        .stop(recording.name(), CaptureCommands.source(context), context.progress())
-                        .thenAccept(
-                            stopped -> System.err.println(CaptureText.details(stopped).strip()))));
   }
 
   /** Signals the nodes that run here, and asks the others. */

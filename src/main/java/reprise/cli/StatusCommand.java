@@ -73,8 +73,7 @@ final class StatusCommand extends BaseCommand {
         deployment.settings().entries().stream().map(e -> survey(env, deployment, e)).toList());
   }
 
-  private static CompletableFuture<Line> survey(
-      Env env, Deployment deployment, NodeSettings entry) {
+  static CompletableFuture<Line> survey(Env env, Deployment deployment, NodeSettings entry) {
     Node node = entry.node();
     Long pid = new NodeProcesses(deployment.folder(), deployment.settings()).pid(node).orElse(null);
     String dir = deployment.folder().nodeFolder(entry).toString();

@@ -9,6 +9,7 @@ import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reprise.model.Codec;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.pgwire.Backend;
@@ -17,6 +18,7 @@ import reprise.pgwire.Startup;
 import reprise.pgwire.Wire;
 import reprise.runtime.Env;
 import reprise.runtime.Link;
+import reprise.runtime.Method;
 import reprise.runtime.Network;
 import reprise.runtime.Node;
 import reprise.runtime.NodeStatus;
@@ -27,6 +29,10 @@ import reprise.runtime.RpcServer;
  */
 public final class FrontDoor {
   public static final int MAX_SESSIONS = 20_000;
+
+  /** Whether stopping the gateway now would leave a capture with a gap. */
+  public static final Method<Done, Boolean> RECORDING =
+      Method.ofAnyBuild("gateway.recording", Codec.json(Boolean.class));
 
   private static final Logger LOG = LoggerFactory.getLogger(FrontDoor.class);
   private static final String TLS_PROTOCOL = "postgresql";
@@ -43,6 +49,11 @@ public final class FrontDoor {
 
     /** Called once, when a drain has ended the last session. Seals what is being recorded. */
     CompletableFuture<Done> retire();
+
+    /** Whether it has a stream that is not sealed yet. One that does not say is taken to. */
+    default boolean isRecording() {
+      return true;
+    }
   }
 
   /**
@@ -87,12 +98,13 @@ public final class FrontDoor {
     return limit;
   }
 
-  /** Listens on the node's SQL port, and answers {@link Drain#METHOD}. */
+  /** Listens on the node's SQL port, and answers {@link Drain#METHOD} and {@link #RECORDING}. */
   public CompletableFuture<Done> open(Node node, RpcServer control) {
     env.metrics().gauge("gateway_sessions", "Open client sessions", () -> sessions);
     env.metrics().counter("gateway_sessions_admitted", "Client sessions so far", () -> admitted);
     env.metrics().counter("gateway_clients_refused", "Clients turned away", () -> turnedAway);
     control.on(Drain.METHOD, _ -> drain());
+    control.answer(RECORDING, _ -> service.isRecording());
     control.answer(
         NodeStatus.DETAIL, _ -> (draining ? Drain.DETAIL + ", " : "") + "sessions: " + sessions);
     return env.network().listen(node.data(), Network.Trust.FOREIGN, this::accept);

@@ -35,11 +35,18 @@ class MixedBuildsIT {
       assertThat(cluster.hasProcess("agent-1")).isFalse();
       assertThat(other("status").expect(0).out()).contains("runs another build");
 
+      assertThat(other("down").expect(3).err())
+          .contains("production-gateway-1 is recording", "with that build", "--allow-gap");
+      assertThat(cluster.hasProcess("recorder-1")).isTrue();
+
       other("drain", "production-gateway-1").expect(0);
       other("down").expect(0);
       other("up").expect(0);
       other("capture", "stop", "it").expect(0);
       other("replay", "it", "--speed", "max").expect(0);
+
+      cluster.run("down").expect(0);
+      assertThat(cluster.hasProcess("production-gateway-1")).isFalse();
     }
   }
 

@@ -80,7 +80,7 @@ class NodesIT {
   }
 
   @Test
-  void aStalledCommandNamesTheMissingNodesAndDownStopsNodesWhateverTheSettingsSay()
+  void aStalledCommandNamesTheMissingNodesAndDownCanStopNodesWhateverTheSettingsSay()
       throws IOException {
     try (var cluster = LocalCluster.up("--gateways", "1", "--planners", "1", "--agents", "1")) {
       cluster.run("capture", "start", "c").expect(0);
@@ -98,10 +98,43 @@ class NodesIT {
       Path settings = cluster.folder().resolve("cluster.toml");
       String good = Files.readString(settings);
       Files.writeString(settings, good.replace("port =", "prot ="));
-      Ran down = cluster.run("down");
+      Ran refused = cluster.run("down");
+      Ran down = cluster.run("down", "--allow-gap");
       Files.writeString(settings, good);
+      assertThat(refused.expect(3).err()).contains("may be recording", "prot", "--allow-gap");
       assertThat(down.expect(2).err()).contains("nodes are stopped", "prot");
       assertThat(nodes(cluster.json("status")).values()).allMatch(node -> node.get("pid").isNull());
+    }
+  }
+
+  @Test
+  void downOnABrokenClusterGivesUpACaptureOnlyIfAsked() {
+    String gateway = "production-gateway-1";
+    List<String> recorders = List.of("recorder-1", "recorder-2", "recorder-3");
+    try (var cluster = LocalCluster.up("--gateways", "1", "--planners", "1", "--agents", "1")) {
+      cluster.run("capture", "start", "kept").expect(0);
+      cluster.psql(gateway, "select 1").expect(0);
+      recorders.subList(0, 2).forEach(cluster::kill);
+      assertThat(cluster.run("down").expect(3).err())
+          .contains(gateway + " is recording", "`reprise up`", "--allow-gap");
+      cluster.kill(recorders.getLast());
+      cluster.pause(gateway);
+      assertThat(cluster.run("down").expect(3).err()).contains(gateway + " may be recording");
+      cluster.resume(gateway);
+      cluster.restartStopped();
+      assertThat(cluster.json("capture", "stop", "kept").get("requests").asLong()).isOne();
+
+      recorders.forEach(cluster::kill);
+      cluster.run("down").expect(0);
+      assertThat(cluster.hasProcess(gateway)).isFalse();
+
+      cluster.restartStopped();
+      cluster.run("capture", "start", "lost").expect(0);
+      cluster.psql(gateway, "select 1").expect(0);
+      recorders.forEach(cluster::kill);
+      assertThat(cluster.run("down", "--allow-gap").expect(0).err()).contains("gets a gap");
+      cluster.restartStopped();
+      cluster.run("capture", "stop", "lost").expect(3);
     }
   }
 

@@ -27,8 +27,8 @@ public record PidFiles(Path folder) {
     return PidLock.holder(file(node)).stream().boxed().findFirst();
   }
 
-  /** Every node that has ever run here. */
-  public List<String> nodes() {
+  /** Every node that has a process here. */
+  public List<String> running() {
     if (Files.notExists(folder)) {
       return List.of();
     }
@@ -37,6 +37,7 @@ public record PidFiles(Path folder) {
           .map(file -> file.getFileName().toString())
           .filter(name -> name.endsWith(SUFFIX))
           .map(name -> name.substring(0, name.length() - SUFFIX.length()))
+          .filter(node -> pid(node).isPresent())
           .sorted()
           .toList();
     } catch (IOException error) {

@@ -90,6 +90,10 @@ public final class Recordings {
         .thenApply(_ -> Done.DONE);
   }
 
+  boolean anyUnsealed() {
+    return !active.isEmpty() || !seals.values().stream().allMatch(CompletableFuture::isDone);
+  }
+
   /** The recording that a snapshot asked for at {@code asked} belongs to, if any. */
   @Nullable Recording ofSnapshot(Snapshot snapshot, long asked) {
     Window window = snapshot.window();

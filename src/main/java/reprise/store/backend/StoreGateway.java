@@ -80,6 +80,11 @@ final class StoreGateway implements FrontDoor.Service {
     return recordings.retire();
   }
 
+  @Override
+  public boolean isRecording() {
+    return recordings.anyUnsealed();
+  }
+
   private void serve(FrontDoor.Client client, Settings settings) {
     int process = unusedProcess();
     var secret = new byte[SECRET_BYTES];

@@ -1,0 +1,125 @@
+package reprise.cli;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.LoggerFactory;
+import reprise.capture.Captures;
+import reprise.capture.Manifest;
+import reprise.cli.ClusterCommand.Context;
+import reprise.gateway.FrontDoor;
+import reprise.host.deploy.ClusterFolder;
+import reprise.host.deploy.Deployment;
+import reprise.host.deploy.NodeProcesses;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+import reprise.runtime.Node;
+import reprise.runtime.RpcClient;
+
+/** Keeps {@code down} from costing a capture, which a gateway that stops unsealed would. */
+record RecordingGuard(ClusterFolder folder, boolean allowGap) {
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final Duration GATEWAY_PATIENCE = Duration.ofSeconds(2);
+
+  /** Stops any capture. If that fails, it refuses unless no gateway has anything to lose. */
+  void beforeNodesStop() {
+    try {
+      stopCaptures();
+    } catch (RuntimeException error) {
+      List<String> risks = risks();
+      if (risks.isEmpty()) {
+        return;
+      }
+      String risk = String.join(", ", risks);
+      if (!allowGap) {
+        throw refusal(risk, Failure.describe(error));
+      }
+      LoggerFactory.getLogger(RecordingGuard.class)
+          .warn("{}, and its capture gets a gap: {}", risk, Failure.describe(error));
+    }
+  }
+
+  private static Failure refusal(String risk, String cause) {
+    String remedy =
+        cause.contains(RpcClient.OTHER_BUILD)
+            ? "the nodes run another build of Reprise.\n"
+                + "To keep the capture, run `reprise down` with that build."
+            : cause
+                + "\nTo keep the capture, put that right and try again."
+                + " `reprise up` starts stopped nodes.";
+    return Failure.refused(
+        "no node was stopped, because %s and the capture cannot be stopped first: %s\n"
+                .formatted(risk, remedy)
+            + "To give it up, or if there is none, run `reprise down --allow-gap`.");
+  }
+
+  private void stopCaptures() {
+    var processes = new NodeProcesses(folder, folder.settings());
+    if (processes.settings().nodes().stream()
+        .filter(node -> node.role() == Node.Role.RECORDER)
+        .allMatch(processes::isStopped)) {
+      throw Failure.unreachable("the recorders are not running");
+    }
+    CommandLoop.run(folder.load(), RecordingGuard::stopCaptures);
+  }
+
+  private static CompletableFuture<Done> stopCaptures(Context context) {
+    Captures captures = CaptureCommands.captures(context);
+    CompletableFuture<List<Manifest>> listed = captures.list();
+    context
+        .env()
+        .schedule(
+            PATIENCE,
+            () -> listed.completeExceptionally(Failure.failed("the recorders do not answer")));
+    return listed.thenCompose(
+        all ->
+            Futures.forEach(
+                all.stream().filter(it -> it.state() == Manifest.State.RECORDING).toList(),
+                1,
+                recording ->
+                    captures
+                        .stop(recording.name(), CaptureCommands.source(context), context.progress())
+                        .thenAccept(
+                            stopped -> System.err.println(CaptureText.details(stopped).strip()))));
+  }
+
+  /** A phrase for each production gateway that records, or cannot say that it does not. */
+  private List<String> risks() {
+    try {
+      Deployment deployment = folder.load();
+      List<Node> gateways = deployment.cluster().nodes(Node.Role.GATEWAY, Node.Side.PRODUCTION);
+      return CommandLoop.runWithAnyBuild(
+              deployment,
+              context ->
+                  Futures.all(
+                      gateways.stream().map(it -> risk(context.env(), deployment, it)).toList()))
+          .stream()
+          .flatMap(Optional::stream)
+          .toList();
+    } catch (Failure _) {
+      // The cluster's files are at fault, so no node can be asked.
+      return folder.pidFiles().running().isEmpty()
+          ? List.of()
+          : List.of("a gateway may be recording");
+    }
+  }
+
+  private static CompletableFuture<Optional<String>> risk(
+      Env env, Deployment deployment, Node gateway) {
+    return StatusCommand.survey(env, deployment, deployment.settings().entry(gateway.name()))
+        .thenCompose(
+            line ->
+                line.state() == StatusCommand.State.STOPPED
+                    ? completedFuture(false)
+                    : new RpcClient(env, gateway.control())
+                        .call(FrontDoor.RECORDING, Done.DONE, GATEWAY_PATIENCE))
+        .thenApply(
+            recording -> Optional.of(gateway.name() + " is recording").filter(_ -> recording))
+        .exceptionally(_ -> Optional.of(gateway.name() + " may be recording"));
+  }
+}
