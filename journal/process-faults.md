@@ -83,7 +83,7 @@ have not been timed on a quiet machine.
   round built two plans in place of four, with fewer chunks. That was weaker (changed-checks.md) and is undone; the results
   above were taken with it.
 - On machines that give ports from 16,384 up to outgoing connections, one of those took a killed node's port, and the node could
-  not start again. `-Dreprise.lowestPort=4000` moves the tests' ports.
+  not start again. The tests, `demo` and `up` now read that range and keep out of it.
 - The test of a lost test gateway on PostgreSQL looked for the word "lost". The verdict was right, and said "no longer
   holds the run's sessions". The test now requires the gateway's name.
 

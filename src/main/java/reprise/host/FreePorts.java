@@ -5,21 +5,25 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.stream.IntStream;
 import reprise.model.Failure;
+import reprise.runtime.Address;
 
 /**
- * A block of free loopback ports, below those that systems give to outgoing connections. Listening
- * on the port before the block claims it against other users of this class, in any process.
+ * A block of free loopback ports, outside the {@link OutgoingPorts} if there is room. Listening on
+ * the port before the block claims it against other users of this class, in any process.
  */
 public final class FreePorts implements AutoCloseable {
   public static final int COUNT = 127;
 
-  /** A system that gives these to outgoing connections needs a lower start. */
-  private static final int LOWEST = Integer.getInteger("reprise.lowestPort", 20_000);
+  private static final int STRIDE = COUNT + 1;
 
-  private static final int BLOCKS = 96;
+  /** Lower ports are more likely to be those of a server that is stopped for now. */
+  private static final int PREFERRED_FROM = 20_000;
 
   private final ServerSocket claim;
 
@@ -28,9 +32,11 @@ public final class FreePorts implements AutoCloseable {
   }
 
   public static FreePorts claim() {
-    int start = ThreadLocalRandom.current().nextInt(BLOCKS);
-    for (int tried = 0; tried < BLOCKS; tried++) {
-      int port = LOWEST + (start + tried) % BLOCKS * (COUNT + 1);
+    return claim(OutgoingPorts.ofThisMachine());
+  }
+
+  static FreePorts claim(OutgoingPorts outgoing) {
+    for (int port : blocks(outgoing)) {
       try {
         ServerSocket claim = bind(port);
         if (IntStream.rangeClosed(port + 1, port + COUNT).allMatch(FreePorts::isFree)) {
@@ -41,7 +47,22 @@ public final class FreePorts implements AutoCloseable {
         // Claimed by another process: try the next block.
       }
     }
-    throw Failure.failed("found no " + COUNT + " free ports from " + LOWEST + " on");
+    throw Failure.failed("found no " + COUNT + " free ports in a row");
+  }
+
+  /** Each block's claim port, the best first. Equally good ones come in random order. */
+  private static List<Integer> blocks(OutgoingPorts outgoing) {
+    var blocks = new ArrayList<Integer>();
+    for (int port = PREFERRED_FROM % STRIDE; port + COUNT <= Address.LAST_PORT; port += STRIDE) {
+      if (port >= OutgoingPorts.FIRST_UNPRIVILEGED) {
+        blocks.add(port);
+      }
+    }
+    Collections.shuffle(blocks);
+    blocks.sort(
+        Comparator.<Integer>comparingInt(port -> outgoing.overlap(port, STRIDE) ? 1 : 0)
+            .thenComparingInt(port -> Math.max(0, PREFERRED_FROM - port)));
+    return blocks;
   }
 
   public static boolean isFree(int port) {

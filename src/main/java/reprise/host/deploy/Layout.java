@@ -8,8 +8,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import reprise.host.FreePorts;
+import reprise.host.OutgoingPorts;
 import reprise.model.Failure;
+import reprise.runtime.Address;
 import reprise.runtime.Node;
 import reprise.runtime.Shape;
 
@@ -29,7 +32,7 @@ public record Layout(
     requireWithin("--shards", shards, Shape.LEAST_SHARDS, 64);
     requireWithin("--planners", planners, 1, 256);
     requireWithin("--agents", agents, 1, 1024);
-    requireWithin("--base-port", basePort, 1, NodeSettings.LAST_PORT);
+    requireWithin("--base-port", basePort, 1, Address.LAST_PORT);
     if (shards != null && !servers.isEmpty()) {
       throw Failure.badInput("--shards counts store nodes, and PostgreSQL takes their place");
     }
@@ -65,12 +68,24 @@ public record Layout(
             requireNonNullElse(planners, Shape.DEFAULT.planners()),
             requireNonNullElse(agents, Shape.DEFAULT.agents()));
     int ports = shape.nodes(_ -> LOOPBACK, 0).size() * Node.PORTS;
-    int first = basePort == null ? freeRange(DEFAULT_BASE_PORT, ports) : basePort;
+    var outgoing = OutgoingPorts.ofThisMachine();
+    int first =
+        basePort == null ? freeRange(outgoing.avoid(DEFAULT_BASE_PORT, ports), ports) : basePort;
     Optional<Integer> taken = firstTaken(first, ports);
     if (taken.isPresent()) {
       throw Failure.badInput(
           "port %d is in use, and the cluster needs %d to %d: choose another --base-port"
               .formatted(taken.get(), first, first + ports - 1));
+    }
+    if (outgoing.overlap(first, ports)) {
+      LoggerFactory.getLogger(Layout.class)
+          .warn(
+              "this machine gives ports {} to {} to outgoing connections, so one of the cluster's,"
+                  + " {} to {}, may be in use when its node starts",
+              outgoing.lowest(),
+              outgoing.highest(),
+              first,
+              first + ports - 1);
     }
     return shape.nodes(_ -> LOOPBACK, first);
   }
@@ -143,10 +158,10 @@ public record Layout(
   }
 
   private static Optional<Integer> firstTaken(int first, int count) {
-    if (first + count - 1 > NodeSettings.LAST_PORT) {
+    if (first + count - 1 > Address.LAST_PORT) {
       throw Failure.badInput(
           "%d ports from %d go past %d: choose a lower --base-port"
-              .formatted(count, first, NodeSettings.LAST_PORT));
+              .formatted(count, first, Address.LAST_PORT));
     }
     return IntStream.range(first, first + count)
         .boxed()

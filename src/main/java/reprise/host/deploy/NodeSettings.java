@@ -1,18 +1,23 @@
 package reprise.host.deploy;
 
 import java.util.Optional;
+import reprise.runtime.Address;
 import reprise.runtime.Node;
 
 /** One {@code [[node]]} table of cluster.toml. What it leaves out follows from the machine. */
 public record NodeSettings(
     Node node, Optional<String> dir, Optional<Integer> heapMib, Optional<Integer> pollMicros) {
-  public static final int LAST_PORT = 65_535;
-
   public NodeSettings(Node node) {
     this(node, Optional.empty(), Optional.empty(), Optional.empty());
   }
 
   static NodeSettings read(TomlTable table) {
+    for (Node.Side side : Node.Side.values()) {
+      String key = TomlTable.spelling(side);
+      if (table.values().has(key)) {
+        throw table.problem("\"" + key + "\" goes above the first [[node]]");
+      }
+    }
     table.allowOnly("name", "role", "side", "host", "port", "dir", "heap_mib", "poll_micros");
     String name = table.text("name").orElseThrow(() -> table.missing("name"));
     if (!name.matches("[A-Za-z0-9][\\w.-]{0,63}")) {
@@ -31,11 +36,17 @@ public record NodeSettings(
     }
     int port =
         table
-            .number("port", 1, LAST_PORT + 1 - Node.PORTS)
+            .number("port", 1, Address.LAST_PORT + 1 - Node.PORTS)
             .orElseThrow(() -> table.missing("port"));
+    Optional<String> dir = table.text("dir");
+    if (dir.isPresent() && dir.get().matches("\\s*|[~$].*")) {
+      throw table.problem(
+          "\"dir\" must be a path, absolute or from the cluster's folder: ~ and $ are not"
+              + " expanded");
+    }
     return new NodeSettings(
         new Node(name, role, side.orElse(null), host, port),
-        table.text("dir"),
+        dir,
         table.number("heap_mib", 32, 16 << 20),
         table.number("poll_micros", 0, 1_000_000));
   }
