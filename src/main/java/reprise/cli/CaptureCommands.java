@@ -91,15 +91,7 @@ final class CaptureCommands {
       return captures(context)
           .stop(name, source(context), context.progress())
           .thenApply(
-              capture -> {
-                if (capture.state() == Manifest.State.COMPLETE && capture.requests() == 0) {
-                  LoggerFactory.getLogger(Stop.class)
-                      .warn(
-                          "{} is empty: clients must use a production URL of `reprise status`",
-                          name);
-                }
-                return summary(capture.state() == Manifest.State.GAP, capture);
-              });
+              capture -> made(capture, "clients must use a production URL of `reprise status`"));
     }
   }
 
@@ -198,7 +190,7 @@ final class CaptureCommands {
         long size = piped || !Files.isRegularFile(file) ? 0 : Files.size(file);
         InputStream input = piped ? System.in : new FileInputStream(file.toFile());
         return Import.run(context.env(), vault(context), name, input, size, context.progress())
-            .thenApply(capture -> summary(capture.state() == Manifest.State.GAP, capture));
+            .thenApply(capture -> made(capture, "the input has no lines"));
       } catch (IOException unreadable) {
         throw Failure.badInput("cannot read " + unreadable.getMessage());
       }
@@ -245,6 +237,14 @@ final class CaptureCommands {
                     0,
                     recording.map(CaptureText::json),
                     recording.map(CaptureText::soFar).orElse("")));
+  }
+
+  private static BaseCommand.Reply made(Manifest capture, String whyEmpty) {
+    if (capture.state() == Manifest.State.COMPLETE && capture.requests() == 0) {
+      LoggerFactory.getLogger(CaptureCommands.class)
+          .warn("{} is empty: {}", capture.name(), whyEmpty);
+    }
+    return summary(capture.state() == Manifest.State.GAP, capture);
   }
 
   private static BaseCommand.Reply summary(boolean refused, Manifest capture) {

@@ -155,6 +155,8 @@ class CaptureIT {
     assertThat(cluster.run("capture", "import", "wrong", "missing.jsonl").expect(2).err())
         .contains("missing.jsonl");
     cluster.run("capture", "show", "wrong").expect(2);
+    assertThat(cluster.run("capture", "import", "blank", "/dev/null").expect(0).err())
+        .contains("blank is empty");
   }
 
   @Test

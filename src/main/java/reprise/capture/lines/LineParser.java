@@ -12,6 +12,7 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.exc.UnexpectedEndOfInputException;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.util.JsonRecyclerPools;
 
@@ -29,6 +30,9 @@ final class LineParser {
   private static final List<Touch.Mode> MODES = List.of(Touch.Mode.values());
   private static final int QUOTED_LENGTH = 40;
 
+  /** Where the parser's messages turn to its own settings and positions. */
+  private static final String FOR_PROGRAMMERS = " \\(start marker| \\(not recognized|: enable `";
+
   private final JsonParser in;
 
   private LineParser(JsonParser in) {
@@ -37,6 +41,10 @@ final class LineParser {
 
   /** The bytes start with the line's first that is not blank. */
   static Line parse(byte[] bytes, int offset, int length) {
+    if (bytes[offset] == '[') {
+      throw Failure.badInput(
+          "expected a JSON object on each line, not an array: `jq -c '.[]'` converts one");
+    }
     if (bytes[offset] != '{' || (length > 1 && bytes[offset + 1] == 0)) {
       throw Failure.badInput(
           "expected a JSON object in UTF-8, such as {\"ts\": 17, \"session\": 7, \"type\":"
@@ -49,9 +57,11 @@ final class LineParser {
         throw Failure.badInput("there is more after the object: put one on each line");
       }
       return line;
+    } catch (UnexpectedEndOfInputException _) {
+      throw Failure.badInput("malformed JSON: an object must end on the line where it starts");
     } catch (JacksonException malformed) {
       throw Failure.badInput(
-          "malformed JSON: " + malformed.getOriginalMessage().split(" \\(start marker", 2)[0]);
+          "malformed JSON: " + malformed.getOriginalMessage().split(FOR_PROGRAMMERS, 2)[0]);
     }
   }
 
@@ -130,7 +140,9 @@ final class LineParser {
   private long integer(String field) {
     if (in.currentToken() != JsonToken.VALUE_NUMBER_INT
         || in.getNumberType() == JsonParser.NumberType.BIG_INTEGER) {
-      throw Failure.badInput(quote(field) + " must be an integer that fits 64 bits");
+      String given =
+          in.currentToken() == JsonToken.VALUE_STRING ? quote(in.getString()) : in.getString();
+      throw Failure.badInput(quote(field) + " must be an integer that fits 64 bits, not " + given);
     }
     return in.getLongValue();
   }

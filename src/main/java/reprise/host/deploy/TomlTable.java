@@ -19,6 +19,9 @@ import tools.jackson.dataformat.toml.TomlMapper;
 record TomlTable(String place, JsonNode values) {
   private static final TomlMapper MAPPER = new TomlMapper();
   private static final String BYTE_ORDER_MARK = "^\uFEFF";
+  private static final String SYNTAX =
+      "Each line is `key = value` or a header such as [[node]], with text in straight quotes,"
+          + " backslashes doubled, plain spaces, and LF or CRLF at its end.";
 
   static TomlTable read(Path file) {
     try {
@@ -26,7 +29,9 @@ record TomlTable(String place, JsonNode values) {
       return new TomlTable(file.toString(), MAPPER.readTree(text));
     } catch (JacksonException error) {
       String line = error.getLocation() == null ? "" : ", line " + error.getLocation().getLineNr();
-      throw Failure.badInput(file + line + ": " + error.getOriginalMessage());
+      // The line is not quoted, since it may hold a secret.
+      throw Failure.badInput(
+          "%s%s: %s. %s".formatted(file, line, error.getOriginalMessage(), SYNTAX));
     } catch (CharacterCodingException _) {
       throw Failure.badInput(file + " is not UTF-8 text");
     } catch (IOException error) {
@@ -65,7 +70,9 @@ record TomlTable(String place, JsonNode values) {
     JsonNode value = values.get(key);
     if (value != null
         && !(value.isInt() && value.intValue() >= least && value.intValue() <= most)) {
-      throw problem("\"" + key + "\" must be a whole number from " + least + " to " + most);
+      throw problem(
+          "\"%s\" must be a whole number from %d to %d%s"
+              .formatted(key, least, most, value.isString() ? ", without quotes" : ""));
     }
     return Optional.ofNullable(value).map(JsonNode::intValue);
   }

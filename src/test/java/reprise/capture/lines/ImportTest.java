@@ -142,7 +142,12 @@ class ImportTest {
           {"ts": 2, "session": 1, "type": "read", "objects": ["a" | malformed JSON
           {"ts": 2, "session": 1, "type": "read", "objects": []} {} | more after the object
           {"ts": 2, "type": "read", "objects": []} | "session" is missing
-          {"ts": 2.5} | "ts" must be an integer
+          [{"ts": 2}] | jq -c '.[]'
+          { | must end on the line
+          {"ts": 2.0} | "ts" must be an integer that fits 64 bits, not 2.0
+          {"ts": "2"} | "ts" must be an integer that fits 64 bits, not "2"
+          {"ts": NaN} | malformed JSON: Non-standard token 'NaN'
+          {"ts": 2 // two | comment
           {"session": 9223372036854775808} | "session" must be an integer
           {"type": "delete"} | must be one of read, write, commit, not "delete"
           {"type": null} | must be one of read, write, commit
@@ -158,7 +163,8 @@ class ImportTest {
     assertThatThrownBy(() -> load(GOOD + "\n" + line + "\n" + GOOD.replace("1", "9"), 70))
         .matches(error -> Failure.is(Failure.Kind.BAD_INPUT, error))
         .hasMessageContaining("line 3: ")
-        .hasMessageContaining(cause);
+        .hasMessageContaining(cause)
+        .hasMessageNotContaining("Feature");
     assertThat(sim.await(vault.folders(""))).isEmpty();
   }
 

@@ -50,7 +50,12 @@ class SettingsTest {
           port = 7403        | prot = 7403         | node 2: unknown key "prot"
           format = 1         | formt = 1           | unknown key "formt"
           format = 1         | format = 2          | format is newer
-          port = 7403        | port = "7403"       | "port" must be a whole number
+          port = 7403        | port = "7403"       | to 65533, without quotes
+          role = "agent"     | role = agent        | with text in straight quotes
+          role = "agent"     | role = “agent”      | with text in straight quotes
+          port = 7403        | 'port = 7403\ndir = "~/data"' | "dir" must be a path
+          port = 7403        | 'port = 7403\ndir = ""' | "dir" must be a path
+          port = 7403        | 'port = 7403\ntest = "postgresql://db/x"' | goes above the first [[node]]
           port = 7403        | port = 99999        | "port" must be a whole number from 1 to
           port = 7403        | port = 7402         | both use 127.0.0.1:7402
           port = 7403        | port 7403           | line 16
