@@ -25,7 +25,6 @@ import reprise.capture.Catalog.Opened;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.model.Request;
-import reprise.model.TableDigests;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Progress;
@@ -95,7 +94,8 @@ public final class Captures {
                                         + name
                                         + " never finished. Its remains are now deleted.");
                           }
-                          return stop(opened.getFirst(), source, progress);
+                          return new Stopping(env, vault, opened.getFirst(), source, progress)
+                              .run();
                         }));
   }
 
@@ -265,60 +265,6 @@ public final class Captures {
     return folder
         .decide(written.closing)
         .thenCompose(closing -> proof(folder, written.opening).verdict(closing, progress));
-  }
-
-  private CompletableFuture<Manifest> stop(
-      Opened capture, CaptureSource source, Progress progress) {
-    CaptureFolder folder = capture.folder();
-    return folder
-        .manifest()
-        .thenCompose(
-            decided ->
-                decided.isPresent()
-                    ? completedFuture(decided.get())
-                    : closing(capture, source, progress)
-                        .thenCompose(
-                            closing -> proof(folder, capture.opening()).verdict(closing, progress)))
-        .thenCompose(folder::decide);
-  }
-
-  private CompletableFuture<Closing> closing(
-      Opened capture, CaptureSource source, Progress progress) {
-    CaptureFolder folder = capture.folder();
-    progress.update("stopping the gateways' recording", 0, 0, "");
-    return folder
-        .closing()
-        .thenCompose(
-            decided ->
-                decided.isPresent()
-                    ? completedFuture(decided.get())
-                    : stopSource(capture, source, progress))
-        .thenCompose(folder::decide);
-  }
-
-  /**
-   * A source that no longer knows the capture, as after it was rebuilt, leaves a gap. It is asked
-   * twice, because a racing stop can make it refuse once.
-   */
-  private CompletableFuture<Closing> stopSource(
-      Opened capture, CaptureSource source, Progress progress) {
-    Supplier<CompletableFuture<Closing>> stop =
-        () -> source.stop(capture.folder().path, capture.opening(), progress);
-    return Refusals.recover(
-        stop.get(),
-        _ ->
-            Refusals.recover(
-                stop.get(),
-                why -> {
-                  long now = env.wallMicros();
-                  Gap gap =
-                      Gap.spanning(
-                          List.of(
-                              Layout.instant(capture.opening().wallMicros()), Layout.instant(now)),
-                          "production could not close the capture: " + why);
-                  return completedFuture(
-                      new Closing(List.of(), now, TableDigests.NONE, List.of(gap), List.of()));
-                }));
   }
 
   /** A capture whose own records are damaged can be deleted too. */

@@ -214,9 +214,8 @@ final class LiveTransaction {
   }
 
   private SqlError unanswered(Throwable error, long sent) {
-    SqlError failure = storeFailure(error);
+    SqlError failure = Outcomes.storeFailure(error);
     if (!Failure.is(Failure.Kind.BAD_INPUT, error)) {
-
       failure =
           new SqlError(
               UNKNOWN_OUTCOME,
@@ -226,17 +225,6 @@ final class LiveTransaction {
       stamper.commitInterrupted(sent, Outcomes.of(failure, gateway.clock.micros() - sent));
     }
     return failure;
-  }
-
-  private static SqlError storeFailure(Throwable error) {
-    if (Failure.unwrap(error) instanceof SqlError outOfMemory) {
-      return outOfMemory;
-    } else if (Failure.unwrap(error) instanceof OutOfMemoryError) {
-      return new SqlError(SqlError.OUT_OF_MEMORY, "out of memory");
-    }
-    return Failure.is(Failure.Kind.BAD_INPUT, error)
-        ? new SqlError(SqlError.LIMIT_EXCEEDED, Failure.describe(error))
-        : new SqlError("58000", "the store did not answer: " + Failure.describe(error));
   }
 
   private NotedInputs inputs(ZoneId zone) {
@@ -350,7 +338,7 @@ final class LiveTransaction {
       if (error != null) {
         SqlError result = Outcomes.asResult(error);
         fail(
-            result == null ? storeFailure(error) : result,
+            result == null ? Outcomes.storeFailure(error) : result,
             result == null ? Check.INTERRUPTED : Check.EXACT);
         return;
       }

@@ -51,4 +51,16 @@ final class Outcomes {
       }
     };
   }
+
+  /** What a client is told of an error that is no result. */
+  static SqlError storeFailure(Throwable error) {
+    if (Failure.unwrap(error) instanceof SqlError outOfMemory) {
+      return outOfMemory;
+    } else if (Failure.unwrap(error) instanceof OutOfMemoryError) {
+      return new SqlError(SqlError.OUT_OF_MEMORY, "out of memory");
+    }
+    return Failure.is(Failure.Kind.BAD_INPUT, error)
+        ? new SqlError(SqlError.LIMIT_EXCEEDED, Failure.describe(error))
+        : new SqlError("58000", "the store did not answer: " + Failure.describe(error));
+  }
 }

@@ -13,8 +13,6 @@ import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
 import reprise.model.Codec;
 import reprise.model.Failure;
-import reprise.store.kv.Run.Answer;
-import reprise.store.kv.Run.Kind;
 import reprise.store.kv.StoreAdmin.ClosedWindow;
 
 /**
@@ -70,15 +68,11 @@ public final class Ledger {
 
   /** The ticket's first snapshot, which is at {@code at} if this is the first call. */
   public Snapshot snapshotFor(Ticket ticket, long at) {
-    Run current = admit(ticket);
-    if (current.answer(ticket.position()).kind() == Kind.UNANSWERED) {
+    Run current = liveRun(ticket.attempt());
+    if (!current.isAnswered(ticket)) {
       decide(new LogRecord.TicketSnapshot(ticket.position(), at));
     }
-    Answer first = current.answer(ticket.position());
-    if (first.kind() != Kind.SNAPSHOT) {
-      throw Failure.failed("request " + ticket.position() + " was first a commit");
-    }
-    long taken = first.timestamp();
+    long taken = current.firstSnapshot(ticket);
     return new Snapshot(taken, schemaAt(taken), null, current.faultAt(ticket.position()));
   }
 
@@ -116,22 +110,15 @@ public final class Ledger {
   }
 
   private CommitResult commitFor(Ticket ticket, long snapshot, WriteSet writes) {
-    Run current = admit(ticket);
-    long position = ticket.position();
-    if (current.answer(position).kind() == Kind.UNANSWERED) {
-      PlantedFault fault = current.faultAt(position);
-      WriteSet kept = ticket.trial() ? new WriteSet(List.of()) : writes;
+    Run current = liveRun(ticket.attempt());
+    if (!current.isAnswered(ticket)) {
       decide(
           loses(snapshot, writes)
-              ? new LogRecord.TicketLost(position, timestamp)
+              ? new LogRecord.TicketLost(ticket.position(), timestamp)
               : new LogRecord.Committed(
-                  timestamp + 1, 0, position, fault == null ? kept : fault.surviving(kept)));
+                  timestamp + 1, 0, ticket.position(), current.applied(ticket, writes)));
     }
-    Answer first = current.answer(position);
-    if (first.kind() == Kind.SNAPSHOT) {
-      throw Failure.failed("request " + position + " was first a snapshot");
-    }
-    return new CommitResult(first.kind() == Kind.COMMITTED, first.timestamp(), null);
+    return current.firstCommit(ticket);
   }
 
   private boolean loses(long snapshot, WriteSet writes) {
@@ -313,10 +300,8 @@ public final class Ledger {
       case LogRecord.Committed commit -> {
         conflicts.add(commit);
         commit.writes().tables().forEach(writes -> noteWrite(writes.table(), commit.timestamp()));
-        if (commit.position() != LogRecord.NO_TICKET) {
-          run().remember(commit.position(), new Answer(Kind.COMMITTED, commit.timestamp()));
-        } else if (run != null && !commit.writes().tables().isEmpty()) {
-          run.foreignCommits++;
+        if (run != null) {
+          run.apply(commit);
         }
       }
       case LogRecord.Fenced fenced -> conflicts.fence(fenced.transaction(), timestamp);
@@ -325,10 +310,8 @@ public final class Ledger {
         noteWrite(load.rows().table(), load.timestamp());
         bulkBytes += load.rows().packed().length;
       }
-      case LogRecord.TicketLost lost ->
-          run().remember(lost.position(), new Answer(Kind.LOST, lost.after()));
-      case LogRecord.TicketSnapshot taken ->
-          run().remember(taken.position(), new Answer(Kind.SNAPSHOT, taken.snapshot()));
+      case LogRecord.TicketLost lost -> run().apply(lost);
+      case LogRecord.TicketSnapshot taken -> run().apply(taken);
       case LogRecord.AttemptBegun begun -> {
         if (run == null || !run.name.equals(begun.run())) {
           run = new Run(begun.run(), timestamp);
@@ -409,14 +392,6 @@ public final class Ledger {
       throw Failure.refused("attempt " + ofAttempt + " of the replay is over");
     }
     return run();
-  }
-
-  private Run admit(Ticket ticket) {
-    Run current = liveRun(ticket.attempt());
-    if (ticket.position() < current.forgottenBelow) {
-      throw Failure.refused("the store was told to forget request " + ticket.position());
-    }
-    return current;
   }
 
   private LogRecord.Origin origin(boolean empty) {

@@ -1,9 +1,11 @@
 package reprise.store.kv;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
+import reprise.model.Failure;
 
 /** The replay that the store is in: its planted fault, and the first answer to each ticket. */
 final class Run {
@@ -19,14 +21,14 @@ final class Run {
   private String faultName = "";
   private @Nullable PlantedFault fault;
 
-  enum Kind {
+  private enum Kind {
     UNANSWERED,
     SNAPSHOT,
     COMMITTED,
     LOST
   }
 
-  record Answer(Kind kind, long timestamp) {
+  private record Answer(Kind kind, long timestamp) {
     private static final Kind[] KINDS = Kind.values();
 
     static Answer unpack(long packed) {
@@ -61,12 +63,59 @@ final class Run {
     return fault != null && fault.kind() == PlantedFault.Kind.STALE_READ;
   }
 
-  Answer answer(long position) {
+  /** Refused if its answer may have been forgotten. */
+  boolean isAnswered(Ticket ticket) {
+    if (ticket.position() < forgottenBelow) {
+      throw Failure.refused("the store was told to forget request " + ticket.position());
+    }
+    return answer(ticket.position()).kind() != Kind.UNANSWERED;
+  }
+
+  long firstSnapshot(Ticket answered) {
+    Answer first = answer(answered.position());
+    if (first.kind() != Kind.SNAPSHOT) {
+      throw Failure.failed("request " + answered.position() + " was first a commit");
+    }
+    return first.timestamp();
+  }
+
+  CommitResult firstCommit(Ticket answered) {
+    Answer first = answer(answered.position());
+    if (first.kind() == Kind.SNAPSHOT) {
+      throw Failure.failed("request " + answered.position() + " was first a snapshot");
+    }
+    return new CommitResult(first.kind() == Kind.COMMITTED, first.timestamp(), null);
+  }
+
+  /** What a commit that wins writes: nothing in a trial, and less under a planted fault. */
+  WriteSet applied(Ticket ticket, WriteSet writes) {
+    WriteSet kept = ticket.trial() ? new WriteSet(List.of()) : writes;
+    PlantedFault planted = faultAt(ticket.position());
+    return planted == null ? kept : planted.surviving(kept);
+  }
+
+  void apply(LogRecord.Committed commit) {
+    if (commit.position() != LogRecord.NO_TICKET) {
+      remember(commit.position(), new Answer(Kind.COMMITTED, commit.timestamp()));
+    } else if (!commit.writes().tables().isEmpty()) {
+      foreignCommits++;
+    }
+  }
+
+  void apply(LogRecord.TicketLost lost) {
+    remember(lost.position(), new Answer(Kind.LOST, lost.after()));
+  }
+
+  void apply(LogRecord.TicketSnapshot taken) {
+    remember(taken.position(), new Answer(Kind.SNAPSHOT, taken.snapshot()));
+  }
+
+  private Answer answer(long position) {
     Page page = pages.get(position / PAGE);
     return Answer.unpack(page == null ? 0 : page.answers[(int) (position % PAGE)]);
   }
 
-  void remember(long position, Answer answer) {
+  private void remember(long position, Answer answer) {
     Page page = pages.computeIfAbsent(position / PAGE, _ -> new Page());
     page.answers[(int) (position % PAGE)] = answer.pack();
     if (answer.kind() == Kind.SNAPSHOT) {

@@ -1,0 +1,61 @@
+package reprise.capture;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import reprise.capture.CaptureSource.Closing;
+import reprise.capture.Catalog.Opened;
+import reprise.model.TableDigests;
+import reprise.runtime.Env;
+import reprise.runtime.Progress;
+import reprise.vault.Vault;
+
+/** Takes a capture to its closing and then its verdict, from wherever an earlier stop got to. */
+record Stopping(Env env, Vault vault, Opened capture, CaptureSource source, Progress progress) {
+  CompletableFuture<Manifest> run() {
+    CaptureFolder folder = capture.folder();
+    return folder
+        .manifest()
+        .thenCompose(
+            decided ->
+                decided.isPresent()
+                    ? completedFuture(decided.get())
+                    : closing()
+                        .thenCompose(
+                            closing ->
+                                new Proof(env, vault, folder.path, capture.opening())
+                                    .verdict(closing, progress)))
+        .thenCompose(folder::decide);
+  }
+
+  private CompletableFuture<Closing> closing() {
+    CaptureFolder folder = capture.folder();
+    progress.update("stopping the gateways' recording", 0, 0, "");
+    return folder
+        .closing()
+        .thenCompose(decided -> decided.isPresent() ? completedFuture(decided.get()) : stopSource())
+        .thenCompose(folder::decide);
+  }
+
+  /**
+   * A source that no longer knows the capture, as after it was rebuilt, leaves a gap. It is asked
+   * twice, because a racing stop can make it refuse once.
+   */
+  private CompletableFuture<Closing> stopSource() {
+    Supplier<CompletableFuture<Closing>> stop =
+        () -> source.stop(capture.folder().path, capture.opening(), progress);
+    return Refusals.recover(
+        stop.get(), _ -> Refusals.recover(stop.get(), why -> completedFuture(allGap(why))));
+  }
+
+  private Closing allGap(String why) {
+    long now = env.wallMicros();
+    Gap gap =
+        Gap.spanning(
+            List.of(Layout.instant(capture.opening().wallMicros()), Layout.instant(now)),
+            "production could not close the capture: " + why);
+    return new Closing(List.of(), now, TableDigests.NONE, List.of(gap), List.of());
+  }
+}
