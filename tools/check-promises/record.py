@@ -3,12 +3,15 @@
 driver.jsonl         commands, steps, and reads of a whole database
 faults-HOST.jsonl    what befell one machine's nodes
 clients/N.jsonl      one client's statements, each written before it is sent, and their answers
+shop/N.jsonl         what one client of the job `sql` was answered
 files/               long outputs, which events name
+boot-ID              when the machine's monotonic clock began
 """
 import json
 import os
-import time
 import uuid
+
+import clock
 
 
 class Log:
@@ -19,7 +22,7 @@ class Log:
         self.file = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
 
     def add(self, event, **fields):
-        entry = {"event": event, "at": time.time(), **fields}
+        entry = {"event": event, "at": clock.now(), **fields}
         os.write(self.file, json.dumps(entry).encode() + b"\n")
         return entry
 

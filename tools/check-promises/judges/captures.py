@@ -3,7 +3,7 @@ import collections
 import functools
 import json
 
-from history import ENDINGS
+from judges.history import ENDINGS
 from record import entries
 
 EXACT = "a complete capture holds every answered request"
@@ -11,6 +11,8 @@ GAPS = "a gap has a cause, and is refused"
 KEPT = "what was captured stays captured"
 PLANS = "plans are identical"
 UNHINDERED = "production never waits for a recorder"
+MUST_HAVE_GAPS = ("bypassed", "overflow")
+RUINED = "ruined"
 
 
 def requests_of(transaction):
@@ -115,7 +117,9 @@ class Capture:
 def check_gap(run, capture, report):
     starts = run.faults_between(capture.starting[0], capture.stopping[1] + 15)
     lost = [it for it in starts if (it["event"], it["role"], it["side"]) == ("start", "gateway", "production")]
-    report.check(GAPS, "gaps", lost or capture.name == "bypassed", f"no gateway was lost in {capture.verdict}")
+    set_back = [it for it in run.faults_between(capture.starting[0], capture.stopping[1]) if it.get("server_set_back")]
+    report.check(GAPS, "gaps", lost or set_back or capture.name.startswith(MUST_HAVE_GAPS),
+                 f"no gateway was lost in {capture.verdict}")
     report.check(GAPS, "causes", all(it["cause"] for it in capture.verdict["gaps"]) and capture.verdict["gaps"],
                  f"no cause in {capture.verdict}")
     for call in run.having("returned", capture=capture.name):
@@ -130,7 +134,9 @@ def check_kept(capture, report):
     for export in capture.exports[1:]:
         report.check(KEPT, "exports after all faults", export["sha256"] == capture.exports[0]["sha256"], export)
     for call in capture.calls("returned", "verify"):
-        report.check(KEPT, "verifications", call["code"] == 0 and json.loads(call["output"])["fewest_copies"] >= 2, call)
+        answer = json.loads(call["output"] or "{}")
+        report.check(KEPT, "verifications", call["code"] == 0 and answer["fewest_copies"] >= 2, call)
+        report.count(KEPT, "parts repaired by them", answer.get("repaired", 0))
 
 
 def check_plans(capture, report):
@@ -142,7 +148,7 @@ def check_plans(capture, report):
 
 
 def check_unhindered(run, capture, report):
-    """For the capture before the storm."""
+    """For captures outside the storm."""
     first, last = capture.starting[1], capture.stopping[0]
     if {it["role"] for it in run.faults_between(first, last)} == {"recorder"}:
         times = sorted(it.last.answered for it in run.transactions
@@ -153,13 +159,16 @@ def check_unhindered(run, capture, report):
 
 def check(run, report):
     for capture in run.captures:
-        check_kept(capture, report)
-        if capture.name == "bypassed":
-            report.check(GAPS, "writes past the gateways", capture.verdict["state"] == "gap", capture.verdict)
+        if capture.name != RUINED:
+            check_kept(capture, report)
+        if capture.name.startswith(MUST_HAVE_GAPS):
+            report.check(GAPS, "writes past the gateways and full buffers", capture.verdict["state"] == "gap",
+                         capture.verdict)
         if capture.verdict["state"] == "gap":
             check_gap(run, capture, report)
         elif capture.exports:
             report.count(EXACT, "captures", 1)
             capture.match(report)
             check_plans(capture, report)
-    check_unhindered(run, run.captures[0], report)
+    for capture in run.captures if run.job == "scenes" else run.captures[:run.job == "lists"]:
+        check_unhindered(run, capture, report)

@@ -9,6 +9,7 @@ NO_NOISE = "no false mismatch"
 REPORTED = "each planted mismatch is reported once, with a path"
 STALLS = "a lost agent stalls others for under 2 s"
 STRANGERS = "someone else's write is never a regression"
+NEWEST = "the last restore is the test database"
 
 
 def commit_requests(capture):
@@ -74,14 +75,19 @@ def check_end(run, capture, report):
                          lambda: f"{tag} in {key} of {capture.name}: {state.get(key)}")
 
 
-def check_mismatch(capture, mismatch, commits, report):
+def check_path(capture, mismatch, report):
     number, path = mismatch["request"], mismatch["path"]
     sessions = [capture.requests.get(it, {}).get("session", -it) for it in path]
     steps = all(path[at] in capture.predecessors[path[at + 1]]
                 or sessions[at] == sessions[at + 1] and path[at] < path[at + 1] for at in range(len(path) - 1))
     starts = mismatch["from_base"] or capture.requests[path[0]]["type"] == "commit"
     report.check(REPORTED, "paths", steps and starts and path[-1] == number, mismatch)
-    kind, statement, _ = capture.sent.get(number, (None, None, None))
+
+
+def check_mismatch(capture, mismatch, commits, report):
+    check_path(capture, mismatch, report)
+    path = mismatch["path"]
+    kind, statement, _ = capture.sent.get(mismatch["request"], (None, None, None))
     if kind in ("read", "write") and statement.rows:
         expected = mismatch["expected"]
         report.check(REPORTED, "expected rows", expected["row_count"] == len(statement.rows)
@@ -113,7 +119,7 @@ def check_planted(run, capture, replay, report):
 
 
 def check_stall(run, call, report):
-    """For the replay before the storm: its reported stall, and the longest time in which an outside reader saw no new receipt."""
+    """For the replay before the storm: its reported stall, and the longest time with no new receipt to be seen."""
     faults = run.faults_between(call["invoked"], call["at"])
     if call["code"] == 0 and {it["role"] for it in faults} == {"agent"}:
         changes = {}
@@ -126,13 +132,22 @@ def check_stall(run, call, report):
                      max(seen, reported) < 2, call)
 
 
-def check_abandoned(run, abandoned, report):
+def check_abandoned(run, report):
     """A PostgreSQL run may end as inconclusive only once it has lost a test gateway."""
-    restored = [it for it in run.having("restored") if it["at"] < abandoned["at"]][-1]
-    lost = [it for it in run.faults_between(restored["at"], abandoned["at"] + 15)
-            if (it["event"], it["role"], it["side"]) == ("start", "gateway", "test")]
-    clean = abandoned["kind"] != "clean" or abandoned["run"]["mismatches"] == 0
-    report.check(NO_NOISE, "inconclusive runs", lost and clean, abandoned)
+    for abandoned in run.having("abandoned"):
+        restored = [it for it in run.having("restored") if it["at"] < abandoned["at"]][-1]
+        lost = [it for it in run.faults_between(restored["at"], abandoned["at"] + 15)
+                if (it["event"], it["role"], it["side"]) == ("start", "gateway", "test")]
+        clean = abandoned["kind"] != "clean" or abandoned["run"]["mismatches"] == 0
+        report.check(NO_NOISE, "inconclusive runs", lost and clean, abandoned)
+
+
+def check_restores(run, report):
+    """On PostgreSQL, a test gateway leads to the database that `restore` has just named."""
+    calls = [it for it in run.having("returned", code=0) if it["words"][0] == "restore"]
+    for restored in run.having("restored") if run.postgres else []:
+        printed = [it for it in calls if it["at"] < restored["at"]][-1]["errors"]
+        report.check(NEWEST, "restores", restored["served"][0] in printed, f"{restored['served']} after {printed}")
 
 
 def check(run, report):
@@ -147,8 +162,9 @@ def check(run, report):
             check_end(run, capture, report)
         elif replay["kind"] == "planted":
             check_planted(run, capture, replay, report)
-    check_stall(run, run.having("returned", kind="clean")[0], report)
+    if run.job == "lists":
+        check_stall(run, run.having("returned", kind="clean")[0], report)
     for call in run.having("returned", kind="disturbed"):
         report.check(STRANGERS, f"runs with exit code {call['code']}", call["code"] != 1, call)
-    for abandoned in run.having("abandoned"):
-        check_abandoned(run, abandoned, report)
+    check_abandoned(run, report)
+    check_restores(run, report)

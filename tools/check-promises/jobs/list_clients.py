@@ -1,14 +1,15 @@
-"""Production's clients, on libpq. They append unique tags to lists, so a read shows its commits."""
+"""The clients of the job `lists`, on libpq. They append unique tags to lists, so a read shows its commits."""
 import contextlib
 import itertools
 import random
 import threading
-import time
 
 import psycopg
 from psycopg import pq
 
-from history import CONFLICTS, FIRST_TAG
+import clock
+from jobs.user import connect, running
+from judges.history import CONFLICTS, FIRST_TAG
 from record import Log
 
 LISTS = 40_000
@@ -28,11 +29,7 @@ STATEMENTS = {
 }
 POSTGRES_PROBE = "SELECT $1::bigint, shown(id) FROM receipts WHERE id = $2"
 SHOWN = "CREATE OR REPLACE FUNCTION shown(id bigint) RETURNS bigint LANGUAGE sql IMMUTABLE AS 'SELECT {}'"
-
-
-def connect(url):
-    return psycopg.connect(url, autocommit=True, prepare_threshold=None, connect_timeout=5,
-                           tcp_user_timeout=40_000, keepalives_idle=5, keepalives_interval=2)
+PLANTED_BUG = SHOWN.format("CASE WHEN id % 7 = 0 THEN 0 ELSE id END")
 
 
 def create_tables(connection, postgres):
@@ -68,7 +65,7 @@ class Client(threading.Thread):
 
     def __init__(self, number, folder, urls, postgres, start, rest):
         super().__init__(daemon=True)
-        self.log = Log(folder / "clients" / f"{number}.jsonl")
+        self.log = Log(folder / f"{number}.jsonl")
         self.random = random.Random(number)
         self.tags = itertools.count(FIRST_TAG + number * 1_000_000 + 1)
         self.protocol = ("simple", "extended", "prepared")[number % 3]
@@ -118,7 +115,7 @@ class Client(threading.Thread):
 
     def send(self, verb):
         tag = next(self.tags)
-        age = max(0, time.time() - self.first_second)
+        age = max(0, clock.now() - self.first_second)
         key = int(age * NEW_LISTS_PER_SECOND + self.random.randrange(HOT_LISTS)) % (LISTS - 2)
         arguments = {
             "mark": [tag, tag],
@@ -155,17 +152,5 @@ class Client(threading.Thread):
         return self.server.exec_(text.encode())
 
 
-@contextlib.contextmanager
 def load(count, folder, **settings):
-    first = len(list(folder.glob("clients/*")))
-    clients = [Client(number, folder, **settings) for number in range(first, first + count)]
-    for client in clients:
-        client.start()
-    try:
-        yield
-    finally:
-        for client in clients:
-            client.stopping.set()
-        deadline = time.time() + 60
-        for client in clients:
-            client.join(max(0, deadline - time.time()))
+    return running(Client, count, folder / "clients", **settings)

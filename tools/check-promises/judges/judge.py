@@ -3,19 +3,20 @@ import collections
 import functools
 import json
 
-import captures
-import history
-import isolation
 import record
-import replays
+from judges import captures, history, isolation, replays, scenes, sql
 
 CODES = "exit codes are as documented"
 RECOVERS = "nodes stay up, and every job ends"
 PROMISES = [isolation.DURABLE, isolation.ISOLATED, isolation.EDGES, captures.EXACT, captures.GAPS, captures.KEPT,
             captures.UNHINDERED, captures.PLANS, replays.ORDERED, replays.ONCE, replays.NO_NOISE,
-            replays.REPORTED, replays.STALLS, replays.STRANGERS, CODES, RECOVERS]
+            replays.REPORTED, replays.STALLS, replays.STRANGERS, replays.NEWEST, scenes.STEERED, scenes.DAMAGE,
+            scenes.CLOCKS, scenes.CAUSES, sql.HONEST, CODES, RECOVERS]
 VERDICT_CODES = {"consistent": 0, "regressions": 1, "refused": 3, "inconclusive": 4}
-REPLAY_CODES = {"planted": {1, 4, -9}, "unordered": {4, -9}, "disturbed": {0, 3, 4}}
+REPLAY_CODES = {"planted": {1, 4, -9}, "unordered": {4, -9}, "disturbed": {0, 3, 4},
+                "cancelled": {4}, "after cancel": {0, 2, 3, 4}, "stopped early": {4}, "from its plan": {0, 3}}
+JUDGES = {"lists": [captures, replays, isolation], "scenes": [captures, replays, isolation, scenes],
+          "sql": [captures, sql]}
 
 
 class Run:
@@ -23,10 +24,11 @@ class Run:
         self.folder = folder
         self.events = record.entries(folder / "driver.jsonl")
         self.faults = [it for path in folder.glob("faults-*.jsonl") for it in record.entries(path)]
-        self.postgres = self.having("began")[0]["postgres"]
+        self.job, self.postgres = (self.having("began")[0][it] for it in ("job", "postgres"))
         self.sessions = history.read_sessions(folder)
         self.transactions = [it for session in self.sessions for it in session]
         self.captures = [captures.Capture(self, it) for it in self.having("stopped")]
+        self.answers = [it for path in folder.glob("shop/*") for it in record.entries(path)]
         self.mismatch_lists = {}
 
     @functools.cached_property
@@ -70,26 +72,32 @@ class Report:
     def print(self):
         for promise in PROMISES:
             violations, counts = self.violations.get(promise, []), self.counts[promise]
-            word = f"BROKEN {len(violations)} times" if violations else "kept" if counts else "not checked"
+            if not counts:
+                continue
+            word = f"BROKEN {len(violations)} times" if violations else "kept"
             print(f"{word}: {promise}:", ", ".join(f"{count:,} {what}" for what, count in counts.items()))
             for violation in violations[:3]:
                 print("   ", violation[:1200])
 
 
 def check_commands(run, report):
-    gaps = {it.name for it in run.captures if it.verdict["state"] == "gap"}
+    gaps = {it.name for it in run.captures if it.verdict["state"] == "gap"} | {captures.RUINED}
     for call in run.having("returned"):
         words, code = call["words"], call["code"]
         allowed = {0, 4, -9} | ({3} if call.get("capture") in gaps else set())
         if words[:2] == ["capture", "start"] and run.having("invoked", words=words)[0]["at"] < call["invoked"]:
             allowed.add(2)
+        if words[0] in ("pause", "resume") and run.job == "lists":
+            allowed.add(2)  # No replay need be running.
         allowed = REPLAY_CODES.get(call.get("kind"), allowed)
         if words[0] == "replay" and code >= 0:
             answer = json.loads(call["output"])
             allowed = allowed & {VERDICT_CODES.get(answer.get("verdict"), answer.get("exit_code"))}
         report.check(CODES, f"with {code}" if code >= 0 else "killed", code in allowed, call)
     for stopped in record.having(run.faults, "exit"):
-        report.check(RECOVERS, "exits", stopped["code"] == -9, stopped)
+        full = record.having(run.faults_between(stopped["at"] - 10, stopped["at"]), "fill disk", host=stopped["host"])
+        report.check(RECOVERS, "exits" if stopped["code"] == -9 else f"exits of a {stopped['role']} on a full disk",
+                     stopped["code"] == -9 or stopped["code"] == 4 and full, stopped)
     report.check(RECOVERS, "runs of the driver", run.having("finished"), run.having("gave up"))
 
 
@@ -97,6 +105,6 @@ def judge(run):
     report = Report()
     check_commands(run, report)
     if run.having("finished"):
-        for checks in captures, replays, isolation:
+        for checks in JUDGES[run.job]:
             checks.check(run, report)
     return report

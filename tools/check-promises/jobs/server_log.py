@@ -5,9 +5,10 @@ append to one file, so the order of lines is an order in real time.
 """
 import re
 
-from history import TAG
+from judges.history import TAG
 
 LINE = re.compile(r"(\d+) ([A-Z]+):  (.*)")
+SEEN = re.compile(r"\d+ LOG:  seen (\d+) (.*)")
 
 
 def executions(path, offset):
@@ -34,3 +35,10 @@ def executions(path, offset):
                 # A probe also names an earlier statement's tag, after its own.
                 execution[0] = last_tag[process] = int(tags[0])
     return found
+
+
+def seen_rows(path, offset):
+    """[tag, row] of each row that went through the shop's function `seen`."""
+    with open(path, errors="replace") as lines:
+        lines.seek(offset)
+        return [[int(match[1]), match[2]] for match in map(SEEN.match, lines) if match]
