@@ -100,6 +100,23 @@ class BypassIT {
     expectGap(capture, cause);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "ALTER TABLE t FORCE ROW LEVEL SECURITY | changed the catalog",
+        "ALTER TABLE filled RENAME id TO other | changed the catalog",
+        "ALTER FUNCTION answer STRICT | changed the catalog",
+        "ALTER DOMAIN small DROP CONSTRAINT below | dropped a view, a routine or a type",
+      })
+  void aChangeBesideTheDropOfATemporaryTableIsAGap(String change, String cause) throws Exception {
+    Rig.execute(direct, "CREATE DOMAIN small AS int CONSTRAINT below CHECK (VALUE < 9)");
+    Rig.execute(direct, "CREATE TEMP TABLE scratch (v int)");
+    String capture = rig.start();
+    Rig.execute(direct, "DROP TABLE scratch; " + change);
+    expectGap(capture, cause);
+  }
+
   @Test
   void aWriteThatLeavesNoRowIsAGapThoughAutovacuumRan() throws Exception {
     String capture = rig.start();

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -103,6 +104,38 @@ class DeploymentIT {
       assertThat(result.get("verdict").asString()).isEqualTo("consistent");
       assertThat(result.get("final_state").asString()).isEqualTo("equal");
       assertThat(result.get("reads_compared").asLong()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void theUserOfProductionsUrlIsItselfWhereThatShows() throws Exception {
+    try (var rig =
+        new Rig(
+            Rig.olderBin(),
+            Rig.olderBin(),
+            server -> {
+              execute(server, "CREATE USER boss SUPERUSER PASSWORD '" + server.password() + "'");
+              return server.url().replace("//postgres:", "//boss:");
+            })) {
+      rig.reset("CREATE TABLE notes (who name DEFAULT current_user, body text)");
+      String url = rig.cluster.url(Rig.GATEWAY).replaceFirst("//.*@", "//");
+      try (Connection boss =
+          DriverManager.getConnection("jdbc:" + url, "boss", rig.production.password())) {
+        rig.expectConsistent(rig.capture(() -> Rig.run(boss, "TABLE notes")));
+        String capture =
+            rig.capture(() -> Rig.run(boss, "INSERT INTO notes (body) VALUES ('') RETURNING who"));
+        assertThat(rig.replay(capture).expect(3).toString()).contains("lacks the roles boss");
+        execute(rig.test, "CREATE ROLE boss SUPERUSER");
+        rig.expectConsistent(capture);
+      }
+    }
+  }
+
+  private static void execute(PostgresServer server, String sql) {
+    try (Connection direct = server.connect()) {
+      Rig.execute(direct, sql);
+    } catch (SQLException error) {
+      throw new AssertionError(error);
     }
   }
 

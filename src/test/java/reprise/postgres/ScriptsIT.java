@@ -2,6 +2,9 @@ package reprise.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -9,6 +12,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.util.PGobject;
+import reprise.harness.Ran;
+import reprise.postgres.objects.Catalog;
+import reprise.postgres.server.Database;
+import reprise.postgres.server.ServerUrl;
 import tools.jackson.databind.JsonNode;
 
 /** What applications commonly do: no regression on an unchanged server, and none missed. */
@@ -145,6 +152,52 @@ class ScriptsIT extends ScriptRuns {
       assertThat(explained)
           .contains("ask($1)", "PERFORM ask(", "dblink_connect(")
           .doesNotContain(secret);
+    }
+  }
+
+  @Test
+  void anUnknownExtensionIsCutOffUntilTheUserDefinesItAgain() throws Exception {
+    Path library = Files.createTempFile("unknown", ".so");
+    try {
+      Path known = rig.production.bin().resolveSibling("lib/uuid-ossp.so");
+      Files.write(library, Files.readAllBytes(known));
+      Files.setPosixFilePermissions(library, PosixFilePermissions.fromString("r--r--r--"));
+      rig.reset(
+          "CREATE FUNCTION notify() RETURNS uuid LANGUAGE c AS '%s', 'uuid_nil'"
+              .formatted(library));
+      String capture =
+          rig.capture(() -> rig.cluster.psql(Rig.GATEWAY, "SELECT notify()").expect(0));
+      assertThat(rig.replay(capture).expect(4).json().get("undecidable").asLong()).isPositive();
+      assertThat(rig.cluster.psql(Rig.TEST_GATEWAY, "SELECT notify()").err()).contains("cut off");
+
+      rig.cluster.run("restore", capture).expect(0);
+      Ran kept = rig.cluster.psql(Rig.TEST_GATEWAY, "SELECT definition FROM reprise.cut_off");
+      rig.cluster.psql(Rig.TEST_GATEWAY, kept.out()).expect(0);
+      rig.expectConsistent(rig.replay(capture, "--no-restore"));
+    } finally {
+      Files.delete(library);
+    }
+  }
+
+  @Test
+  void thePasswordsInCodeThatReachesOutsideAreNotInTheBase() throws Exception {
+    rig.reset(
+        """
+        CREATE EXTENSION dblink;
+        CREATE FUNCTION one() RETURNS text LANGUAGE sql AS $$ SELECT dblink_exec('password=hunter2 port=1', '') $$;
+        CREATE FUNCTION two() RETURNS text RETURN dblink_exec('postgresql://me:hunter2@/none', '');
+        CREATE VIEW three AS SELECT dblink_exec('port=1 password=''hunter2'' ', '');
+        CREATE FUNCTION local() RETURNS text LANGUAGE sql AS $$ SELECT 'password=kept' $$;
+        """);
+    String capture = rig.capture(() -> rig.cluster.psql(Rig.GATEWAY, "SELECT local()").expect(0));
+    rig.expectConsistent(capture);
+    String code =
+        "SELECT pg_get_viewdef('three'), pg_get_functiondef('one'::regproc),"
+            + " pg_get_functiondef('two'::regproc)";
+    assertThat(rig.cluster.psql(Rig.TEST_GATEWAY, code).out())
+        .contains("password=xxxxxxx port", "me:xxxxxxx@", "password=''xxxxxxx''");
+    try (var production = new Database(ServerUrl.parse(rig.production.url()))) {
+      assertThat(Catalog.read(production).toString()).contains("kept").doesNotContain("hunter2");
     }
   }
 

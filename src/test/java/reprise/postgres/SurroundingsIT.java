@@ -116,6 +116,18 @@ class SurroundingsIT {
   }
 
   @Test
+  void aValueDrawnBeforeTheStartIsUndecidable() throws Exception {
+    rig.reset("CREATE TABLE t (id serial)");
+    try (Connection client = rig.connect()) {
+      Rig.run(client, "INSERT INTO t DEFAULT VALUES");
+      JsonNode result =
+          rig.replay(rig.capture(() -> Rig.run(client, "SELECT lastval()"))).expect(4).json();
+      assertThat(result.get("mismatches").asLong()).isZero();
+      assertThat(result.get("undecidable").asLong()).isEqualTo(1);
+    }
+  }
+
+  @Test
   void aServersOwnChangedSettingIsNamed() throws Exception {
     String capture = rig.capture(() -> psql("postgres", PRINT));
     execute(rig.test, "ALTER SYSTEM SET DateStyle = German");

@@ -7,12 +7,15 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.model.Failure;
+import reprise.postgres.objects.Catalog;
 import reprise.postgres.objects.Remotes;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.ServerUrl;
@@ -22,10 +25,16 @@ import reprise.postgres.server.ServerUrl;
  *
  * @param hasOwner whether the server has the user who dumped it
  */
-record Archive(ServerUrl url, boolean hasOwner, int count, IntFunction<byte[]> parts) {
+record Archive(
+    ServerUrl url, Catalog catalog, boolean hasOwner, int count, IntFunction<byte[]> parts) {
   private static final Logger LOG = LoggerFactory.getLogger(Archive.class);
   private static final Predicate<String> IS_REFRESH =
       entry -> entry.matches("\\d+; \\d+ \\d+ MATERIALIZED VIEW DATA .*");
+
+  private static final List<Pattern> CHECKED_BY_AGE =
+      List.of(
+          Pattern.compile("\\d+; (2606 \\d+ CONSTRAINT|1259 \\d+ INDEX) .*"),
+          Pattern.compile("\\d+; 2606 \\d+ FK CONSTRAINT .*"));
 
   /** Loading rows runs the database's code, so its ways to other servers are cut first. */
   void load() {
@@ -43,10 +52,10 @@ record Archive(ServerUrl url, boolean hasOwner, int count, IntFunction<byte[]> p
 
   private void load(Path list) throws IOException {
     run(List.of("pg_restore", "--list", "--file=" + list));
-    List<String> entries = Files.readAllLines(list, ISO_8859_1);
+    List<String> entries = inOrderOfMaking(Files.readAllLines(list, ISO_8859_1));
     restore("--exit-on-error", "--section=pre-data");
     try (var database = new Database(url)) {
-      Remotes.cut(database);
+      Remotes.cut(database, catalog);
     }
     Files.write(list, entries.stream().filter(IS_REFRESH.negate()).toList(), ISO_8859_1);
     restore("--exit-on-error", "--section=data", "--section=post-data", "--use-list=" + list);
@@ -58,6 +67,25 @@ record Archive(ServerUrl url, boolean hasOwner, int count, IntFunction<byte[]> p
         LOG.warn("a materialized view stays unfilled: {}", failure.getMessage());
       }
     }
+  }
+
+  /**
+   * A dump lists constraints by name, and the server checks them by age. Which comes first can
+   * decide whether a statement fails, and how.
+   */
+  private static List<String> inOrderOfMaking(List<String> entries) {
+    var ordered = new ArrayList<>(entries);
+    for (Pattern kind : CHECKED_BY_AGE) {
+      for (int from = 0, to = 0; from < ordered.size(); from = ++to) {
+        while (to < ordered.size() && kind.matcher(ordered.get(to)).matches()) {
+          to++;
+        }
+        ordered
+            .subList(from, to)
+            .sort(Comparator.comparingLong(entry -> Long.parseLong(entry.split(" ", 4)[2])));
+      }
+    }
+    return ordered;
   }
 
   private void restore(String... options) {

@@ -1,6 +1,7 @@
 package reprise.postgres.base;
 
 import java.util.List;
+import java.util.Objects;
 import reprise.model.Codec;
 import reprise.postgres.server.OffLoop;
 import reprise.vault.Vault;
@@ -10,10 +11,16 @@ import reprise.vault.Vault;
  *
  * @param connections the most that were open at once
  * @param users those who logged in, other than the user of production's URL
+ * @param asItself whether that user's own sessions depend on who they are
  */
-public record Needs(int connections, List<String> users) {
+public record Needs(int connections, List<String> users, Boolean asItself) {
   public static final String KEY = "postgres/needs";
   public static final Codec<Needs> CODEC = Codec.json(Needs.class);
+
+  /** Captures from earlier releases lack the last. */
+  public Needs {
+    asItself = Objects.requireNonNullElse(asItself, false);
+  }
 
   public static Needs read(OffLoop loop, Vault vault, String folder) {
     return CODEC.decode(loop.require(vault, folder, KEY));

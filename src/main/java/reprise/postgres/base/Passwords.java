@@ -2,48 +2,79 @@ package reprise.postgres.base;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import reprise.postgres.server.Database;
+import reprise.postgres.text.Credentials;
+import reprise.postgres.text.Outside;
 
 /**
- * Blanks the passwords of user mappings in a dump, which pg_dump cannot leave out. Its table of
- * contents is not compressed and has no checksum, so a value can give way to one of equal length.
+ * Blanks the passwords for other servers in a dump, which pg_dump cannot leave out. Its table of
+ * contents is not compressed and has no checksum, so a text can give way to one of equal length.
  */
 final class Passwords {
-  private final List<String> options;
+  private static final String OPTIONS =
+      """
+      SELECT option_name || ' ''' || replace(option_value, '''', '''''') || '''' AS text, 'option' AS kind
+      FROM (SELECT umoptions FROM pg_user_mappings
+            UNION SELECT srvoptions FROM pg_foreign_server) AS lists, pg_options_to_table(umoptions)
+      WHERE option_name ~ '(password|secret|token|key)$'
+      """;
+  private static final String CODE =
+      """
+      SELECT CASE WHEN prosrc <> '' THEN prosrc
+          ELSE substring(pg_get_functiondef(p.oid) FROM '\\n((BEGIN ATOMIC|RETURN ).*)\\n$') END,
+        CASE WHEN provolatile <> 'i' THEN lanname::text ELSE 'sql' END
+      FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE p.oid >= 16384 AND prokind <> 'a'
+      UNION ALL
+      SELECT rtrim(pg_get_viewdef(oid), ';'), 'sql' FROM pg_class WHERE oid >= 16384 AND relkind IN ('v', 'm')
+      """;
+
+  private final Map<String, String> replacements;
   private final int longest;
 
-  /** The end of what has been read, which may be the start of an option. */
+  /** The end of what has been read, which may be the start of such a text. */
   private String held = "";
 
-  /** Each option is as the dump spells it, with a character for each byte. */
-  Passwords(List<String> options) {
-    this.options = options;
-    longest = options.stream().mapToInt(String::length).max().orElse(0);
+  /** Each text is as the dump spells it, with a character for each byte. */
+  Passwords(Map<String, String> replacements) {
+    this.replacements = replacements;
+    longest = replacements.keySet().stream().mapToInt(String::length).max().orElse(0);
   }
 
   static Passwords of(Database database) {
-    List<String> hex =
-        database.column(
-            """
-            SELECT encode(convert_to(option_name || ' ''' || replace(option_value, '''', '''''') || '''',
-                                     getdatabaseencoding()), 'hex')
-            FROM pg_user_mappings, pg_options_to_table(umoptions)
-            WHERE option_name ~ '(password|secret|token|key)$'
-            """);
-    return new Passwords(
-        hex.stream().map(it -> new String(HexFormat.of().parseHex(it), ISO_8859_1)).toList());
+    var replacements = new HashMap<String, String>();
+    for (List<String> row :
+        database.rows(
+            "SELECT encode(convert_to(text, getdatabaseencoding()), 'hex'), kind FROM (%s UNION ALL %s) AS texts"
+                .formatted(OPTIONS, CODE))) {
+      String text = new String(HexFormat.of().parseHex(row.get(0)), ISO_8859_1);
+      String blanked = blanked(text, row.get(1));
+      if (!blanked.equals(text)) {
+        replacements.put(text, blanked);
+      }
+    }
+    return new Passwords(replacements);
+  }
+
+  /** {@code kind} is that of an option, or the code's language. */
+  private static String blanked(String text, String kind) {
+    if (kind.equals("option")) {
+      int value = text.indexOf('\'') + 1;
+      return text.substring(0, value) + "x".repeat(text.length() - value - 1) + "'";
+    }
+    return Outside.SAFE_LANGUAGES.contains(kind)
+        ? Credentials.maskIfOutgoing(text)
+        : Credentials.mask(text);
   }
 
   /** Takes the dump's next bytes, or none at its end, and gives those that may be stored now. */
   byte[] blank(byte[] next) {
     String text = held + new String(next, ISO_8859_1);
-    for (String option : options) {
-      int value = option.indexOf('\'') + 1;
-      text =
-          text.replace(
-              option, option.substring(0, value) + "x".repeat(option.length() - value - 1) + "'");
+    for (Map.Entry<String, String> replacement : replacements.entrySet()) {
+      text = text.replace(replacement.getKey(), replacement.getValue());
     }
     int safe = next.length == 0 ? text.length() : Math.max(0, text.length() - longest);
     held = text.substring(safe);

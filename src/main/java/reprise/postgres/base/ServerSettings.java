@@ -19,7 +19,7 @@ public final class ServerSettings {
   public static Map<String, String> of(ServerUrl url) {
     try (var database = new Database(url)) {
       database.execute("RESET ALL");
-      boolean superuser = database.text("SHOW is_superuser").equals("on");
+      boolean superuser = database.isSuperuser();
       var settings = new TreeMap<String, String>();
       database
           .rows(

@@ -10,6 +10,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Failure;
+import reprise.postgres.objects.Catalog;
 import reprise.postgres.server.Database;
 
 /**
@@ -20,13 +21,15 @@ import reprise.postgres.server.Database;
  * @param roles the other roles that own or may use something in it
  * @param settings its own defaults, as ALTER DATABASE takes them, after those of ALTER ROLE ALL
  * @param server the server's defaults, or null in a capture that did not record them
+ * @param rights null likewise
  */
 public record Shell(
     String options,
     String user,
     List<String> roles,
     List<List<String>> settings,
-    @Nullable Map<String, String> server) {
+    @Nullable Map<String, String> server,
+    @Nullable Rights rights) {
   private static final int PART_BYTES = 4 << 20;
 
   /** Settings that the catalog holds as lists of SQL names. */
@@ -66,7 +69,8 @@ public record Shell(
             WHERE (datname = current_database() OR setdatabase = 0) AND setrole = 0
             ORDER BY setdatabase
             """),
-        ServerSettings.of(database.url()));
+        ServerSettings.of(database.url()),
+        Rights.of(database));
   }
 
   /** Dumps the database as of an exported snapshot, and returns how many parts that took. */
@@ -101,12 +105,16 @@ public record Shell(
   }
 
   /** Makes a new database from the dump's parts. If that fails, the database is dropped again. */
-  public void restore(Database server, String name, int count, IntFunction<byte[]> parts) {
+  public void restore(
+      Database server, String name, Catalog catalog, int count, IntFunction<byte[]> parts) {
     String quoted = Database.quote(name);
     server.execute("CREATE DATABASE %s TEMPLATE template0 %s".formatted(quoted, options));
     try {
-      boolean hasOwner = !server.rows("SELECT FROM pg_roles WHERE rolname = ?", user).isEmpty();
-      new Archive(server.url().withDatabase(name), hasOwner, count, parts).load();
+      if (rights != null) {
+        rights.applyTo(server, name);
+      }
+      new Archive(server.url().withDatabase(name), catalog, server.hasRole(user), count, parts)
+          .load();
       try (var database = new Database(server.url().withDatabase(name))) {
         database.muteEventTriggers();
         database.execute("VACUUM (ANALYZE)");

@@ -32,7 +32,6 @@ final class Analysis {
   private final Writes writes;
   private final Builtins builtins;
   private final Choices choices;
-  private final BadRows badRows;
   private final Set<String> visited = new HashSet<>();
   private boolean dynamicQueries;
 
@@ -56,7 +55,6 @@ final class Analysis {
     writes = new Writes(this, effects, schema, repeats);
     builtins = new Builtins(effects, schema);
     choices = new Choices(effects, schema);
-    badRows = new BadRows(effects, schema);
   }
 
   /** {@code foreign} is true if the text is not UTF-8, so that only its ASCII can be read. */
@@ -89,7 +87,7 @@ final class Analysis {
         !(sql.isAny(0, CHANGES) || sql.is(0, "select")) || sql.is(0, "merge") || effects.opaque;
     effects.readsClock |= effects.opaque;
     repeats.judge();
-    badRows.judge();
+    effects.badRows.judge(effects.accesses.size());
     choices.openUnless(!effects.anyRows || !(effects.changesRows() || effects.changesSession));
     return effects;
   }
@@ -140,6 +138,8 @@ final class Analysis {
     }
     effects.doubts.addAll(made.doubts);
     effects.readsSettings |= made.readsSettings;
+    effects.readsUser |= made.readsUser;
+    effects.asksBeforeDrawing.addAll(made.asksBeforeDrawing);
     effects.manySnapshots |= made.manySnapshots;
     effects.readsAnything |= made.readsAnything;
     if (sequence.isEmpty()) {
@@ -245,7 +245,7 @@ final class Analysis {
     }
     choices.merges(sql, lone);
     builtins.sums(sql, lone);
-    badRows.statement(sql, lone, scope.nested);
+    effects.badRows.statement(schema, sql, lone, scope.nested);
   }
 
   private static boolean isObscureName(Token token, boolean foreign) {
@@ -316,6 +316,9 @@ final class Analysis {
     }
     for (Catalog.Relation part : table.parts) {
       scan("access " + part.oid(), part.onAccess(), new Scope(true, locking, null));
+      if (!part.kind().equals("v")) {
+        effects.badRows.policies(schema, table, part.onAccess());
+      }
       if (part.kind().equals("f")) {
         effects.doubts.add(Doubt.REMOTE);
       } else if (part.kind().equals("m")) {

@@ -13,8 +13,7 @@ import reprise.sqltext.Token;
 final class Builtins {
   /** Volatile, but with results that a replay repeats. */
   private static final Set<String> HARMLESS =
-      Tokens.words(
-          "currval lastval setval pg_sleep pg_sleep_for pg_typeof pg_size_pretty pg_notify");
+      Tokens.words("setval pg_sleep pg_sleep_for pg_typeof pg_size_pretty pg_notify");
 
   private static final Set<String> SERVER_STATE =
       Tokens.words(
@@ -22,14 +21,19 @@ final class Builtins {
               + " inet_server_port txid_current txid_current_if_assigned txid_current_snapshot"
               + " to_regclass");
   private static final Set<String> SERVER_NAMES =
-      Tokens.words("information_schema current_catalog xmin xmax cmin cmax ctid tableoid oid");
+      Tokens.words(
+          "information_schema current_catalog system_user xmin xmax cmin cmax ctid tableoid oid");
+  private static final Set<String> USER =
+      Tokens.words("user current_user session_user current_role");
+  private static final Pattern ASKS_ABOUT_USER =
+      Pattern.compile("has_.*_privilege|getpgusername|row_security_active");
   private static final Pattern RELATIVE_TIME =
       Pattern.compile("(?i)'?(now|today|tomorrow|yesterday)( [0-9:.+-]+| allballs)?'?");
   private static final Pattern TIMES_AND_IDS =
       Pattern.compile(".*(timestamp|uuid|txid|xact_id|backend_pid).*|timeofday|age|inet_.*");
   private static final Pattern SUMS =
       Pattern.compile("sum|avg|corr|variance|(stddev|var_|covar_|regr_).*");
-  private static final Set<String> MAKE_FLOATS =
+  static final Set<String> MAKE_FLOATS =
       Tokens.words("float float4 float8 real double sqrt cbrt exp ln log power pow date_part");
   private static final Set<String> OBJECT_IDS = Tokens.words("regclass regtype regproc");
   private static final Set<String> RUNS_QUERIES =
@@ -76,6 +80,10 @@ final class Builtins {
     effects.peeksAtSequences |= Hints.PEEKS.contains(name) || !schema.sequences(name).isEmpty();
     effects.changesSession |= name.equals("set_config");
     effects.readsSettings |= name.equals("current_setting");
+    effects.readsUser |=
+        call
+            ? ASKS_ABOUT_USER.matcher(name).matches()
+            : sql.isAny(index, USER) && !sql.is(index - 1, ".");
     // The database's own routine may only overload a built-in one.
     if (call && (schema.routines(name).isEmpty() || schema.volatileBuiltins.contains(name))) {
       call(sql, index, name);
@@ -84,6 +92,9 @@ final class Builtins {
     } else if (sql.is(index, "skip", "locked")) {
       effects.doubts.add(Doubt.SKIPS_LOCKED);
       effects.loose = true;
+    } else if (sql.is(index, "overriding", "user", "value")) {
+      // A replay's identity columns are plain defaults, which override nothing.
+      effects.doubts.add(Doubt.GENERATED);
     } else if (sql.is(index, "tablesample") || isRelativeTime(sql.string(index))) {
       effects.doubts.add(Doubt.VOLATILE);
     } else if (sql.isAny(index, OBJECT_IDS) && sql.is(index + 1, "::")) {
@@ -116,9 +127,11 @@ final class Builtins {
 
   private void call(Tokens sql, int index, String name) {
     Tokens arguments = sql.inside(index + 1);
+    int literal = arguments.is(0, "(") ? 1 : 0;
     if (name.equals("nextval")) {
-      int literal = arguments.is(0, "(") ? 1 : 0;
       effects.generated.add(new Effects.Generated(null, "", arguments.sequenceAt(literal)));
+    } else if (name.equals("currval") || name.equals("lastval")) {
+      askFor(name.equals("lastval") ? CurrentValues.LAST : arguments.sequenceAt(literal));
     } else if (name.startsWith("pg_advisory_unlock")) {
       effects.advisoryUnlocks = true;
     } else if (name.contains("advisory")) {
@@ -143,6 +156,15 @@ final class Builtins {
       effects.erratic |= !TIMES_AND_IDS.matcher(name).matches();
       effects.doubts.add(Doubt.VOLATILE);
     }
+  }
+
+  private void askFor(String sequence) {
+    boolean drawn =
+        effects.generated.stream()
+            .map(Effects.Generated::sequence)
+            .anyMatch(
+                it -> sequence.equals(CurrentValues.LAST) ? !it.isEmpty() : it.equals(sequence));
+    (drawn ? effects.asksAfterDrawing : effects.asksBeforeDrawing).add(sequence);
   }
 
   /** A setting's name may be an argument, and most built-in settings describe the server. */

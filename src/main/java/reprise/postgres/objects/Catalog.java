@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reprise.model.Json;
 import reprise.postgres.server.Database;
+import reprise.postgres.text.Credentials;
 import reprise.postgres.text.Outside;
 import reprise.postgres.text.Tokens;
 
@@ -52,7 +53,12 @@ public record Catalog(
       String onAccess,
       String checks,
       boolean defers,
-      boolean hasRules) {}
+      boolean hasRules) {
+    public Relation {
+      onAccess = Credentials.maskIfOutgoing(onAccess);
+      checks = Credentials.maskIfOutgoing(checks);
+    }
+  }
 
   /**
    * @param deterministic false if values that look different may be equal, as 1.0 and 1.00 are
@@ -103,6 +109,13 @@ public record Catalog(
       String name, String language, String volatility, boolean firstRow, String body) {
     private static final Pattern RETURNS_ROWS = Pattern.compile("(?i)return\\s+(query|next)");
 
+    public Routine {
+      body =
+          isCutOff(language, volatility)
+              ? Credentials.mask(body)
+              : Credentials.maskIfOutgoing(body);
+    }
+
     boolean isReadable() {
       return language.equals("sql") || language.equals("plpgsql") || isAggregate();
     }
@@ -117,6 +130,10 @@ public record Catalog(
 
     /** Whether {@link Remotes#cut} replaces it for its language. */
     boolean isCutOff() {
+      return isCutOff(language, volatility);
+    }
+
+    private static boolean isCutOff(String language, String volatility) {
       return !Outside.SAFE_LANGUAGES.contains(language) && !volatility.equals("i");
     }
   }
@@ -133,6 +150,19 @@ public record Catalog(
   public static Catalog read(Database database) {
     String json = database.text(Database.script(Catalog.class, "catalog.sql"));
     return Json.MAPPER.readValue(json, Catalog.class);
+  }
+
+  /** Whether a relation lies in it. The default search path begins with the user's own schema. */
+  public boolean usesSchema(String name) {
+    return relations.stream().anyMatch(it -> Tokens.of(it.qualified).name(0).equals(name));
+  }
+
+  /** The routines of C extensions that are not known to keep within the database. */
+  public List<String> unknownCompiledCode() {
+    return routines.stream()
+        .filter(it -> it.language.equals("unknown c"))
+        .map(Routine::name)
+        .toList();
   }
 
   /** Everything that either catalog has, for a window in which the schema may have changed. */

@@ -3,16 +3,18 @@ package reprise.postgres.objects;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import reprise.postgres.text.OrderBy;
 import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
 
 /** Finds where a statement leaves it to the database which rows count, or in what order. */
 final class Choices {
-  private static final Set<String> GATHERS =
-      Tokens.words(
-          "string_agg array_agg json_agg jsonb_agg json_object_agg xmlagg json_arrayagg"
-              + " json_objectagg any_value");
+  private static final Pattern GATHERS =
+      Pattern.compile(
+          "(string|array)_agg|(jsonb?|json_object)_agg(_unique)?(_strict)?|xmlagg"
+              + "|json_(array|object)agg|any_value|jsonb_object_agg_strict");
+
   private static final Set<String> ORDERLESS = Tokens.words("min max sum avg count");
   private static final Set<String> BY_POSITION =
       Tokens.words("row_number ntile lag lead first_value last_value nth_value");
@@ -87,13 +89,18 @@ final class Choices {
       boolean extreme = sql.isAny(i, Set.of("min", "max")) && sql.is(i + 1, "(");
       boolean groups = sql.is(i, "group", "by");
       boolean distinct = sql.is(i - 1, "select", "distinct") && !sql.is(i + 1, "on");
+      boolean combines = sql.isAny(i, Query.SET_OPERATORS) && !sql.is(i, "union", "all");
+      openUnless(!combines || tables.stream().noneMatch(it -> it.table.isLoose(it.columnsUsed())));
       if (extreme || groups || distinct) {
         Query query = around(sql, i);
         List<Tokens> merged =
             extreme ? List.of(sql.inside(i + 1)) : groups ? query.groups() : query.selected();
         boolean loose =
             tables.stream()
-                .anyMatch(it -> merged.stream().anyMatch(item -> it.table.mentionsLoose(item)));
+                .anyMatch(
+                    it ->
+                        merged.stream()
+                            .anyMatch(item -> it.table.isLoose(it.table.mentioned(item))));
         openUnless(!loose || (!extreme && query.tellsApart(merged)));
       }
     }
@@ -149,7 +156,7 @@ final class Choices {
   }
 
   private boolean gathers(String name) {
-    return GATHERS.contains(name)
+    return GATHERS.matcher(name).matches()
         || (!ORDERLESS.contains(name)
             && schema.routines(name).stream().anyMatch(Catalog.Routine::isAggregate));
   }

@@ -5,7 +5,9 @@ public enum Doubt {
   UNREPLAYED("reaches outside the database or waits for all sessions, and is not replayed"),
   VOLATILE("calls a function whose result is not recorded, such as random() or clock_timestamp()"),
   SERVER_STATE("reads the catalog, or the state of the server or of its session"),
-  REMOTE("uses a foreign table or code in an untrusted language, which a restore cuts off"),
+  REMOTE(
+      "uses a foreign table, an untrusted language or an unknown extension, which a restore cuts"
+          + " off"),
   UNREADABLE(
       "runs dynamic SQL or a rule, or has a name in another encoding, so its generated values are"
           + " not recorded"),
@@ -17,6 +19,7 @@ public enum Doubt {
       "computes on rows that the plan may skip, so only an error from a row's values is in doubt"),
   SKIPS_LOCKED("skips or tests locks that other sessions hold"),
   GENERATED("stores a generated value that could not be recorded"),
+  CURRENT_VALUE("asks for a sequence's current value, whose draw was not recorded"),
   RACED("ran while another session changed what it depends on"),
   RACED_WRITE("wrote while another session changed rows that it had read and not locked"),
   CURSOR("fetches from a cursor, or only a part of its result"),

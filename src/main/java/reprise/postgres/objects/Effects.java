@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -49,6 +50,12 @@ public final class Effects {
   final List<Access> accesses = new ArrayList<>();
   final Set<Generated> generated = new LinkedHashSet<>();
   final Set<Doubt> doubts = EnumSet.noneOf(Doubt.class);
+
+  /** The sequences whose current values it asks for. An empty name may be any. */
+  final Set<String> asksBeforeDrawing = new HashSet<>(0);
+
+  final Set<String> asksAfterDrawing = new HashSet<>(0);
+  public final BadRows badRows = new BadRows();
   Verb verb = Verb.QUERY;
   Tokens command = new Tokens(List.of());
 
@@ -104,13 +111,8 @@ public final class Effects {
   /** It uses a value that is not recorded, and is neither a time nor a new identifier. */
   boolean erratic;
 
-  /** It does something that may fail with the values of each of several rows. */
-  boolean computesOnRows;
-
-  /** It may do so for rows that it has no use for, and need not come to. */
-  boolean maySkipBadRows;
-
   boolean readsSettings;
+  boolean readsUser;
 
   /** It adds values up, which for floating-point ones depends on their order. */
   boolean sums;
@@ -129,6 +131,10 @@ public final class Effects {
 
   boolean changesRows() {
     return accesses.stream().anyMatch(access -> access.changes != 0);
+  }
+
+  public boolean mayWrite() {
+    return opaque || changesSession || changesRows();
   }
 
   public Verb verb() {

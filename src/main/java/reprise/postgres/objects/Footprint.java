@@ -17,6 +17,8 @@ import reprise.postgres.text.Verb;
 public final class Footprint {
   private static final Touch ADVISORY = Touch.row(Touch.Mode.WRITE, "#advisory locks", 0);
   private static final Touch EVERYTHING = Touch.wholeTable(Touch.Mode.WRITE, Touch.EVERY_TABLE);
+  private static final String NOT_ALLOWED = "42501";
+  private static final String NOT_IN_STATE = "55000";
   private static final Pattern BAD_ROW = Pattern.compile("(22|23|P0).*");
   private static final Pattern SERVER_SETTING =
       Pattern.compile("(?i)'?(server_version.*|transaction_.*|port|data_directory)'?");
@@ -69,7 +71,7 @@ public final class Footprint {
       doubts.add(Doubt.ARBITRARY);
     }
     List<Integer> types = call.statement.columnTypes();
-    if (effects.sums && types.stream().anyMatch(type -> Table.FLOATS.contains((long) type))) {
+    if (effects.sums && Table.hasFloat(types)) {
       doubts.add(Doubt.ARBITRARY);
     }
     if (IntStream.range(0, types.size())
@@ -79,6 +81,7 @@ public final class Footprint {
                     && schema.showsTypeIds(types.get(i)))) {
       doubts.add(Doubt.SERVER_STATE);
     }
+    noteError();
     if (effects.advisoryLocks) {
       lock(ADVISORY);
     } else if (effects.advisoryUnlocks) {
@@ -128,9 +131,12 @@ public final class Footprint {
 
   /** Whether another plan or order of rows may decide if it fails, or with which error. */
   public boolean mayMeetBadRow() {
-    return call.outcome.failed()
-        ? effects.computesOnRows && BadRows.mayCause(call.outcome)
-        : effects.maySkipBadRows;
+    return effects.badRows.mayDecide(call.statement, call.outcome);
+  }
+
+  /** Whether another user might get another answer. */
+  public boolean dependsOnUser() {
+    return effects.readsUser || call.outcome.sqlState().equals(NOT_ALLOWED);
   }
 
   /** Whether it did no more than read and lock rows. */
@@ -157,6 +163,16 @@ public final class Footprint {
   /** Its dynamic SQL looks like queries, and a transaction with no ID has written nothing. */
   private boolean onlyQueried() {
     return effects.opaqueByQueries && call.xid == 0 && !call.outcome.failed();
+  }
+
+  /** A restore has no publications, and its stand-in for {@code nextval} checks no rights. */
+  private void noteError() {
+    String state = call.outcome.sqlState();
+    if (state.equals(NOT_IN_STATE) && effects.changesRows()) {
+      doubts.add(Doubt.SERVER_STATE);
+    } else if (state.equals(NOT_ALLOWED) && !values.drewKnown.isEmpty()) {
+      doubts.add(Doubt.GENERATED);
+    }
   }
 
   private void noteArguments() {

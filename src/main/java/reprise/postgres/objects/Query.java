@@ -20,7 +20,7 @@ final class Query {
       Tokens.words("where group having window order limit offset fetch for into returning");
   private static final Set<String> AFTER_SOURCE = Tokens.words(", join");
   private static final Set<String> JOIN_KINDS = Tokens.words("inner left cross natural");
-  private static final Set<String> SET_OPERATORS = Tokens.words("union intersect except");
+  static final Set<String> SET_OPERATORS = Tokens.words("union intersect except");
   private static final Set<String> AGGREGATES =
       Tokens.words(
           "count sum avg min max bool_and bool_or string_agg array_agg json_agg jsonb_agg"

@@ -10,14 +10,26 @@ public final class Remotes {
   private Remotes() {}
 
   /**
-   * Makes foreign tables, remote calls and code in untrusted languages fail in a restored database.
-   * An immutable function stays: it promises to have no effect, and indexes may need it. A CHECK
-   * lets the restore's own rows pass.
+   * Makes foreign tables, remote calls, and code in untrusted languages or unknown extensions fail
+   * in a restored database, and keeps the routines' definitions for the user. An immutable function
+   * stays: it promises to have no effect, and indexes may need it. A CHECK lets the restore's own
+   * rows pass.
    */
-  public static void cut(Database database) {
+  public static void cut(Database database, Catalog production) {
+    database.muteEventTriggers();
+    database.execute(
+        "CREATE SCHEMA reprise; CREATE TABLE reprise.cut_off (routine text, definition text)");
     database
         .column(
             """
+            WITH cut AS (
+              INSERT INTO reprise.cut_off SELECT p.oid::regprocedure, pg_get_functiondef(p.oid)
+              FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+              WHERE lanname = 'c' AND proname ~ ? AND proname NOT LIKE '%validator'
+                OR lanname = 'c' AND provolatile = 'v' AND p.oid >= 16384 AND proname = ANY (?)
+                  AND NOT ('{internal, cstring, "\\"any\\""}'::regtype[]::oid[] && (proargtypes::oid[] || prorettype))
+                OR lanname <> ALL (string_to_array(?, ' ')) AND provolatile <> 'i'
+              RETURNING routine)
             SELECT format('ALTER FOREIGN DATA WRAPPER %I NO HANDLER', fdwname)
             FROM pg_foreign_data_wrapper WHERE fdwhandler <> 0
             UNION ALL
@@ -29,13 +41,12 @@ public final class Remotes {
                             CASE WHEN pg_get_function_result(p.oid) = 'boolean' AND proargmodes IS NULL THEN
                               'IF current_setting(''reprise.run'', true) IS NULL THEN RETURN NULL; END IF;'
                             END, ?::text, proname))
-            FROM pg_proc p JOIN pg_language l ON l.oid = prolang
-            WHERE lanname = 'c' AND proname ~ ? AND proname NOT LIKE '%validator'
-              OR lanname <> ALL (string_to_array(?, ' ')) AND provolatile <> 'i'
+            FROM cut JOIN pg_proc p ON p.oid = routine::regprocedure
             """,
-            CUT_OFF,
             "^(" + Outside.REMOTE_ROUTINES.pattern() + ")$",
-            String.join(" ", Outside.SAFE_LANGUAGES))
+            production.unknownCompiledCode().toArray(String[]::new),
+            String.join(" ", Outside.SAFE_LANGUAGES),
+            CUT_OFF)
         .forEach(database::execute);
   }
 }

@@ -161,9 +161,13 @@ public final class Table {
         all(Catalog.Relation::columns).stream().filter(test).map(Catalog.Column::name).toList());
   }
 
-  /** Whether the tokens name a column whose equal values may look different. */
-  boolean mentionsLoose(Tokens sql) {
-    return (mentioned(sql) & maskWhere(column -> !column.deterministic())) != 0;
+  /** Whether equal values of any of these columns may look different. */
+  boolean isLoose(long columns) {
+    return (columns & maskWhere(column -> !column.deterministic())) != 0;
+  }
+
+  static boolean hasFloat(List<Integer> types) {
+    return types.stream().anyMatch(type -> FLOATS.contains((long) type));
   }
 
   long floatMask() {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -19,10 +20,12 @@ import reprise.model.Touch;
 import reprise.pgtypes.Display;
 import reprise.pgwire.Fields;
 import reprise.postgres.raw.Exchange;
+import reprise.postgres.text.Tokens;
 
 /** The values of one execution: its keys, and what the database made up for it. */
 public final class Values {
   private static final long MAX_LISTED = 10_000;
+  private static final Set<String> AFTER_ITEM = Tokens.words("as from ;");
 
   /**
    * Values for a replay to hand out in place of new ones.
@@ -43,18 +46,35 @@ public final class Values {
     private final Survivors survivors;
     private final long xid;
     private final boolean committed;
-    private final boolean nests;
+    private final List<Effects> statements;
     private final Set<Effects.Generated> asked = new HashSet<>(0);
 
     /** Columns whose values for the whole transaction went to an earlier statement. */
     private final Set<Effects.Generated> givenWhole = new HashSet<>(0);
 
-    /** {@code nests} is true if it may have written rows under other IDs than its own. */
-    public Writer(Survivors survivors, long xid, boolean committed, boolean nests) {
+    public Writer(Survivors survivors, long xid, boolean committed, List<Effects> statements) {
       this.survivors = survivors;
       this.xid = xid;
       this.committed = committed;
-      this.nests = nests;
+      this.statements = statements;
+    }
+
+    /** Whether it may have written rows under other IDs than its own. */
+    public boolean nests() {
+      return statements.stream().anyMatch(Effects::maySubcommit);
+    }
+
+    /** Whether all the table's rows that have its ID are ones that it inserted. */
+    private boolean onlyInserts(Table table) {
+      return statements.stream()
+          .noneMatch(
+              it ->
+                  it.opaque
+                      || it.command.is(0, "execute")
+                      || it.accesses.stream()
+                          .anyMatch(
+                              access ->
+                                  access.table() == table && access.mode() == Effects.Mode.UPDATE));
     }
   }
 
@@ -62,6 +82,9 @@ public final class Values {
 
   /** Columns that got values which are not known. */
   public final List<Footprint.Cells> unknown = new ArrayList<>(0);
+
+  /** For each sequence that it may have drawn from, whether its values are known. */
+  final Map<String, Boolean> drewKnown = new LinkedHashMap<>(0);
 
   private final Schema schema;
   private final Effects effects;
@@ -131,6 +154,7 @@ public final class Values {
   /** Values that are not known are replaced by spare ones, which no captured row has. */
   private void withhold(Effects.Generated value) {
     schema.sequences(value.sequence()).forEach(sequence -> give(sequence, List.of()));
+    noteDraw(value, false);
     Table table = value.table();
     unknownInCode |= table != null && table.mayReject(value.column());
   }
@@ -146,11 +170,18 @@ public final class Values {
     if (known) {
       return;
     }
+    noteDraw(value, false);
     if (table == null) {
       unknownInCode = true;
     } else if (call.outcome.rowCount() > 0 || effects.indirect) {
       long columns = table.mask(List.of(value.column())) | table.maskWhere(Catalog.Column::derived);
       unknown.add(new Footprint.Cells(Touch.wholeTable(Touch.Mode.AMEND, table.name), columns));
+    }
+  }
+
+  private void noteDraw(Effects.Generated value, boolean known) {
+    if (value.table() == null || !value.sequence().isEmpty()) {
+      drewKnown.merge(value.sequence(), known, Boolean::logicalAnd);
     }
   }
 
@@ -167,6 +198,7 @@ public final class Values {
     if (draw.count() == 0) {
       return true;
     }
+    noteDraw(value, true);
     if (draw.count() == 1 || (draw.count() > 0 && before + step == first)) {
       give(sequence, List.of(Long.toString(first)));
       boolean known = draw.count() == 1 || keepsOrder();
@@ -179,7 +211,11 @@ public final class Values {
     }
     Table table = value.table();
     List<String> values = table == null ? selected(draw) : returned(value);
-    if (values.isEmpty() && table != null && writer.committed && draw.count() > 0) {
+    if (values.isEmpty()
+        && table != null
+        && writer.committed
+        && draw.count() > 0
+        && writer.onlyInserts(table)) {
       values = writer.survivors.drawn(table, value.column(), writer.xid, draw);
     }
     give(sequence, values);
@@ -205,7 +241,7 @@ public final class Values {
           rows instanceof Rows.Keys(var keys) && keys.getFirst().getFirst() instanceof Rows.Drawn;
       values = writer.survivors.byKey(table, value.column(), rows(table, rows), !serial);
     }
-    if (values.isEmpty() && writer.committed && !writer.nests && !writer.asked.contains(value)) {
+    if (values.isEmpty() && writer.committed && !writer.nests() && !writer.asked.contains(value)) {
       values = writer.survivors.byTransaction(table, value.column(), writer.xid);
       if (!values.isEmpty()) {
         writer.givenWhole.add(value);
@@ -247,14 +283,21 @@ public final class Values {
 
   /** The result of a query that does nothing but draw values. Otherwise none. */
   private List<String> selected(Exchange.Draw draw) {
+    Tokens sql = effects.command;
+    int after = sql.inside(2).size() + 4;
     boolean plain =
-        effects.command.is(0, "select", "nextval") && call.statement.columnTypes().size() == 1;
+        sql.is(0, "select", "nextval")
+            && (after == sql.size() || sql.isAny(after, AFTER_ITEM) || draw.count() > 0)
+            && call.statement.columnTypes().size() == 1;
     List<String> values = plain ? column(0) : List.of();
-    boolean same =
-        !values.isEmpty()
-            && values.size() == draw.count()
-            && values.getLast().equals(Long.toString(draw.last()));
-    return same ? values : List.of();
+    // No probe counts the draws from a sequence with a cache.
+    boolean all =
+        draw.count() < 0
+            ? !sql.from(after).has("nextval") && !sql.has("offset")
+            : !values.isEmpty()
+                && values.size() == draw.count()
+                && values.getLast().equals(Long.toString(draw.last()));
+    return all ? values : List.of();
   }
 
   /** A column of the result, if the sample has all of it. */

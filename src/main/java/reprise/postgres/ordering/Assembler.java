@@ -1,6 +1,7 @@
 package reprise.postgres.ordering;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -53,13 +54,14 @@ final class Assembler {
 
     transaction.closing = transaction.committed ? last.closing : last.start;
     transaction.block = records.size() > 1;
+    var statements = new ArrayList<Effects>(records.size());
     for (Exchange record : records) {
       transaction.xid = Math.max(transaction.xid, record.xid);
       transaction.oneSnapshot |= record.is(Exchange.Flag.ONE_SNAPSHOT);
-      transaction.nests |= schema.effects(record.statement.text()).maySubcommit();
+      statements.add(schema.effects(record.statement.text()));
     }
-    var writer =
-        new Values.Writer(survivors, transaction.xid, transaction.committed, transaction.nests);
+    var writer = new Values.Writer(survivors, transaction.xid, transaction.committed, statements);
+    transaction.nests = writer.nests();
     var assembler = new Assembler(schema, transaction, writer);
     for (int i = 0; i < records.size(); i++) {
       if (records.get(i).type == Exchange.Type.STATEMENT) {

@@ -3,6 +3,7 @@ package reprise.postgres.ordering;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import reprise.postgres.objects.CurrentValues;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.text.PreparedTexts;
@@ -14,6 +15,7 @@ final class Client {
   final Timeline.Line line = new Timeline.Line();
 
   final PreparedTexts prepared;
+  final CurrentValues currentValues = new CurrentValues();
 
   /** The records of the transaction that has not ended yet. */
   final List<Exchange> pending = new ArrayList<>();

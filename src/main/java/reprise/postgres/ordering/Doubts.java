@@ -49,7 +49,7 @@ final class Doubts {
     this.schema = schema;
   }
 
-  /** Why the statement may not give production's result, leaving races aside. */
+  /** Why a session's next statement may not give production's result, leaving races aside. */
   Set<Doubt> of(Action action) {
     Footprint footprint = action.footprint;
     Set<Doubt> doubts = EnumSet.noneOf(Doubt.class);
@@ -72,6 +72,10 @@ final class Doubts {
         || (action.transaction.client.settingsInDoubt && footprint.effects.readsSettings())
         || (advisoryLocksInDoubt && footprint.effects.usesAdvisoryLocks())) {
       doubts.add(Doubt.INHERITED);
+    }
+    boolean repeated = doubts.isEmpty() || Collections.disjoint(doubts, UPSETTING);
+    if (!action.transaction.client.currentValues.follow(footprint, repeated)) {
+      doubts.add(Doubt.CURRENT_VALUE);
     }
     return doubts;
   }

@@ -39,9 +39,14 @@ public final class Ordering {
    *
    * @param connections the most sessions that were connected at once
    * @param users those who logged in, other than the user of production's URL
+   * @param asItself whether that user's own sessions depend on who they are
    */
   public record Summary(
-      List<CaptureSource.Caveat> caveats, int connections, Set<String> users, Ledger ledger) {}
+      List<CaptureSource.Caveat> caveats,
+      int connections,
+      Set<String> users,
+      boolean asItself,
+      Ledger ledger) {}
 
   private final Schema schema;
   private final Snapshot last;
@@ -58,6 +63,7 @@ public final class Ordering {
   private final Backlog backlog = new Backlog();
   private List<Runnable> events = new ArrayList<>(BATCH);
   private int connections;
+  private boolean asItself;
 
   /**
    * The snapshots are the capture's two ends, each with a clock from before it was taken. {@code
@@ -101,7 +107,7 @@ public final class Ordering {
       disconnect(client, last.clock());
     }
     output.flush();
-    return new Summary(doubts.caveats(), connections, users, ledger);
+    return new Summary(doubts.caveats(), connections, users, asItself, ledger);
   }
 
   private void fire(Runnable event) {
@@ -122,6 +128,7 @@ public final class Ordering {
       return;
     }
     Client client = transaction.client;
+    asItself |= transaction.dependsOnUser && client.state.user().isEmpty();
     if (transaction.runsAtItsCommit) {
       Action write = transaction.actions.getFirst();
       transaction.block = false;

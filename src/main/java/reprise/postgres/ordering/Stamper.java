@@ -221,6 +221,7 @@ final class Stamper {
   }
 
   private Step forced(Action action) {
+    action.transaction.client.currentValues.follow(action.footprint, false);
     Step step = counted(action, action.step(Directions.Action.FAIL));
     step.check = Request.Check.INTERRUPTED;
     return opening(action, step);

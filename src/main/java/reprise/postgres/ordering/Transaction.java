@@ -24,6 +24,7 @@ final class Transaction {
   boolean commitFailed;
   boolean oneSnapshot;
   boolean defers;
+  boolean dependsOnUser;
   boolean mayDrop;
   boolean createsWithoutFile;
 
@@ -77,6 +78,7 @@ final class Transaction {
     for (Action action : actions) {
       endCounts |= committed && action.isCommittedWrite();
       defers |= action.footprint.effects.defers();
+      dependsOnUser |= action.footprint.dependsOnUser();
       mayDrop |= action.mayDrop();
       createsWithoutFile |= action.createsWithoutFile();
       reads.add(action.footprint.reads);

@@ -20,4 +20,8 @@ public record SessionState(
     List<String> prepared,
     boolean hidden) {
   public static final Codec<SessionState> CODEC = Codec.json(SessionState.class);
+
+  public SessionState as(String other) {
+    return new SessionState(other, startup, settings, prepared, hidden);
+  }
 }

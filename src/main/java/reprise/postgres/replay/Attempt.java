@@ -9,20 +9,22 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import reprise.model.Call;
+import org.jspecify.annotations.Nullable;
 import reprise.model.Codec;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.model.Json;
 import reprise.model.Statement;
 import reprise.pgwire.Wire;
+import reprise.postgres.base.Beginning;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.objects.ChangedCode;
+import reprise.postgres.objects.Schema;
 import reprise.postgres.raw.CopyData;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.server.Database;
+import reprise.postgres.server.OffLoop;
 import reprise.postgres.server.ServerUrl;
-import reprise.postgres.text.PreparedTexts;
 import reprise.replay.ReplayBackend;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
@@ -47,6 +49,7 @@ public final class Attempt implements ReplayBackend.Sessions {
    * @param changes how those differ from production's, in words
    * @param changedCode as {@link ChangedCode#names} gives them
    * @param screened whether the gateways must find the requests that reach outside
+   * @param user whom the sessions of production's URL's user become, or empty for the test URL's
    */
   record Ticket(
       String database,
@@ -57,14 +60,16 @@ public final class Attempt implements ReplayBackend.Sessions {
       List<String> changes,
       String captureFolder,
       Set<String> changedCode,
-      Boolean screened) {
-    /** A run that an earlier release began has none of the last five. */
+      Boolean screened,
+      String user) {
+    /** A run that an earlier release began has none of the last six. */
     Ticket {
       defaults = Objects.requireNonNullElse(defaults, Map.of());
       captureFolder = Objects.requireNonNullElse(captureFolder, "");
       changes = Objects.requireNonNullElse(changes, List.of());
       changedCode = Objects.requireNonNullElse(changedCode, Set.of());
       screened = Objects.requireNonNullElse(screened, true);
+      user = Objects.requireNonNullElse(user, "");
     }
 
     static Ticket parse(String attempt) {
@@ -83,6 +88,7 @@ public final class Attempt implements ReplayBackend.Sessions {
   private final Login login;
   private final Set<ReplaySession> sessions = new LinkedHashSet<>();
   private final Map<String, Shape> shapes = new HashMap<>();
+  private @Nullable CompletableFuture<Schema> production;
 
   private Attempt(Env env, Vault vault, ServerUrl url, Login login, Ticket ticket) {
     this.vault = vault;
@@ -135,10 +141,22 @@ public final class Attempt implements ReplayBackend.Sessions {
         _ -> login.open(ticket.database, SessionSetup.startup(state, ticket)));
   }
 
-  /** Whether a statement must be left out, though its capture does not say so. */
-  boolean screensOut(Call call, PreparedTexts session) {
-    return ticket.screened
-        && screen.join().orElseThrow().stops(call.statement().text(), call.arguments(), session);
+  Optional<Screen> screen() {
+    return screen.join();
+  }
+
+  /** As the capture began. It is read when it is first needed, which in most runs is never. */
+  CompletableFuture<Schema> production() {
+    if (production == null) {
+      production =
+          env.offload(
+              () ->
+                  new Schema(
+                      Beginning.read(new OffLoop(env), vault, ticket.captureFolder)
+                          .moment()
+                          .catalog()));
+    }
+    return production;
   }
 
   /** The statements that take back the replay's own settings, should code have changed them. */

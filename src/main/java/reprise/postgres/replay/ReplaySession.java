@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -145,8 +146,12 @@ final class ReplaySession implements ReplayBackend.Session {
       Directions directions,
       Shape shape,
       Answer answer) {
-    if (attempt.screensOut(work.call(), prepared)) {
-      directions.skip();
+    String text = shape.meaning(work.call().statement(), prepared);
+    try {
+      attempt.screen().ifPresent(screen -> screen.apply(position, work, text, directions));
+    } catch (Failure lostWrite) {
+      followable = null;
+      return CompletableFuture.failedFuture(lostWrite);
     }
     long sent = env.nanoTime();
     CompletableFuture<Long> answered;
@@ -164,14 +169,36 @@ final class ReplaySession implements ReplayBackend.Session {
         .thenApply(
             micros -> answer.outcome(work.expected(), shape.sampling.latency(micros, answer.alone)))
         .thenApply(outcome -> unlessStarved(outcome, sent))
-        .thenApply(
-            outcome ->
-                RowErrors.judge(
-                    position, work, directions, outcome, answer, attempt.ticket.changedCode()))
+        .thenCompose(outcome -> judgeError(position, work, directions, outcome, answer, text))
         .thenApply(
             outcome -> answer.description.judge(work, directions, outcome, attempt.ticket.types()))
         .thenCompose(outcome -> judgeOrder(link, work, directions, outcome, answer))
         .thenCompose(outcome -> conclude(link, directions, work.expected(), outcome, answer));
+  }
+
+  /** A capture from an earlier release has not marked all that may meet a bad row. */
+  private CompletableFuture<Outcome> judgeError(
+      long position,
+      Step.Work work,
+      Directions directions,
+      Outcome outcome,
+      Answer answer,
+      String text) {
+    Set<String> changed = attempt.ticket.changedCode();
+    if (!RowErrors.mayExplain(work, outcome, answer, changed)) {
+      return CompletableFuture.completedFuture(outcome);
+    }
+    return attempt
+        .production()
+        .thenApply(
+            schema ->
+                directions.is(Directions.Flag.MAY_MEET_BAD_ROW)
+                        || schema
+                            .effects(text)
+                            .badRows
+                            .mayDecide(work.call().statement(), work.expected())
+                    ? RowErrors.excuse(position, work, directions, outcome, changed)
+                    : outcome);
   }
 
   /** A statement's timeout runs on while the server waits for a stalled gateway to take rows. */
@@ -206,7 +233,8 @@ final class ReplaySession implements ReplayBackend.Session {
   }
 
   private CompletableFuture<Outcome> connect(SessionState captured) {
-    state = captured;
+    SessionState whole = captured.user().isEmpty() ? captured.as(attempt.ticket.user()) : captured;
+    state = whole;
     prepared = new PreparedTexts(captured.prepared());
     return Futures.retry(
             env,
@@ -218,7 +246,7 @@ final class ReplaySession implements ReplayBackend.Session {
               if (closed) {
                 link.close();
               }
-              return setUp(link, SessionSetup.statements(captured));
+              return setUp(link, SessionSetup.statements(whole));
             });
   }
 

@@ -1,16 +1,16 @@
 package reprise.postgres.replay;
 
-import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import reprise.model.Failure;
+import reprise.model.Request;
+import reprise.plan.format.Step;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.objects.Effects;
 import reprise.postgres.objects.Schema;
 import reprise.postgres.text.Outside;
-import reprise.postgres.text.PreparedTexts;
 import reprise.postgres.text.Verb;
 
-/** Finds what reaches outside the database in a capture of release 0.1.0, which did not mark it. */
+/** Leaves out what reaches outside the database in a capture of format 1, which did not mark it. */
 final class Screen {
   private final Schema schema;
   private final Set<String> outgoing;
@@ -20,17 +20,27 @@ final class Screen {
     outgoing = schema.hints().outgoing();
   }
 
-  /** Takes each of a session's statements in turn. A PREPARE passes, and its EXECUTE may not. */
-  boolean stops(String text, List<byte @Nullable []> arguments, PreparedTexts session) {
+  /**
+   * Ends the run if that loses a write whose consequences the capture does not doubt.
+   *
+   * @param text as {@link Shape#meaning} gives it
+   */
+  void apply(long position, Step.Work work, String text, Directions directions) {
     Effects effects = schema.effects(text);
-    if (effects.command().is(0, "prepare")) {
-      session.note(text);
-      return false;
+    boolean defines = effects.verb() == Verb.SCHEMA;
+    if (effects.command().is(0, "prepare")
+        || !(effects.reachesOutside(work.call().arguments())
+            || (defines && Outside.mayHoldPassword(effects.command(), outgoing)))) {
+      return;
     }
-    if (effects.command().is(0, "execute")) {
-      effects = schema.effects(session.expand(text));
+    boolean doubted = work.check() == Request.Check.UNDECIDABLE;
+    if (directions.action == Directions.Action.RUN
+        && !work.expected().failed()
+        && (defines || (!doubted && effects.mayWrite()))) {
+      throw Failure.failed(
+          "request %d reaches outside the database, so it is not replayed, and later requests need its writes: capture again"
+              .formatted(position));
     }
-    return effects.reachesOutside(arguments)
-        || (effects.verb() == Verb.SCHEMA && Outside.mayHoldPassword(effects.command(), outgoing));
+    directions.skip();
   }
 }

@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Statement;
+import reprise.postgres.text.PreparedTexts;
 import reprise.postgres.text.Repeatable;
 import reprise.postgres.text.Tokens;
 import reprise.sqltext.Template;
@@ -27,6 +28,9 @@ final class Shape {
 
   final Sampling sampling = new Sampling();
 
+  private final boolean prepares;
+  private final boolean executes;
+
   Shape(Statement captured) {
     Tokens sql = Tokens.of(captured.text());
     String rewritten = Repeatable.rewrite(captured.text());
@@ -36,5 +40,15 @@ final class Shape {
     resetsUser = SessionSetup.resetsUser(sql);
     setsByName = sql.has("set_config") || sql.is(0, "do");
     needsAnswer = copiesIn || resetsUser || sql.isAny(0, Set.of("deallocate", "discard"));
+    prepares = sql.is(0, "prepare");
+    executes = sql.is(0, "execute");
+  }
+
+  /** Takes each of a session's statements in turn, and gives an EXECUTE with what it runs. */
+  String meaning(Statement captured, PreparedTexts session) {
+    if (prepares) {
+      session.note(captured.text());
+    }
+    return executes ? session.expand(captured.text()) : captured.text();
   }
 }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -69,6 +70,7 @@ public final class TestServer implements TestDatabase {
               .restore(
                   server,
                   name,
+                  beginning.moment().catalog(),
                   parts - 1,
                   part -> {
                     env.execute(() -> progress.update("restoring", part, parts, "into " + name));
@@ -120,7 +122,8 @@ public final class TestServer implements TestDatabase {
     Beginning beginning = Beginning.read(loop, vault, capture.folder());
     Catalog catalog = Catalog.read(database);
     var defaults = new Defaults(beginning, database, catalog);
-    List<String> users = Needs.read(loop, vault, capture.folder()).users();
+    Needs needs = Needs.read(loop, vault, capture.folder());
+    List<String> users = needs.users();
     var startups = new TreeMap<>(Map.of("", defaults.startupOf("")));
     users.forEach(user -> startups.put(user, defaults.startupOf(user)));
     return new Attempt.Ticket(
@@ -134,7 +137,8 @@ public final class TestServer implements TestDatabase {
         defaults.differences(users),
         capture.folder(),
         ChangedCode.names(beginning.moment().catalog(), catalog),
-        !beginning.marksOutsideCalls());
+        !beginning.marksOutsideCalls(),
+        ownUser(beginning, needs).orElse(""));
   }
 
   @Override
@@ -230,7 +234,9 @@ public final class TestServer implements TestDatabase {
     }
     requireSockets(needs.connections());
     Beginning beginning = Beginning.read(loop, vault, capture.folder());
-    var missing = new TreeSet<>(needs.users());
+    var users = new TreeSet<>(needs.users());
+    ownUser(beginning, needs).ifPresent(users::add);
+    var missing = new TreeSet<>(users);
     missing.addAll(beginning.shell().roles());
     server.column("SELECT rolname FROM pg_roles").forEach(missing::remove);
     if (!missing.isEmpty()) {
@@ -238,10 +244,18 @@ public final class TestServer implements TestDatabase {
           "the test server lacks the roles %s: pg_dumpall --roles-only --no-role-passwords copies them"
               .formatted(String.join(", ", missing)));
     }
-    if (!needs.users().isEmpty() && !server.text("SHOW is_superuser").equals("on")) {
-      throw Failure.refused("only a superuser can replay the sessions of " + needs.users());
+    if (!users.isEmpty() && !server.isSuperuser()) {
+      throw Failure.refused("only a superuser can replay the sessions of " + users);
     }
     return beginning;
+  }
+
+  /** The user of production's URL, if the test URL's cannot stand in for it. */
+  private Optional<String> ownUser(Beginning beginning, Needs needs) {
+    Catalog catalog = beginning.moment().catalog();
+    return Optional.of(catalog.user())
+        .filter(user -> !user.equals(url.user()))
+        .filter(user -> needs.asItself() || catalog.usesSchema(user));
   }
 
   /** Sessions are spread by a hash, so each gateway needs room for more than an even share. */

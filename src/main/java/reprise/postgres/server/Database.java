@@ -115,6 +115,14 @@ public final class Database implements AutoCloseable {
     return Long.parseLong(text(sql, arguments));
   }
 
+  public boolean isSuperuser() {
+    return text("SHOW is_superuser").equals("on");
+  }
+
+  public boolean hasRole(String name) {
+    return !rows("SELECT FROM pg_roles WHERE rolname = ?", name).isEmpty();
+  }
+
   /** Keeps a restored database's event triggers from seeing Reprise's own changes to it. */
   public void muteEventTriggers() {
     execute(

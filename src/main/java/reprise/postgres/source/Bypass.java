@@ -34,6 +34,7 @@ final class Bypass {
 
   private final Database database;
   private final boolean frozen;
+  private final boolean minimalLog;
   private final Ledger ledger;
   private final BitSet early = new BitSet();
   private final BitSet traceless = new BitSet();
@@ -46,6 +47,7 @@ final class Bypass {
     this.database = database;
     this.frozen = frozen;
     this.ledger = ledger;
+    minimalLog = database.text("SHOW wal_level").equals("minimal");
   }
 
   /** {@code unread} says why the trail ends before the capture does, or is empty. */
@@ -98,6 +100,10 @@ final class Bypass {
       } else {
         gap = "a transaction dropped a view, a routine or a type" + PAST;
       }
+    } else if (writer.has(Mark.CATALOG) && minimalLog) {
+      doubt(
+          "with wal_level = minimal, a schema change can hide beside the drop of a temporary"
+              + " table");
     } else if (writer.has(Mark.ACCESS)) {
       doubt("roles' memberships or default settings changed on the server");
     }
@@ -168,12 +174,14 @@ final class Bypass {
     return Digests.tables(database).stream().map(table -> table.get(1) + table.get(0)).toList();
   }
 
-  /** Of the things that have no file. A routine is known by its name, and how many have that. */
+  /**
+   * Of the things that have no file. A routine is known by its code, and so are a domain's checks.
+   */
   private static List<Object> ids(Catalog catalog) {
     var ids = new ArrayList<Object>();
-    var overloads = new HashMap<String, Integer>();
+    var copies = new HashMap<Catalog.Routine, Integer>();
     for (Catalog.Routine routine : catalog.routines()) {
-      ids.add(Map.entry(routine.name(), overloads.merge(routine.name(), 1, Integer::sum)));
+      ids.add(Map.entry(routine, copies.merge(routine, 1, Integer::sum)));
     }
     catalog.relations().stream()
         .filter(relation -> !relation.kind().matches("[rm]"))

@@ -219,7 +219,7 @@ final class Stop {
         new Bypass(database, frozen != null, summary.ledger())
             .find(trail, ending.unread, beginning.moment().catalog(), ending.moment.catalog());
     Optional.ofNullable(bypass.gap()).ifPresent(gap);
-    var needs = new Needs(summary.connections(), List.copyOf(summary.users()));
+    var needs = new Needs(summary.connections(), List.copyOf(summary.users()), summary.asItself());
     loop.put(vault, folder, Needs.KEY, Needs.CODEC.encode(needs));
     return new CaptureSource.Closing(
         List.of(draft.name),

@@ -6,13 +6,16 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import reprise.postgres.server.Database;
 import reprise.postgres.wal.Writer.Mark;
 
 /**
  * Sums up the log's records by transaction. It reads only which file a record changes, and never
- * the rows. The constants are those of PostgreSQL's xlogrecord.h, heapam_xlog.h and xact.h.
+ * the rows. The constants are those of PostgreSQL's xlogrecord.h, heapam_xlog.h, xact.h and
+ * sinval.h.
  */
 final class Decoder {
   private static final int XID_AT = 4;
@@ -30,6 +33,9 @@ final class Decoder {
   private static final int HAS_INVALIDATIONS = 1 << 3;
   private static final int HAS_PREPARED_XID = 1 << 4;
   private static final int HAS_STATISTICS = 1 << 8;
+  private static final int INVALIDATION_BYTES = 16;
+  private static final int OF_A_RELATION = -2;
+  private static final int RELATION_AT = 8;
 
   private static final int HEAP2_MANAGER = 9;
   private static final int MULTI_INSERT = 0x50;
@@ -48,6 +54,13 @@ final class Decoder {
   private static final Set<String> STATISTICS =
       Set.of("pg_statistic", "pg_toast_2619", "pg_statistic_ext_data", "pg_toast_3429");
   private static final Set<String> OBJECTS = Set.of("pg_class", "pg_proc", "pg_type");
+  private static final Pattern CLEANUP_DELETES =
+      Pattern.compile(
+          "pg_(class|attribute|attrdef|type|enum|range|cast|depend|index|constraint|trigger|rewrite"
+              + "|policy|proc|aggregate|operator|sequence|inherits|partitioned_table|statistic_ext"
+              + "|description|seclabel|toast_[0-9]+)");
+  private static final Set<String> CLEANUP_UPDATES =
+      Set.of("pg_class", "pg_attribute", "pg_partitioned_table", "pg_operator");
   private static final Set<String> ACCESS = Set.of("pg_auth_members", "pg_db_role_setting");
 
   private final Database database;
@@ -129,8 +142,12 @@ final class Decoder {
     if (STATISTICS.contains(catalog)) {
       return Mark.HARMLESS.bit();
     }
+    boolean cleansUp =
+        operation == DELETE
+            ? CLEANUP_DELETES.matcher(catalog).matches()
+            : operation != INSERT && CLEANUP_UPDATES.contains(catalog);
     return Mark.CATALOG.bit()
-        | (operation == INSERT ? Mark.ADDS_TO_CATALOG.bit() : 0)
+        | (cleansUp ? 0 : Mark.LASTING.bit())
         | (operation == DELETE && OBJECTS.contains(catalog) ? Mark.DROPS_OBJECT.bit() : 0);
   }
 
@@ -150,10 +167,32 @@ final class Decoder {
     int files = count(record, parts & HAS_FILES);
     skip(record, files * 12);
     skip(record, count(record, parts & HAS_STATISTICS) * statisticsBytes);
-    skip(record, count(record, parts & HAS_INVALIDATIONS) * 16);
-    return close((parts & HAS_PREPARED_XID) == 0 ? xid : record.getInt())
-        .and(children)
-        .and(new Writer(0, files > 0 ? Mark.DROPS_FILE.bit() : 0, 0));
+    int invalidated = count(record, parts & HAS_INVALIDATIONS) * INVALIDATION_BYTES;
+    ByteBuffer invalidations = record.slice(record.position(), invalidated).order(record.order());
+    skip(record, invalidated);
+    Writer writer =
+        close((parts & HAS_PREPARED_XID) == 0 ? xid : record.getInt())
+            .and(children)
+            .and(new Writer(0, files > 0 ? Mark.DROPS_FILE.bit() : 0, 0));
+    return writer.dropsNoData() && altersLastingRelation(invalidations)
+        ? writer.and(new Writer(0, Mark.LASTING.bit(), 0))
+        : writer;
+  }
+
+  /** A commit tells other sessions of each relation whose definition it changed. */
+  private boolean altersLastingRelation(ByteBuffer invalidations) {
+    var relations = new StringJoiner(",", "{", "}");
+    for (int at = 0; at < invalidations.limit(); at += INVALIDATION_BYTES) {
+      if (invalidations.get(at) == OF_A_RELATION) {
+        relations.add(Integer.toUnsignedString(invalidations.getInt(at + RELATION_AT)));
+      }
+    }
+    return !database
+        .rows(
+            "SELECT FROM pg_class WHERE oid = ANY (?::oid[]) AND relpersistence <> 't' AND oid >="
+                + " 16384",
+            relations.toString())
+        .isEmpty();
   }
 
   private Writer close(int xid) {

@@ -24,7 +24,8 @@ public record Writer(int xid, int marks, int file) {
     /** To roles' memberships or to default settings, which all databases share. */
     ACCESS,
     CATALOG,
-    ADDS_TO_CATALOG,
+    /** A change to the catalog that the drop of temporary objects does not make. */
+    LASTING,
     DROPS_OBJECT,
     /** Those of temporary tables do not count. */
     DROPS_FILE,
@@ -44,7 +45,7 @@ public record Writer(int xid, int marks, int file) {
    * Whether all that it did to the catalog was to drop temporary tables, views, routines or types.
    */
   public boolean dropsNoData() {
-    return has(Mark.DROPS_OBJECT) && !has(Mark.ADDS_TO_CATALOG) && !has(Mark.DROPS_FILE);
+    return has(Mark.DROPS_OBJECT) && !has(Mark.LASTING) && !has(Mark.DROPS_FILE);
   }
 
   Writer and(Writer other) {

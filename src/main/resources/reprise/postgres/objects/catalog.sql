@@ -89,7 +89,17 @@ WITH RECURSIVE spaces AS (
   FROM pg_class c JOIN spaces s ON s.oid = relnamespace
   WHERE relkind IN ('r', 'p', 'v', 'm', 'f')
 ), routines AS (
-  SELECT name, CASE WHEN prokind = 'a' THEN 'aggregate' ELSE lanname END AS language,
+  SELECT name,
+    CASE WHEN prokind = 'a' THEN 'aggregate'
+      -- Volatile code that SQL can call, from a library that is not known to keep within the database.
+      WHEN lanname = 'c' AND provolatile = 'v' AND prorettype::regtype::text !~ '_handler$|^event_trigger$'
+        AND NOT ('{internal, cstring, "\"any\""}'::regtype[]::oid[] && (proargtypes::oid[] || prorettype))
+        AND probin !~ ('(^|/)(_int|amcheck|autoinc|citext|cube|hstore|insert_username|isn|lo|ltree'
+          '|moddatetime|pageinspect|pg_buffercache|pg_freespacemap|pg_prewarm|pg_stat_statements'
+          '|pg_trgm|pg_visibility|pgcrypto|pgrowlocks|pgstattuple|plpgsql|refint|sslinfo|tablefunc'
+          '|tcn|unaccent|uuid-ossp|pg_uuidv7|postgis(_topology)?-[0-9.]+|vector)$')
+        AND proname NOT LIKE '%validator' THEN 'unknown c'
+      ELSE lanname END AS language,
     provolatile::text AS volatility, lanname = 'sql' AND NOT proretset AS first_row,
     concat_ws(';',
       CASE WHEN prokind = 'a' THEN (SELECT string_agg(format('SELECT %I()', s.proname), ';')

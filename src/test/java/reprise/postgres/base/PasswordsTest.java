@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class PasswordsTest {
@@ -11,7 +12,7 @@ class PasswordsTest {
   void blanksAPasswordWhereverTheDumpIsCut() {
     String dump = "OPTIONS (password 'it''s', user 'me')";
     for (int cut = 1; cut < dump.length(); cut++) {
-      var passwords = new Passwords(List.of("password 'it''s'"));
+      var passwords = new Passwords(Map.of("password 'it''s'", "password 'xxxxx'"));
       var stored = new StringBuilder();
       for (String part : List.of(dump.substring(0, cut), dump.substring(cut), "")) {
         stored.append(new String(passwords.blank(part.getBytes(UTF_8)), UTF_8));

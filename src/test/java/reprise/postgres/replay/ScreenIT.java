@@ -2,11 +2,18 @@ package reprise.postgres.replay;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import reprise.host.PostgresServer;
+import reprise.model.Call;
+import reprise.model.Request;
+import reprise.model.Request.Check;
+import reprise.model.Statement;
+import reprise.plan.format.Step;
 import reprise.postgres.objects.Catalog;
+import reprise.postgres.raw.Exchange;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.ServerUrl;
 import reprise.postgres.text.PreparedTexts;
@@ -34,7 +41,7 @@ class ScreenIT {
                   "PREPARE late AS TABLE kicks",
                   "PREPARE plain AS TABLE t",
                   "EXECUTE plain"))
-          .noneMatch(text -> screen.stops(text, List.of(), session));
+          .noneMatch(text -> stops(screen, session, text, Check.UNDECIDABLE));
       assertThat(
               List.of(
                   "SELECT pg_reload_conf()",
@@ -42,13 +49,31 @@ class ScreenIT {
                   "INSERT INTO t VALUES (1)",
                   "DO 'BEGIN PERFORM kick(); END'",
                   "EXECUTE early",
-                  "EXECUTE late",
-                  "CREATE FUNCTION wrap() RETURNS bool LANGUAGE sql AS 'SELECT kick()'"))
-          .allMatch(text -> screen.stops(text, List.of(), session));
+                  "EXECUTE late"))
+          .allMatch(text -> stops(screen, session, text, Check.UNDECIDABLE));
       assertThat(List.of("SELECT pg_cancel_backend(1)", "SELECT 1"))
           .filteredOn(
-              text -> screen.stops("SELECT run($1)", List.of(text.getBytes(UTF_8)), session))
+              text ->
+                  stops(screen, session, "SELECT run($1)", Check.UNDECIDABLE, text.getBytes(UTF_8)))
           .containsExactly("SELECT pg_cancel_backend(1)");
+      for (String write :
+          List.of(
+              "INSERT INTO t VALUES (1)",
+              "CREATE FUNCTION wrap() RETURNS bool LANGUAGE sql AS 'SELECT kick()'")) {
+        assertThatThrownBy(() -> stops(screen, session, write, Check.EXACT))
+            .hasMessageContaining("later requests need its writes");
+      }
     }
+  }
+
+  private static boolean stops(
+      Screen screen, PreparedTexts session, String text, Check check, byte[]... arguments) {
+    var directions = new Directions(Directions.Action.RUN);
+    Statement statement = Statement.plain(text);
+    var call = new Call(statement, List.of(arguments), directions.encode());
+    var work =
+        new Step.Work(Request.Kind.READ, true, true, false, 0, call, Exchange.NOTHING, check);
+    screen.apply(1, work, new Shape(statement).meaning(statement, session), directions);
+    return directions.action == Directions.Action.SKIP;
   }
 }

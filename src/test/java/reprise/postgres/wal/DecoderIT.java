@@ -59,6 +59,20 @@ class DecoderIT {
           .containsExactly(Mark.ROWS);
       assertThat(marks("TRUNCATE t")).contains(Mark.CATALOG, Mark.DROPS_FILE);
 
+      commits(
+          """
+          CREATE TEMP TABLE heir (id serial PRIMARY KEY, body text DEFAULT 'x' CHECK (body > '')) INHERITS (t);
+          CREATE TEMP TABLE parted (id int REFERENCES heir, n int GENERATED ALWAYS AS (id) STORED) PARTITION BY LIST (id);
+          CREATE TEMP TABLE part PARTITION OF parted DEFAULT; CREATE TEMP VIEW shown AS TABLE t;
+          CREATE TYPE pg_temp.mood AS ENUM ('sad'); CREATE TYPE pg_temp.pair AS (a int);
+          CREATE FUNCTION pg_temp.f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN END';
+          CREATE TRIGGER g AFTER INSERT ON heir EXECUTE FUNCTION pg_temp.f();
+          CREATE POLICY p ON heir USING (true); COMMENT ON TABLE heir IS 'brief'; ANALYZE heir
+          """);
+      assertThat(commits("DISCARD TEMP")).singleElement().matches(Writer::dropsNoData);
+      commits("CREATE TEMP TABLE scratch ()");
+      assertThat(marks("DROP TABLE scratch; ALTER TABLE t RENAME v TO w")).contains(Mark.LASTING);
+
       database.execute("BEGIN; SAVEPOINT s; INSERT INTO t VALUES (1); DROP TABLE t");
       int xid = (int) database.number("SELECT pg_current_xact_id()");
       assertThat(commits("PREPARE TRANSACTION 'p'")).isEmpty();

@@ -1,0 +1,44 @@
+package reprise.postgres.base;
+
+import java.util.List;
+import reprise.postgres.server.Database;
+
+/**
+ * Who owns a database, and who may make schemas and temporary tables in it.
+ *
+ * @param grants each a privilege and a role, which is empty for everyone
+ */
+public record Rights(String owner, List<List<String>> grants) {
+  static Rights of(Database database) {
+    return new Rights(
+        database.text(
+            "SELECT pg_get_userbyid(datdba) FROM pg_database WHERE datname = current_database()"),
+        database.rows(
+            """
+            SELECT privilege_type, rolname
+            FROM pg_database, aclexplode(coalesce(datacl, acldefault('d', datdba)))
+              LEFT JOIN pg_roles r ON r.oid = grantee
+            WHERE datname = current_database() AND privilege_type <> 'CONNECT'
+            """));
+  }
+
+  /** Only a superuser replays other users' sessions, so any other user keeps the database. */
+  void applyTo(Database server, String database) {
+    if (!server.isSuperuser()) {
+      return;
+    }
+    String quoted = Database.quote(database);
+    if (server.hasRole(owner)) {
+      server.execute("ALTER DATABASE %s OWNER TO %s".formatted(quoted, Database.quote(owner)));
+    }
+    server.execute("REVOKE TEMPORARY ON DATABASE %s FROM PUBLIC".formatted(quoted));
+    for (List<String> grant : grants) {
+      String role = grant.get(1);
+      if (role.isEmpty() || server.hasRole(role)) {
+        server.execute(
+            "GRANT %s ON DATABASE %s TO %s"
+                .formatted(grant.get(0), quoted, role.isEmpty() ? "PUBLIC" : Database.quote(role)));
+      }
+    }
+  }
+}
