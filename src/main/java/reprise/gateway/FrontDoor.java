@@ -50,10 +50,8 @@ public final class FrontDoor {
     /** Called once, when a drain has ended the last session. Seals what is being recorded. */
     CompletableFuture<Done> retire();
 
-    /** Whether it has a stream that is not sealed yet. One that does not say is taken to. */
-    default boolean isRecording() {
-      return true;
-    }
+    /** Whether it has a stream that is not sealed yet. */
+    boolean isRecording();
   }
 
   /**

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import reprise.harness.LocalCluster;
 import reprise.harness.Ran;
 import reprise.harness.Running;
+import reprise.host.PostgresServer;
 import tools.jackson.databind.JsonNode;
 
 class NodesIT {
@@ -135,6 +136,24 @@ class NodesIT {
       assertThat(cluster.run("down", "--allow-gap").expect(0).err()).contains("gets a gap");
       cluster.restartStopped();
       cluster.run("capture", "stop", "lost").expect(3);
+    }
+  }
+
+  @Test
+  void downOnABrokenClusterKnowsWhetherPostgresIsBeingRecorded() {
+    List<String> recorders = List.of("recorder-1", "recorder-2", "recorder-3");
+    try (var production = PostgresServer.start();
+        var test = PostgresServer.start();
+        var cluster =
+            LocalCluster.up(
+                "--gateways", "1", "--production", production.url(), "--test", test.url())) {
+      cluster.run("capture", "start", "kept").expect(0);
+      recorders.forEach(cluster::kill);
+      assertThat(cluster.run("down").expect(3).err()).contains("production-gateway-1 is recording");
+      cluster.restartStopped();
+      cluster.run("capture", "stop", "kept").expect(0);
+      recorders.forEach(cluster::kill);
+      cluster.run("down").expect(0);
     }
   }
 

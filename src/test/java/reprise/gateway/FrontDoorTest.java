@@ -101,6 +101,11 @@ class FrontDoorTest implements FrontDoor.Service {
     return Futures.done();
   }
 
+  @Override
+  public boolean isRecording() {
+    return false;
+  }
+
   /** The simulator's links all claim to be loopback. */
   private static Link remote(Link link) {
     return (Link)

@@ -161,6 +161,11 @@ public final class Proxy implements FrontDoor.Service {
     return recording == null ? Futures.done() : stop(recording.folder);
   }
 
+  @Override
+  public boolean isRecording() {
+    return recording != null || (stopped != null && !stopped.sealed.isDone());
+  }
+
   private CompletableFuture<String> hold(String folder) {
     if (recording != null) {
       throw Failure.badInput("another capture is recording: stop it first");
