@@ -49,7 +49,7 @@ public final class PostgresBackend {
             () ->
                 production
                     ? CompletableFuture.completedFuture(url.database())
-                    : env.offload(() -> testDatabaseName(url)));
+                    : env.offload(() -> testDatabaseName(cluster, url)));
     if (production) {
       proxy.answer(control);
       Watch.answer(env, url, vault, control);
@@ -77,9 +77,9 @@ public final class PostgresBackend {
   }
 
   /** A test gateway's clients reach the latest restore, where they can change it for a replay. */
-  private static String testDatabaseName(ServerUrl url) {
+  private static String testDatabaseName(Cluster cluster, ServerUrl url) {
     try (var server = new Database(url)) {
-      return Restored.newest(server).orElse(url.database());
+      return new Restored(cluster).newest(server).orElse(url.database());
     }
   }
 }

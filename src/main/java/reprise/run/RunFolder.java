@@ -25,6 +25,7 @@ record RunFolder(Env env, Vault vault, String run) {
   static final String PREFIX = "run/";
   static final String INFO = "info";
   static final String REPORTED = "reported";
+  static final String NOTES = "note/";
   static final String TERMS = "term/";
   static final String CHECKPOINTS = "checkpoint/";
   static final String TIMINGS = "timings/";

@@ -131,6 +131,15 @@ public final class Runs {
     return folder(run).lastKey(RunFolder.REPORTED).thenApply(Optional::isPresent);
   }
 
+  /** Saves a fact that a back end has found out about a run. No name may begin with another. */
+  public CompletableFuture<Done> note(String run, String name) {
+    return folder(run).put(RunFolder.NOTES + name, Codec.DONE, Done.DONE);
+  }
+
+  public CompletableFuture<Boolean> hasNote(String run, String name) {
+    return folder(run).lastKey(RunFolder.NOTES + name).thenApply(Optional::isPresent);
+  }
+
   public CompletableFuture<Timings> timings(String run) {
     return folder(run)
         .last(RunFolder.TIMINGS, TimingsCodec.CODEC)

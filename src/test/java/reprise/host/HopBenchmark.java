@@ -34,7 +34,7 @@ final class HopBenchmark {
     for (String micros : pollingTimes) {
       Path folder = Files.createTempDirectory("reprise-hops");
       var credentials =
-          new Credentials("secret", new Cluster(folder, List.of(), "", Map.of()), null);
+          new Credentials("secret", new Cluster("test", folder, List.of(), "", Map.of()), null);
       var polling = Duration.of(Long.parseLong(micros), ChronoUnit.MICROS);
       System.out.println("polling for " + micros + " us");
       try (var ports = FreePorts.claim();

@@ -30,7 +30,7 @@ public final class TestHosts implements AutoCloseable {
   }
 
   public Host host(Path folder, String secret, Node node, Duration polling) {
-    var cluster = new Cluster(folder, List.of(node), "", Map.of());
+    var cluster = new Cluster("test", folder, List.of(node), "", Map.of());
     var credentials = new Credentials(secret, cluster, node);
     hosts.add(new Host(folder.resolve("data"), credentials, polling));
     return hosts.getLast();

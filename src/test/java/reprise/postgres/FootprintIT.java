@@ -15,7 +15,7 @@ import reprise.postgres.objects.Doubt;
 import reprise.postgres.objects.Footprint;
 import reprise.postgres.objects.Schema;
 import reprise.postgres.objects.Survivors;
-import reprise.postgres.objects.Values;
+import reprise.postgres.objects.Writer;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.ServerUrl;
@@ -184,7 +184,7 @@ class FootprintIT {
     Template template = Template.of(sql);
     call.statement = template.statement();
     call.arguments = template.arguments();
-    var writer = new Values.Writer(new Survivors(schema, null, 0, Set::of), 0, false, List.of());
+    var writer = new Writer(new Survivors(schema, null, 0, Set::of), 0, false, List.of());
     return new Footprint(schema, schema.effects(call.statement.text()), call, writer);
   }
 

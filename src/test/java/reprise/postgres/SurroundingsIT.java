@@ -128,6 +128,22 @@ class SurroundingsIT {
   }
 
   @Test
+  void anotherClustersRestoreIsNotTheTestDatabase() throws Exception {
+    rig.reset("CREATE TABLE t (id int)");
+    String capture = rig.capture(() -> psql("postgres", "TABLE t"));
+    rig.withOwnPrograms("restore", capture).expect(0);
+    String ours = onTest("SELECT current_database()");
+    try (var other =
+        LocalCluster.up(
+            "--gateways", "1", "--production", rig.production.url(), "--test", rig.test.url())) {
+      other.run("capture", "start", "other").expect(0);
+      other.run("capture", "stop", "other").expect(0);
+      other.run("restore", "other").expect(0);
+    }
+    assertThat(onTest("SELECT current_database()")).isEqualTo(ours);
+  }
+
+  @Test
   void aServersOwnChangedSettingIsNamed() throws Exception {
     String capture = rig.capture(() -> psql("postgres", PRINT));
     execute(rig.test, "ALTER SYSTEM SET DateStyle = German");

@@ -17,7 +17,9 @@ public record SimCluster(Simulation sim, Cluster cluster) {
 
   /** Starts nothing yet. */
   public SimCluster(Simulation sim, Shape shape) {
-    this(sim, new Cluster(Path.of("sim"), shape.nodes(name -> name, 7000), PASSWORD, Map.of()));
+    this(
+        sim,
+        new Cluster("sim", Path.of("sim"), shape.nodes(name -> name, 7000), PASSWORD, Map.of()));
   }
 
   /** Boots the real logic of the chosen nodes, and runs until they all listen. */

@@ -17,7 +17,8 @@ public record Deployment(ClusterFolder folder, Settings settings, ClusterSecrets
   public Cluster cluster() {
     var urls = new EnumMap<Node.Side, String>(Node.Side.class);
     settings.servers().keySet().forEach(side -> urls.put(side, login(side).reveal()));
-    return new Cluster(folder.path(), settings.nodes(), secrets.password(), urls);
+    return new Cluster(
+        secrets.clusterId(), folder.path(), settings.nodes(), secrets.password(), urls);
   }
 
   /** {@code self} is null for a command. */

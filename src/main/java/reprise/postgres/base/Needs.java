@@ -12,14 +12,17 @@ import reprise.vault.Vault;
  * @param connections the most that were open at once
  * @param users those who logged in, other than the user of production's URL
  * @param asItself whether that user's own sessions depend on who they are
+ * @param racedTables those that may differ if a write that raced comes out differently
  */
-public record Needs(int connections, List<String> users, Boolean asItself) {
+public record Needs(
+    int connections, List<String> users, Boolean asItself, List<String> racedTables) {
   public static final String KEY = "postgres/needs";
   public static final Codec<Needs> CODEC = Codec.json(Needs.class);
 
-  /** Captures from earlier releases lack the last. */
+  /** Captures from earlier releases lack the last two. */
   public Needs {
     asItself = Objects.requireNonNullElse(asItself, false);
+    racedTables = Objects.requireNonNullElse(racedTables, List.of());
   }
 
   public static Needs read(OffLoop loop, Vault vault, String folder) {

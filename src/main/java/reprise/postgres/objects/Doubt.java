@@ -22,6 +22,8 @@ public enum Doubt {
   CURRENT_VALUE("asks for a sequence's current value, whose draw was not recorded"),
   RACED("ran while another session changed what it depends on"),
   RACED_WRITE("wrote while another session changed rows that it had read and not locked"),
+  AFTER_RACE(
+      "depends on a write that raced, and is in doubt only if that may have come out differently"),
   CURSOR("fetches from a cursor, or only a part of its result"),
   HIDDEN_STATE("belongs to a session with a temporary table, cursor or lock from before the start"),
   SCHEMA_CHANGE("creates code or a sequence, whose effects the catalog does not show"),

@@ -49,6 +49,13 @@ public final class Effects {
 
   final List<Access> accesses = new ArrayList<>();
   final Set<Generated> generated = new LinkedHashSet<>();
+
+  /** The columns with such values that it may fill by itself. */
+  final Set<Generated> given = new HashSet<>(0);
+
+  /** The tables in which a row may be skipped after it has got its values. */
+  final Set<Table> mayDropRows = new HashSet<>(0);
+
   final Set<Doubt> doubts = EnumSet.noneOf(Doubt.class);
 
   /** The sequences whose current values it asks for. An empty name may be any. */
@@ -125,12 +132,18 @@ public final class Effects {
 
   /** Whether a replay would get another value, and loses nothing by taking production's instead. */
   boolean onlyMakesUpAValue() {
-    return (doubts.contains(Doubt.VOLATILE) || doubts.contains(Doubt.SERVER_STATE))
+    return (doubts.contains(Doubt.VOLATILE)
+            || doubts.contains(Doubt.SERVER_STATE)
+            || (opaque && doubts.contains(Doubt.REMOTE)))
         && !changesRows();
   }
 
   boolean changesRows() {
     return accesses.stream().anyMatch(access -> access.changes != 0);
+  }
+
+  long count(Table table, Mode mode) {
+    return accesses.stream().filter(it -> it.table == table && it.mode == mode).count();
   }
 
   public boolean mayWrite() {
@@ -195,6 +208,11 @@ public final class Effects {
 
   public boolean readsSettings() {
     return readsSettings || opaque;
+  }
+
+  /** Whether it asks for anything that its session's earlier transactions left. */
+  public boolean readsSession() {
+    return readsSettings() || readsUser || !asksBeforeDrawing.isEmpty();
   }
 
   public boolean anyRows() {

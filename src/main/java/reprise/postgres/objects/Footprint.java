@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import reprise.model.Statement;
 import reprise.model.Touch;
 import reprise.postgres.raw.Exchange;
+import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
 
 /** What one execution of a statement touched: its {@link Effects}, given its arguments. */
@@ -19,6 +20,7 @@ public final class Footprint {
   private static final Touch EVERYTHING = Touch.wholeTable(Touch.Mode.WRITE, Touch.EVERY_TABLE);
   private static final String NOT_ALLOWED = "42501";
   private static final String NOT_IN_STATE = "55000";
+  private static final Set<String> CUTS = Tokens.words("limit offset fetch");
   private static final Pattern BAD_ROW = Pattern.compile("(22|23|P0).*");
   private static final Pattern SERVER_SETTING =
       Pattern.compile("(?i)'?(server_version.*|transaction_.*|port|data_directory)'?");
@@ -39,11 +41,17 @@ public final class Footprint {
   /** The stamp of whatever ends its transaction, or frees its locks. */
   public final List<Touch> releases = new ArrayList<>(2);
 
+  /** Those of them on tables in which it looks for rows to lock, and may find others. */
+  public final List<Touch> searched = new ArrayList<>(0);
+
   /** The values that matter to it. */
   public final List<Cells> uses = new ArrayList<>(2);
 
   /** The values that it read with no lock. */
   public final List<Cells> exposed = new ArrayList<>(2);
+
+  /** Those of them whose change its result need not show. */
+  public final List<Cells> exposedUnseen = new ArrayList<>(0);
 
   public final List<Cells> changes = new ArrayList<>(2);
   public final Set<Doubt> doubts = EnumSet.noneOf(Doubt.class);
@@ -53,7 +61,7 @@ public final class Footprint {
   private final Exchange call;
   private boolean allKeysHit;
 
-  public Footprint(Schema schema, Effects effects, Exchange call, Values.Writer writer) {
+  public Footprint(Schema schema, Effects effects, Exchange call, Writer writer) {
     this.effects = effects;
     this.call = call;
     values = new Values(schema, effects, call, writer);
@@ -89,7 +97,8 @@ public final class Footprint {
     }
     if (effects.opaque || effects.readsAnything) {
       uses.add(new Cells(EVERYTHING.asRead(), Table.ALL));
-      exposed.add(new Cells(EVERYTHING.asRead(), Table.ALL));
+      exposed.add(uses.getLast());
+      exposedUnseen.add(uses.getLast());
       if (!effects.opaque || onlyQueried()) {
         reads.add(EVERYTHING.asRead());
       } else {
@@ -213,6 +222,9 @@ public final class Footprint {
       uses.add(new Cells(read, access.uses() | keys));
       if (access.exposed() != 0 && (!keysHit || sortsBeforeLocking())) {
         exposed.add(new Cells(read, access.exposed()));
+        if (!showsItsRows(access)) {
+          exposedUnseen.add(exposed.getLast());
+        }
       }
       if (access.changes() != 0) {
         changes.add(new Cells(write, access.changes()));
@@ -224,9 +236,28 @@ public final class Footprint {
       }
       if (mode != Effects.Mode.READ && mode != Effects.Mode.SHARE) {
         releases.add(write);
+        if (mode != Effects.Mode.INSERT && write.isWholeTable()) {
+          searched.add(write);
+        }
       }
     }
     addSideLocks(access);
+  }
+
+  /**
+   * Whether the same result proves that it took the same rows. Production took those that matched
+   * both in its snapshot and once they were locked. A replay at its end takes all that match then,
+   * so as many rows are the same rows. Under a LIMIT, only their keys tell.
+   */
+  private boolean showsItsRows(Effects.Access access) {
+    Tokens sql = effects.command;
+    return access.own()
+        && !effects.indirect
+        && switch (access.mode()) {
+          case UPDATE, DELETE -> true;
+          case LOCK -> !sql.hasAny(CUTS) || values.showsKeyOf(access.table());
+          case READ, SHARE, INSERT -> false;
+        };
   }
 
   /** Rows that change while a query waits for their locks keep their old places in its order. */

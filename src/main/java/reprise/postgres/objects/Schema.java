@@ -99,6 +99,11 @@ public final class Schema {
     return effects("SELECT " + expression).onlyMakesUpAValue();
   }
 
+  /** Whether an expression runs code that a restore cuts off. */
+  public boolean isCutOff(String expression) {
+    return effects("SELECT " + expression).doubts.contains(Doubt.REMOTE);
+  }
+
   public Hints hints() {
     var drawn = new TreeMap<String, List<Long>>();
     var peeking = new TreeSet<String>();

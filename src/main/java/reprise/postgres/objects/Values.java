@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,43 +38,6 @@ public final class Values {
         new Codec<>(
             (it, out) -> out.string(it.relation).string(it.column).list(it.values, Codec.STRING),
             in -> new Given(in.string(), in.string(), in.list(Codec.STRING)));
-  }
-
-  /** The transaction that an execution belongs to. */
-  public static final class Writer {
-    private final Survivors survivors;
-    private final long xid;
-    private final boolean committed;
-    private final List<Effects> statements;
-    private final Set<Effects.Generated> asked = new HashSet<>(0);
-
-    /** Columns whose values for the whole transaction went to an earlier statement. */
-    private final Set<Effects.Generated> givenWhole = new HashSet<>(0);
-
-    public Writer(Survivors survivors, long xid, boolean committed, List<Effects> statements) {
-      this.survivors = survivors;
-      this.xid = xid;
-      this.committed = committed;
-      this.statements = statements;
-    }
-
-    /** Whether it may have written rows under other IDs than its own. */
-    public boolean nests() {
-      return statements.stream().anyMatch(Effects::maySubcommit);
-    }
-
-    /** Whether all the table's rows that have its ID are ones that it inserted. */
-    private boolean onlyInserts(Table table) {
-      return statements.stream()
-          .noneMatch(
-              it ->
-                  it.opaque
-                      || it.command.is(0, "execute")
-                      || it.accesses.stream()
-                          .anyMatch(
-                              access ->
-                                  access.table() == table && access.mode() == Effects.Mode.UPDATE));
-    }
   }
 
   public final List<Given> given = new ArrayList<>(0);
@@ -173,7 +135,7 @@ public final class Values {
     noteDraw(value, false);
     if (table == null) {
       unknownInCode = true;
-    } else if (call.outcome.rowCount() > 0 || effects.indirect) {
+    } else if (wroteRows()) {
       long columns = table.mask(List.of(value.column())) | table.maskWhere(Catalog.Column::derived);
       unknown.add(new Footprint.Cells(Touch.wholeTable(Touch.Mode.AMEND, table.name), columns));
     }
@@ -199,7 +161,11 @@ public final class Values {
       return true;
     }
     noteDraw(value, true);
+    if (writer.hasGivenAll(value)) {
+      return keepsOrder();
+    }
     if (draw.count() == 1 || (draw.count() > 0 && before + step == first)) {
+      writer.noteGiven(value);
       give(sequence, List.of(Long.toString(first)));
       boolean known = draw.count() == 1 || keepsOrder();
       if (known && draw.count() <= MAX_LISTED) {
@@ -211,15 +177,28 @@ public final class Values {
     }
     Table table = value.table();
     List<String> values = table == null ? selected(draw) : returned(value);
-    if (values.isEmpty()
-        && table != null
-        && writer.committed
-        && draw.count() > 0
-        && writer.onlyInserts(table)) {
-      values = writer.survivors.drawn(table, value.column(), writer.xid, draw);
+    if (values.isEmpty() && table != null) {
+      values = draw.count() > 0 ? writer.drawn(table, value, draw) : allDraws(table, value, step);
     }
+    writer.noteGiven(value);
     give(sequence, values);
     return !values.isEmpty() && keepsOrder();
+  }
+
+  /** For draws that no probe saw: the sequence has a cache, or the client may not look at it. */
+  private List<String> allDraws(Table table, Effects.Generated value, long step) {
+    if (!wroteRows() || schema.sequences(value.sequence()).size() > 1) {
+      return List.of();
+    }
+    // A column that is no integer may show a value in another form.
+    boolean integer =
+        table.maskWhere(
+                it -> it.name().equals(value.column()) && KeyValues.Family.INTEGER.has(it.type()))
+            != 0;
+    return (integer ? writer.all(table, value) : List.<String>of())
+        .stream()
+            .sorted(Comparator.comparingLong(it -> Long.parseLong(it) * Long.signum(step)))
+            .toList();
   }
 
   private boolean recoverDefault(Effects.Generated value) {
@@ -227,7 +206,7 @@ public final class Values {
     if (table == null || table.root().isEmpty()) {
       return false;
     }
-    if (writer.givenWhole.contains(value) || (call.outcome.rowCount() == 0 && !effects.indirect)) {
+    if (writer.hasGivenAll(value) || !wroteRows()) {
       return keepsOrder();
     }
     List<String> values = returned(value);
@@ -241,15 +220,14 @@ public final class Values {
           rows instanceof Rows.Keys(var keys) && keys.getFirst().getFirst() instanceof Rows.Drawn;
       values = writer.survivors.byKey(table, value.column(), rows(table, rows), !serial);
     }
-    if (values.isEmpty() && writer.committed && !writer.nests() && !writer.asked.contains(value)) {
-      values = writer.survivors.byTransaction(table, value.column(), writer.xid);
-      if (!values.isEmpty()) {
-        writer.givenWhole.add(value);
-      }
-    }
-    writer.asked.add(value);
+    values = values.isEmpty() ? writer.all(table, value) : values;
+    writer.noteGiven(value);
     given.add(new Given(table.root().orElseThrow().qualified(), value.column(), values));
     return values.size() == 1 || (!values.isEmpty() && keepsOrder());
+  }
+
+  private boolean wroteRows() {
+    return call.outcome.rowCount() > 0 || effects.indirect;
   }
 
   /** Whether a replay will ask for the values in the order in which production made them. */
@@ -270,15 +248,25 @@ public final class Values {
     if (root == null || skipped || !effects.fixedOrder) {
       return List.of();
     }
-    int index =
-        root.columns().stream()
-            .filter(column -> column.name().equals(value.column()))
-            .mapToInt(
-                column ->
-                    call.origins.indexOf(new Exchange.Origin((int) root.oid(), column.number())))
-            .findFirst()
-            .orElse(-1);
-    return column(index);
+    return column(resultColumn(root, value.column()));
+  }
+
+  boolean showsKeyOf(Table table) {
+    return table
+        .root()
+        .filter(root -> !root.key().isEmpty())
+        .filter(root -> root.key().stream().allMatch(name -> resultColumn(root, name) >= 0))
+        .isPresent();
+  }
+
+  /** Where the result shows a table's column, or -1. */
+  private int resultColumn(Catalog.Relation table, String name) {
+    return table.columns().stream()
+        .filter(column -> column.name().equals(name))
+        .mapToInt(
+            column -> call.origins.indexOf(new Exchange.Origin((int) table.oid(), column.number())))
+        .findFirst()
+        .orElse(-1);
   }
 
   /** The result of a query that does nothing but draw values. Otherwise none. */

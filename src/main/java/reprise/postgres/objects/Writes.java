@@ -46,6 +46,15 @@ final class Writes {
         analysis.fill(table, column);
         effects.unordered |= target.givesSometimes(column);
       }
+      if (!column.fill().isEmpty()
+          && (!target.mayOmit(column)
+              || target.givesSometimes(column)
+              || (assigned & table.mask(List.of(column.name()))) != 0)) {
+        effects.given.add(new Effects.Generated(table, column.name(), sequenceOf(column.fill())));
+      }
+    }
+    if (skips || table.all(Catalog.Relation::triggers).stream().anyMatch(this::maySkipRow)) {
+      effects.mayDropRows.add(table);
     }
     for (Catalog.ForeignKey key : table.all(Catalog.Relation::foreignKeys)) {
       Table parent = schema.table(key.parent());

@@ -63,6 +63,9 @@ final class Action {
   /** Whether a commit changed what it read with no lock, before it ended. */
   boolean overtaken;
 
+  /** Whether that may have done more than add to the rows that it writes. */
+  boolean overtakenUnseen;
+
   /** Whether such a commit was visible before it ended. */
   boolean raced;
 

@@ -11,7 +11,7 @@ import reprise.postgres.objects.Effects;
 import reprise.postgres.objects.Footprint;
 import reprise.postgres.objects.Schema;
 import reprise.postgres.objects.Survivors;
-import reprise.postgres.objects.Values;
+import reprise.postgres.objects.Writer;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.replay.Directions;
 import reprise.postgres.replay.SessionSetup;
@@ -28,11 +28,11 @@ final class Assembler {
   private final Schema schema;
   private final Client client;
   private final Transaction transaction;
-  private final Values.Writer writer;
+  private final Writer writer;
   private final ArrayDeque<String> savepoints = new ArrayDeque<>();
   private boolean aborted;
 
-  private Assembler(Schema schema, Transaction transaction, Values.Writer writer) {
+  private Assembler(Schema schema, Transaction transaction, Writer writer) {
     this.schema = schema;
     this.transaction = transaction;
     this.writer = writer;
@@ -60,7 +60,7 @@ final class Assembler {
       transaction.oneSnapshot |= record.is(Exchange.Flag.ONE_SNAPSHOT);
       statements.add(schema.effects(record.statement.text()));
     }
-    var writer = new Values.Writer(survivors, transaction.xid, transaction.committed, statements);
+    var writer = new Writer(survivors, transaction.xid, transaction.committed, statements);
     transaction.nests = writer.nests();
     var assembler = new Assembler(schema, transaction, writer);
     for (int i = 0; i < records.size(); i++) {

@@ -28,6 +28,9 @@ final class Client {
   /** Whether a replay may have given one of its settings another value. */
   boolean settingsInDoubt;
 
+  /** Whether a lost race may have left it other settings or sequence values. */
+  boolean afterRace;
+
   /** Which of the replay's connections it has, once it has connected. */
   int connection;
 

@@ -3,7 +3,6 @@ package reprise.postgres.ordering;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.EnumSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,6 +16,7 @@ import reprise.postgres.objects.Footprint;
 import reprise.postgres.objects.Schema;
 import reprise.postgres.objects.Table;
 import reprise.postgres.raw.Exchange;
+import reprise.postgres.replay.Directions;
 import reprise.postgres.text.Verb;
 
 /**
@@ -38,15 +38,16 @@ final class Doubts {
     }
   }
 
-  private final Schema schema;
-  private final Map<String, Taint> taints = new HashMap<>();
+  final Aftermath aftermath;
+  private final Taints taints;
   private final Map<Doubt, Tally> tallies = new EnumMap<>(Doubt.class);
 
   /** Whether a replay's sessions may hold other advisory locks than production's did. */
   private boolean advisoryLocksInDoubt;
 
   Doubts(Schema schema) {
-    this.schema = schema;
+    taints = new Taints(schema);
+    aftermath = new Aftermath(schema);
   }
 
   /** Why a session's next statement may not give production's result, leaving races aside. */
@@ -68,7 +69,7 @@ final class Doubts {
       doubts.add(Doubt.HIDDEN_STATE);
     }
     if (action.transaction.doubtful
-        || isTainted(footprint.uses)
+        || taints.reach(footprint.uses)
         || (action.transaction.client.settingsInDoubt && footprint.effects.readsSettings())
         || (advisoryLocksInDoubt && footprint.effects.usesAdvisoryLocks())) {
       doubts.add(Doubt.INHERITED);
@@ -87,6 +88,21 @@ final class Doubts {
     }
     tally(doubts.iterator().next(), statement).requests++;
     return Request.Check.UNDECIDABLE;
+  }
+
+  /**
+   * Says what a step has to do with races, unless it is in doubt anyway.
+   *
+   * @param own what it has to do with one by itself
+   */
+  void relateToRaces(Step step, Action action, Directions.Race own) {
+    boolean raced = own != Directions.Race.NONE;
+    if (aftermath.follow(action, raced)
+        && step.check != Request.Check.UNDECIDABLE
+        && step.kind != Request.Kind.AUXILIARY) {
+      step.directions.race = raced ? own : Directions.Race.AFTER;
+      tally(raced ? Doubt.RACED_WRITE : Doubt.AFTER_RACE, action.call.statement).requests++;
+    }
   }
 
   /** Follows the consequences of a statement that replay runs for real. */
@@ -145,30 +161,10 @@ final class Doubts {
         .toList();
   }
 
-  private boolean isTainted(List<Footprint.Cells> uses) {
-    if (taints.isEmpty()) {
-      return false;
-    }
-    for (Footprint.Cells cells : uses) {
-      String table = cells.rows().table();
-      Taint taint = taints.get(table);
-      if (table.equals(Touch.EVERY_TABLE)
-          || (taint != null && taint.reaches(cells.rows(), cells.columns()))) {
-        return true;
-      }
-    }
-    return taints.containsKey(Touch.EVERY_TABLE);
-  }
-
   private void taint(Touch rows, long columns, Doubt cause, Statement statement) {
-    String table = rows.table();
-    boolean first = !taints.containsKey(table);
-    taints.computeIfAbsent(table, _ -> new Taint(schema.table(table))).add(rows, columns);
-    if (first) {
-      List<String> names = schema.table(table).qualifiedNames();
-      tally(cause, statement)
-          .tables
-          .addAll(table.equals(Touch.EVERY_TABLE) ? List.of(table) : names);
+    List<String> tables = taints.add(rows, columns);
+    if (!tables.isEmpty()) {
+      tally(cause, statement).tables.addAll(tables);
     }
   }
 

@@ -18,6 +18,7 @@ import reprise.capture.CaptureSource;
 import reprise.model.Request;
 import reprise.model.Statement;
 import reprise.model.Touch;
+import reprise.postgres.base.Needs;
 import reprise.postgres.objects.Footprint;
 import reprise.postgres.objects.Schema;
 import reprise.postgres.raw.Exchange;
@@ -34,19 +35,8 @@ public final class Ordering {
   private static final long CONNECT_AHEAD_MICROS = 100_000;
   private static final int BATCH = 4096;
 
-  /**
-   * What the pass found besides the order.
-   *
-   * @param connections the most sessions that were connected at once
-   * @param users those who logged in, other than the user of production's URL
-   * @param asItself whether that user's own sessions depend on who they are
-   */
-  public record Summary(
-      List<CaptureSource.Caveat> caveats,
-      int connections,
-      Set<String> users,
-      boolean asItself,
-      Ledger ledger) {}
+  /** What the pass found besides the order. */
+  public record Summary(List<CaptureSource.Caveat> caveats, Needs needs, Ledger ledger) {}
 
   private final Schema schema;
   private final Snapshot last;
@@ -107,7 +97,9 @@ public final class Ordering {
       disconnect(client, last.clock());
     }
     output.flush();
-    return new Summary(doubts.caveats(), connections, users, asItself, ledger);
+    var needs =
+        new Needs(connections, List.copyOf(users), asItself, List.copyOf(doubts.aftermath.tables));
+    return new Summary(doubts.caveats(), needs, ledger);
   }
 
   private void fire(Runnable event) {

@@ -163,6 +163,7 @@ final class Stamper {
       boolean raced = overtaken && (after == null || after.sees(source.xid));
       other.waited |= waited;
       other.overtaken |= overtaken;
+      other.overtakenUnseen |= overtaken && overlap(other.footprint.exposedUnseen, changes);
       other.raced |= raced;
       boolean worthTrying = (waited || raced) && other.mayBeTried() && wasDisturbed(other);
       if (worthTrying && !lostOneRow(other) && other.tries++ < MAX_TRIES) {
@@ -204,6 +205,7 @@ final class Stamper {
       reasons.add(Doubt.RACED);
     }
     last.check = doubts.judge(reasons, action.call.statement);
+    doubts.relateToRaces(last, action, Directions.Race.NONE);
     start.fill(opening(action, first));
     output.add(last);
   }
@@ -231,8 +233,14 @@ final class Stamper {
   private Step run(Action action, boolean raced) {
     Footprint footprint = action.footprint;
     Set<Doubt> reasons = doubts.of(action);
+    Directions.Race race = Directions.Race.NONE;
     if (raced || (action.waited && action.loose)) {
-      reasons.add(footprint.releases.isEmpty() ? Doubt.RACED : Doubt.RACED_WRITE);
+      if (reasons.isEmpty() && !action.hadNoEffect && !footprint.releases.isEmpty()) {
+        race =
+            action.overtakenUnseen || action.loose ? Directions.Race.UNSEEN : Directions.Race.SHOWN;
+      } else {
+        reasons.add(footprint.releases.isEmpty() ? Doubt.RACED : Doubt.RACED_WRITE);
+      }
     }
     boolean undone = !reasons.isEmpty() && action.mayBeTried() && action.transaction.block;
     // No probe may follow a LOCK, so the time of its grant is unknown. The graph keeps the order.
@@ -248,6 +256,7 @@ final class Stamper {
     if (step.check == Request.Check.EXACT && footprint.effects.anyRows()) {
       step.check = Request.Check.ROW_COUNT;
     }
+    doubts.relateToRaces(step, action, race);
     if (!undone) {
       doubts.spread(action, reasons);
     }
@@ -262,6 +271,11 @@ final class Stamper {
     boolean covered = action.transaction.oneSnapshot && footprint.needs.isEmpty();
     if (!action.tooLate && !covered) {
       step.touch(footprint.reads).touch(ownStamp ? footprint.releases : List.of());
+    }
+    if (!action.tooLate && (!reasons.isEmpty() || action.transaction.afterRace)) {
+      // It may lock other rows than in production, and must not keep an earlier statement from
+      // them.
+      step.touch(footprint.searched);
     }
     return step;
   }
@@ -314,6 +328,8 @@ final class Stamper {
       step.check = doubts.judge(EnumSet.of(Doubt.DEFERRED), step.statement);
     } else if (commit && transaction.doubtful) {
       step.check = doubts.judge(EnumSet.of(Doubt.INHERITED), step.statement);
+    } else if (transaction.afterRace) {
+      step.directions.race = Directions.Race.AFTER;
     }
     return step;
   }

@@ -31,6 +31,9 @@ final class Transaction {
   /** Whether its reads or writes rest on something that a replay lacks. */
   boolean doubtful;
 
+  /** Whether it has raced so far, or depends on a write that did. */
+  boolean afterRace;
+
   /** Whether replay must open a block for it. A lone statement may do without. */
   boolean block;
 

@@ -14,6 +14,7 @@ import reprise.model.Codec;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.model.Json;
+import reprise.model.Outcome;
 import reprise.model.Statement;
 import reprise.pgwire.Wire;
 import reprise.postgres.base.Beginning;
@@ -26,6 +27,7 @@ import reprise.postgres.server.Database;
 import reprise.postgres.server.OffLoop;
 import reprise.postgres.server.ServerUrl;
 import reprise.replay.ReplayBackend;
+import reprise.run.Runs;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Method;
@@ -61,8 +63,9 @@ public final class Attempt implements ReplayBackend.Sessions {
       String captureFolder,
       Set<String> changedCode,
       Boolean screened,
-      String user) {
-    /** A run that an earlier release began has none of the last six. */
+      String user,
+      Boolean racesSettled) {
+    /** A run that an earlier release began has none of the last seven. */
     Ticket {
       defaults = Objects.requireNonNullElse(defaults, Map.of());
       captureFolder = Objects.requireNonNullElse(captureFolder, "");
@@ -70,6 +73,7 @@ public final class Attempt implements ReplayBackend.Sessions {
       changedCode = Objects.requireNonNullElse(changedCode, Set.of());
       screened = Objects.requireNonNullElse(screened, true);
       user = Objects.requireNonNullElse(user, "");
+      racesSettled = Objects.requireNonNullElse(racesSettled, true);
     }
 
     static Ticket parse(String attempt) {
@@ -86,6 +90,7 @@ public final class Attempt implements ReplayBackend.Sessions {
   private final Env env;
   private final Vault vault;
   private final Login login;
+  private final Races races;
   private final Set<ReplaySession> sessions = new LinkedHashSet<>();
   private final Map<String, Shape> shapes = new HashMap<>();
   private @Nullable CompletableFuture<Schema> production;
@@ -96,6 +101,7 @@ public final class Attempt implements ReplayBackend.Sessions {
     this.login = login;
     this.ticket = ticket;
     stalls = new Stalls(env);
+    races = new Races(new Runs(env, vault), ticket.run);
     screen =
         ticket.screened
             ? env.offload(() -> Optional.of(screenOf(url.withDatabase(ticket.database))))
@@ -139,6 +145,12 @@ public final class Attempt implements ReplayBackend.Sessions {
   CompletableFuture<Wire> logIn(SessionState state) {
     return screen.thenCompose(
         _ -> login.open(ticket.database, SessionSetup.startup(state, ticket)));
+  }
+
+  CompletableFuture<Outcome> judgeRace(Directions.Race race, Outcome expected, Outcome outcome) {
+    return race == Directions.Race.NONE || ticket.racesSettled
+        ? CompletableFuture.completedFuture(outcome)
+        : races.judge(race, expected, outcome);
   }
 
   Optional<Screen> screen() {

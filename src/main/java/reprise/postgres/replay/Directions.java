@@ -60,6 +60,17 @@ public final class Directions {
     }
   }
 
+  /** What a step has to do with writes that raced with commits in production. */
+  public enum Race {
+    NONE,
+    /** It raced, and the same result proves that it had the same effect. */
+    SHOWN,
+    /** It raced, and may have another effect with the same result. */
+    UNSEEN,
+    /** It depends on a write that raced. */
+    AFTER
+  }
+
   /** A savepoint that lets a doomed transaction give up its locks and keep its snapshot. */
   public static final String GUARD = "reprise_guard";
 
@@ -70,7 +81,11 @@ public final class Directions {
 
   private static final int HAS_COLUMNS = 1 << 15;
 
+  /** No action has this number. Two bytes with it, and a race in their low bits, may come first. */
+  private static final int RACE = ACTION_MASK;
+
   public Action action;
+  public Race race = Race.NONE;
   public final Set<Flag> flags = EnumSet.noneOf(Flag.class);
 
   /** A savepoint to roll back to afterwards, or empty. */
@@ -132,6 +147,9 @@ public final class Directions {
   public byte[] encode() {
     int bits = action.ordinal() << 8 | flags.stream().mapToInt(Flag::bit).sum();
     var out = new ByteWriter(32);
+    if (race != Race.NONE) {
+      out.int16(RACE | race.ordinal());
+    }
     if (hasColumns()) {
       out.int16(bits | HAS_COLUMNS).int32(columnNames);
     } else {
@@ -144,8 +162,11 @@ public final class Directions {
 
   public static Directions decode(byte[] context) {
     var in = new ByteReader(context);
-    int bits = in.int16();
+    int first = in.int16();
+    boolean raced = (first & ACTION_MASK) == RACE;
+    int bits = raced ? in.int16() : first;
     var directions = new Directions(Action.values()[(bits & ACTION_MASK) >> 8]);
+    directions.race = raced ? Race.values()[first & ~RACE] : Race.NONE;
     directions.columnNames = (bits & HAS_COLUMNS) == 0 ? ResultColumns.UNKNOWN : in.int32();
     for (Flag flag : Flag.values()) {
       if ((bits & flag.bit()) != 0) {

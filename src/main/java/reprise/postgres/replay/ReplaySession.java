@@ -173,7 +173,8 @@ final class ReplaySession implements ReplayBackend.Session {
         .thenApply(
             outcome -> answer.description.judge(work, directions, outcome, attempt.ticket.types()))
         .thenCompose(outcome -> judgeOrder(link, work, directions, outcome, answer))
-        .thenCompose(outcome -> conclude(link, directions, work.expected(), outcome, answer));
+        .thenCompose(outcome -> conclude(link, directions, work.expected(), outcome, answer))
+        .thenCompose(outcome -> attempt.judgeRace(directions.race, work.expected(), outcome));
   }
 
   /** A capture from an earlier release has not marked all that may meet a bad row. */

@@ -6,21 +6,25 @@ import java.time.format.DateTimeFormatter;
 import java.util.Locale;
 import java.util.Optional;
 import reprise.postgres.server.Database;
+import reprise.runtime.Cluster;
 
 /**
- * The databases that restores have made on a test server. A comment marks one as complete, and the
- * newest complete one is the test database.
+ * The databases that a cluster's restores have made on a test server, which other clusters may
+ * share. A comment marks one as complete, and the newest complete one is the test database.
  */
 public final class Restored {
-  private static final String MARK = "Restored by Reprise from capture ";
   private static final int MAX_NAME_CHARS = 30;
   private static final DateTimeFormatter TIME =
       DateTimeFormatter.ofPattern("yyyyMMdd_HHmmss_SSS").withZone(ZoneOffset.UTC);
 
-  private Restored() {}
+  private final String mark;
+
+  public Restored(Cluster cluster) {
+    mark = "Restored by Reprise cluster " + cluster.id() + " from capture ";
+  }
 
   /** The test database, if there has been a restore. */
-  public static Optional<String> newest(Database server) {
+  public Optional<String> newest(Database server) {
     return server
         .column(
             """
@@ -28,7 +32,7 @@ public final class Restored {
             WHERE starts_with(shobj_description(oid, 'pg_database'), ?)
             ORDER BY right(datname, 19) DESC LIMIT 1
             """,
-            MARK)
+            mark)
         .stream()
         .findFirst();
   }
@@ -43,9 +47,9 @@ public final class Restored {
             TIME.format(Instant.ofEpochMilli(millis)));
   }
 
-  static void markComplete(Database server, String database, String capture) {
+  void markComplete(Database server, String database, String capture) {
     server.execute(
         "COMMENT ON DATABASE %s IS %s"
-            .formatted(Database.quote(database), Database.literal(MARK + capture)));
+            .formatted(Database.quote(database), Database.literal(mark + capture)));
   }
 }

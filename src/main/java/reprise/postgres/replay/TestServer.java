@@ -1,11 +1,9 @@
 package reprise.postgres.replay;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -20,13 +18,13 @@ import reprise.model.Failure;
 import reprise.model.Json;
 import reprise.postgres.base.Beginning;
 import reprise.postgres.base.Needs;
-import reprise.postgres.base.Sequences;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.objects.ChangedCode;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.OffLoop;
 import reprise.postgres.server.ServerUrl;
 import reprise.replay.TestDatabase;
+import reprise.run.Runs;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
@@ -46,12 +44,14 @@ public final class TestServer implements TestDatabase {
   private final ServerUrl url;
   private final ServerUrl production;
   private final Vault vault;
+  private final Restored restored;
   private final List<Node> gateways;
 
   public TestServer(Env env, Cluster cluster, Vault vault) {
     this.env = env;
     this.vault = vault;
     loop = new OffLoop(env);
+    restored = new Restored(cluster);
     gateways = cluster.nodes(Node.Role.GATEWAY, Node.Side.TEST);
     url = ServerUrl.of(cluster, Node.Side.TEST);
     production = ServerUrl.of(cluster, Node.Side.PRODUCTION);
@@ -76,7 +76,7 @@ public final class TestServer implements TestDatabase {
                     env.execute(() -> progress.update("restoring", part, parts, "into " + name));
                     return loop.call(() -> captures.readBase(capture, part + 1));
                   });
-          Restored.markComplete(server, name, capture.name());
+          restored.markComplete(server, name, capture.name());
           LOG.warn("restored {} into the new database {}", capture.name(), url.withDatabase(name));
           return Done.DONE;
         });
@@ -138,7 +138,9 @@ public final class TestServer implements TestDatabase {
         capture.folder(),
         ChangedCode.names(beginning.moment().catalog(), catalog),
         !beginning.marksOutsideCalls(),
-        ownUser(beginning, needs).orElse(""));
+        ownUser(beginning, needs).orElse(""),
+        needs.racedTables().isEmpty()
+            || loop.call(() -> Races.areSettled(new Runs(env, vault), capture.folder())));
   }
 
   @Override
@@ -158,34 +160,9 @@ public final class TestServer implements TestDatabase {
           Attempt.Ticket ticket = Attempt.Ticket.parse(attempt);
           try (var database = new Database(url.withDatabase(ticket.database()))) {
             database.execute("SET default_transaction_read_only = off");
-            return finalState(database, capture, ticket);
+            return new Finish(loop, vault, capture, ticket).finalState(database);
           }
         });
-  }
-
-  private FinalState finalState(Database database, Manifest capture, Attempt.Ticket ticket) {
-    var contents = new Contents(database, Objects.requireNonNull(capture.closing()).digests());
-    contents.excuseStaleViews(capture.opening().digests());
-    var notes = new ArrayList<String>();
-    if (!contents.uncompared.isEmpty()) {
-      notes.add("Not compared: " + String.join(", ", contents.uncompared) + ".");
-    }
-    loop.call(() -> vault.get(capture.folder(), Sequences.KEY))
-        .map(Sequences.CODEC::decode)
-        .filter(sequences -> !sequences.positions().isEmpty())
-        .ifPresent(
-            sequences -> {
-              sequences.applyTo(database);
-              notes.add("The values of sequences are copied from production, not compared.");
-            });
-    if (!ticket.changes().isEmpty()) {
-      notes.add("Unlike on production, " + String.join("; ", ticket.changes()) + ".");
-    }
-    return new FinalState(
-        contents.digests(),
-        database.number("SELECT count(DISTINCT xmin::text) FROM reprise.foreign_writes"),
-        contents.views(),
-        String.join(" ", notes));
   }
 
   private <T> CompletableFuture<T> onServer(Function<Database, T> work) {
@@ -207,12 +184,13 @@ public final class TestServer implements TestDatabase {
     return ids;
   }
 
-  private static String newest(Database server) {
-    return Restored.newest(server)
+  private String newest(Database server) {
+    return restored
+        .newest(server)
         .orElseThrow(
             () ->
                 Failure.refused(
-                    "nothing has been restored on "
+                    "this cluster has restored nothing on "
                         + server.url()
                         + ": run `reprise restore` first"));
   }

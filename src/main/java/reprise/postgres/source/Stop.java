@@ -219,8 +219,7 @@ final class Stop {
         new Bypass(database, frozen != null, summary.ledger())
             .find(trail, ending.unread, beginning.moment().catalog(), ending.moment.catalog());
     Optional.ofNullable(bypass.gap()).ifPresent(gap);
-    var needs = new Needs(summary.connections(), List.copyOf(summary.users()), summary.asItself());
-    loop.put(vault, folder, Needs.KEY, Needs.CODEC.encode(needs));
+    loop.put(vault, folder, Needs.KEY, Needs.CODEC.encode(summary.needs()));
     return new CaptureSource.Closing(
         List.of(draft.name),
         ending.moment.snapshot().clock(),

@@ -57,7 +57,9 @@ final class Verdicts {
     String unsure = unsure(info, counts, differing);
     return result(
         unsure.isEmpty() ? Verdict.CONSISTENT : Verdict.INCONCLUSIVE,
-        unsure.isEmpty() ? state.note() : unsure,
+        unsure.isEmpty() || state.note().isEmpty()
+            ? unsure + state.note()
+            : unsure + ". " + state.note(),
         capture,
         standing,
         finalState,

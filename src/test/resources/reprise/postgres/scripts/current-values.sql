@@ -12,4 +12,4 @@ INSERT INTO cached (v) VALUES (1)
 SELECT lastval()
 SELECT currval('t_id_seq')
 \expect inconclusive 23505
-\counts mismatches=0 undecidable=2
+\counts mismatches=0

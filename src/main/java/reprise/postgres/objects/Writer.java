@@ -1,0 +1,77 @@
+package reprise.postgres.objects;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import reprise.postgres.raw.Exchange;
+
+/** A transaction, and the generated values that its surviving rows show. */
+public final class Writer {
+  final Survivors survivors;
+  final boolean committed;
+  private final long xid;
+  private final List<Effects> statements;
+  private final Set<Effects.Generated> given = new HashSet<>(0);
+
+  /** Columns whose values for the whole transaction went to an earlier statement. */
+  private final Set<Effects.Generated> givenWhole = new HashSet<>(0);
+
+  public Writer(Survivors survivors, long xid, boolean committed, List<Effects> statements) {
+    this.survivors = survivors;
+    this.xid = xid;
+    this.committed = committed;
+    this.statements = statements;
+  }
+
+  /** Whether it may have written rows under other IDs than its own. */
+  public boolean nests() {
+    return statements.stream().anyMatch(Effects::maySubcommit);
+  }
+
+  /** The values of one statement's draw, or none. A row that it updated has its ID too. */
+  List<String> drawn(Table table, Effects.Generated value, Exchange.Draw draw) {
+    boolean updates =
+        statements.stream()
+            .anyMatch(it -> isObscure(it) || it.count(table, Effects.Mode.UPDATE) > 0);
+    return committed && !updates ? survivors.drawn(table, value.column(), xid, draw) : List.of();
+  }
+
+  /** All that it made for a column, for its first statement that needs any. Otherwise none. */
+  List<String> all(Table table, Effects.Generated value) {
+    if (!committed
+        || given.contains(value)
+        || nests()
+        || !statements.stream().allMatch(it -> storesEach(it, table, value))) {
+      return List.of();
+    }
+    List<String> values = survivors.byTransaction(table, value.column(), xid);
+    if (!values.isEmpty()) {
+      givenWhole.add(value);
+    }
+    return values;
+  }
+
+  void noteGiven(Effects.Generated value) {
+    given.add(value);
+  }
+
+  boolean hasGivenAll(Effects.Generated value) {
+    return givenWhole.contains(value);
+  }
+
+  /** Whether each value that a statement takes ends up in a row, and each of its rows has one. */
+  private static boolean storesEach(Effects effects, Table table, Effects.Generated value) {
+    boolean sharesSequence =
+        !value.sequence().isEmpty()
+            && effects.generated.stream()
+                .anyMatch(it -> it.sequence().equals(value.sequence()) && !it.equals(value));
+    return !isObscure(effects)
+        && !sharesSequence
+        && (effects.count(table, Effects.Mode.INSERT) == 0
+            || (!effects.mayDropRows.contains(table) && !effects.given.contains(value)));
+  }
+
+  private static boolean isObscure(Effects effects) {
+    return effects.opaque || effects.command.is(0, "execute");
+  }
+}

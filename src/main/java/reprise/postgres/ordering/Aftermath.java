@@ -1,0 +1,46 @@
+package reprise.postgres.ordering;
+
+import java.util.Set;
+import java.util.TreeSet;
+import reprise.model.Touch;
+import reprise.postgres.objects.Effects;
+import reprise.postgres.objects.Schema;
+import reprise.postgres.objects.Table;
+
+/**
+ * Follows, in order, all that depends on writes that raced. A replay mostly repeats such a write,
+ * so these requests are in doubt only in a run where it may not have.
+ */
+final class Aftermath {
+  /** By their names in digests. */
+  final Set<String> tables = new TreeSet<>();
+
+  private final Taints taints;
+  private boolean advisoryLocks;
+
+  Aftermath(Schema schema) {
+    taints = new Taints(schema);
+  }
+
+  /** Takes the next statement, and tells whether it raced or depends on one that did. */
+  boolean follow(Action action, boolean raced) {
+    Transaction transaction = action.transaction;
+    Client client = transaction.client;
+    Effects effects = action.footprint.effects;
+    if (!(raced
+        || transaction.afterRace
+        || taints.reach(action.footprint.uses)
+        || (client.afterRace && effects.readsSession())
+        || (advisoryLocks && effects.usesAdvisoryLocks()))) {
+      return false;
+    }
+    // It may fail, and take all of its transaction with it.
+    for (Touch locked : transaction.afterRace ? action.locks() : transaction.held()) {
+      tables.addAll(taints.add(locked, Table.ALL));
+    }
+    transaction.afterRace = true;
+    client.afterRace = true;
+    advisoryLocks |= client.advisoryLocks;
+    return true;
+  }
+}
