@@ -2,9 +2,12 @@ package reprise.runtime;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.JarURLConnection;
 import java.net.URI;
+import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.jar.JarFile;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
@@ -18,11 +21,13 @@ final class Build {
   private Build() {}
 
   private static int identify() {
-    Path code =
-        Path.of(
-            URI.create(Build.class.getProtectionDomain().getCodeSource().getLocation().toString()));
+    // A class from the class cache has the code source of wherever that was made.
+    URL self = Objects.requireNonNull(Build.class.getResource("Build.class"));
     try {
-      return (int) (Files.isDirectory(code) ? sumFolder(code) : sumJar(code));
+      return (int)
+          (self.openConnection() instanceof JarURLConnection jar
+              ? sumJar(Path.of(URI.create(jar.getJarFileURL().toString())))
+              : sumFolder(Path.of(URI.create(self.toString()).resolve("../.."))));
     } catch (IOException error) {
       throw new UncheckedIOException(error);
     }

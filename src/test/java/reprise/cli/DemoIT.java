@@ -58,6 +58,13 @@ class DemoIT {
   }
 
   @Test
+  void worksAfterItsFolderHasBeenMoved() throws IOException {
+    start("--version").await().expect(0);
+    launcher = Files.move(folder.resolve("any where"), folder.resolve("moved")).resolve("reprise");
+    assertThat(verdict(0, "demo", "--json").get("verdict").asString()).isEqualTo("consistent");
+  }
+
+  @Test
   void aSoundTestDatabaseIsConsistent() {
     JsonNode verdict = verdict(0, "demo", "--json");
     assertThat(verdict.get("verdict").asString()).isEqualTo("consistent");

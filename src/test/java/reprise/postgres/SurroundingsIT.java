@@ -144,6 +144,18 @@ class SurroundingsIT {
   }
 
   @Test
+  void aRestoreIsTheTestDatabaseThoughTheClockWasSetBack() throws Exception {
+    rig.reset("");
+    String capture = rig.capture(() -> psql("postgres", "SELECT"));
+    rig.withOwnPrograms("restore", capture).expect(0);
+    String ahead = "reprise_ahead_29990101_000000_000";
+    String first = onTest("SELECT current_database()");
+    execute(rig.test, "ALTER DATABASE %s RENAME TO %s".formatted(first, ahead));
+    rig.withOwnPrograms("restore", capture).expect(0);
+    assertThat(onTest("SELECT current_database()")).isNotEqualTo(ahead);
+  }
+
+  @Test
   void aServersOwnChangedSettingIsNamed() throws Exception {
     String capture = rig.capture(() -> psql("postgres", PRINT));
     execute(rig.test, "ALTER SYSTEM SET DateStyle = German");

@@ -21,6 +21,7 @@ import reprise.model.Touch;
 import reprise.postgres.base.Needs;
 import reprise.postgres.objects.Footprint;
 import reprise.postgres.objects.Schema;
+import reprise.postgres.raw.ClockJumps;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.raw.Snapshot;
@@ -60,12 +61,16 @@ public final class Ordering {
    * batches} gets the requests nearly in their order, as work that any thread may do.
    */
   public Ordering(
-      Schema schema, Snapshot first, Snapshot last, Consumer<Supplier<List<Request>>> batches) {
+      Schema schema,
+      Snapshot first,
+      Snapshot last,
+      List<String> jumps,
+      Consumer<Supplier<List<Request>>> batches) {
     this.schema = schema;
     this.last = last;
     ledger = new Ledger(first);
     timeline = new Timeline(first, last, ledger::observe, this::fire);
-    output = new Output(first.clock(), batches);
+    output = new Output(new ClockJumps(first.clock(), jumps), batches);
     doubts = new Doubts(schema);
     stamper = new Stamper(output, doubts, ledger);
   }

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Request;
+import reprise.postgres.raw.ClockJumps;
 
 /**
  * Gives steps their places. A place can be kept for a step that is decided later, which holds back
@@ -46,14 +47,13 @@ final class Output {
     }
   }
 
-  private final long origin;
+  private final ClockJumps times;
   private final Consumer<Supplier<List<Request>>> batches;
   private List<Step> batch = new ArrayList<>(BATCH);
   private long count;
 
-  /** {@code origin} is the server's clock at the start of the capture. */
-  Output(long origin, Consumer<Supplier<List<Request>>> batches) {
-    this.origin = origin;
+  Output(ClockJumps times, Consumer<Supplier<List<Request>>> batches) {
+    this.times = times;
     this.batches = batches;
   }
 
@@ -70,6 +70,6 @@ final class Output {
   void flush() {
     List<Step> steps = batch;
     batch = new ArrayList<>(BATCH);
-    batches.accept(() -> steps.stream().map(step -> step.toRequest(origin)).toList());
+    batches.accept(() -> steps.stream().map(step -> step.toRequest(times)).toList());
   }
 }

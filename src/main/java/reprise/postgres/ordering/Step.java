@@ -9,6 +9,7 @@ import reprise.model.Outcome;
 import reprise.model.Request;
 import reprise.model.Statement;
 import reprise.model.Touch;
+import reprise.postgres.raw.ClockJumps;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.replay.Directions;
 
@@ -72,7 +73,7 @@ final class Step {
   }
 
   /** Any thread may call this once the step is settled. */
-  Request toRequest(long origin) {
+  Request toRequest(ClockJumps times) {
     if (action != null) {
       action.describe(this);
     }
@@ -83,7 +84,7 @@ final class Step {
         kind,
         opens,
         closes,
-        Math.max(0, time - origin),
+        times.elapsedAt(time),
         new Call(statement, arguments, directions.encode()),
         stamp.isEmpty() ? SCHEMA : stamp,
         reads,

@@ -116,9 +116,7 @@ final class Probes {
         row -> {
           long xid = number(row.get(1), 0);
           long clock = number(row.get(2), 0) + EPOCH_MICROS;
-          if (!recording.clock.observe(clock, asked, recording.env.nanoTime())) {
-            recording.gap("the server's clock was set back, which hides the order of lock waits");
-          }
+          recording.observe(clock, asked);
           found.accept(
               new Reading(
                   snapshot(new ByteReader(Objects.requireNonNull(row.get(0))), xid, clock),

@@ -72,7 +72,8 @@ final class RawWriter {
                           (_, error) -> {
                             if (error != null) {
                               stream.markGap(
-                                  "a COPY could not be stored: " + Failure.describe(error));
+                                  "a COPY or a clock jump could not be stored: "
+                                      + Failure.describe(error));
                             }
                             pieceBytes.addAndGet(-blob.length);
                           });

@@ -47,6 +47,15 @@ final class Recording {
     return clock.at(env.nanoTime());
   }
 
+  /** Takes the server's clock from a probe that has just been answered. */
+  void observe(long reading, long askedNanos) {
+    long answered = env.nanoTime();
+    clock.jumpTo(reading, answered).ifPresent(jump -> store(jump.key(), new ByteWriter()));
+    if (!clock.observe(reading, askedNanos, answered)) {
+      gap("the server's clock was set back, which hides the order of lock waits");
+    }
+  }
+
   void join(Diary diary) {
     diaries.add(diary);
   }
@@ -62,7 +71,7 @@ final class Recording {
     }
   }
 
-  /** Stores a piece of a COPY's data, which must not change afterwards. */
+  /** Stores a blob, such as a piece of a COPY's data, which must not change afterwards. */
   void store(String key, ByteWriter piece) {
     if (!closed) {
       feed.store(key, piece);

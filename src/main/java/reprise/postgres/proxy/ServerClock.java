@@ -1,7 +1,9 @@
 package reprise.postgres.proxy;
 
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import reprise.postgres.raw.ClockJumps;
 
 /**
  * Tells the earliest that the server's clock can have read at a moment of the gateway's own. All
@@ -12,6 +14,7 @@ final class ServerClock {
   private static final long DRIFT = 2000;
 
   private static final long JUMP_MICROS = 1000;
+  private static final long NOTICEABLE_MICROS = 2_000_000;
 
   private record Reading(long clock, long byNanos) {
     long at(long nanos) {
@@ -28,6 +31,18 @@ final class ServerClock {
 
   long at(long nanos) {
     return Objects.requireNonNull(best.get()).at(nanos);
+  }
+
+  /**
+   * How far a reading, which has not been observed yet, shows the clock to have been put forward.
+   */
+  Optional<ClockJumps.Jump> jumpTo(long clock, long answeredNanos) {
+    Reading known = Objects.requireNonNull(best.get());
+    long gained = clock - known.at(answeredNanos);
+    long drift = 2 * (answeredNanos - known.byNanos) / DRIFT / 1000;
+    return gained > NOTICEABLE_MICROS + drift
+        ? Optional.of(new ClockJumps.Jump(known.clock, clock, gained))
+        : Optional.empty();
   }
 
   /** Takes a reading made between two moments. Returns false if the clock was set back. */

@@ -37,10 +37,13 @@ public final class Restored {
         .findFirst();
   }
 
-  /** The name ends in the server's time, so that the newest sorts last. */
-  static String newName(Database server, String capture) {
+  /** The name ends in a time after all earlier ones, whatever the server's clock has done. */
+  String newName(Database server, String capture) {
     String plain = capture.toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9]", "_");
     long millis = server.number("SELECT (extract(epoch FROM clock_timestamp()) * 1000)::bigint");
+    Optional<Instant> latest =
+        newest(server).map(name -> TIME.parse(name.substring(name.length() - 19), Instant::from));
+    millis = Math.max(millis, latest.map(time -> time.toEpochMilli() + 1).orElse(0L));
     return "reprise_%s_%s"
         .formatted(
             plain.substring(0, Math.min(plain.length(), MAX_NAME_CHARS)),

@@ -62,7 +62,7 @@ public final class TestServer implements TestDatabase {
     return onServer(
         server -> {
           Beginning beginning = accept(server, capture);
-          String name = Restored.newName(server, capture.name());
+          String name = restored.newName(server, capture.name());
           var captures = new Captures(env, vault);
           int parts = capture.opening().baseParts();
           beginning

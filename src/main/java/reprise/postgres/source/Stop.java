@@ -31,6 +31,7 @@ import reprise.postgres.objects.Survivors;
 import reprise.postgres.ordering.Intake;
 import reprise.postgres.ordering.Ordering;
 import reprise.postgres.proxy.Control;
+import reprise.postgres.raw.ClockJumps;
 import reprise.postgres.raw.Snapshot;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.OffLoop;
@@ -205,7 +206,8 @@ final class Stop {
             first,
             ending,
             () -> streams.stream().flatMap(RawBlocks::statements).collect(Collectors.toSet()));
-    var ordering = new Ordering(schema, first, ending.moment.snapshot(), draft::append);
+    List<String> jumps = loop.call(() -> vault.keys(folder, ClockJumps.KEYS));
+    var ordering = new Ordering(schema, first, ending.moment.snapshot(), jumps, draft::append);
     long blocks = streams.stream().mapToLong(stream -> stream.keys().size()).sum();
     RawStream.merge(
         streams.stream()

@@ -59,6 +59,7 @@ class OrderingIT {
             schema,
             new Snapshot(XID, new long[0], 0),
             new Snapshot(XID + 1, new long[0], 99),
+            List.of(),
             batch -> requests.addAll(batch.get()));
     new Intake(schema, new Survivors(schema, null, XID, Set::of))
         .take(List.of(hello(1), hello(2), hello(3), write, loser, commit, seen))

@@ -1,0 +1,28 @@
+package reprise.postgres.proxy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import reprise.postgres.raw.ClockJumps;
+
+class ServerClockTest {
+  private static final long SECOND = 1_000_000;
+  private static final long HOUR = 3600 * SECOND;
+
+  @Test
+  void aJumpThatTwoGatewaysSeeIsTakenOutOnceAndIdleTimeStays() {
+    var busy = new ServerClock(60 * SECOND, 60 * SECOND * 1000);
+    var idle = new ServerClock(0, 0);
+    assertThat(idle.jumpTo(2 * HOUR, 2 * HOUR * 1000)).isEmpty();
+
+    var times =
+        new ClockJumps(
+            0,
+            List.of(
+                idle.jumpTo(HOUR + 90 * SECOND, 90 * SECOND * 1000).orElseThrow().key(),
+                busy.jumpTo(HOUR + 61 * SECOND, 61 * SECOND * 1000).orElseThrow().key()));
+    assertThat(times.elapsedAt(60 * SECOND)).isEqualTo(60 * SECOND);
+    assertThat(times.elapsedAt(HOUR + 70 * SECOND)).isBetween(69 * SECOND, 70 * SECOND);
+  }
+}
