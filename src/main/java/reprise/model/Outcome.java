@@ -27,11 +27,18 @@ public record Outcome(String sqlState, long rowCount, long digest, byte[] sample
 
   /** What a replay answers if it cannot tell whether a difference from production matters. */
   public Outcome undecided() {
-    return new Outcome(UNDECIDED, rowCount, digest, sample, micros);
+    return new Outcome(UNDECIDED + answered().sqlState, rowCount, digest, sample, micros);
+  }
+
+  /** What the database answered, without the mark that {@link #undecided} adds. */
+  public Outcome answered() {
+    return isUndecided()
+        ? new Outcome(sqlState.substring(UNDECIDED.length()), rowCount, digest, sample, micros)
+        : this;
   }
 
   public boolean isUndecided() {
-    return sqlState.equals(UNDECIDED);
+    return sqlState.startsWith(UNDECIDED);
   }
 
   public boolean sameResultAs(Outcome other) {

@@ -40,6 +40,7 @@ record EndedRun(RunInfo info, RunResult result, Timings timings) {
         tally.firstCauses(),
         tally.knockOns(),
         tally.errors(),
+        tally.undecidable(),
         caveats.stream()
             .map(it -> new Report.Caveat(it.reason(), decoder.label(it.example()), it.requests()))
             .toList(),

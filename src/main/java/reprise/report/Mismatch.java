@@ -7,8 +7,8 @@ import reprise.model.Request;
 import reprise.plan.read.Trace;
 
 /**
- * A request with its results and its path: a line of {@code mismatches}, or what {@code explain}
- * prints.
+ * A request with its results and its path: a line of {@code mismatches}, or the subject of an
+ * {@link Explanation}.
  *
  * @param statement the SQL as the client sent it
  * @param shape the SQL with placeholders for its values

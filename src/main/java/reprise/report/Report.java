@@ -16,6 +16,7 @@ import reprise.run.RunResult.Verdict;
  * @param pace how the run was paced, in words
  * @param fault what {@code --inject} planted, or empty
  * @param values false if parameters, literals, rows and error messages are left out
+ * @param undecidableStatements in the order of their first requests
  */
 public record Report(
     int version,
@@ -45,6 +46,7 @@ public record Report(
     List<Group> firstCauses,
     List<Group> knockOns,
     List<ErrorChange> errors,
+    List<UndecidableStatement> undecidableStatements,
     List<Caveat> caveats,
     Speed speed) {
   static final int VERSION = 1;
@@ -72,6 +74,9 @@ public record Report(
       CHANGED
     }
   }
+
+  /** The undecidable requests of one statement shape. */
+  public record UndecidableStatement(String statement, long count, long firstRequest) {}
 
   /** A reason why up to that many requests cannot be repeated exactly. */
   public record Caveat(String reason, String example, long requests) {}
@@ -108,6 +113,17 @@ public record Report(
             + " The final state of "
             + Words.count(differingTables.size(), "table", "tables")
             + " differs.";
+  }
+
+  /** Says how many undecidable requests are under no statement, or is empty. */
+  public String unlistedNote() {
+    long unlisted =
+        undecidable - undecidableStatements.stream().mapToLong(UndecidableStatement::count).sum();
+    return unlisted <= 0
+        ? ""
+        : "The run counted "
+            + Words.count(unlisted, "undecidable request", "undecidable requests")
+            + " without keeping the statement: it was unordered, or made by an older Reprise.";
   }
 
   Stream<Mismatch> firstCauseExamples() {

@@ -1,9 +1,11 @@
 package reprise.report;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -16,12 +18,14 @@ import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.model.Json;
 import reprise.model.Outcome;
+import reprise.model.Request;
 import reprise.plan.read.PlanRepair;
 import reprise.plan.read.Plans;
 import reprise.plan.read.Trace;
 import reprise.report.Tracing.Traced;
 import reprise.run.RunInfo;
 import reprise.run.Runs;
+import reprise.run.Undecidable;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
@@ -92,7 +96,7 @@ public final class Reports {
   }
 
   /** Any request of the run's capture, a mismatch or not. */
-  public CompletableFuture<Mismatch> explain(String run, long request, boolean values) {
+  public CompletableFuture<Explanation> explain(String run, long request, boolean values) {
     var traces = new ArrayList<Trace>();
     var actual = new ArrayList<Outcome>();
     return runs.info(run)
@@ -118,11 +122,36 @@ public final class Reports {
                           .forEach(finding -> actual.add(finding.actual()));
                       return Futures.done();
                     }))
+        .thenCompose(
+            _ -> {
+              var decoder = new Decoder(values);
+              Trace trace = traces.getFirst();
+              return actual.isEmpty() && trace.request().check() != Request.Check.INTERRUPTED
+                  ? explainIfUndecidable(run, trace, decoder)
+                  : completedFuture(
+                      new Explanation(
+                          decoder.mismatch(
+                              trace, actual.isEmpty() ? null : actual.getFirst(), null),
+                          false));
+            });
+  }
+
+  private CompletableFuture<Explanation> explainIfUndecidable(
+      String run, Trace trace, Decoder decoder) {
+    var actual = new ArrayList<Outcome>();
+    return runs.undecidableResults(
+            run,
+            finding -> {
+              if (finding.request() == trace.id()) {
+                actual.add(finding.actual());
+              }
+            })
         .thenApply(
-            _ ->
-                new Decoder(values)
-                    .mismatch(
-                        traces.getFirst(), actual.isEmpty() ? null : actual.getFirst(), null));
+            onlyCounted ->
+                actual.isEmpty()
+                    ? new Explanation(
+                        decoder.mismatch(trace, null, null), onlyCounted > 0 ? null : false)
+                    : new Explanation(decoder.mismatch(trace, actual.getFirst(), null), true));
   }
 
   /**
@@ -192,7 +221,24 @@ public final class Reports {
               Math.min(Report.MOST_TRACED, run.result().counts().mismatches()),
               "");
         };
-    return trace(run.info(), capture, Report.MOST_TRACED, one -> one, count).thenApply(_ -> tally);
+    return trace(run.info(), capture, Report.MOST_TRACED, one -> one, count)
+        .thenCompose(_ -> addUndecidable(run, capture, tally))
+        .thenApply(_ -> tally);
+  }
+
+  /** A group holds no text, so its first request is looked up in the capture. */
+  private CompletableFuture<Done> addUndecidable(EndedRun run, Manifest capture, Tally tally) {
+    return runs.undecidableGroups(run.info().run())
+        .thenCompose(
+            groups -> {
+              long[] ids = groups.stream().mapToLong(Undecidable.Group::firstRequest).toArray();
+              Iterator<Undecidable.Group> each = groups.iterator();
+              return plans.trace(
+                  run.info().plan(),
+                  capture,
+                  ids,
+                  first -> tally.addUndecidable(each.next(), first));
+            });
   }
 
   private <T> CompletableFuture<Done> trace(

@@ -52,6 +52,7 @@ public final class TerminalText {
     if (report.speed().limit() == Speed.Limit.REPLAYER) {
       line(out, "%s", Speed.Limit.REPLAYER.sentence);
     }
+    undecidable(out, report, new Decoder(values));
     report
         .firstCauseExamples()
         .sorted(Comparator.comparingLong(Mismatch::request))
@@ -64,9 +65,28 @@ public final class TerminalText {
     return out.toString();
   }
 
+  private static void undecidable(StringBuilder out, Report report, Decoder decoder) {
+    List<Report.UndecidableStatement> all = report.undecidableStatements();
+    if (!all.isEmpty()) {
+      line(out, "%nUndecidable requests, earliest first. The earliest often causes the rest.");
+      line(out, "  %11s  %13s  %s", "Count", "First request", "Statement");
+      for (Report.UndecidableStatement it : all.subList(0, Math.min(all.size(), SHOWN_NAMES))) {
+        String label = Words.label(decoder.label(it.statement()), WIDTH);
+        line(out, "  %,11d  %13d  %s", it.count(), it.firstRequest(), label);
+      }
+      if (all.size() > SHOWN_NAMES) {
+        line(out, "  and %,d more, in the report", all.size() - SHOWN_NAMES);
+      }
+      line(out, "Both results: reprise explain %s %d", report.run(), all.getFirst().firstRequest());
+    }
+    if (!report.unlistedNote().isEmpty()) {
+      line(out, "%s", report.unlistedNote());
+    }
+  }
+
   /** A mismatch in a few lines. */
   static String brief(Mismatch mismatch) {
-    StringBuilder out = describe(mismatch, SHOWN_ROWS, WIDTH);
+    StringBuilder out = describe(mismatch, judgement(mismatch), SHOWN_ROWS, WIDTH);
     String path =
         PathDrawing.of(mismatch).stops().stream()
             .map(stop -> stop.skipped() > 0 ? "…" : Long.toString(stop.id()))
@@ -76,8 +96,10 @@ public final class TerminalText {
   }
 
   /** All that is known of a request. */
-  public static String of(Mismatch mismatch) {
-    StringBuilder out = describe(mismatch, Integer.MAX_VALUE, Integer.MAX_VALUE);
+  public static String of(Explanation explanation) {
+    Mismatch mismatch = explanation.subject();
+    StringBuilder out =
+        describe(mismatch, judgement(explanation), Integer.MAX_VALUE, Integer.MAX_VALUE);
     line(
         out,
         mismatch.fromBase()
@@ -117,14 +139,9 @@ public final class TerminalText {
     }
   }
 
-  private static StringBuilder describe(Mismatch mismatch, int rows, int width) {
+  private static StringBuilder describe(Mismatch mismatch, String judgement, int rows, int width) {
     var out = new StringBuilder();
-    line(
-        out,
-        "Request %d, session %d: %s",
-        mismatch.request(),
-        mismatch.session(),
-        judgement(mismatch));
+    line(out, "Request %d, session %d: %s", mismatch.request(), mismatch.session(), judgement);
     line(out, "  %s", Words.visible(Words.cut(mismatch.statement(), width)));
     if (!mismatch.parameters().isEmpty()) {
       line(out, "  with:     %s", row(mismatch.parameters(), width));
@@ -136,15 +153,25 @@ public final class TerminalText {
     return out;
   }
 
+  private static String judgement(Explanation explanation) {
+    Boolean undecidable = explanation.undecidable();
+    if (undecidable == null) {
+      return "no mismatch was found. It may have been undecidable: the run did not keep them all";
+    }
+    return undecidable
+        ? "undecidable, since its result may differ from production's without a regression"
+        : judgement(explanation.subject());
+  }
+
   private static String judgement(Mismatch mismatch) {
     Long cause = mismatch.cause();
     if (cause != null) {
       return cause == mismatch.request() ? "a first cause" : "a knock-on effect of " + cause;
     }
     return switch (mismatch.check()) {
-      case EXACT, ROW_COUNT -> mismatch.actual() == null ? "no mismatch was found" : "a mismatch";
+      case EXACT, ROW_COUNT, UNDECIDABLE ->
+          mismatch.actual() == null ? "no mismatch was found" : "a mismatch";
       case INTERRUPTED -> "interrupted in production, so not compared";
-      case UNDECIDABLE -> "undecidable";
     };
   }
 

@@ -7,9 +7,10 @@ import reprise.model.Codec;
  * All that a run needs to go on, as of one moment.
  *
  * @param marks one for each lane
- * @param findings those since the checkpoint before
+ * @param findings the mismatches since the checkpoint before
  */
-public record Checkpoint(Standing standing, List<Mark> marks, List<Finding> findings) {
+public record Checkpoint(
+    Standing standing, List<Mark> marks, List<Finding> findings, Undecidable undecidable) {
   private static final Codec<Standing> STANDING = Codec.json(Standing.class);
 
   static final Codec<Checkpoint> CODEC =
@@ -17,8 +18,15 @@ public record Checkpoint(Standing standing, List<Mark> marks, List<Finding> find
           (checkpoint, out) ->
               out.value(checkpoint.standing, STANDING)
                   .list(checkpoint.marks, Mark.CODEC)
-                  .list(checkpoint.findings, Finding.CODEC),
-          in -> new Checkpoint(in.value(STANDING), in.list(Mark.CODEC), in.list(Finding.CODEC)));
+                  .list(checkpoint.findings, Finding.CODEC)
+                  .value(checkpoint.undecidable, Undecidable.CODEC),
+          in ->
+              new Checkpoint(
+                  in.value(STANDING),
+                  in.list(Mark.CODEC),
+                  in.list(Finding.CODEC),
+                  // Those of release 0.1.0 end here.
+                  in.hasMore() ? in.value(Undecidable.CODEC) : Undecidable.NONE));
 
   /**
    * The run's totals, and where its sessions are.

@@ -14,6 +14,8 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import reprise.model.Codec;
 import reprise.model.Done;
@@ -193,13 +195,58 @@ public final class Runs {
         .thenCompose(_ -> release.apply(Long.MAX_VALUE));
   }
 
+  /** In the order of their first requests. */
+  public CompletableFuture<List<Undecidable.Group>> undecidableGroups(String run) {
+    return folder(run)
+        .last(RunFolder.CHECKPOINTS, RunFolder.Entry.CODEC)
+        .thenApply(
+            last ->
+                last.stream()
+                    .flatMap(entry -> entry.checkpoint().undecidable().groups().stream())
+                    .sorted(Comparator.comparingLong(Undecidable.Group::firstRequest))
+                    .toList());
+  }
+
+  /**
+   * Hands over the results that were kept of undecidable requests, in no order. Completes with the
+   * number of those that were only counted.
+   */
+  public CompletableFuture<Long> undecidableResults(String run, Consumer<Finding> consumer) {
+    long[] counted = {0};
+    long[] kept = {0};
+    return walkBack(
+            folder(run),
+            (_, checkpoint) -> {
+              long soFar = checkpoint.standing().counts().undecidable();
+              counted[0] = Math.max(counted[0], soFar);
+              kept[0] += checkpoint.undecidable().kept().size();
+              checkpoint.undecidable().kept().forEach(consumer);
+              return soFar > 0;
+            })
+        .thenApply(_ -> counted[0] - kept[0]);
+  }
+
   public CompletableFuture<Done> delete(String run) {
     return info(run).thenCompose(_ -> vault.delete(RunFolder.PREFIX + run));
   }
 
-  /** Walks the chain back to where nothing had been found yet. The keys come oldest first. */
+  /** The keys come oldest first. */
   private static CompletableFuture<Deque<String>> checkpointsWithFindings(RunFolder folder) {
     var keys = new ArrayDeque<String>();
+    return walkBack(
+            folder,
+            (key, checkpoint) -> {
+              if (!checkpoint.findings().isEmpty()) {
+                keys.addFirst(key);
+              }
+              return checkpoint.standing().counts().mismatches() > 0;
+            })
+        .thenApply(_ -> keys);
+  }
+
+  /** Visits the chain of checkpoints from the last one, for as long as the visitor returns true. */
+  private static CompletableFuture<Done> walkBack(
+      RunFolder folder, BiPredicate<String, Checkpoint> visitor) {
     return folder
         .lastKey(RunFolder.CHECKPOINTS)
         .thenCompose(
@@ -213,14 +260,11 @@ public final class Runs {
                               .get(next[0], RunFolder.Entry.CODEC)
                               .thenApply(
                                   entry -> {
-                                    if (!entry.checkpoint().findings().isEmpty()) {
-                                      keys.addFirst(next[0]);
-                                    }
+                                    String key = next[0];
                                     next[0] = entry.parent();
-                                    return entry.checkpoint().standing().counts().mismatches() > 0;
+                                    return visitor.test(key, entry.checkpoint());
                                   }));
-            })
-        .thenApply(_ -> keys);
+            });
   }
 
   private RunFolder folder(String run) {

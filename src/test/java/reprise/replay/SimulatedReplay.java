@@ -2,6 +2,7 @@ package reprise.replay;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.time.Duration;
 import java.time.Instant;
@@ -24,6 +25,7 @@ import reprise.run.Finding;
 import reprise.run.RunInfo;
 import reprise.run.RunResult;
 import reprise.run.Runs;
+import reprise.run.Undecidable;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Node;
@@ -141,7 +143,24 @@ final class SimulatedReplay {
     assertThat(found).extracting(Finding::request).isEqualTo(wrong);
     assertThat(result.counts().mismatches()).isEqualTo(wrong.size());
     assertThat(sim.await(runs.result("run"))).contains(result);
+    checkUndecidable(result);
     return result;
+  }
+
+  private void checkUndecidable(RunResult result) {
+    List<Long> undecided =
+        LongStream.rangeClosed(1, history.size())
+            .filter(StrictDatabase::leavesUndecided)
+            .boxed()
+            .toList();
+    assertThat(result.counts().undecidable()).isEqualTo(undecided.size());
+    assertThat(sim.await(runs.undecidableGroups("run")))
+        .extracting(Undecidable.Group::count, Undecidable.Group::firstRequest)
+        .containsExactly(tuple((long) undecided.size(), undecided.getFirst()));
+    var kept = new ArrayList<Finding>();
+    assertThat(sim.await(runs.undecidableResults("run", kept::add))).isZero();
+    assertThat(kept).extracting(Finding::request).containsExactlyInAnyOrderElementsOf(undecided);
+    assertThat(kept).noneMatch(finding -> finding.actual().failed());
   }
 
   private Replays newCoordinator() {

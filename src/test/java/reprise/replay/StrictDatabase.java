@@ -52,6 +52,10 @@ final class StrictDatabase implements TestDatabase {
     return id % 97 == 0;
   }
 
+  static boolean leavesUndecided(long id) {
+    return id % 89 == 0 && !answersWrongly(id);
+  }
+
   /** As when someone else restores it: the run's work is gone. */
   void overwrite() {
     overwritten = true;
@@ -96,7 +100,8 @@ final class StrictDatabase implements TestDatabase {
           .thenApply(
               _ -> {
                 finished.set((int) id);
-                return RandomHistory.outcome(answersWrongly(id) ? -id : id);
+                Outcome outcome = RandomHistory.outcome(answersWrongly(id) ? -id : id);
+                return leavesUndecided(id) ? outcome.undecided() : outcome;
               });
     }
 

@@ -30,6 +30,7 @@ import reprise.run.Counts;
 import reprise.run.RunInfo;
 import reprise.run.RunResult;
 import reprise.run.Timings;
+import reprise.run.Undecidable;
 import reprise.sqltext.Template;
 
 class OutputsTest {
@@ -42,6 +43,7 @@ class OutputsTest {
     var tally = new Tally(decoder);
     Call call = prepared("SELECT '" + HOSTILE + "', $1", HOSTILE);
     tally.add(trace(20, call, row(HOSTILE, null)), OutcomeBuilder.failed("22P02", HOSTILE, 0), 20);
+    tally.addUndecidable(new Undecidable.Group(1, 1, 30), trace(30, call, row()));
     Report report = run(1, call.statement().text(), HOSTILE).report(List.of(), tally, decoder);
 
     String html = HtmlPage.render("report.jte", report);
@@ -88,6 +90,40 @@ class OutputsTest {
     Outcome error = OutcomeBuilder.failed("23505", "secret exists", 0);
     tally.add(trace(30, prepared(constants, "secret"), row("secret")), error, 20);
     return run(2, constants, "t").report(List.of(), tally, decoder);
+  }
+
+  @Test
+  void undecidableRequestsAreListedByStatement() {
+    var decoder = new Decoder(false);
+    var tally = new Tally(decoder);
+    for (int id = 20; id < 70; id++) {
+      Call call = prepared("SELECT " + id + " FROM t" + id / 2, "1");
+      long shape = id == 69 ? Undecidable.Group.OTHER_SHAPES : id;
+      tally.addUndecidable(new Undecidable.Group(shape, 1000, id), trace(id, call, row()));
+    }
+    EndedRun run = run(0, "SELECT", "t");
+    var result =
+        new RunResult(
+            RunResult.Verdict.INCONCLUSIVE,
+            "",
+            50_003,
+            new Counts(50_003, 0, 0, 0, 0, 50_003, 0),
+            RunResult.FinalState.EQUAL,
+            List.of(),
+            1,
+            0,
+            0,
+            1);
+    Report report =
+        new EndedRun(run.info(), result, run.timings()).report(List.of(), tally, decoder);
+    assertThat(report.undecidableStatements())
+        .startsWith(new Report.UndecidableStatement("SELECT ? FROM t10", 2000, 20))
+        .endsWith(new Report.UndecidableStatement("(other statements)", 1000, 69));
+    assertThat(TerminalText.of(report, true))
+        .containsPattern("2,000 +20 +SELECT \\? FROM t10")
+        .contains("and 16 more", "reprise explain r1 20", "counted 3 undecidable requests without");
+    assertThat(HtmlPage.render("report.jte", report))
+        .contains("SELECT ? FROM t33", "reprise explain r1 20", "counted 3 undecidable requests");
   }
 
   @Test
@@ -154,7 +190,7 @@ class OutputsTest {
         new Decoder(true).mismatch(trace(20, prepared("S", "1"), row()), row(), 20L);
     assertThat(mismatch.path()).hasSize(10);
     assertThat(TerminalText.brief(mismatch)).contains("11 -> 12 -> 13 -> … -> 18 -> 19 -> 20");
-    assertThat(TerminalText.of(mismatch)).contains("15  session 5");
+    assertThat(TerminalText.of(new Explanation(mismatch, false))).contains("15  session 5");
   }
 
   @Test

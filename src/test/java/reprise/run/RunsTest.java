@@ -1,11 +1,16 @@
 package reprise.run;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import reprise.model.ByteWriter;
+import reprise.model.Codec;
+import reprise.model.Outcome;
 import reprise.plan.format.Plan;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
@@ -39,6 +44,43 @@ class RunsTest {
       sim.await(runs.claim(state.name()));
       assertThat(sim.await(runs.result(state.name())).isPresent()).isEqualTo(result.finished());
     }
+  }
+
+  @Test
+  void aRunStoredWithoutUndecidableRequestsOpensAndGoesOn() {
+    var sim = new Simulation(1);
+    var vault = new MemoryVault();
+    var runs = new Runs(sim.client("user"), vault);
+    var result = new Outcome("", 1, 7, new byte[0], 0);
+    List<Mark> marks = List.of(new Mark(1, 8, 9));
+    var old = new ByteWriter().varint(1).string("");
+    old.value(standing(2), Codec.json(Checkpoint.Standing.class))
+        .list(marks, Mark.CODEC)
+        .list(List.of(new Finding(4, 1, result)), Finding.CODEC);
+    sim.await(vault.put("run/old", RunFolder.key(RunFolder.CHECKPOINTS, 1, 1), old.toArray()));
+    assertThat(sim.await(runs.undecidableGroups("old"))).isEmpty();
+
+    RunLog log = sim.await(runs.claim("old"));
+    Checkpoint recovered = sim.await(log.recover()).orElseThrow();
+    assertThat(recovered.standing()).isEqualTo(standing(2));
+    assertThat(recovered.marks()).isEqualTo(marks);
+    var later =
+        new Undecidable(
+            List.of(new Undecidable.Group(5, 1, 10)), List.of(new Finding(10, 1, result)));
+    sim.await(log.save(new Checkpoint(standing(3), marks, List.of(), later)));
+
+    assertThat(sim.await(runs.undecidableGroups("old"))).isEqualTo(later.groups());
+    var kept = new ArrayList<Finding>();
+    assertThat(sim.await(runs.undecidableResults("old", kept::add))).isEqualTo(2);
+    assertThat(kept).extracting(Finding::request).containsExactly(10L);
+    var mismatches = new ArrayList<Finding>();
+    sim.await(runs.findings("old", 99, batch -> completedFuture(mismatches.addAll(batch))));
+    assertThat(mismatches).extracting(Finding::request).containsExactly(4L);
+  }
+
+  private static Checkpoint.Standing standing(long undecidable) {
+    var counts = new Counts(1 + undecidable, 0, 0, 0, 1, undecidable, 0);
+    return new Checkpoint.Standing("attempt", List.of("gateway"), counts, 0, 0, 0, 1);
   }
 
   @Test

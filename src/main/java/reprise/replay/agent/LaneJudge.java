@@ -27,6 +27,7 @@ final class LaneJudge {
 
   private final ByteWriter latencies = new ByteWriter(0);
   private List<Finding> findings = new ArrayList<>();
+  private List<Poll.Undecided> undecided = new ArrayList<>();
   private int findingBytes;
   private Counts counts = Counts.ZERO;
 
@@ -91,9 +92,11 @@ final class LaneJudge {
             new Mark(settled.page, settled.position, compared),
             counts,
             findings,
+            undecided,
             latencies.toArray());
     counts = Counts.ZERO;
     findings = new ArrayList<>();
+    undecided = new ArrayList<>();
     findingBytes = 0;
     latencies.truncate(0);
     return news;
@@ -106,22 +109,27 @@ final class LaneJudge {
       counts = counts.plus(new Counts(1, read, 0, 0, 0, 0, 1));
       return;
     }
-    latencies
-        .int64(shapes.hashOf(work.call().statement().text()))
-        .varint(expected.micros())
-        .varint(actual.micros());
+    long shape = shapes.hashOf(work.call().statement().text());
+    latencies.int64(shape).varint(expected.micros()).varint(actual.micros());
     boolean matches = actual.sameResultAs(expected);
     if (!matches && (actual.isUndecided() || mayDiffer(work.check(), expected, actual))) {
       counts = counts.plus(new Counts(1, read, 0, 0, 0, 1, 0));
+      if (keepFindings) {
+        undecided.add(new Poll.Undecided(shape, finding(step, actual.answered())));
+      }
     } else if (matches) {
       counts = counts.plus(new Counts(1, read, read, 1, 0, 0, 0));
     } else {
       counts = counts.plus(new Counts(1, read, read, 0, 1, 0, 0));
       if (keepFindings) {
-        findings.add(new Finding(step.position(), step.session(), actual));
-        findingBytes += actual.sample().length;
+        findings.add(finding(step, actual));
       }
     }
+  }
+
+  private Finding finding(Step step, Outcome actual) {
+    findingBytes += actual.sample().length;
+    return new Finding(step.position(), step.session(), actual);
   }
 
   private static boolean mayDiffer(Request.Check check, Outcome expected, Outcome actual) {

@@ -15,6 +15,7 @@ import reprise.run.Finding;
 import reprise.run.Mark;
 import reprise.run.RunLog;
 import reprise.run.Timings;
+import reprise.run.Undecidable;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 
@@ -30,6 +31,7 @@ final class Ledger {
   private final Env env;
   private final RunLog log;
   private final List<Mark> marks;
+  private final UndecidableTally undecidable;
   private final long requests;
   private final long originNanos;
   private List<Finding> findings = new ArrayList<>();
@@ -52,6 +54,7 @@ final class Ledger {
     saved = from;
     marks = new ArrayList<>(from.marks());
     tally = new Tally(timings);
+    undecidable = new UndecidableTally(from.undecidable().groups());
     Checkpoint.Standing standing = from.standing();
     counts = standing.counts();
     attempt = standing.attempt();
@@ -68,7 +71,10 @@ final class Ledger {
     var marks = new ArrayList<>(Collections.nCopies(Step.LANES, Mark.END));
     plan.lanes().forEach(lane -> marks.set(lane, Mark.START));
     return new Checkpoint(
-        new Checkpoint.Standing("", List.of(), Counts.ZERO, 0, 0, 0, 0), marks, List.of());
+        new Checkpoint.Standing("", List.of(), Counts.ZERO, 0, 0, 0, 0),
+        marks,
+        List.of(),
+        Undecidable.NONE);
   }
 
   /** Above every epoch that this coordinator, or an earlier one, has used. */
@@ -86,9 +92,17 @@ final class Ledger {
     marks.set(lane, news.mark());
     counts = counts.plus(news.counts());
     findings.addAll(news.findings());
-    findingBytes +=
-        news.findings().stream().mapToLong(finding -> finding.actual().sample().length + 32).sum();
+    findingBytes += news.findings().stream().mapToLong(Ledger::bytes).sum();
+    for (Poll.Undecided one : news.undecided()) {
+      if (undecidable.add(one.shape(), one.finding())) {
+        findingBytes += bytes(one.finding());
+      }
+    }
     tally.addLatencies(news.latencies(), (double) counts.requests() / (double) requests);
+  }
+
+  private static long bytes(Finding finding) {
+    return finding.actual().sample().length + 32L;
   }
 
   void countTakeover() {
@@ -149,7 +163,7 @@ final class Ledger {
   }
 
   private CompletableFuture<Done> saveNow() {
-    var checkpoint = new Checkpoint(standing(), List.copyOf(marks), findings);
+    var checkpoint = new Checkpoint(standing(), List.copyOf(marks), findings, undecidable.take());
     findings = new ArrayList<>();
     findingBytes = 0;
     return log.save(checkpoint)

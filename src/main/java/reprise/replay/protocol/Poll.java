@@ -48,16 +48,26 @@ public record Poll(
                   in.varint(),
                   in.varint()));
 
+  private static final Codec<Undecided> UNDECIDED =
+      new Codec<>(
+          (one, out) -> out.int64(one.shape).value(one.finding, Finding.CODEC),
+          in -> new Undecided(in.int64(), in.value(Finding.CODEC)));
+
   private static final Codec<LaneNews> NEWS =
       new Codec<>(
           (news, out) ->
               out.value(news.mark, Mark.CODEC)
                   .value(news.counts, COUNTS)
                   .list(news.findings, Finding.CODEC)
+                  .list(news.undecided, UNDECIDED)
                   .bytes(news.latencies),
           in ->
               new LaneNews(
-                  in.value(Mark.CODEC), in.value(COUNTS), in.list(Finding.CODEC), in.bytes()));
+                  in.value(Mark.CODEC),
+                  in.value(COUNTS),
+                  in.list(Finding.CODEC),
+                  in.list(UNDECIDED),
+                  in.bytes()));
 
   /** Refused if the agent has seen a later poll. Any other failure ends the run. */
   public static final Method<Poll, Answer> METHOD =
@@ -104,5 +114,13 @@ public record Poll(
    *
    * @param latencies for each request, its text's hash and its microseconds in production and here
    */
-  public record LaneNews(Mark mark, Counts counts, List<Finding> findings, byte[] latencies) {}
+  public record LaneNews(
+      Mark mark,
+      Counts counts,
+      List<Finding> findings,
+      List<Undecided> undecided,
+      byte[] latencies) {}
+
+  /** An undecidable request, and the hash of its text. */
+  public record Undecided(long shape, Finding finding) {}
 }
