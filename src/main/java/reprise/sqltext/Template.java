@@ -25,7 +25,7 @@ public record Template(Statement statement, List<byte @Nullable []> arguments) {
       Set.of(
           ("numeric decimal dec float char character bpchar varchar varying bit varbit time timetz"
                   + " timestamp timestamptz interval current_timestamp localtimestamp nextval"
-                  + " currval setval")
+                  + " currval setval pg_get_serial_sequence")
               .split(" "));
   private static final Set<String> BEFORE_OPERAND =
       Set.of("select", "where", "and", "or", "not", "between", "limit", "offset", "returning");

@@ -149,7 +149,7 @@ class FootprintIT {
   void doubts(String sql, String doubts) {
     Footprint footprint = footprint(sql);
     String found = footprint.doubts.stream().map(Doubt::name).collect(Collectors.joining(" "));
-    assertThat((found + (footprint.effects.anyRows() ? " any rows" : "")).strip())
+    assertThat((found + (footprint.takesAnyRows() ? " any rows" : "")).strip())
         .isEqualTo(doubts == null ? "" : doubts);
   }
 

@@ -46,6 +46,32 @@ class ScriptsIT extends ScriptRuns {
   }
 
   @Test
+  void aRowLimitOfTheClientsActsAsALimit() throws Exception {
+    rig.reset(
+        """
+        CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (2), (1);
+        CREATE FUNCTION f(n int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT n'
+        """);
+    String capture =
+        rig.capture(
+            () -> {
+              try (Connection client = rig.connect();
+                  var statement = client.createStatement()) {
+                statement.setMaxRows(1);
+                statement.execute("SELECT f(id) FROM t WHERE id = 1");
+                statement.execute("SELECT f(id) FROM t ORDER BY id");
+                statement.execute("SELECT id FROM t");
+              }
+            });
+    rig.cluster.run("restore", capture).expect(0);
+    String change = "CREATE OR REPLACE FUNCTION f(n int) RETURNS int LANGUAGE sql AS 'SELECT 0'";
+    rig.cluster.psql(Rig.TEST_GATEWAY, "CLUSTER t USING t_pkey;" + change).expect(0);
+    JsonNode result = rig.replay(capture, "--no-restore").expect(1).json();
+    assertThat(result.get("mismatches").asLong()).isEqualTo(2);
+    assertThat(result.get("undecidable").asLong()).isEqualTo(1);
+  }
+
+  @Test
   void binaryCopyAndTiedParametersOnRowsThatLieInAnotherOrder() throws Exception {
     rig.reset("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (2), (1)");
     String capture =

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.text.Outside;
@@ -20,6 +21,8 @@ import reprise.sqltext.Token;
 final class Analysis {
   private static final Set<String> BEFORE_TABLE = Tokens.words("from join into update table copy");
   private static final Set<String> BEFORE_KNOWN_TABLE = Tokens.words(", ( using");
+  private static final Set<String> BEFORE_SOURCES = Tokens.words("from join using table");
+  private static final Set<String> BEFORE_VALUES = Tokens.words("select into where returning");
   private static final Set<String> CHANGES = Tokens.words("insert update delete merge");
   private static final Set<String> SCHEMA_WORDS =
       Tokens.words("create alter drop truncate refresh");
@@ -61,6 +64,11 @@ final class Analysis {
   Effects of(Tokens sql, boolean foreign) {
     effects.verb = Verb.of(sql);
     effects.command = sql;
+    effects.withoutAfterTriggers = withoutAfterTriggers(schema, sql, foreign);
+    effects.totallyOrdered =
+        effects.verb == Verb.QUERY
+            && sql.is(sql.find(0, Set.of("select")), "select")
+            && Query.around(schema, sql, sql.find(0, Set.of("select"))).isTotallyOrdered();
     if (sql.list().stream().anyMatch(token -> isObscureName(token, foreign))) {
       effects.opaque = true;
       effects.doubts.add(Doubt.UNREADABLE);
@@ -90,6 +98,15 @@ final class Analysis {
     effects.badRows.judge(effects.accesses.size());
     choices.openUnless(!effects.anyRows || !(effects.changesRows() || effects.changesSession));
     return effects;
+  }
+
+  private static Supplier<Effects> withoutAfterTriggers(
+      Schema schema, Tokens sql, boolean foreign) {
+    return () -> {
+      var analysis = new Analysis(schema);
+      analysis.writes.followsAfterTriggers = false;
+      return analysis.of(sql, foreign);
+    };
   }
 
   void routine(String name, @Nullable Table triggeredBy) {
@@ -263,7 +280,20 @@ final class Analysis {
       return sql.isAny(lead - 1, CHANGES);
     }
     return (sql.isAny(lead, BEFORE_TABLE) && !sql.is(index, "stdin"))
-        || (sql.isAny(lead, BEFORE_KNOWN_TABLE) && schema.hasTable(sql.name(index)));
+        || (sql.isAny(lead, BEFORE_KNOWN_TABLE)
+            && schema.hasTable(sql.name(index))
+            && mayBeSource(sql, index));
+  }
+
+  /** False in a list of columns or values, where a name only looks like a table's. */
+  private static boolean mayBeSource(Tokens sql, int index) {
+    for (int at = index - 1, depth = 0; at >= 0; at--) {
+      depth += sql.is(at, ")") ? 1 : sql.is(at, "(") && depth > 0 ? -1 : 0;
+      if (depth == 0 && (sql.isAny(at, BEFORE_VALUES) || sql.isAny(at, BEFORE_SOURCES))) {
+        return sql.isAny(at, BEFORE_SOURCES);
+      }
+    }
+    return true;
   }
 
   private void access(Mention mention, Tokens sql, int lead, Scope scope, boolean locking) {

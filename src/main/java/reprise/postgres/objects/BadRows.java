@@ -55,6 +55,10 @@ public final class BadRows {
         : all == Reach.SPARE_ROWS && shields;
   }
 
+  boolean mayFail() {
+    return reach != Reach.NONE;
+  }
+
   /** {@code nested} is true in the database's own code, which a plan may merge with its caller. */
   void statement(Schema schema, Tokens sql, List<Mention> tables, boolean nested) {
     boolean query = sql.is(0, "select") || sql.is(0, "with");

@@ -1,6 +1,7 @@
 package reprise.postgres.objects;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -13,7 +14,8 @@ import reprise.sqltext.Token;
 final class Builtins {
   /** Volatile, but with results that a replay repeats. */
   private static final Set<String> HARMLESS =
-      Tokens.words("setval pg_sleep pg_sleep_for pg_typeof pg_size_pretty pg_notify");
+      Tokens.words(
+          "setval pg_get_serial_sequence pg_sleep pg_sleep_for pg_typeof pg_size_pretty pg_notify");
 
   private static final Set<String> SERVER_STATE =
       Tokens.words(
@@ -30,11 +32,14 @@ final class Builtins {
   private static final Pattern RELATIVE_TIME =
       Pattern.compile("(?i)'?(now|today|tomorrow|yesterday)( [0-9:.+-]+| allballs)?'?");
   private static final Pattern TIMES_AND_IDS =
-      Pattern.compile(".*(timestamp|uuid|txid|xact_id|backend_pid).*|timeofday|age|inet_.*");
+      Pattern.compile(
+          ".*(timestamp|uuid|txid|xact_id|backend_pid).*|timeofday|age|inet_.*|current_query");
   private static final Pattern SUMS =
       Pattern.compile("sum|avg|corr|variance|(stddev|var_|covar_|regr_).*");
   static final Set<String> MAKE_FLOATS =
       Tokens.words("float float4 float8 real double sqrt cbrt exp ln log power pow date_part");
+  private static final Set<String> SESSION_SETTINGS =
+      Tokens.words("application_name search_path timezone");
   private static final Set<String> OBJECT_IDS = Tokens.words("regclass regtype regproc");
   private static final Set<String> RUNS_QUERIES =
       Tokens.words("query_to_xml table_to_xml schema_to_xml database_to_xml ts_stat");
@@ -97,7 +102,10 @@ final class Builtins {
       effects.doubts.add(Doubt.GENERATED);
     } else if (sql.is(index, "tablesample") || isRelativeTime(sql.string(index))) {
       effects.doubts.add(Doubt.VOLATILE);
-    } else if (sql.isAny(index, OBJECT_IDS) && sql.is(index + 1, "::")) {
+    } else if ((sql.isAny(index, OBJECT_IDS)
+            && sql.is(index + 1, "::")
+            && !sql.isAny(index + 2, Set.of("text", "name", "varchar")))
+        || (sql.is(index, "tg_relid") && !sql.is(index + 1, "::", "regclass"))) {
       effects.doubts.add(Doubt.SERVER_STATE);
     }
   }
@@ -127,11 +135,10 @@ final class Builtins {
 
   private void call(Tokens sql, int index, String name) {
     Tokens arguments = sql.inside(index + 1);
-    int literal = arguments.is(0, "(") ? 1 : 0;
     if (name.equals("nextval")) {
-      effects.generated.add(new Effects.Generated(null, "", arguments.sequenceAt(literal)));
+      effects.generated.add(new Effects.Generated(null, "", sequenceIn(arguments)));
     } else if (name.equals("currval") || name.equals("lastval")) {
-      askFor(name.equals("lastval") ? CurrentValues.LAST : arguments.sequenceAt(literal));
+      askFor(name.equals("lastval") ? CurrentValues.LAST : sequenceIn(arguments));
     } else if (name.startsWith("pg_advisory_unlock")) {
       effects.advisoryUnlocks = true;
     } else if (name.contains("advisory")) {
@@ -158,6 +165,22 @@ final class Builtins {
     }
   }
 
+  /** The sequence that a function's argument names, or empty. */
+  private String sequenceIn(Tokens argument) {
+    int call = argument.is(1, ".") ? 2 : 0;
+    if (!argument.is(call, "pg_get_serial_sequence", "(")) {
+      return argument.sequenceAt(argument.is(0, "(") ? 1 : 0);
+    }
+    List<Tokens> names = argument.inside(call + 1).split(",");
+    List<String> sequences =
+        schema.table(argument.sequenceAt(call + 2)).all(Catalog.Relation::columns).stream()
+            .filter(column -> names.size() == 2 && column.name().equals(names.get(1).string(0)))
+            .map(column -> Writes.sequenceOf(column.fill()))
+            .distinct()
+            .toList();
+    return sequences.size() == 1 ? sequences.getFirst() : "";
+  }
+
   private void askFor(String sequence) {
     boolean drawn =
         effects.generated.stream()
@@ -171,6 +194,7 @@ final class Builtins {
   private static boolean isServerSetting(String function, Tokens arguments) {
     return function.equals("current_setting")
         && arguments.is(0, Token.Kind.STRING)
-        && !arguments.string(0).contains(".");
+        && !arguments.string(0).contains(".")
+        && !SESSION_SETTINGS.contains(arguments.string(0).toLowerCase(Locale.ROOT));
   }
 }

@@ -80,6 +80,7 @@ public record Catalog(
     static final int DELETE = 8;
     static final int UPDATE = 16;
     static final int TRUNCATE = 32;
+    static final int INSTEAD = 64;
 
     boolean is(int bits) {
       return (type & bits) == bits;

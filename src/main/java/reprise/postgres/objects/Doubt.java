@@ -24,10 +24,10 @@ public enum Doubt {
   RACED_WRITE("wrote while another session changed rows that it had read and not locked"),
   AFTER_RACE(
       "depends on a write that raced, and is in doubt only if that may have come out differently"),
-  CURSOR("fetches from a cursor, or only a part of its result"),
+  CURSOR("fetches from a cursor, or leaves a part of its work undone"),
   HIDDEN_STATE("belongs to a session with a temporary table, cursor or lock from before the start"),
   SCHEMA_CHANGE("creates code or a sequence, whose effects the catalog does not show"),
-  DEFERRED("depends on a constraint that is checked at commit"),
+  DEFERRED("failed at its commit, on a deferred constraint"),
   INHERITED("depends on rows that an undecidable write may have changed");
 
   /** Completes the sentence "Each ...". */

@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.text.OrderBy;
 import reprise.postgres.text.Outside;
@@ -93,6 +94,10 @@ public final class Effects {
   boolean peeksAtSequences;
 
   boolean defers;
+
+  /** It fires a trigger that may run at its transaction's commit. */
+  boolean defersCode;
+
   boolean maySubcommit;
 
   /** It takes table locks that keep readers out. */
@@ -127,6 +132,14 @@ public final class Effects {
   /** It is opaque only for dynamic SQL that is built from parts of plain queries. */
   boolean opaqueByQueries;
 
+  /** Gives its effects without those of the triggers that run after its rows are written. */
+  Supplier<Effects> withoutAfterTriggers = () -> this;
+
+  private volatile @Nullable Effects early;
+
+  /** Whether its result is one row, or has one order only. */
+  boolean totallyOrdered;
+
   /** How many rows its own INSERT lists. */
   int listedRows;
 
@@ -140,6 +153,15 @@ public final class Effects {
 
   boolean changesRows() {
     return accesses.stream().anyMatch(access -> access.changes != 0);
+  }
+
+  Effects early() {
+    Effects known = early;
+    if (known == null) {
+      known = withoutAfterTriggers.get();
+      early = known;
+    }
+    return known;
   }
 
   long count(Table table, Mode mode) {
@@ -189,6 +211,10 @@ public final class Effects {
     return defers;
   }
 
+  public boolean defersCode() {
+    return defersCode;
+  }
+
   public boolean usesAdvisoryLocks() {
     return advisoryLocks || advisoryUnlocks;
   }
@@ -213,9 +239,5 @@ public final class Effects {
   /** Whether it asks for anything that its session's earlier transactions left. */
   public boolean readsSession() {
     return readsSettings() || readsUser || !asksBeforeDrawing.isEmpty();
-  }
-
-  public boolean anyRows() {
-    return anyRows;
   }
 }

@@ -44,6 +44,9 @@ public final class Footprint {
   /** Those of them on tables in which it looks for rows to lock, and may find others. */
   public final List<Touch> searched = new ArrayList<>(0);
 
+  /** What its transaction's commit may read and wait for on its behalf. */
+  public final List<Touch> deferred = new ArrayList<>(0);
+
   /** The values that matter to it. */
   public final List<Cells> uses = new ArrayList<>(2);
 
@@ -59,19 +62,17 @@ public final class Footprint {
   public final Values values;
 
   private final Exchange call;
+  private final boolean argumentsInDoubt;
   private boolean allKeysHit;
 
   public Footprint(Schema schema, Effects effects, Exchange call, Writer writer) {
     this.effects = effects;
     this.call = call;
     values = new Values(schema, effects, call, writer);
-    doubts.addAll(effects.doubts);
     noteArguments();
+    argumentsInDoubt = !doubts.isEmpty();
+    doubts.addAll(effects.doubts);
     effects.accesses.forEach(this::add);
-    if (values.unknown.stream()
-        .anyMatch(made -> uses.stream().anyMatch(used -> used.isChangedBy(made)))) {
-      doubts.add(Doubt.GENERATED);
-    }
     // Of several bad rows, the first decides the error.
     if (call.outcome.failed()
         ? effects.manyRows && BAD_ROW.matcher(call.outcome.sqlState()).matches()
@@ -109,6 +110,13 @@ public final class Footprint {
     if (effects.exclusive) {
       lock(EVERYTHING);
     }
+    if (effects.defersCode) {
+      deferred.addAll(reads);
+      // No probe sees what a commit draws.
+      if (!effects.generated.equals(effects.early().generated)) {
+        doubts.add(Doubt.GENERATED);
+      }
+    }
   }
 
   /** What a session frees as it ends, if it took advisory locks. */
@@ -131,6 +139,35 @@ public final class Footprint {
         && effects.accesses.stream().anyMatch(Effects.Access::own);
   }
 
+  /**
+   * The changes that a value which it makes up may reach. One from a trigger that runs afterwards
+   * cannot reach the statement's own rows, and an insert's values are not expected to collide.
+   */
+  public List<Cells> reachedByValues() {
+    boolean late =
+        !argumentsInDoubt
+            && effects.early().doubts.isEmpty()
+            && effects.early().generated.stream().allMatch(it -> it.table() != null);
+    var reached = new ArrayList<Cells>();
+    for (Effects.Access access : effects.accesses) {
+      if (access.changes() != 0 && !(late && access.own())) {
+        long columns =
+            access.changes()
+                & (access.mode() == Effects.Mode.INSERT ? ~Table.COLLISIONS : Table.ALL);
+        values
+            .rows(access.table(), access.rows())
+            .forEach(rows -> reached.add(new Cells(written(rows), columns)));
+      }
+    }
+    return effects.opaque ? changes : reached;
+  }
+
+  private static Touch written(Touch rows) {
+    return rows.low() == rows.high()
+        ? Touch.row(Touch.Mode.WRITE, rows.table(), rows.low())
+        : Touch.wholeTable(Touch.Mode.AMEND, rows.table());
+  }
+
   /** Whether a constraint may turn away a value that comes out differently in a replay. */
   public boolean mayBeRejected() {
     return effects.erratic
@@ -140,12 +177,21 @@ public final class Footprint {
 
   /** Whether another plan or order of rows may decide if it fails, or with which error. */
   public boolean mayMeetBadRow() {
-    return effects.badRows.mayDecide(call.statement, call.outcome);
+    return effects.badRows.mayDecide(call.statement, call.outcome)
+        || (call.is(Exchange.Flag.SUSPENDED) && effects.badRows.mayFail());
   }
 
   /** Whether another user might get another answer. */
   public boolean dependsOnUser() {
     return effects.readsUser || call.outcome.sqlState().equals(NOT_ALLOWED);
+  }
+
+  /** Whether only the number of its rows is defined. A client's row limit acts as a LIMIT does. */
+  public boolean takesAnyRows() {
+    return effects.anyRows
+        || (call.is(Exchange.Flag.SUSPENDED)
+            && effects.verb == Verb.QUERY
+            && !effects.totallyOrdered);
   }
 
   /** Whether it did no more than read and lock rows. */
@@ -215,11 +261,13 @@ public final class Footprint {
     long keys = meetsKeys ? table.keyMask() | table.uniqueMask() : 0;
     boolean blind = mode == Effects.Mode.INSERT && !table.hasPrimaryKey() && !table.parts.isEmpty();
     for (Touch read : rows) {
-      Touch write =
-          read.low() == read.high()
-              ? Touch.row(Touch.Mode.WRITE, table.name, read.low())
-              : Touch.wholeTable(Touch.Mode.AMEND, table.name);
-      uses.add(new Cells(read, access.uses() | keys));
+      Touch write = written(read);
+      // An insert that succeeds shows only its own rows, and depends on others by their keys alone.
+      boolean fresh = mode == Effects.Mode.INSERT && !meetsKeys && !effects.loose;
+      uses.add(new Cells(read, fresh ? Table.COLLISIONS : access.uses() | keys));
+      if (values.hasUnknown(read, access.uses() | keys)) {
+        doubts.add(Doubt.GENERATED);
+      }
       if (access.exposed() != 0 && (!keysHit || sortsBeforeLocking())) {
         exposed.add(new Cells(read, access.exposed()));
         if (!showsItsRows(access)) {
@@ -233,6 +281,9 @@ public final class Footprint {
         reads.add(read);
       } else if (!blind) {
         need(read);
+      }
+      if (mode == Effects.Mode.SHARE && effects.defers) {
+        deferred.add(read);
       }
       if (mode != Effects.Mode.READ && mode != Effects.Mode.SHARE) {
         releases.add(write);
@@ -280,6 +331,9 @@ public final class Footprint {
     }
     if ((access.changes() & table.uniqueMask()) != 0) {
       lock(Touch.wholeTable(Touch.Mode.AMEND, table.name + "#unique values"));
+      if (table.parts.stream().anyMatch(Catalog.Relation::defers)) {
+        deferred.add(Touch.wholeTable(Touch.Mode.READ, table.name));
+      }
       if (call.outcome.failed() || effects.skipsConflicts) {
         // A duplicate is reported only after any writer of its row has ended.
         lock(Touch.wholeTable(Touch.Mode.AMEND, table.name));
@@ -287,7 +341,7 @@ public final class Footprint {
     }
   }
 
-  private void need(Touch read) {
+  public void need(Touch read) {
     reads.add(read);
     needs.add(read);
   }

@@ -20,6 +20,10 @@ import reprise.postgres.text.Tokens;
  */
 public final class Table {
   public static final long EXISTENCE = Long.MIN_VALUE;
+
+  /** Stands for the keys that are taken, as far as they can make an insert fail. */
+  static final long COLLISIONS = 1L << 62;
+
   public static final long ALL = -1;
 
   /** What comes before the name of a materialized view in digests. */
@@ -44,7 +48,7 @@ public final class Table {
 
   void add(Catalog.Relation relation) {
     parts.add(relation);
-    relation.columns().forEach(column -> bits.putIfAbsent(column.name(), 1L << (bits.size() % 63)));
+    relation.columns().forEach(column -> bits.putIfAbsent(column.name(), 1L << (bits.size() % 62)));
     key =
         root().stream()
             .flatMap(root -> root.key().stream().flatMap(name -> column(root, name).stream()))

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -69,6 +70,11 @@ public final class Values {
   /** Whether the statement's own code drew a value that is not known. */
   public boolean isUnknownInCode() {
     return unknownInCode;
+  }
+
+  boolean hasUnknown(Touch rows, long columns) {
+    return !unknown.isEmpty()
+        && unknown.stream().anyMatch(new Footprint.Cells(rows, columns)::isChangedBy);
   }
 
   /** Reads of the rows, or of the whole table if any is unknown. */
@@ -203,7 +209,8 @@ public final class Values {
 
   private boolean recoverDefault(Effects.Generated value) {
     Table table = value.table();
-    if (table == null || table.root().isEmpty()) {
+    Catalog.Relation target = table == null ? null : target(table).orElse(null);
+    if (table == null || target == null) {
       return false;
     }
     if (writer.hasGivenAll(value) || !wroteRows()) {
@@ -222,7 +229,7 @@ public final class Values {
     }
     values = values.isEmpty() ? writer.all(table, value) : values;
     writer.noteGiven(value);
-    given.add(new Given(table.root().orElseThrow().qualified(), value.column(), values));
+    given.add(new Given(target.qualified(), value.column(), values));
     return values.size() == 1 || (!values.isEmpty() && keepsOrder());
   }
 
@@ -243,12 +250,28 @@ public final class Values {
   /** A column's values for all of the statement's rows, if RETURNING gave them. Otherwise none. */
   private List<String> returned(Effects.Generated value) {
     Table table = value.table();
-    Catalog.Relation root = table == null ? null : table.root().orElse(null);
+    Catalog.Relation root = table == null ? null : target(table).orElse(null);
     boolean skipped = effects.skipsConflicts && call.outcome.rowCount() != effects.listedRows;
     if (root == null || skipped || !effects.fixedOrder) {
       return List.of();
     }
     return column(resultColumn(root, value.column()));
+  }
+
+  /** Of relations that share a name, a lone insert's result tells which it went to. */
+  private Optional<Catalog.Relation> target(Table table) {
+    List<Catalog.Relation> shown =
+        table.root().isPresent()
+                || effects.count(table, Effects.Mode.INSERT) != 1
+                || !effects.command.is(0, "insert")
+            ? List.of()
+            : table.parts.stream()
+                .filter(
+                    part ->
+                        part.ancestors().isEmpty()
+                            && call.origins.stream().anyMatch(it -> it.table() == (int) part.oid()))
+                .toList();
+    return table.root().or(() -> shown.stream().findFirst());
   }
 
   boolean showsKeyOf(Table table) {

@@ -14,6 +14,8 @@ final class Writes {
   private final Repeats repeats;
   private final Set<String> cascaded = new HashSet<>();
 
+  boolean followsAfterTriggers = true;
+
   Writes(Analysis analysis, Effects effects, Schema schema, Repeats repeats) {
     this.repeats = repeats;
     this.analysis = analysis;
@@ -137,19 +139,32 @@ final class Writes {
       analysis.code("checks " + part.oid(), part.checks(), null);
       for (Catalog.Trigger trigger : part.triggers()) {
         if (trigger.is(event)) {
-          effects.indirect |= !trigger.is(Catalog.Trigger.ROW) || maySkipRow(trigger);
-          effects.defers |= trigger.definition().contains(" DEFERRABLE");
-          repeats.fire(
-              table,
-              trigger,
-              () -> {
-                analysis.code(trigger.definition(), trigger.condition().text(), table);
-                analysis.routine(trigger.routine(), table);
-              });
+          fire(table, trigger);
         }
       }
     }
     tablesBehind(table).forEach(this::any);
+  }
+
+  private void fire(Table table, Catalog.Trigger trigger) {
+    if (!followsAfterTriggers
+        && !trigger.is(Catalog.Trigger.BEFORE)
+        && !trigger.is(Catalog.Trigger.INSTEAD)) {
+      return;
+    }
+    effects.indirect |= !trigger.is(Catalog.Trigger.ROW) || maySkipRow(trigger);
+    repeats.fire(
+        table,
+        trigger,
+        () -> {
+          analysis.code(trigger.definition(), trigger.condition().text(), table);
+          analysis.routine(trigger.routine(), table);
+        });
+    if (trigger.definition().contains(" DEFERRABLE")
+        && !trigger.definition().contains(" NOT DEFERRABLE")) {
+      effects.defers = true;
+      effects.defersCode = true;
+    }
   }
 
   /**

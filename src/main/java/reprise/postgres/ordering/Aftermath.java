@@ -1,5 +1,6 @@
 package reprise.postgres.ordering;
 
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import reprise.model.Touch;
@@ -34,13 +35,24 @@ final class Aftermath {
         || (advisoryLocks && effects.usesAdvisoryLocks()))) {
       return false;
     }
-    // It may fail, and take all of its transaction with it.
-    for (Touch locked : transaction.afterRace ? action.locks() : transaction.held()) {
-      tables.addAll(taints.add(locked, Table.ALL));
+    if (transaction.afterRace) {
+      taint(action.locks());
+    }
+    include(transaction);
+    return true;
+  }
+
+  /** One of its requests may fail, and take all that it has done with it. */
+  void include(Transaction transaction) {
+    if (!transaction.afterRace) {
+      taint(transaction.held());
     }
     transaction.afterRace = true;
-    client.afterRace = true;
-    advisoryLocks |= client.advisoryLocks;
-    return true;
+    transaction.client.afterRace = true;
+    advisoryLocks |= transaction.client.advisoryLocks;
+  }
+
+  private void taint(List<Touch> locked) {
+    locked.forEach(rows -> tables.addAll(taints.add(rows, Table.ALL)));
   }
 }

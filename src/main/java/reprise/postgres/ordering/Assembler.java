@@ -30,6 +30,7 @@ final class Assembler {
   private final Transaction transaction;
   private final Writer writer;
   private final ArrayDeque<String> savepoints = new ArrayDeque<>();
+  private final Touches deferred = new Touches();
   private boolean aborted;
 
   private Assembler(Schema schema, Transaction transaction, Writer writer) {
@@ -69,6 +70,7 @@ final class Assembler {
       }
     }
     records.clear();
+    transaction.deferred = assembler.deferred.toList();
     transaction.complete();
     return transaction.actions.isEmpty() && transaction.end == null ? null : transaction;
   }
@@ -119,8 +121,12 @@ final class Assembler {
     if (transaction.doubtful && transaction.oneSnapshot) {
       call.before = null;
     }
-    var action =
-        new Action(transaction, call, new Footprint(schema, effects, subject, writer), verb);
+    var footprint = new Footprint(schema, effects, subject, writer);
+    if (sql.is(0, "set", "constraints") && sql.has("immediate")) {
+      deferred.toList().forEach(footprint::need);
+    }
+    deferred.addAll(footprint.deferred);
+    var action = new Action(transaction, call, footprint, verb);
     action.tooLate = aborted && failed;
     action.spread = fetchedLater || call.is(Exchange.Flag.BOUND_EARLY);
     action.savepoint = Objects.requireNonNullElse(savepoints.peek(), Directions.GUARD);

@@ -61,7 +61,11 @@ final class Doubts {
     if (footprint.values.isUnknownInCode()) {
       doubts.add(Doubt.GENERATED);
     }
-    boolean partial = action.call.is(Exchange.Flag.SUSPENDED) && footprint.changes.isEmpty();
+    boolean partial =
+        action.call.is(Exchange.Flag.SUSPENDED)
+            && (action.verb == Verb.QUERY
+                ? !footprint.changesNothing()
+                : footprint.changes.isEmpty());
     if (partial || (action.spread && (action.floats() || !footprint.needs.isEmpty()))) {
       doubts.add(Doubt.CURSOR);
     }
@@ -109,7 +113,7 @@ final class Doubts {
   void spread(Action action, Set<Doubt> doubts) {
     Footprint footprint = action.footprint;
     Statement statement = action.call.statement;
-    if (doubts.isEmpty() && footprint.effects.anyRows()) {
+    if (doubts.isEmpty() && footprint.takesAnyRows()) {
       tally(Doubt.ARBITRARY, statement).requests++;
     } else if (doubts.isEmpty() && action.hidesTies()) {
       tally(Doubt.ROW_ORDER, statement).requests++;
@@ -139,9 +143,11 @@ final class Doubts {
     if (doubts.contains(Doubt.SCHEMA_CHANGE) || skipsChange) {
       taint(Touch.wholeTable(Touch.Mode.WRITE, Touch.EVERY_TABLE), Table.ALL, cause, statement);
     }
-    footprint.changes.forEach(cells -> taint(cells.rows(), cells.columns(), cause, statement));
-    if (!footprint.releases.isEmpty()
-        && (footprint.mayBeRejected() || !Collections.disjoint(doubts, UPSETTING))) {
+    boolean upsets = footprint.mayBeRejected() || !Collections.disjoint(doubts, UPSETTING);
+    for (Footprint.Cells cells : upsets ? footprint.changes : footprint.reachedByValues()) {
+      taint(cells.rows(), cells.columns(), cause, statement);
+    }
+    if (upsets && !footprint.releases.isEmpty()) {
       action.transaction.doubtful = true;
       for (Touch locked : action.transaction.held()) {
         taint(locked, Table.ALL, cause, statement);

@@ -69,10 +69,10 @@ public final class Ordering {
     this.schema = schema;
     this.last = last;
     ledger = new Ledger(first);
-    timeline = new Timeline(first, last, ledger::observe, this::fire);
     output = new Output(new ClockJumps(first.clock(), jumps), batches);
     doubts = new Doubts(schema);
     stamper = new Stamper(output, doubts, ledger);
+    timeline = new Timeline(first, last, this::observe, this::fire);
   }
 
   /** Takes the next from a gateway's {@link Intake}. */
@@ -105,6 +105,11 @@ public final class Ordering {
     var needs =
         new Needs(connections, List.copyOf(users), asItself, List.copyOf(doubts.aftermath.tables));
     return new Summary(doubts.caveats(), needs, ledger);
+  }
+
+  private void observe(Snapshot snapshot) {
+    stamper.deferrals.releaseAll();
+    ledger.observe(snapshot);
   }
 
   private void fire(Runnable event) {
@@ -189,6 +194,7 @@ public final class Ordering {
   }
 
   private void disconnect(Client client, long time) {
+    stamper.deferrals.releaseOf(client);
     List<Touch> locks = client.advisoryLocks ? List.of(Footprint.advisoryLocks()) : List.of();
     output.add(connectionStep(client, time, Directions.Action.DISCONNECT, locks));
     stamper.freedAtExit(client, locks);

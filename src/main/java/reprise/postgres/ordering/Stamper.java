@@ -36,6 +36,8 @@ final class Stamper {
 
   private final Map<Client, Transaction> open = new LinkedHashMap<>();
 
+  final Deferrals deferrals = new Deferrals(this::closeNow);
+
   Stamper(Output output, Doubts doubts, Ledger ledger) {
     this.output = output;
     this.doubts = doubts;
@@ -43,6 +45,7 @@ final class Stamper {
   }
 
   void begin(Action action) {
+    deferrals.releaseOf(action.transaction.client);
     Transaction transaction = open(action.transaction);
     transaction.started++;
     running.put(action, output.reserve(transaction.client));
@@ -58,6 +61,7 @@ final class Stamper {
   }
 
   void end(Action action) {
+    deferrals.releaseBefore(action);
     Output.Place start = Objects.requireNonNull(running.remove(action));
     Footprint footprint = action.footprint;
     // No probe can follow a failure, so it may be dated before the commit that it waited for.
@@ -78,6 +82,7 @@ final class Stamper {
 
   /** An autocommit write that holds a lock on all it read can run where it committed. */
   void runAndCommit(Action action) {
+    deferrals.releaseBefore(action);
     Transaction transaction = open(action.transaction);
     transaction.started++;
     output.add(run(action, false).touch(action.footprint.reads).touch(action.footprint.releases));
@@ -85,10 +90,19 @@ final class Stamper {
   }
 
   void close(Transaction transaction) {
+    deferrals.releaseOf(transaction.client);
+    if (transaction.committed && transaction.xid != 0 && !transaction.deferred.isEmpty()) {
+      deferrals.hold(transaction);
+    } else {
+      closeNow(transaction);
+    }
+  }
+
+  private void closeNow(Transaction transaction) {
     open.remove(transaction.client);
     List<Touch> held = transaction.held();
     if (transaction.block || transaction.endCounts) {
-      output.add(ending(transaction).touch(held));
+      output.add(ending(transaction).touch(held).touch(transaction.deferred));
     }
     release(transaction, held, transaction.changes);
     ledger.account(transaction);
@@ -101,6 +115,7 @@ final class Stamper {
 
   /** Drops the statements that had not ended when the capture did, and rolls back what is open. */
   void finish(long time) {
+    deferrals.releaseAll();
     running.forEach(
         (action, start) -> {
           action.transaction.block = true;
@@ -128,8 +143,11 @@ final class Stamper {
   }
 
   private boolean isLockedByOthers(Action action) {
-    return open.values().stream()
-        .anyMatch(other -> other != action.transaction && other.holds(action.footprint.needs));
+    return isLockedByOthers(action.transaction, action.footprint.needs);
+  }
+
+  private boolean isLockedByOthers(Transaction transaction, List<Touch> needs) {
+    return open.values().stream().anyMatch(other -> other != transaction && other.holds(needs));
   }
 
   private static boolean freesLocks(Action action) {
@@ -242,6 +260,10 @@ final class Stamper {
         reasons.add(footprint.releases.isEmpty() ? Doubt.RACED : Doubt.RACED_WRITE);
       }
     }
+    if (footprint.effects.defersCode() && reasons.isEmpty() && !action.hadNoEffect) {
+      // No probe shows what its trigger saw at the commit.
+      race = Directions.Race.UNSEEN;
+    }
     boolean undone = !reasons.isEmpty() && action.mayBeTried() && action.transaction.block;
     // No probe may follow a LOCK, so the time of its grant is unknown. The graph keeps the order.
     boolean omitted = action.verb == Verb.LOCK && !action.failed();
@@ -253,7 +275,7 @@ final class Stamper {
     if (step.kind != Request.Kind.AUXILIARY) {
       step.check = doubts.judge(reasons, action.call.statement);
     }
-    if (step.check == Request.Check.EXACT && footprint.effects.anyRows()) {
+    if (step.check == Request.Check.EXACT && footprint.takesAnyRows()) {
       step.check = Request.Check.ROW_COUNT;
     }
     doubts.relateToRaces(step, action, race);
@@ -324,10 +346,16 @@ final class Stamper {
     step.closes = true;
     if (outcome.failed() && !checks) {
       step.check = Request.Check.INTERRUPTED;
-    } else if (commit && transaction.defers) {
+    } else if (outcome.failed() && !transaction.deferred.isEmpty()) {
       step.check = doubts.judge(EnumSet.of(Doubt.DEFERRED), step.statement);
     } else if (commit && transaction.doubtful) {
       step.check = doubts.judge(EnumSet.of(Doubt.INHERITED), step.statement);
+    } else if (transaction.committed
+        && !transaction.deferred.isEmpty()
+        && isLockedByOthers(transaction, transaction.deferred)) {
+      // Nothing shows for sure that its checks did not need those locks.
+      doubts.aftermath.include(transaction);
+      step.directions.race = Directions.Race.SHOWN;
     } else if (transaction.afterRace) {
       step.directions.race = Directions.Race.AFTER;
     }

@@ -100,8 +100,9 @@ final class Timeline {
         commitsSeenBy(next.snapshot).forEach(this::fireChained);
       }
       current = next.snapshot;
-      fireChained(next.event);
+      fireTimedBefore(next.event);
       firing.execute(() -> observer.accept(next.snapshot));
+      fireChained(next.event);
     }
   }
 
@@ -122,10 +123,14 @@ final class Timeline {
     return event;
   }
 
-  private void fireChained(Event event) {
+  private void fireTimedBefore(Event event) {
     while (!timed.isEmpty() && timed.element().compareTo(event) < 0) {
       fire(timed.remove());
     }
+  }
+
+  private void fireChained(Event event) {
+    fireTimedBefore(event);
     if (event.line.events.getFirst().serial != event.serial) {
       throw disorder();
     }

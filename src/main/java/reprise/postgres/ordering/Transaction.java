@@ -23,7 +23,6 @@ final class Transaction {
   boolean committed;
   boolean commitFailed;
   boolean oneSnapshot;
-  boolean defers;
   boolean dependsOnUser;
   boolean mayDrop;
   boolean createsWithoutFile;
@@ -48,6 +47,9 @@ final class Transaction {
 
   /** Everything that is read or written under its one snapshot, if it has one. */
   List<Touch> footprint = List.of();
+
+  /** What its deferred checks read, and may wait for. */
+  List<Touch> deferred = List.of();
 
   /** What it changes, if it commits. */
   final List<Footprint.Cells> changes = new ArrayList<>(0);
@@ -80,7 +82,6 @@ final class Transaction {
     endCounts = end != null;
     for (Action action : actions) {
       endCounts |= committed && action.isCommittedWrite();
-      defers |= action.footprint.effects.defers();
       dependsOnUser |= action.footprint.dependsOnUser();
       mayDrop |= action.mayDrop();
       createsWithoutFile |= action.createsWithoutFile();
@@ -98,6 +99,11 @@ final class Transaction {
             && committed
             && xid != 0
             && actions.getFirst().locksAllItReads();
+  }
+
+  /** About when its end was answered. */
+  long answered() {
+    return end == null ? closing : end.end;
   }
 
   /** Whether it has locked any of these so far. */

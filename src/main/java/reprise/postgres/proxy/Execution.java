@@ -238,7 +238,7 @@ final class Execution {
   }
 
   private boolean isProbed() {
-    return verb().isProbed()
+    return (verb().isProbed() || (shape.setsConstraints() && diary.transaction.hasWritten()))
         && !diary.transaction.isAborted()
         && !commitsInside()
         && !isStrayCursor();

@@ -25,6 +25,10 @@ final class OpenTransaction {
     return !probed;
   }
 
+  boolean hasWritten() {
+    return latest != null && latest.xid() != 0;
+  }
+
   boolean hasOneSnapshot() {
     return latest != null && !latest.readCommitted();
   }

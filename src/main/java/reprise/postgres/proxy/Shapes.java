@@ -65,6 +65,11 @@ final class Shapes {
       return tokens.isAny(0, ROW_STATEMENTS) || tokens.isAny(0, HOLD_A_QUERY);
     }
 
+    /** Whether it may run deferred checks, which wait for locks. */
+    boolean setsConstraints() {
+      return tokens.is(0, "set", "constraints");
+    }
+
     /** Whether it reads nothing, and still takes a snapshot. */
     boolean onlyTakesASnapshot() {
       return tokens.isAny(0, DROP_STATE);

@@ -1,0 +1,63 @@
+package reprise.postgres.ordering;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import reprise.postgres.raw.Snapshot;
+
+/**
+ * Commits that run deferred checks, and so may wait for locks after they were sent. Each is held
+ * back until something shows that it had ended, which puts it after all that it waited for.
+ */
+final class Deferrals {
+  private final List<Transaction> held = new ArrayList<>();
+  private final Consumer<Transaction> commit;
+
+  Deferrals(Consumer<Transaction> commit) {
+    this.commit = commit;
+  }
+
+  void hold(Transaction transaction) {
+    held.add(transaction);
+  }
+
+  /** The next snapshot in the order sees them all. */
+  void releaseAll() {
+    release(_ -> true);
+  }
+
+  void releaseOf(Client client) {
+    if (!held.isEmpty()) {
+      release(transaction -> transaction.client == client);
+    }
+  }
+
+  /** Those that had ended when a statement did. Without a snapshot, all that it may have needed. */
+  void releaseBefore(Action action) {
+    if (!held.isEmpty()) {
+      Snapshot after = action.call.after;
+      release(it -> after == null ? it.holds(action.footprint.needs) : after.sees(it.xid));
+    }
+  }
+
+  private void release(Predicate<Transaction> ended) {
+    while (!held.isEmpty()) {
+      Transaction next =
+          held.stream()
+              .filter(ended)
+              .min(Comparator.comparing(this::mayWait).thenComparingLong(Transaction::answered))
+              .orElse(null);
+      if (next == null) {
+        return;
+      }
+      held.remove(next);
+      commit.accept(next);
+    }
+  }
+
+  private boolean mayWait(Transaction transaction) {
+    return held.stream().anyMatch(it -> it != transaction && it.holds(transaction.deferred));
+  }
+}
