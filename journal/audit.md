@@ -89,11 +89,10 @@ Checking the cases' wording against their tests found one miss: a stalled replay
 - Where the server's log cannot be read, a write past the gateways that leaves no row is a doubt and not a gap
   ([postgres-bypass.md](postgres-bypass.md)). So is a direct schema change during a client's `VACUUM FULL` or `REINDEX`.
 - A capture cannot start while some transaction is always open for a second, as under the `long-transactions` workload.
-- A C extension that reaches the network, other than the three that are known, runs in a replay. So does an `IMMUTABLE` function in
-  an untrusted language ([postgres-row-order.md](postgres-row-order.md)).
-- An error on a row that production skipped is still a mismatch if only an implicit cast or a pattern raises it, or if the capture is
-  from release 0.1.0. In a write it ends the run ([postgres-bad-rows.md](postgres-bad-rows.md)).
-- A direct transaction that drops a temporary object, and otherwise only alters or deletes catalog rows, looks like a session's end.
-- Where a replay leaves a statement of a 0.1.0 capture out, its writes are tainted only if that release had doubted it.
+- An `IMMUTABLE` function in an untrusted language runs in a replay ([postgres-row-order.md](postgres-row-order.md)), as does a C function that is not volatile.
+- An error on a row that production skipped ends the run if it comes in a write ([postgres-bad-rows.md](postgres-bad-rows.md)).
 - Dynamic SQL that writes to a table whose name it computes taints every table.
-- A password in a routine's source, or in a `PREPARE` from before the start, is in the capture.
+
+Six more were open at the audit's end and were closed later: errors from implicit casts and patterns, and lost writes in 0.1.0 captures
+([postgres-bad-rows.md](postgres-bad-rows.md)); a schema change beside the drop of a temporary table ([postgres-bypass.md](postgres-bypass.md)); unknown C extensions
+([postgres-surroundings.md](postgres-surroundings.md)); and passwords in routines and in statements prepared before the start.

@@ -33,6 +33,11 @@ is the price: after an upgrade whose new plan fails such a write, the verdict is
 
 A wrong guess: that one condition on one table meets every row. Under `EXISTS` it does not, and the first run of `bad-rows` had 8 mismatches from that.
 
+That list looked only at operators, casts and calls that the text spells out. `bad-rows-unseen` has twelve reads that fail in other ways: a column as a
+pattern or a time zone, a `numeric` cast to a float because of the other operand, JSON, arrays and the database's own operators. Ten were false mismatches, as was
+`bad-rows-policy`'s one. `Computations` now judges by the columns' types too, and policies count as conditions. Older captures lack those marks, so a
+replay works them out from production's catalog, and only once such an error has come.
+
 ## A result's columns
 
 Statements already had their columns' types, to show binary rows. A request now also has four bytes of its names' hash. Putting the names
@@ -50,3 +55,6 @@ for such a capture each test gateway reads the test database's catalog, and leav
 
 A capture by that release had four such calls: direct, through a function, through `EXECUTE`, and through dynamic SQL. Replayed by it,
 they ended a session that was waiting on the test server. Replayed now, the session lives, the four are undecidable, and nothing mismatches.
+
+Leaving a call out also leaves out what its statement wrote, and that release had not always doubted it. Later reads would then mismatch. Such a run now ends
+as `inconclusive` at that request (`ScreenIT`).

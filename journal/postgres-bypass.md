@@ -50,6 +50,9 @@ A doubt acts on the verdict and not on each request, because it is known only af
 - A later review ran three cases that this missed. A session that ended with only a temporary function or type was a false gap, so routines and
   types now count as views do. A view that a client made and another dropped directly is in neither catalog, and is now a doubt. A direct
   transaction that filled an unlogged table and ran `ANALYZE` looked harmless, so unlogged tables are now searched for every stray commit.
+- A direct transaction could drop a temporary table and alter a lasting one, and pass for a session's end, since the rule was only that it added no
+  catalog row. A clean-up may now touch only the catalogs that one does touch, and its commit record's invalidations may name no lasting
+  relation. Under `wal_level = minimal` a commit has no invalidations, so it is a doubt there.
 
 ## A stop that is killed
 

@@ -41,6 +41,28 @@ Every replayed session logs in as the test URL's user and then changes its ident
 Forcing production's server-wide `TimeZone` on the test server was rejected. It would hide just the kind of change that a replay is
 for. The verdict names the difference.
 
+## What a dump and a stand-in lose
+
+Each of these scripts gave `regressions` on an unchanged server.
+
+| Script | Cause | Now |
+|---|---|---|
+| `constraint-order`: 3 false mismatches | A dump makes constraints by name, and the oldest one decides the error. | They are restored in the order of making. |
+| `database-rights`: 9 | A dump has neither the database's owner nor its `CREATE` and `TEMP` rights. | Copied. |
+| `current-values` | `currval` followed a draw that had got a spare value. | In doubt, for that session and sequence only. |
+| `serial-upserts` | A row that an upsert updated has the transaction's ID too, so its old key passed for a drawn one. | Rows are no evidence if the transaction may have updated them. |
+| `unrepeatable-errors` | The error came from a publication, or from a right that a stand-in did not check. | In doubt. |
+| `union-of-equals`: 2 | `UNION` keeps either of 1.0 and 1.00. | In doubt. |
+
+An unknown C extension used to run as it was, and could reach the network. A list of the harmful ones has no end, so volatile C functions are now cut off unless their library is on a
+list of harmless ones.
+
+## The server's clock
+
+The check from outside moved it. Set back on the test server, it hid a new restore behind an older one, since names sort by time. A name now takes a time after
+all earlier ones. Put forward on production by 60 s, it made a paced replay of a 9 s window take 69 s. A gateway now saves each jump of over 2 s against its own steady clock,
+and the stop takes those out of the requests' times. The order still uses the server's readings, for which a forward jump is harmless.
+
 ## Killed and paused nodes
 
 Reading found no way for an agent to cause a double write: only the gate starts a request, and it keeps the results. It found three

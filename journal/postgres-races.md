@@ -1,0 +1,60 @@
+# Writes that raced, and commits that wait
+
+## The problem
+
+Twelve applications on real client stacks were captured and replayed ([postgres-real-applications.md](postgres-real-applications.md)). None had a false
+mismatch. But in three of them a planted change was not reported as `regressions`.
+
+The largest cause was one rule. Under READ COMMITTED, `UPDATE posts SET … WHERE author = 7` reads a whole table. If anyone inserted a post while it
+ran, it had *raced*, was in doubt, and tainted all that it changed, and so on forward.
+The taints of races covered 29 to 93% of those captures' requests, though nearly all of them then matched. The tests had not shown it, since
+they asserted on the undecidable count of a clean replay, which was near zero.
+
+## Options
+
+Only the last two were built. The others failed on paper.
+
+| Option | Why not |
+|---|---|
+| Try the write at its start and at its end, and keep the try that matches | A kept try at the start holds locks that production's did not hold yet, so the graph could deadlock. |
+| Hide later rows by their `xmin` | It rewrites the client's statement, and IDs differ in a replay. |
+| Only calibrate: one matching run clears the doubt | Every first replay of a real capture would stay `inconclusive` for a real change. |
+| Let the write's own result decide | Chosen, where it can. |
+| Calibrate where it cannot | Chosen for the rest. |
+
+The write runs where it ended. Production took the rows that matched both in its snapshot and once it had locked them. A replay takes all
+that match at the end, which is a superset. So the same number of rows means the same rows, and the race did no harm. That fails for
+a subquery, an `INSERT … SELECT`, a trigger that reads, and a `LIMIT` whose result shows no key. Those count as lost until one run has matched in all that depends on them.
+The plan fixes each race's order, so that run speaks for all later ones.
+
+The stop marks each request as a race or as after one, and leaves its check exact. A gateway that sees a race lost saves a note on the run before the
+step ends, so every request that follows in the graph finds it. A marker row in the test database would have rolled back with the transaction.
+
+The price: one note serves the whole run, so one lost race excuses all requests after any race, and not only its own descendants. And a
+regression in the racing write itself looks like a lost race.
+
+| Script or test | Before | Now |
+|---|---|---|
+| `races-repeated`: harmless overlaps, and a changed trigger | tainted by the first overlap | `regressions`, with nothing undecidable |
+| `races-lost`, and `RacesIT`'s races that do come out differently | no mismatch | no mismatch |
+
+## Commits that wait
+
+Django declares every foreign key `DEFERRABLE INITIALLY DEFERRED`, and each commit under such a key was in doubt, with all after it. The reason was real: the
+order dates a commit by when it was sent, but its checks may then wait for a row that another session has locked.
+
+Such a commit is now held back until a snapshot shows that it had ended, or its session goes on. That puts it after whatever it waited for. If the
+order still has it meet a lock, it is treated as a race that its own result decides. A commit that failed stays in doubt, since nothing dates it.
+
+A wrong guess: that `SET CONSTRAINTS ALL IMMEDIATE` could be dated by the gateway's clock, as other `SET`s are. That estimate is a lower bound, and a waiter needs an upper
+one. `deferred-keys` lost two races in about 2,650 requests, each after a lock timeout of 3 s. The statement now gets probes once its transaction has
+written. Before that a probe could fix the snapshot ahead of a `SET TRANSACTION`, and there is nothing to check.
+
+## Taints that reached too far
+
+| Pattern | It tainted | Now |
+|---|---|---|
+| An audit trigger that stores `clock_timestamp()` or `txid_current()` | the audited table too | only the audit rows, if the trigger runs `AFTER` |
+| An audit table whose sequence the client may not use, so that no probe sees the draw | the audit table | nothing: the values come from the rows that the transaction left |
+| A column with the name of a table, or `RETURNING products::text` | as a read of that whole table | only a name where a source can stand counts |
+| A driver's row limit, as in asyncpg's `fetchval` | as a cursor | as a `LIMIT` |
