@@ -110,6 +110,23 @@ public final class Runs {
                     : unlessOutdated(folder, key.get()));
   }
 
+  /** Whether a run of the capture has matched in everything. */
+  public CompletableFuture<Boolean> anyConsistent(String captureFolder) {
+    return list()
+        .thenCompose(
+            all ->
+                Futures.all(
+                    all.stream()
+                        .filter(info -> info.plan().capture().equals(captureFolder))
+                        .map(info -> result(info.run()))
+                        .toList()))
+        .thenApply(
+            results ->
+                results.stream()
+                    .flatMap(Optional::stream)
+                    .anyMatch(result -> result.verdict() == RunResult.Verdict.CONSISTENT));
+  }
+
   private static CompletableFuture<Optional<RunResult>> unlessOutdated(
       RunFolder folder, String key) {
     return folder

@@ -166,19 +166,10 @@ public final class Replays {
     if (doubt == null) {
       return CompletableFuture.completedFuture("");
     }
-    return runs.list()
-        .thenCompose(
-            all ->
-                Futures.all(
-                    all.stream()
-                        .filter(info -> info.plan().capture().equals(capture.folder()))
-                        .map(info -> runs.result(info.run()))
-                        .toList()))
+    return runs.anyConsistent(capture.folder())
         .thenApply(
-            results ->
-                results.stream()
-                        .flatMap(Optional::stream)
-                        .anyMatch(result -> result.verdict() == RunResult.Verdict.CONSISTENT)
+            settled ->
+                settled
                     ? ""
                     : doubt
                         + ". A consistent replay, as on an unchanged server, would settle that");
