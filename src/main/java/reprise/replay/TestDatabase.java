@@ -52,10 +52,18 @@ public interface TestDatabase {
    * @param foreignWrites counts the commits that were not the replay's
    * @param doubtful what may differ from production without a regression
    * @param note sentences on what was not compared, and on what else a verdict should be read with
+   * @param doubt why a difference would prove no regression, or empty
+   * @param untested what keeps a run that matched from being consistent, or empty
    */
-  record FinalState(TableDigests digests, long foreignWrites, List<String> doubtful, String note) {
+  record FinalState(
+      TableDigests digests,
+      long foreignWrites,
+      List<String> doubtful,
+      String note,
+      String doubt,
+      String untested) {
     public FinalState(TableDigests digests, long foreignWrites) {
-      this(digests, foreignWrites, List.of(), "");
+      this(digests, foreignWrites, List.of(), "", "", "");
     }
   }
 }

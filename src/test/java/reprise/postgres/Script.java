@@ -23,6 +23,7 @@ import reprise.host.PostgresServer;
  *   <li>{@code \expect VERDICTS [SQLSTATE ...]} gives a pattern for the verdict, and the errors
  *       that clients may get.
  *   <li>{@code \counts FIELD=N ...} gives counts of the replay's result.
+ *   <li>{@code \says} gives texts, one a line, that the verdict's reason has.
  * </ul>
  */
 final class Script {
@@ -53,6 +54,10 @@ final class Script {
 
   List<String> counts() {
     return all("counts").stream().flatMap(section -> section.head.stream().skip(1)).toList();
+  }
+
+  List<String> reasons() {
+    return text("says").lines().toList();
   }
 
   Ran captureAndReplay(Rig rig) throws Exception {

@@ -53,9 +53,13 @@ abstract class ScriptRuns {
     var script = new Script(Files.readString(file));
     Ran replay = script.captureAndReplay(rig);
     assertThat(script.errors.keySet()).as("" + script.errors).isSubsetOf(script.allowedErrors());
+    assertThat(replay.out()).as(file + replay.err()).contains("verdict");
     assertThat(replay.json().get("verdict").asString())
         .as(() -> file + replay.out() + rig.mismatches(replay))
         .matches(script.verdicts());
+    for (String reason : script.reasons()) {
+      assertThat(replay.json().get("reason").asString()).as("" + file).contains(reason);
+    }
     for (String count : script.counts()) {
       String field = count.substring(0, count.indexOf('='));
       assertThat(field + "=" + replay.json().get(field)).as(file + replay.out()).isEqualTo(count);

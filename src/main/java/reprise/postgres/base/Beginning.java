@@ -22,6 +22,11 @@ public record Beginning(int version, Moment moment, Shell shell, List<String> ro
     return version > 1;
   }
 
+  /** Whether its stop kept an {@link End}. */
+  public boolean hasEnd() {
+    return version > 1;
+  }
+
   public static Beginning read(OffLoop loop, Vault vault, String folder) {
     Beginning beginning = CODEC.decode(loop.require(vault, folder, Captures.baseKey(0)));
     if (beginning.version > VERSION) {

@@ -65,12 +65,18 @@ public final class Digests {
   }
 
   /** A partitioned table counts as one. */
-  public static SortedMap<String, Digest> ofTables(Database database) {
+  private static SortedMap<String, Digest> ofTables(Database database) {
     var digests = new TreeMap<String, Digest>();
     for (List<String> table : tables(database)) {
       digests.put(table.get(0), digest(database, table.get(1) + table.get(0)));
     }
     return digests;
+  }
+
+  /** As if the table or view had just these columns, in this order. */
+  public static Digest ofColumns(Database database, String source, List<String> columns) {
+    String list = String.join(", ", columns.stream().map(Database::quote).toList());
+    return digest(database, "(SELECT %s FROM %s)".formatted(list, source));
   }
 
   /** Materialized views, sequences, large objects, and the users' rows in extensions' tables. */

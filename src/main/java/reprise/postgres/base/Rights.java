@@ -4,7 +4,7 @@ import java.util.List;
 import reprise.postgres.server.Database;
 
 /**
- * Who owns a database, and who may make schemas and temporary tables in it.
+ * Who owns a database, and who may connect and make schemas and temporary tables in it.
  *
  * @param grants each a privilege and a role, which is empty for everyone
  */
@@ -18,7 +18,7 @@ public record Rights(String owner, List<List<String>> grants) {
             SELECT privilege_type, rolname
             FROM pg_database, aclexplode(coalesce(datacl, acldefault('d', datdba)))
               LEFT JOIN pg_roles r ON r.oid = grantee
-            WHERE datname = current_database() AND privilege_type <> 'CONNECT'
+            WHERE datname = current_database()
             """));
   }
 
@@ -31,7 +31,10 @@ public record Rights(String owner, List<List<String>> grants) {
     if (server.hasRole(owner)) {
       server.execute("ALTER DATABASE %s OWNER TO %s".formatted(quoted, Database.quote(owner)));
     }
-    server.execute("REVOKE TEMPORARY ON DATABASE %s FROM PUBLIC".formatted(quoted));
+    // Captures from earlier releases do not say who may connect.
+    boolean connect = grants.stream().anyMatch(grant -> grant.getFirst().equals("CONNECT"));
+    server.execute(
+        "REVOKE %s ON DATABASE %s FROM PUBLIC".formatted(connect ? "ALL" : "TEMPORARY", quoted));
     for (List<String> grant : grants) {
       String role = grant.get(1);
       if (role.isEmpty() || server.hasRole(role)) {

@@ -22,6 +22,8 @@ import reprise.postgres.server.Database;
  * @param settings its own defaults, as ALTER DATABASE takes them, after those of ALTER ROLE ALL
  * @param server the server's defaults, or null in a capture that did not record them
  * @param rights null likewise
+ * @param accounts the server's roles, or null likewise
+ * @param omissions what no restore has as it was, in words, or null likewise
  */
 public record Shell(
     String options,
@@ -29,7 +31,9 @@ public record Shell(
     List<String> roles,
     List<List<String>> settings,
     @Nullable Map<String, String> server,
-    @Nullable Rights rights) {
+    @Nullable Rights rights,
+    @Nullable List<Role> accounts,
+    @Nullable List<String> omissions) {
   private static final int PART_BYTES = 4 << 20;
 
   /** Settings that the catalog holds as lists of SQL names. */
@@ -70,11 +74,14 @@ public record Shell(
             ORDER BY setdatabase
             """),
         ServerSettings.of(database.url()),
-        Rights.of(database));
+        Rights.of(database),
+        Role.all(database),
+        Omissions.of(database));
   }
 
   /** Dumps the database as of an exported snapshot, and returns how many parts that took. */
   public static int dump(Database source, String snapshot, ObjIntConsumer<byte[]> parts) {
+    requireEveryRow(source);
     List<String> command =
         List.of(
             "pg_dump",
@@ -101,6 +108,23 @@ public record Shell(
       return count;
     } catch (IOException error) {
       throw Failure.failed("could not read from pg_dump: " + error.getMessage());
+    }
+  }
+
+  private static void requireEveryRow(Database source) {
+    List<String> filtered =
+        source.column(
+            """
+            SELECT oid::regclass FROM pg_class c
+            WHERE relrowsecurity AND relpersistence <> 't' AND row_security_active(oid)
+              AND NOT EXISTS (SELECT FROM pg_depend
+                WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')
+            ORDER BY 1
+            """);
+    if (!filtered.isEmpty()) {
+      throw Failure.badInput(
+          "row-level security hides rows of %s from the user of production's URL: ALTER ROLE %s BYPASSRLS"
+              .formatted(String.join(", ", filtered), Database.quote(source.url().user())));
     }
   }
 

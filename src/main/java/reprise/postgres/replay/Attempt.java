@@ -52,6 +52,9 @@ public final class Attempt implements ReplayBackend.Sessions {
    * @param changedCode as {@link ChangedCode#names} gives them
    * @param screened whether the gateways must find the requests that reach outside
    * @param user whom the sessions of production's URL's user become, or empty for the test URL's
+   * @param added the tables and columns that production did not have at the start
+   * @param changedDefaults as {@link ColumnDefaults#untested} gives them
+   * @param unlike what no restore has as production had, unless a run has shown it to be harmless
    */
   record Ticket(
       String database,
@@ -64,8 +67,11 @@ public final class Attempt implements ReplayBackend.Sessions {
       Set<String> changedCode,
       Boolean screened,
       String user,
-      Boolean racesSettled) {
-    /** A run that an earlier release began has none of the last seven. */
+      Boolean racesSettled,
+      Set<String> added,
+      List<String> changedDefaults,
+      List<String> unlike) {
+    /** A run that an earlier release began has only the first four. */
     Ticket {
       defaults = Objects.requireNonNullElse(defaults, Map.of());
       captureFolder = Objects.requireNonNullElse(captureFolder, "");
@@ -74,6 +80,9 @@ public final class Attempt implements ReplayBackend.Sessions {
       screened = Objects.requireNonNullElse(screened, true);
       user = Objects.requireNonNullElse(user, "");
       racesSettled = Objects.requireNonNullElse(racesSettled, true);
+      added = Objects.requireNonNullElse(added, Set.of());
+      changedDefaults = Objects.requireNonNullElse(changedDefaults, List.of());
+      unlike = Objects.requireNonNullElse(unlike, List.of());
     }
 
     static Ticket parse(String attempt) {

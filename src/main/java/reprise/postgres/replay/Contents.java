@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import reprise.model.TableDigests;
 import reprise.postgres.base.Digests;
 import reprise.postgres.server.Database;
@@ -15,11 +17,24 @@ final class Contents {
   final List<String> uncompared = new ArrayList<>();
 
   private final TableDigests expected;
-  private final SortedMap<String, TableDigests.Digest> found;
+  private final SortedMap<String, TableDigests.Digest> found = new TreeMap<>();
 
-  Contents(Database database, TableDigests expected) {
+  /**
+   * @param added the tables and columns that were made after the restore, and are left out
+   */
+  Contents(Database database, TableDigests expected, Layout layout, Set<String> added) {
     this.expected = expected;
-    found = Digests.ofTables(database);
+    var sources = new TreeMap<String, String>();
+    Digests.tables(database).forEach(it -> sources.put(it.get(0), it.get(1) + it.get(0)));
+    layout.behindViews().forEach(name -> sources.put(name, name));
+    sources.keySet().removeIf(name -> added.contains(name) && !expected.tables().containsKey(name));
+    sources.forEach(
+        (name, source) ->
+            found.put(
+                name,
+                added.containsAll(layout.addedColumns(name))
+                    ? Digests.ofColumns(database, source, layout.counterparts(name))
+                    : Digests.UNKNOWN));
     Digests.ofOthers(database)
         .forEach(
             (name, digest) -> {

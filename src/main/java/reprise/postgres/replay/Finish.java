@@ -3,11 +3,15 @@ package reprise.postgres.replay;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.TreeSet;
 import reprise.capture.CaptureSource;
 import reprise.capture.Manifest;
 import reprise.model.Touch;
+import reprise.postgres.base.Beginning;
+import reprise.postgres.base.End;
 import reprise.postgres.base.Needs;
 import reprise.postgres.base.Sequences;
+import reprise.postgres.objects.Catalog;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.OffLoop;
 import reprise.replay.TestDatabase.FinalState;
@@ -18,7 +22,13 @@ import reprise.vault.Vault;
 record Finish(OffLoop loop, Vault vault, Manifest capture, Attempt.Ticket ticket) {
   FinalState finalState(Database database) {
     CaptureSource.Closing closing = Objects.requireNonNull(capture.closing());
-    var contents = new Contents(database, closing.digests());
+    Catalog catalog = Catalog.read(database);
+    Catalog last =
+        Beginning.read(loop, vault, capture.folder()).hasEnd()
+            ? End.read(loop, vault, capture.folder()).moment().catalog()
+            : catalog;
+    var layout = new Layout(last, catalog);
+    var contents = new Contents(database, closing.digests(), layout, ticket.added());
     contents.excuseStaleViews(capture.opening().digests());
     var notes = new ArrayList<String>();
     var doubtful = new ArrayList<>(contents.views());
@@ -37,6 +47,12 @@ record Finish(OffLoop loop, Vault vault, Manifest capture, Attempt.Ticket ticket
                 + " that depends on them matches, as on an unchanged server, would settle that.");
       }
     }
+    if (!ticket.added().isEmpty()) {
+      notes.add(
+          "Added since the restore, and not compared: "
+              + String.join(", ", new TreeSet<>(ticket.added()))
+              + ".");
+    }
     if (!contents.uncompared.isEmpty()) {
       notes.add("Not compared: " + String.join(", ", contents.uncompared) + ".");
     }
@@ -51,7 +67,22 @@ record Finish(OffLoop loop, Vault vault, Manifest capture, Attempt.Ticket ticket
     if (!ticket.changes().isEmpty()) {
       notes.add("Unlike on production, " + String.join("; ", ticket.changes()) + ".");
     }
-    return new FinalState(contents.digests(), foreignWrites, doubtful, String.join(" ", notes));
+    return new FinalState(
+        contents.digests(), foreignWrites, doubtful, String.join(" ", notes), doubt(), untested());
+  }
+
+  private String doubt() {
+    return ticket.unlike().isEmpty()
+        ? ""
+        : "a restore cannot copy %s, which may be why the replay differs. A consistent replay, as on an unchanged server, would settle that"
+            .formatted(String.join(", or ", ticket.unlike()));
+  }
+
+  private String untested() {
+    return ticket.changedDefaults().isEmpty()
+        ? ""
+        : "the changed defaults of %s ran, but their values were replaced by production's and not compared"
+            .formatted(String.join(", ", ticket.changedDefaults()));
   }
 
   private static boolean isInDoubt(CaptureSource.Closing closing, String table) {

@@ -1,7 +1,5 @@
 package reprise.postgres.replay;
 
-import reprise.postgres.objects.Catalog;
-import reprise.postgres.objects.Schema;
 import reprise.postgres.server.Database;
 import reprise.postgres.text.Repeatable;
 
@@ -19,69 +17,18 @@ final class StandIns {
     this.database = database;
   }
 
-  static void install(Database database, String run) {
+  static void install(Database database, ColumnDefaults defaults, String run) {
     var standIns = new StandIns(database);
     database.muteEventTriggers();
     database.execute("BEGIN READ WRITE; SET LOCAL check_function_bodies = off");
     database.execute(Database.script(StandIns.class, "stand-ins.sql"));
-    standIns.identities();
-    standIns.defaults();
+    defaults.install();
+    Identities.convert(database);
     standIns.code();
     standIns.policiesAndChecks();
     standIns.triggersAndDomains();
     standIns.guards(run);
     database.execute("TRUNCATE reprise.foreign_writes; COMMIT");
-  }
-
-  /** An identity cannot be told what to give, so it becomes a default on a sequence like it. */
-  private void identities() {
-    database
-        .column(
-            """
-            SELECT format('ALTER TABLE %1$s ALTER %2$I DROP IDENTITY;'
-                ' CREATE SEQUENCE %3$s AS %4$s INCREMENT %5$s MINVALUE %6$s MAXVALUE %7$s START %8$s;'
-                ' ALTER SEQUENCE %3$s OWNER TO %10$s; ALTER SEQUENCE %3$s OWNED BY %1$s.%2$I;'
-                ' SELECT setval(%3$L, %9$s, %11$L);'
-                ' ALTER TABLE %1$s ALTER %2$I SET DEFAULT nextval(%3$L)',
-              attrelid::regclass, attname, seqrelid::regclass, seqtypid::regtype, seqincrement,
-              seqmin, seqmax, seqstart, coalesce(pg_sequence_last_value(seqrelid), seqstart),
-              relowner::regrole, pg_sequence_last_value(seqrelid) IS NOT NULL)
-            FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
-              JOIN pg_sequence
-                ON seqrelid = pg_get_serial_sequence(attrelid::regclass::text, attname)::regclass
-            WHERE attidentity <> '' AND NOT attisdropped AND NOT relispartition
-            """)
-        .forEach(database::execute);
-  }
-
-  private void defaults() {
-    var schema = new Schema(Catalog.read(database));
-    for (Catalog.Relation table : schema.catalog().relations()) {
-      for (Catalog.Column column : table.columns()) {
-        String fill = Repeatable.rewrite(column.fill());
-        if (schema.isVolatile(column.fill()) && !fill.contains("reprise.take")) {
-          String type =
-              database.text(
-                  "SELECT format_type(atttypid, NULL) FROM pg_attribute WHERE attrelid = ? AND"
-                      + " attnum = ?",
-                  table.oid(),
-                  column.number());
-          fill =
-              "coalesce(reprise.take(%s, %s)::%s, (%s)::%s)"
-                  .formatted(
-                      Database.literal(table.qualified()),
-                      Database.literal(column.name()),
-                      type.equals("character") ? "bpchar" : type,
-                      fill,
-                      type.equals("character") ? "bpchar" : type);
-        }
-        if (!column.derived() && !fill.equals(column.fill())) {
-          database.execute(
-              "ALTER TABLE ONLY %s ALTER %s SET DEFAULT %s"
-                  .formatted(table.qualified(), Database.quote(column.name()), fill));
-        }
-      }
-    }
   }
 
   private void code() {

@@ -1,14 +1,15 @@
 package reprise.postgres.replay;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.capture.Captures;
@@ -61,7 +62,8 @@ public final class TestServer implements TestDatabase {
   public CompletableFuture<Done> restore(Manifest capture, Progress progress) {
     return onServer(
         server -> {
-          Beginning beginning = accept(server, capture);
+          accept(server, capture).requireMemberships();
+          Beginning beginning = Beginning.read(loop, vault, capture.folder());
           String name = restored.newName(server, capture.name());
           var captures = new Captures(env, vault);
           int parts = capture.opening().baseParts();
@@ -76,6 +78,9 @@ public final class TestServer implements TestDatabase {
                     env.execute(() -> progress.update("restoring", part, parts, "into " + name));
                     return loop.call(() -> captures.readBase(capture, part + 1));
                   });
+          try (var database = new Database(url.withDatabase(name))) {
+            AsRestored.keep(database);
+          }
           restored.markComplete(server, name, capture.name());
           LOG.warn("restored {} into the new database {}", capture.name(), url.withDatabase(name));
           return Done.DONE;
@@ -104,25 +109,26 @@ public final class TestServer implements TestDatabase {
     return onServer(
         server -> {
           try (var database = new Database(url.withDatabase(newest(server)))) {
-            Attempt.Ticket ticket = ticket(database, capture, run);
-            StandIns.install(database, run);
-            List<String> differing =
-                new Contents(database, capture.opening().digests()).differingRows();
-            if (!differing.isEmpty()) {
-              throw Failure.refused(
-                  "the rows of %s are not the capture's base, in %s: restore it first"
-                      .formatted(database.url(), String.join(", ", differing)));
-            }
+            Attempt.Ticket ticket = prepare(database, capture, run);
             return Json.MAPPER.writeValueAsString(ticket);
           }
         });
   }
 
-  private Attempt.Ticket ticket(Database database, Manifest capture, String run) {
+  private Attempt.Ticket prepare(Database database, Manifest capture, String run) {
     Beginning beginning = Beginning.read(loop, vault, capture.folder());
+    Catalog captured = beginning.moment().catalog();
     Catalog catalog = Catalog.read(database);
-    var defaults = new Defaults(beginning, database, catalog);
     Needs needs = Needs.read(loop, vault, capture.folder());
+    var roles = new Users(database, beginning, needs);
+    var asRestored = new AsRestored(database);
+    asRestored.requireLogins(roles.names);
+    var columnDefaults = new ColumnDefaults(database, asRestored, captured, catalog);
+    StandIns.install(database, columnDefaults, run);
+    // Without production's last catalog, the final state can only be compared by whole rows.
+    var layout = new Layout(beginning.hasEnd() ? captured : catalog, catalog);
+    requireBase(database, capture, layout);
+    var defaults = new Defaults(beginning, database, catalog);
     List<String> users = needs.users();
     var startups = new TreeMap<>(Map.of("", defaults.startupOf("")));
     users.forEach(user -> startups.put(user, defaults.startupOf(user)));
@@ -132,15 +138,39 @@ public final class TestServer implements TestDatabase {
         database.column("SELECT name FROM pg_settings").stream()
             .filter(SessionSetup.OWN_SETTINGS::containsKey)
             .toList(),
-        typeIds(beginning.moment().catalog(), catalog),
+        typeIds(captured, catalog),
         startups,
-        defaults.differences(users),
+        Stream.concat(defaults.differences(users).stream(), roles.differences().stream()).toList(),
         capture.folder(),
-        ChangedCode.names(beginning.moment().catalog(), catalog),
+        ChangedCode.names(captured, catalog),
         !beginning.marksOutsideCalls(),
-        ownUser(beginning, needs).orElse(""),
+        roles.own.orElse(""),
         needs.racedTables().isEmpty()
-            || loop.call(() -> Races.areSettled(new Runs(env, vault), capture.folder())));
+            || loop.call(() -> Races.areSettled(new Runs(env, vault), capture.folder())),
+        layout.added(),
+        columnDefaults.untested(),
+        unlike(capture, beginning, layout));
+  }
+
+  private static void requireBase(Database database, Manifest capture, Layout layout) {
+    List<String> differing =
+        new Contents(database, capture.opening().digests(), layout, layout.added()).differingRows();
+    if (!differing.isEmpty()) {
+      throw Failure.refused(
+          ("the rows of %s are not the capture's base, in %s: restore it first. A change to be"
+                  + " tested may add tables and columns, but production's must stay, with rows that"
+                  + " print the same")
+              .formatted(database.url(), String.join(", ", differing)));
+    }
+  }
+
+  private List<String> unlike(Manifest capture, Beginning beginning, Layout layout) {
+    var unlike =
+        new ArrayList<>(Objects.requireNonNullElse(beginning.shell().omissions(), List.of()));
+    layout.reorderedHeirs().forEach(table -> unlike.add("the order of the columns of " + table));
+    return unlike.isEmpty() || loop.call(() -> new Runs(env, vault).anyConsistent(capture.folder()))
+        ? List.of()
+        : unlike;
   }
 
   @Override
@@ -196,7 +226,7 @@ public final class TestServer implements TestDatabase {
   }
 
   /** Refuses a capture that this server cannot, or must not, take. */
-  private Beginning accept(Database server, Manifest capture) {
+  private Users accept(Database server, Manifest capture) {
     if (!capture.opening().backend().equals(Beginning.BACKEND)) {
       throw Failure.refused(capture.name() + " was not captured from PostgreSQL");
     }
@@ -211,29 +241,9 @@ public final class TestServer implements TestDatabase {
               .formatted(needs.connections(), allowed));
     }
     requireSockets(needs.connections());
-    Beginning beginning = Beginning.read(loop, vault, capture.folder());
-    var users = new TreeSet<>(needs.users());
-    ownUser(beginning, needs).ifPresent(users::add);
-    var missing = new TreeSet<>(users);
-    missing.addAll(beginning.shell().roles());
-    server.column("SELECT rolname FROM pg_roles").forEach(missing::remove);
-    if (!missing.isEmpty()) {
-      throw Failure.refused(
-          "the test server lacks the roles %s: pg_dumpall --roles-only --no-role-passwords copies them"
-              .formatted(String.join(", ", missing)));
-    }
-    if (!users.isEmpty() && !server.isSuperuser()) {
-      throw Failure.refused("only a superuser can replay the sessions of " + users);
-    }
-    return beginning;
-  }
-
-  /** The user of production's URL, if the test URL's cannot stand in for it. */
-  private Optional<String> ownUser(Beginning beginning, Needs needs) {
-    Catalog catalog = beginning.moment().catalog();
-    return Optional.of(catalog.user())
-        .filter(user -> !user.equals(url.user()))
-        .filter(user -> needs.asItself() || catalog.usesSchema(user));
+    var users = new Users(server, Beginning.read(loop, vault, capture.folder()), needs);
+    users.requireRoles();
+    return users;
   }
 
   /** Sessions are spread by a hash, so each gateway needs room for more than an even share. */

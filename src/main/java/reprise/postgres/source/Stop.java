@@ -22,6 +22,7 @@ import reprise.model.Failure;
 import reprise.model.TableDigests;
 import reprise.postgres.base.Beginning;
 import reprise.postgres.base.Digests;
+import reprise.postgres.base.End;
 import reprise.postgres.base.Moment;
 import reprise.postgres.base.Needs;
 import reprise.postgres.base.Sequences;
@@ -45,7 +46,6 @@ import reprise.vault.Vault;
  * in order as the capture's one stream. Each stage saves its result, so a stop may be repeated.
  */
 final class Stop {
-  private static final String ENDING = "postgres/end";
   private static final String ANSWERS = "postgres/answers";
   private static final String CLOSING = "postgres/closing";
 
@@ -107,7 +107,7 @@ final class Stop {
 
   private CaptureSource.Closing close(Database database) {
     Beginning beginning = Beginning.read(loop, vault, folder);
-    Ending ending = once(ENDING, Codec.json(Ending.class), () -> end(database));
+    Ending ending = once(End.KEY, Codec.json(Ending.class), () -> end(database));
     Answers answers =
         once(ANSWERS, Codec.json(Answers.class), () -> stopGateways(beginning.roster()));
     once(Sequences.KEY, Sequences.CODEC, () -> Sequences.of(database));

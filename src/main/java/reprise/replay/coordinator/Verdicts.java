@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import reprise.capture.CaptureSource;
 import reprise.capture.Manifest;
@@ -42,8 +43,9 @@ final class Verdicts {
     if (!spoiled.isEmpty()) {
       return result(Verdict.INCONCLUSIVE, spoiled, capture, standing, finalState, differing);
     }
-    if (!job.doubt().isEmpty() && (counts.mismatches() > 0 || !differing.isEmpty())) {
-      return result(Verdict.INCONCLUSIVE, job.doubt(), capture, standing, finalState, differing);
+    String doubt = job.doubt().isEmpty() ? state.doubt() : job.doubt();
+    if (!doubt.isEmpty() && (counts.mismatches() > 0 || !differing.isEmpty())) {
+      return result(Verdict.INCONCLUSIVE, doubt, capture, standing, finalState, differing);
     }
     List<String> doubtful =
         Stream.concat(
@@ -54,7 +56,10 @@ final class Verdicts {
         || !(doubtful.contains(Touch.EVERY_TABLE) || doubtful.containsAll(differing))) {
       return result(Verdict.REGRESSIONS, state.note(), capture, standing, finalState, differing);
     }
-    String unsure = unsure(info, counts, differing);
+    String unsure =
+        Stream.of(unsure(info, counts, differing), state.untested())
+            .filter(why -> !why.isEmpty())
+            .collect(Collectors.joining("; "));
     return result(
         unsure.isEmpty() ? Verdict.CONSISTENT : Verdict.INCONCLUSIVE,
         unsure.isEmpty() || state.note().isEmpty()

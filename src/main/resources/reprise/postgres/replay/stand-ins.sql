@@ -40,13 +40,22 @@ BEGIN
   RETURN head;
 END $$;
 
--- Calls the real nextval too, so that currval and lastval work. A replayed statement whose values
--- are not known gets spare ones from the far end, which no captured row has.
-CREATE OR REPLACE FUNCTION reprise.nextval(seq regclass) RETURNS bigint
+-- Stands for a default that makes up a value. Being an argument, that is computed in any case.
+CREATE OR REPLACE FUNCTION reprise.instead(given text, fresh anyelement) RETURNS anyelement
+LANGUAGE plpgsql AS $$
+BEGIN
+  IF given IS NULL THEN
+    RETURN fresh;
+  END IF;
+  RETURN given;
+END $$;
+
+-- Replaces a value that was just drawn, also for currval and lastval. A replayed statement whose
+-- values are not known gets spare ones from the far end, which no captured row has.
+CREATE OR REPLACE FUNCTION reprise.redraw(seq regclass, fresh bigint) RETURNS bigint
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog AS $$
 DECLARE
   value bigint := reprise.take(seq, '')::bigint;
-  fresh bigint := nextval(seq);
   ignored text;
 BEGIN
   IF coalesce(current_setting('reprise.run', true), '') = '' THEN
@@ -64,9 +73,24 @@ BEGIN
   RETURN setval(seq, value);
 END $$;
 
+-- The real nextval runs with the caller's rights.
+CREATE OR REPLACE FUNCTION reprise.nextval(seq regclass) RETURNS bigint LANGUAGE sql AS $$
+  SELECT reprise.redraw(seq, pg_catalog.nextval(seq))
+$$;
+
+-- An identity asks for no rights on its sequence.
+CREATE OR REPLACE FUNCTION reprise.nextval(seq regclass, of_identity boolean) RETURNS bigint
+LANGUAGE plpgsql SECURITY DEFINER AS $$
+BEGIN
+  RETURN reprise.redraw(seq, pg_catalog.nextval(seq));
+END $$;
+
 CREATE OR REPLACE FUNCTION reprise.note_foreign_write() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog AS $$
 BEGIN
   INSERT INTO reprise.foreign_writes VALUES (clock_timestamp());
   RETURN NULL;
 END $$;
+
+-- The database's default privileges may say otherwise.
+GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA reprise TO PUBLIC;

@@ -1,0 +1,14 @@
+package reprise.postgres.base;
+
+import reprise.model.Codec;
+import reprise.postgres.server.OffLoop;
+import reprise.vault.Vault;
+
+/** What a replay reads of the record that a stop keeps of its last snapshot. */
+public record End(Moment moment) {
+  public static final String KEY = "postgres/end";
+
+  public static End read(OffLoop loop, Vault vault, String folder) {
+    return Codec.json(End.class).decode(loop.require(vault, folder, KEY));
+  }
+}

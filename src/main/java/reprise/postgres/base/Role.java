@@ -1,0 +1,38 @@
+package reprise.postgres.base;
+
+import java.util.List;
+import reprise.postgres.server.Database;
+
+/**
+ * What a server says of a role, and a dump leaves out.
+ *
+ * @param attributes as ALTER ROLE takes them
+ * @param memberOf the roles that it belongs to, directly or not
+ */
+public record Role(String name, List<String> attributes, List<String> memberOf) {
+  public static List<Role> all(Database database) {
+    return database
+        .rows(
+            """
+            WITH RECURSIVE belongs AS (
+              SELECT member, roleid FROM pg_auth_members
+              UNION
+              SELECT b.member, m.roleid FROM belongs b JOIN pg_auth_members m ON m.member = b.roleid)
+            SELECT rolname, CASE WHEN rolcanlogin THEN 'LOGIN' ELSE 'NOLOGIN' END,
+              CASE WHEN rolsuper THEN 'SUPERUSER' ELSE 'NOSUPERUSER' END,
+              CASE WHEN rolinherit THEN 'INHERIT' ELSE 'NOINHERIT' END,
+              CASE WHEN rolbypassrls THEN 'BYPASSRLS' ELSE 'NOBYPASSRLS' END,
+              string_agg(pg_get_userbyid(roleid), chr(31) ORDER BY roleid)
+            FROM pg_roles r LEFT JOIN belongs ON member = r.oid
+            WHERE rolname !~ '^pg_' GROUP BY 1, 2, 3, 4, 5 ORDER BY 1
+            """)
+        .stream()
+        .map(
+            row ->
+                new Role(
+                    row.get(0),
+                    row.subList(1, 5),
+                    row.get(5).isEmpty() ? List.of() : List.of(row.get(5).split("\u001F", -1))))
+        .toList();
+  }
+}

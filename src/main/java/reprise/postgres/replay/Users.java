@@ -1,0 +1,109 @@
+package reprise.postgres.replay;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import reprise.model.Failure;
+import reprise.postgres.base.Beginning;
+import reprise.postgres.base.Needs;
+import reprise.postgres.base.Role;
+import reprise.postgres.base.Shell;
+import reprise.postgres.objects.Catalog;
+import reprise.postgres.server.Database;
+
+/** Those whom a replay's sessions become, on production and on the test server. */
+final class Users {
+  /** The user of production's URL, if the test URL's cannot stand in for it. */
+  final Optional<String> own;
+
+  final Set<String> names;
+  private final Database server;
+  private final Shell shell;
+
+  /** None, in a capture that did not record them. */
+  private final List<Role> captured;
+
+  Users(Database server, Beginning beginning, Needs needs) {
+    this.server = server;
+    shell = beginning.shell();
+    Catalog catalog = beginning.moment().catalog();
+    own =
+        Optional.of(catalog.user())
+            .filter(user -> !user.equals(server.url().user()))
+            .filter(user -> needs.asItself() || catalog.usesSchema(user));
+    var all = new TreeSet<>(needs.users());
+    own.ifPresent(all::add);
+    names = all;
+    captured =
+        Objects.requireNonNullElse(shell.accounts(), List.<Role>of()).stream()
+            .filter(role -> all.contains(role.name()))
+            .toList();
+  }
+
+  void requireRoles() {
+    var missing = new TreeSet<>(names);
+    missing.addAll(shell.roles());
+    if (!names.isEmpty()) {
+      // Without it, a restore has neither owners nor grants.
+      missing.add(shell.user());
+    }
+    server.column("SELECT rolname FROM pg_roles").forEach(missing::remove);
+    if (!missing.isEmpty()) {
+      throw Failure.refused(
+          "the test server lacks the roles %s: pg_dumpall --roles-only --no-role-passwords copies them"
+              .formatted(String.join(", ", missing)));
+    }
+    if (!names.isEmpty() && !server.isSuperuser()) {
+      throw Failure.refused("only a superuser can replay the sessions of " + names);
+    }
+  }
+
+  /** Before a restore. One that is revoked afterwards is a change to be tested. */
+  void requireMemberships() {
+    String grants =
+        lostMemberships().stream()
+            .map(lost -> "GRANT %s TO %s;".formatted(lost.get(1), lost.get(0)))
+            .collect(Collectors.joining(" "));
+    if (!grants.isEmpty()) {
+      throw Failure.refused(
+          "the capture's users lack some of their roles on the test server. Run this there: "
+              + grants);
+    }
+  }
+
+  /** What they are on the test server and were not on production, in words. */
+  List<String> differences() {
+    var differences = new ArrayList<String>();
+    for (Role now : Role.all(server)) {
+      captured.stream()
+          .filter(role -> role.name().equals(now.name()))
+          .flatMap(role -> now.attributes().stream().filter(it -> !role.attributes().contains(it)))
+          .forEach(attribute -> differences.add(now.name() + " has " + attribute));
+    }
+    lostMemberships()
+        .forEach(lost -> differences.add(lost.get(0) + " is no member of " + lost.get(1)));
+    return differences;
+  }
+
+  /** Each a user and a role. A role that the server lacks has no rights in the database. */
+  private List<List<String>> lostMemberships() {
+    return captured.stream()
+        .flatMap(
+            user ->
+                server
+                    .rows(
+                        """
+                        SELECT quote_ident(u.rolname), quote_ident(r.rolname) FROM pg_roles u, pg_roles r
+                        WHERE u.rolname = ? AND r.rolname = ANY (?)
+                          AND NOT pg_has_role(u.oid, r.oid, 'MEMBER') ORDER BY 2
+                        """,
+                        user.name(),
+                        user.memberOf().toArray(String[]::new))
+                    .stream())
+        .toList();
+  }
+}
