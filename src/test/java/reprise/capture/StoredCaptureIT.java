@@ -6,33 +6,28 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import reprise.harness.LocalCluster;
+import reprise.harness.StoredCaptures;
 import tools.jackson.databind.JsonNode;
 
 /** Every release must open, plan and replay the captures of each earlier format. */
 class StoredCaptureIT {
   static Stream<Path> formats() {
-    return Stream.of(new File("src/test/captures").listFiles()).map(File::toPath).sorted();
+    return Stream.of(
+            new File("src/test/captures").listFiles((_, name) -> name.startsWith("format-")))
+        .map(File::toPath)
+        .sorted();
   }
 
   @ParameterizedTest
   @MethodSource("formats")
   void aStoredCaptureReplays(Path stored) throws IOException {
     try (var cluster = LocalCluster.up("--gateways", "1", "--planners", "1", "--agents", "1")) {
-      cluster.kill("recorder-1");
-      try (Stream<Path> files = Files.walk(stored)) {
-        for (Path file : files.filter(Files::isRegularFile).toList()) {
-          Path copy = cluster.dir("recorder-1").resolve("data").resolve(stored.relativize(file));
-          Files.createDirectories(copy.getParent());
-          Files.write(copy, Files.readAllBytes(file));
-        }
-      }
-      cluster.restartStopped();
-      LocalCluster.awaitUntil("it is listed", () -> !cluster.json("capture", "list").isEmpty());
-
+      StoredCaptures.load(cluster, List.of(stored));
       cluster.json("capture", "verify", "stored");
       assertThat(cluster.run("capture", "export", "stored").expect(0).out())
           .isEqualTo(Files.readString(stored.resolve("export.jsonl")));
