@@ -7,6 +7,7 @@ The rewriting hid some regressions, and the check refused ordinary migrations. E
 | Script | Before | Now |
 |---|---|---|
 | `default-broken`: a random default that now divides by zero | `consistent` | 3 mismatches of 3 inserts |
+| `default-kinds`: unchanged defaults of awkward types, and one that calls cut-off code | 9 false mismatches | `consistent` |
 | `sequence-revoked`: a role loses its rights on a serial's and an identity's sequence | `consistent` | 2 mismatches; the identity's insert still works |
 | `identity-kinds`: an identity's sequence that another default shares, with grants and `CYCLE` | the preparation failed | `consistent` |
 | `migration-adds`: new tables and columns, a moved and a renamed column, a table behind a view | refused | `consistent` |
@@ -39,6 +40,9 @@ both would refuse test servers whose roles were made with a plain `CREATE ROLE`.
 
 A missing membership used to end the run at its first session, with `permission denied to set role`. A restore is now refused with the
 `GRANT` to run. One that is revoked after the restore is a change under test, and is only named.
+
+Without the role of production's URL, a restore has no owners or grants. Demanding it whenever other users are replayed refused five cases of
+`BypassIT`, whose clients are superusers. It is demanded only if one of them is not.
 
 ## Migrations
 

@@ -115,11 +115,11 @@ class PreparationIT {
       assertThat(own.withOwnPrograms("capture", "start", "hidden").expect(2).err())
           .contains("hides rows of public.t", "BYPASSRLS");
 
-      execute(own.production, "ALTER ROLE reader BYPASSRLS");
+      execute(own.production, "ALTER ROLE reader BYPASSRLS; CREATE USER guest PASSWORD 'guest'");
+      execute(own.test, "CREATE USER guest");
       String url = "jdbc:" + own.cluster.url(Rig.GATEWAY).replaceFirst("//.*@", "//");
-      try (Connection client =
-          DriverManager.getConnection(url, "postgres", own.production.password())) {
-        String capture = own.capture(() -> Rig.run(client, "TABLE t"));
+      try (Connection client = DriverManager.getConnection(url, "guest", "guest")) {
+        String capture = own.capture(() -> Rig.run(client, "SELECT 1"));
         assertThat(own.replay(capture).expect(3).toString()).contains("lacks the roles reader");
       }
     }

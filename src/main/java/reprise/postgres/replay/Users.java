@@ -47,7 +47,7 @@ final class Users {
   void requireRoles() {
     var missing = new TreeSet<>(names);
     missing.addAll(shell.roles());
-    if (!names.isEmpty()) {
+    if (captured.stream().anyMatch(role -> role.attributes().contains("NOSUPERUSER"))) {
       // Without it, a restore has neither owners nor grants.
       missing.add(shell.user());
     }
