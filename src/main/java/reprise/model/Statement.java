@@ -28,8 +28,12 @@ public record Statement(
     return new Statement(text, false, List.of(), List.of(), List.of(), List.of());
   }
 
-  /** Whether the item at {@code index} is binary, under a Bind message's list of formats. */
+  /**
+   * Whether the item at {@code index} is binary, under a Bind message's list of formats. The list
+   * of a Bind that failed may be too short.
+   */
   public static boolean isBinary(List<Integer> formats, int index) {
-    return !formats.isEmpty() && formats.get(formats.size() == 1 ? 0 : index) == 1;
+    int place = formats.size() == 1 ? 0 : index;
+    return place < formats.size() && formats.get(place) == 1;
   }
 }
