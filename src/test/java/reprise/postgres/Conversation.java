@@ -162,10 +162,25 @@ final class Conversation {
           CREATE FUNCTION pg_temp.f() RETURNS int BEGIN ATOMIC SELECT 1; SELECT CASE WHEN true THEN 2 END; END
           CREATE INDEX CONCURRENTLY ON scratch (v)
           DISCARD TEMP
+          DROP TABLE IF EXISTS scratch
+          TRUNCATE late
+          REINDEX TABLE t
+          CLUSTER
+          CHECKPOINT
+          COPY (SELECT * FROM t ORDER BY id) TO STDOUT (FORMAT binary)
+          DECLARE c BINARY SCROLL CURSOR FOR VALUES (1), (2)
+          FETCH PRIOR FROM c
+          SELECT repeat('x', #0000) FROM generate_series(1, 3)
+          SELECT pg_notify('news', '#')
+          UNLISTEN *
+          SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL SERIALIZABLE
+          SET LOCAL transaction_isolation = 'repeatable read'
+          SHOW transaction_isolation
+          SELECT txid_current_if_assigned() IS NULL
           EXPLAIN (COSTS OFF) SELECT #
           SET client_encoding = LATIN1
           SET standard_conforming_strings = off
-          SET ROLE pg_monitor
+          SET ROLE pg_read_all_data
           SET timezone = 'Asia/Tokyo'
           SET default_transaction_read_only = on
           SELECT 'a\\'

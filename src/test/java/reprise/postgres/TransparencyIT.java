@@ -221,7 +221,11 @@ class TransparencyIT {
       rig.cluster.psql(Rig.GATEWAY, "INSERT INTO numbered SELECT rewind(true)").expect(0);
       assertThat(rig.cluster.psql(Rig.GATEWAY, "LOCK t; PREPARE TRANSACTION 'p'").err())
           .contains("no transaction in progress");
-      assertThat(rig.cluster.run("capture", "stop", gapped).expect(3).out()).contains("may commit");
+      logIn(rig, gateway);
+      say(parse("parsed", "SELECT 1"), sync());
+      say(new Frontend.Query("EXECUTE parsed"));
+      assertThat(rig.cluster.run("capture", "stop", gapped).expect(3).out())
+          .contains("may commit", "with Parse or Bind");
     }
   }
 
@@ -317,6 +321,9 @@ class TransparencyIT {
         new Frontend.Describe(false, "sum"),
         sync());
     say(parse("sum", "SELECT 1"), sync());
+    say(parse("wide", "SELECT id, v, t FROM t"), new Frontend.Describe(false, "wide"), sync());
+    say(new Frontend.Bind("", "wide", List.of(), List.of(), List.of(0, 1)), sync());
+    pipeline("REINDEX SCHEMA public", "UPDATE t SET v = 'next' WHERE id = 1");
     for (byte[] text : Arrays.asList(null, new byte[0])) {
       List<byte[]> values =
           Arrays.asList(new byte[] {0, 0, 0, 1}, new byte[8], text, new byte[] {1, 0, 1});
@@ -369,6 +376,9 @@ class TransparencyIT {
         new Frontend.Execute("b", 0),
         sync());
     say(new Frontend.Query("SAVEPOINT s"));
+    say(parse("", "SELECT 1 / 0"), WireClient.bind("half", ""), sync());
+    say(new Frontend.Execute("half", 0), sync());
+    say(new Frontend.Query("ROLLBACK TO s"));
     say(WireClient.bind("a", "all"), sync());
     say(new Frontend.Execute("a", 0), sync());
     say(new Frontend.Query("ROLLBACK TO s"));

@@ -67,8 +67,7 @@ final class Diary {
       transaction.setAborted(false);
     } else if (tag.equals("DECLARE CURSOR")) {
       transaction.portals.remove(shape.tokens().name(1));
-    } else if (tag.equals("VACUUM") || tag.equals("DISCARD ALL")) {
-      // These commit at once, even in a pipeline.
+    } else if (shape.commitsAtOnce()) {
       exchange.set(Exchange.Flag.COMMITS, true);
       exchange.closing = recording.now();
     }

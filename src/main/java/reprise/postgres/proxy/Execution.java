@@ -317,6 +317,10 @@ final class Execution {
   }
 
   private Pipe.Listener results(Piece piece, boolean probed, long[] lastValues) {
+    if (!diary.transaction.isAborted() && tap.namesWhatMessagesMade(tokens())) {
+      tap.recording.gap(
+          "a client's SQL named a statement or portal that it had made with Parse or Bind");
+    }
     if (commitsInside()) {
       tap.recording.gap(
           "a client called code that may commit inside its call, where no probe can see");

@@ -23,6 +23,8 @@ final class Shapes {
   private static final int MAX_FORMS = 100_000;
   private static final Set<String> HOLD_A_QUERY = Tokens.words("call create");
   private static final Set<String> DROP_STATE = Tokens.words("close deallocate");
+  private static final Set<String> REINDEXED = Tokens.words("index table schema database system");
+  private static final Set<String> MANY_TABLES = Tokens.words("schema database system");
   private static final Set<String> READS = Tokens.words("select values table with (");
   private static final Set<String> WRITES = Tokens.words("insert update delete merge");
   private static final Set<String> AROUND_A_CTE = Tokens.words("( )");
@@ -80,9 +82,18 @@ final class Shapes {
       return (verb.commitsUnseen() && !tokens.is(0, "checkpoint")) || tokens.is(0, "discard");
     }
 
+    /** Whether it commits as it ends, even in a pipeline. */
+    boolean commitsAtOnce() {
+      return tokens.is(0, "vacuum")
+          || tokens.is(0, "discard", "all")
+          || (tokens.is(0, "reindex") && tokens.isAny(tokens.find(0, REINDEXED), MANY_TABLES))
+          || (tokens.is(0, "cluster")
+              && tokens.list().stream().skip(1).allMatch(it -> it.is("verbose") || it.is(";")));
+    }
+
     /** Whether it needs no probe, and one behind it is sure to be in the same transaction. */
     boolean keepsTransaction() {
-      return (verb == Verb.SESSION || verb == Verb.BEGIN) && !tokens.is(0, "discard", "all");
+      return (verb == Verb.SESSION || verb == Verb.BEGIN) && !commitsAtOnce();
     }
   }
 

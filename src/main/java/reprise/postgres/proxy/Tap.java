@@ -2,6 +2,7 @@ package reprise.postgres.proxy;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import reprise.model.ByteReader;
 import reprise.model.Failure;
@@ -13,6 +14,7 @@ import reprise.pgwire.Wire;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.server.Pipe;
 import reprise.postgres.text.Sql;
+import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
 
 /**
@@ -21,6 +23,7 @@ import reprise.postgres.text.Verb;
  */
 final class Tap {
   private static final Prepared UNKNOWN_TEXT = new Prepared(new Sql("", false), List.of(), false);
+  private static final Set<String> USE_A_CURSOR = Tokens.words("fetch move close");
   private static final Piece CLIENT_SYNC = new Piece(Frontend.Signal.SYNC, Piece.Audience.CLIENT);
   private static final Piece OWN_SYNC = new Piece(Frontend.Signal.SYNC, Piece.Audience.PROXY);
   private static final Piece FLUSH = new Piece(Frontend.Signal.FLUSH, Piece.Audience.PROXY);
@@ -154,6 +157,15 @@ final class Tap {
       client.forward(heldTag);
       heldTag = null;
     }
+  }
+
+  /** Whether a command names a statement or a portal that messages made, which a replay lacks. */
+  boolean namesWhatMessagesMade(Tokens sql) {
+    if (sql.is(0, "execute")) {
+      return !sql.name(1).isEmpty() && memory.statement(sql.name(1)) != null;
+    }
+    String cursor = sql.isAny(0, USE_A_CURSOR) ? sql.name(sql.find(0, Set.of(";")) - 1) : "";
+    return !cursor.isEmpty() && diary.transaction.portal(cursor) != null;
   }
 
   void release(Execution execution) {
@@ -323,15 +335,34 @@ final class Tap {
   }
 
   private void close(Piece piece, Frontend.Close close) {
-    if (close.portal()) {
-      diary.transaction.portals.remove(close.name());
-    }
-    pipe.send(piece.frame(), memory.closing(close, stray().relay(piece, _ -> {})));
+    Execution portal = diary.transaction.portals.get(close.name());
+    Pipe.Listener closed =
+        stray()
+            .relay(
+                piece,
+                _ -> {
+                  if (close.portal()) {
+                    diary.transaction.portals.remove(close.name(), portal);
+                  }
+                });
+    pipe.send(piece.frame(), memory.closing(close, closed));
   }
 
-  /** For a request that most likely fails. If it does not, something has gone unrecorded. */
+  /**
+   * For a request that most likely fails, or finds the empty portal that a failed Bind has left. If
+   * not, something has gone unrecorded.
+   */
   private void passUnknown(Piece piece, String cause) {
-    pipe.send(piece.frame(), stray().relay(piece, _ -> recording.gap(cause)));
+    pipe.send(
+        piece.frame(),
+        stray()
+            .relay(
+                piece,
+                reply -> {
+                  if (reply.type() != 'I') {
+                    recording.gap(cause);
+                  }
+                }));
   }
 
   private void passUnrecorded(Piece piece, String cause) {
