@@ -368,6 +368,13 @@ class TransparencyIT {
     say(new Frontend.Query("ROLLBACK"));
 
     say(new Frontend.Query("BEGIN"));
+    say(parse("", "COMMIT"), WireClient.bind("a", ""), sync());
+    say(new Frontend.Query("SELECT nope"));
+    say(new Frontend.Execute("a", 0), sync());
+    say(new Frontend.Query("SELECT 1"));
+    say(new Frontend.Query("ROLLBACK"));
+
+    say(new Frontend.Query("BEGIN"));
     say(parse("", "COPY t TO STDOUT"), WireClient.bind("unused", ""), sync());
     say(new Frontend.Query("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ"));
     say(

@@ -17,6 +17,8 @@ import reprise.sqltext.Token;
 
 /** Runs one recorded statement between its probes, from its Bind to its last reply. */
 final class Execution {
+  private static final String ABORTED = "25P02";
+
   final Shapes.Shape shape;
   private final Tap tap;
   private final Diary diary;
@@ -394,7 +396,14 @@ final class Execution {
       exchange.type = Exchange.Type.STATEMENT;
       exchange.set(Exchange.Flag.ABANDONED, true);
     }
-    finish(ResultDigest.failure(error, micros()));
+    Outcome outcome = ResultDigest.failure(error, micros());
+    if (shape.runsWhenAborted() && outcome.sqlState().equals(ABORTED)) {
+      // Its portal is from before the failure. Bound afresh, as in a replay, it would run.
+      tap.release(this);
+      tap.stray().finish(outcome);
+    } else {
+      finish(outcome);
+    }
   }
 
   private void finish(Outcome outcome) {
