@@ -321,7 +321,7 @@ class TransparencyIT {
         new Frontend.Describe(false, "sum"),
         sync());
     say(parse("sum", "SELECT 1"), sync());
-    say(parse("wide", "SELECT id, v, t FROM t"), new Frontend.Describe(false, "wide"), sync());
+    say(parse("wide", "SELECT id, v, -id FROM t"), new Frontend.Describe(false, "wide"), sync());
     say(new Frontend.Bind("", "wide", List.of(), List.of(), List.of(0, 1)), sync());
     pipeline("REINDEX SCHEMA public", "UPDATE t SET v = 'next' WHERE id = 1");
     for (byte[] text : Arrays.asList(null, new byte[0])) {
