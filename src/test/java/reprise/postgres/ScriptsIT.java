@@ -182,6 +182,33 @@ class ScriptsIT extends ScriptRuns {
   }
 
   @Test
+  void passwordsInStatementsPreparedBeforeTheStartAreNotRecorded() throws Exception {
+    rig.reset("CREATE EXTENSION dblink");
+    String secret = rig.production.password();
+    String server = "host=127.0.0.1 port=%d user=postgres".formatted(rig.production.port());
+    String capture;
+    try (Connection client = rig.connect()) {
+      Rig.execute(client, "PREPARE near AS SELECT 'password=kept'");
+      Rig.execute(
+          client,
+          "PREPARE far AS SELECT * FROM dblink('%s password=%s', 'SELECT 1') AS (v int)"
+              .formatted(server, secret));
+      capture =
+          rig.capture(
+              () -> {
+                Rig.run(client, "EXECUTE near");
+                Rig.run(client, "EXECUTE far");
+              });
+    }
+    JsonNode result = rig.replay(capture).expect(4).json();
+    assertThat(result.get("mismatches").asLong()).isZero();
+    assertThat(result.get("undecidable").asLong()).isOne();
+    assertThat(rig.cluster.run("explain", result.get("run").asString(), "1", "--json").out())
+        .contains("PREPARE far", "password=kept")
+        .doesNotContain(secret);
+  }
+
+  @Test
   void anUnknownExtensionIsCutOffUntilTheUserDefinesItAgain() throws Exception {
     Path library = Files.createTempFile("unknown", ".so");
     try {

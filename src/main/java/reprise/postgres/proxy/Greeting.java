@@ -2,11 +2,16 @@ package reprise.postgres.proxy;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import reprise.pgwire.Frontend;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.server.Pipe;
+import reprise.postgres.text.Credentials;
+import reprise.postgres.text.Outside;
+import reprise.postgres.text.Tokens;
+import reprise.sqltext.Lexer;
 
 /** A session's first record in a capture, which tells how the session stands. */
 final class Greeting {
@@ -38,8 +43,25 @@ final class Greeting {
                     login.user(),
                     login.startup(),
                     held.settings(),
-                    held.prepared(),
+                    prepares(held.prepared(), recording.hints.outgoing()),
                     held.hidden())));
     tap.pipe.send(Frontend.Signal.SYNC, Pipe.UNHEARD);
+  }
+
+  /**
+   * The server keeps the whole query that held a PREPARE, whatever else was in it. Passwords are
+   * masked and not blanked, since a replay must still be able to prepare the statement.
+   */
+  static List<String> prepares(List<String> queries, Set<String> outgoing) {
+    var kept = new ArrayList<String>();
+    for (String query : queries) {
+      for (String text : Lexer.statements(query)) {
+        Tokens sql = Tokens.of(text);
+        if (sql.is(0, "prepare")) {
+          kept.add(Outside.mayHoldPassword(sql, outgoing) ? Credentials.mask(text) : text);
+        }
+      }
+    }
+    return kept;
   }
 }
