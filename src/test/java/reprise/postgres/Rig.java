@@ -126,7 +126,8 @@ final class Rig implements AutoCloseable {
     assertThat(replay.out()).as(replay.err()).isNotEmpty();
     JsonNode result = replay.json();
     if (replay.exitCode() != 0) {
-      throw new AssertionError(replay.out() + replay.err() + mismatches(replay));
+      throw new AssertionError(
+          replay.out() + replay.err() + mismatches(replay) + undecidable(result));
     }
     System.out.println(result.toString().replaceAll("\\s+", " "));
     assertThat(result.get("verdict").asString()).isEqualTo("consistent");
@@ -139,6 +140,16 @@ final class Rig implements AutoCloseable {
   String mismatches(Ran replay) {
     String all = cluster.run("mismatches", replay.json().get("run").asString()).out();
     return all.substring(0, Math.min(all.length(), 6000));
+  }
+
+  /** The first undecidable request of a run, for a failure's message. */
+  private String undecidable(JsonNode result) {
+    if (result.path("undecidable").asLong(0) == 0) {
+      return "";
+    }
+    String run = result.get("run").asString();
+    JsonNode first = cluster.json("report", run).at("/undecidable_statements/0/first_request");
+    return cluster.run("explain", run, first.asString()).out();
   }
 
   /** Runs clients side by side, spread over both gateways. */
