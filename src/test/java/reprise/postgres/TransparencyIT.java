@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,6 +27,7 @@ import reprise.pgwire.Message;
 import reprise.pgwire.WireClient;
 import reprise.runtime.Address;
 import reprise.runtime.Env;
+import tools.jackson.databind.JsonNode;
 
 /**
  * The same messages go to the server directly, through an idle gateway and through a recording one.
@@ -226,6 +228,33 @@ class TransparencyIT {
       say(new Frontend.Query("EXECUTE parsed"));
       assertThat(rig.cluster.run("capture", "stop", gapped).expect(3).out())
           .contains("may commit", "with Parse or Bind");
+    }
+  }
+
+  /** A portal misses what its own transaction wrote after its Bind, and a replay's would not. */
+  @Test
+  void aQueryBoundAheadOfItsTransactionsWriteIsNoMismatch() throws Exception {
+    try (var rig = new Rig(false);
+        var hosts = new TestHosts()) {
+      env = hosts.loop(folder);
+      heard = new ArrayList<>();
+      rig.reset(SCHEMA);
+      String capture =
+          rig.capture(
+              () -> {
+                logIn(rig, rig.cluster.node(Rig.GATEWAY).data());
+                for (String level : List.of("READ COMMITTED", "REPEATABLE READ")) {
+                  say(new Frontend.Query("BEGIN ISOLATION LEVEL " + level));
+                  say(parse("", "SELECT count(*) FROM t"), WireClient.bind("a", ""), sync());
+                  say(new Frontend.Query("DELETE FROM t"));
+                  say(new Frontend.Execute("a", 0), sync());
+                  say(new Frontend.Query("ROLLBACK"));
+                }
+                TestHosts.on(env, () -> client.send(Frontend.Signal.TERMINATE));
+              });
+      JsonNode result = rig.replay(capture).json();
+      assertThat(result.get("mismatches").asLong()).isZero();
+      assertThat(result.get("undecidable").asLong()).isEqualTo(2);
     }
   }
 

@@ -72,6 +72,10 @@ final class Doubts {
     if (action.transaction.client.state.hidden()) {
       doubts.add(Doubt.HIDDEN_STATE);
     }
+    if (action.verb == Verb.QUERY && action.call.is(Exchange.Flag.BOUND_EARLY)) {
+      // Even under one snapshot, it misses its transaction's writes since its Bind.
+      doubts.add(Doubt.CURSOR);
+    }
     if (action.transaction.doubtful
         || taints.reach(footprint.uses)
         || (action.transaction.client.settingsInDoubt && footprint.effects.readsSettings())
