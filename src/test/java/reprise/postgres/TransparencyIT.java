@@ -164,6 +164,14 @@ class TransparencyIT {
                       .toList())
           .toList();
 
+  /** A Sync that a COPY has ignored, and then another statement's error. */
+  private static final List<Frame> ERROR_AFTER_A_COPY =
+      frames(
+          new Frontend.Query("COPY t FROM STDIN; SELECT 1 / 0"),
+          data("40\ta\n"),
+          sync(),
+          Frontend.Signal.COPY_DONE);
+
   private static final List<List<Frame>> UNRULY_CASES =
       List.of(
           Stream.of(
@@ -272,6 +280,7 @@ class TransparencyIT {
       conversations.add(new Conversation(FIRST_SEED + i, syncs, unruly).messages);
     }
     conversations.addAll(unruly ? UNRULY_CASES : COPY_CASES);
+    conversations.add(ERROR_AFTER_A_COPY);
     for (int i = 0; i < conversations.size(); i++) {
       int seed = FIRST_SEED + i;
       List<Frame> messages = conversations.get(i);

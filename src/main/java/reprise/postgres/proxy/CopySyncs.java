@@ -34,6 +34,11 @@ final class CopySyncs {
     return !skipping || frame.type() == 'X';
   }
 
+  /** Call it on any tag. A COPY that succeeds has ignored them all, whatever fails after it. */
+  void succeeded() {
+    sent = 0;
+  }
+
   /**
    * Call it on any error.
    *

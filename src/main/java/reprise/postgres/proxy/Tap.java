@@ -175,6 +175,7 @@ final class Tap {
 
   /** Learns from a command's tag what it did to the session. */
   void tagged(Shapes.Shape shape, String tag, Exchange exchange) {
+    copySyncs.succeeded();
     memory.tagged(tag, shape.tokens());
     diary.tagged(shape, tag, exchange);
     if (tag.equals("DEALLOCATE ALL") || tag.equals("DISCARD ALL")) {
