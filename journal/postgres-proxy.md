@@ -40,6 +40,57 @@ Two faults were the server's, and the test avoids them. PostgreSQL 18 reports a 
 a pipeline with no Sync. And after an Execute of the unnamed portal that a failed Query had left, one run lost its server connection, and
 the following logins failed. That looked like a crash, and was not examined further.
 
+## A wider grammar
+
+The first grammar sent only well-formed messages and a few dozen statements. The present one adds Syncs and Flushes inside COPY, portals that are
+bound and run later, bodies a byte too long or short, and code that deallocates. Each seed gives an *orderly* conversation, whose capture must
+replay, and an *unruly* one, which may make a gap and must only get the same replies. The client either sends in bursts or waits wherever the server
+owes it an answer, which shows a reply that is held back.
+
+| Finding | Harm | Now |
+|---|---|---|
+| The server ignores a Sync during COPY, but answers one that it reads after the COPY has failed. Only it knows where the error fell. | other replies | `CopySyncs` counts the answers up to a marker of its own. |
+| That count also ran when the COPY had succeeded and a later statement of the query failed (seed 400444). | a second error | Any tag clears it. |
+| `DEALLOCATE ALL` in a `DO` block or routine dropped the probes' statements, and no tag said so. | other replies | The start names the routines that may do it, and the probes are parsed again after them. |
+| A probe ahead of a Parse made a following `VACUUM` part of a pipeline. | other replies | Outside a block the probe waits for the Bind. |
+| A malformed message, which the server answers with an error before it goes on. | other replies | It is passed on. If the server takes it, that is a gap. |
+| Statements that `DEALLOCATE` had dropped were remembered. | memory | Forgotten at the tag. |
+| A failed Bind had too few result formats. | every stop of that capture failed | The missing ones read as text. |
+| `CLUSTER` and `REINDEX SCHEMA` commit at once, even in a pipeline. | false mismatch | Recorded as commits. |
+| `EXECUTE` or `FETCH` named what Parse or Bind had made, which a replay lacks. | false mismatch | A gap. |
+| A `COMMIT` that was bound before its transaction failed is refused. A replay bound it afresh, and it ran. | false mismatch | Recorded as a failure with no statement. |
+| A query misses what its own transaction writes between its Bind and its Execute. A replay binds it at the Execute. | false mismatch under REPEATABLE READ | It is in doubt at every level. |
+| A failed Bind or a skipped Close left a portal that the gateway had lost track of. | needless gap | It is kept. |
+
+The grammar did not hit the REPEATABLE READ case itself. It gave an undecidable request under READ COMMITTED, and the doubt turned out to depend on
+the isolation level. Replaying such a query at its Bind would decide it, but an Execute may never come, and its locks and errors belong there.
+
+NUMBERS
+
+One difference is known, and the grammar avoids it: the probes of a Bind that is not executed start a pipeline, which a `VACUUM` behind it can tell.
+
+## Statements prepared before the start
+
+A session's first record holds its `PREPARE`s, from `pg_prepared_statements`. That view shows the whole query that held each one, so a password in a
+`dblink` call, or in an `ALTER ROLE` beside it, reached the capture. Now only the `PREPARE`s are kept, and those that reach outside are masked.
+Blanking every string, as for recorded statements, would hide more. But a replay prepares them as it connects, and `''::int` would fail there. So a
+password that is a bare argument, with no `password=` or URL around it, is still recorded, as are the arguments of `EXECUTE`.
+
+## A start that waits
+
+A start held clients back three times, a second apart, whatever was open. Beside a transaction of ten seconds that cost production three pauses of
+750 ms and still failed. `Lull` now asks the gateways every 10 ms for their oldest transaction, which pauses nobody, and holds only when that is young.
+
+| Option | Why not |
+|---|---|
+| More tries, or a longer hold | Production pays for each, and the promise is a pause of one second at most. |
+| One bound for *young* | A low one never comes on some workloads, and a high one takes a poor moment where a good one was near. So it rises from 100 to 750 ms as patience runs out. |
+| One fixed patience | What a start is worth is the operator's choice: `--wait`, 60 s by default. |
+
+A young transaction may still turn out long, so the three tries remain. They now also cover a hold that ran out while the snapshot was taken. The
+next try must roll that snapshot back, and write a new stream, since another gateway may already have begun to record. `SetbacksIT` and `ProxyTest`
+cover these. How much the wait shortens the pause under load has not been measured.
+
 ## The syntax check
 
 Only an error stops a query, so any check costs one in the log. Parse of the whole text gives the parser's error, or else objects to several
