@@ -107,6 +107,7 @@ class TransparencyIT {
           "BEGIN",
           "INSERT INTO late VALUES (1, 99)",
           "COMMIT",
+          "INSERT INTO late VALUES (3, 1); SET CONSTRAINTS ALL IMMEDIATE; DELETE FROM late",
           "INSERT INTO numbered (v) VALUES ('a'), ('b') RETURNING id",
           "SELECT currval('numbered_id_seq'), lastval(), nextval('numbered_id_seq')",
           "PREPARE p(int) AS UPDATE t SET v = 'p' WHERE id = $1 RETURNING id",

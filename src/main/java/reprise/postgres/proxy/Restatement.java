@@ -92,6 +92,7 @@ final class Restatement {
       boolean needsBlock =
           execution.needsNoProbe()
               || execution.verb() == Verb.SCHEMA
+              || execution.shape.setsConstraints()
               || sql.isAny(0, NOTICE_A_BLOCK);
       if (needsBlock && !query.isSingle() && !tap.diary.inBlock) {
         return own("BEGIN");
