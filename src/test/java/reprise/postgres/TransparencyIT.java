@@ -352,6 +352,7 @@ class TransparencyIT {
     pipeline(
         "INSERT INTO t VALUES (31, 'a')", "INSERT INTO t VALUES (31, 'b')", "SELECT 1", "COMMIT");
     pipeline("BEGIN ISOLATION LEVEL SERIALIZABLE", "SELECT 1", "COMMIT", "VACUUM t");
+    pipeline("VACUUM t", "DECLARE alone CURSOR FOR SELECT 1");
     pipeline("BEGIN", "SELECT nope", "ROLLBACK");
     pipeline("SELECT 1");
     pipeline("ROLLBACK", "INSERT INTO late VALUES (2, 99)");

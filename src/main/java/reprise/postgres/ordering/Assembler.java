@@ -134,6 +134,8 @@ final class Assembler {
     transaction.block |=
         !action.footprint.releases.isEmpty() && !verb.commitsUnseen() && verb != Verb.SESSION;
     transaction.block |= failed && verb.isProbed();
+    // A cursor needs a block, which a pipeline may have given it with no other record.
+    transaction.block |= sql.is(0, "declare");
     transaction.actions.add(action);
     if (action.kind() != Request.Kind.AUXILIARY) {
       transaction.lastRequest = action;
