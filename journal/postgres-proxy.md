@@ -60,14 +60,28 @@ owes it an answer, which shows a reply that is held back.
 | `EXECUTE` or `FETCH` named what Parse or Bind had made, which a replay lacks. | false mismatch | A gap. |
 | A `COMMIT` that was bound before its transaction failed is refused. A replay bound it afresh, and it ran. | false mismatch | Recorded as a failure with no statement. |
 | A query misses what its own transaction writes between its Bind and its Execute. A replay binds it at the Execute. | false mismatch under REPEATABLE READ | It is in doubt at every level. |
+| On PostgreSQL 18, a `DECLARE` behind a `VACUUM` in a pipeline is in a block. Alone in its transaction, it was replayed with none (seed 600514). | false mismatch | A `DECLARE` that succeeded gets a block. |
+| Once `SET CONSTRAINTS` was probed, it lost its query's implicit block. | a warning too many | The gateway opens one. |
 | A failed Bind or a skipped Close left a portal that the gateway had lost track of. | needless gap | It is kept. |
 
 The grammar did not hit the REPEATABLE READ case itself. It gave an undecidable request under READ COMMITTED, and the doubt turned out to depend on
 the isolation level. Replaying such a query at its Bind would decide it, but an Execute may never come, and its locks and errors belong there.
 
-NUMBERS
+Eight runs of `TransparencyIT` with `-Dconversations=N -Dseed=S` covered 4,200 seeds, each with production on 15 and on 18. A run of 600 replays about
+11,500 requests for each version, and took 5 to 7 minutes on a busy machine of 32 cores. CI keeps to 20 seeds, and has a fixed case for each finding below.
 
-One difference is known, and the grammar avoids it: the probes of a Bind that is not executed start a pipeline, which a `VACUUM` behind it can tell.
+| S | N | Result |
+|---|---|---|
+| 100000, 200000 | 200, 400 | clean |
+| 300000 | 600 | one undecidable request, from an early Bind. It is rightly so, but the test wants none, and stopped before its last part. |
+| 400000 | 600 | one reply differed. Clean after the fix. |
+| 500000, 700000, 800000 | 600 each | clean |
+| 600000 | 600 | one false mismatch on 18. The 40 seeds around it were clean after the fix. |
+
+That is two faults in 4,200 seeds, so a larger run will probably find more. These runs predate the probing of `SET CONSTRAINTS`.
+
+One difference is known, and the grammar avoids it: the probes of a Bind that is not executed start a pipeline, so the server refuses a `VACUUM` or
+`DISCARD ALL` behind it with 25001.
 
 ## Statements prepared before the start
 
