@@ -58,3 +58,12 @@ written. Before that a probe could fix the snapshot ahead of a `SET TRANSACTION`
 | An audit table whose sequence the client may not use, so that no probe sees the draw | the audit table | nothing: the values come from the rows that the transaction left |
 | A column with the name of a table, or `RETURNING products::text` | as a read of that whole table | only a name where a source can stand counts |
 | A driver's row limit, as in asyncpg's `fetchval` | as a cursor | as a `LIMIT` |
+
+## A failure that no try repeated
+
+The JDBC application's test failed once, with one undecidable request in 7,614. Seventy-five more captures under load gave one more: an `UPDATE` that broke a `CHECK` in
+production and passed in every try. The first guess was the gateway's estimate of the clock. But the commit that it had waited for lay five round trips from any
+place where that could matter.
+
+A failed statement is tried after at most 16 releases of locks, and every insert that references its table counts as one. On a busy table those used up the tries before the
+commit on its own row came, and by its end the row had been restocked. `RacesIT` now sets that up, and failed. Releases of a statement's own rows now have 16 tries of their own.

@@ -250,7 +250,10 @@ final class ReplayCommand extends ClusterCommand {
           closing.doubt());
     }
     for (CaptureSource.Caveat caveat : closing.caveats()) {
-      LOG.warn("up to {} requests may be undecidable. Each {}", caveat.requests(), caveat.reason());
+      LOG.warn(
+          "up to {} of the requests may be undecidable. Each {}",
+          caveat.requests(),
+          caveat.reason());
     }
   }
 

@@ -1,6 +1,7 @@
 package reprise.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -65,6 +66,44 @@ class RacesIT {
     }
   }
 
+  @Test
+  void aFailureIsRepeatedHoweverManyCommitsPassedWhileItWaited() throws Exception {
+    rig.reset(
+        """
+        CREATE TABLE stock (id int PRIMARY KEY, n int CHECK (n >= 0)); INSERT INTO stock VALUES (1, 1), (2, 1);
+        CREATE TABLE sales (item int REFERENCES stock);
+        """);
+    String take = "UPDATE stock SET n = n - 1 WHERE id = 1";
+    String capture =
+        rig.capture(
+            () -> {
+              try (Connection waiter = rig.connect();
+                  Connection holder = rig.cluster.connect(Rig.OTHER_GATEWAY);
+                  Connection other = rig.cluster.connect(Rig.OTHER_GATEWAY);
+                  Connection watcher = rig.production.connect();
+                  var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+                for (int i = 0; i < 20; i++) {
+                  Rig.run(waiter, "SELECT 'its gateway learns the clock'");
+                }
+                Rig.execute(holder, "BEGIN; " + take);
+                var failed = threads.submit(() -> Rig.run(waiter, take));
+                LocalCluster.awaitUntil("it waits", () -> waits(watcher, "transactionid"));
+                for (int i = 0; i < 40; i++) {
+                  Rig.run(other, "INSERT INTO sales VALUES (2)");
+                }
+                // Its gateway hears of the failure only once the row is good again.
+                rig.cluster.pause(Rig.GATEWAY);
+                Rig.execute(holder, "COMMIT");
+                LocalCluster.awaitUntil("it fails", () -> !waits(watcher, "transactionid"));
+                Thread.sleep(200);
+                Rig.run(other, "UPDATE stock SET n = 5 WHERE id = 1");
+                rig.cluster.resume(Rig.GATEWAY);
+                assertThatThrownBy(failed::get).hasMessageContaining("stock_n_check");
+              }
+            });
+    rig.expectConsistent(capture);
+  }
+
   /** A post is inserted while the write runs, and sessions on both gateways then read them all. */
   private static String capture(String write, int author) throws Exception {
     rig.reset(SCHEMA);
@@ -75,7 +114,8 @@ class RacesIT {
               Connection watcher = rig.production.connect();
               var threads = Executors.newVirtualThreadPerTaskExecutor()) {
             var written = threads.submit(() -> Rig.run(writer, write));
-            LocalCluster.awaitUntil("the write runs", () -> written.isDone() || sleeps(watcher));
+            LocalCluster.awaitUntil(
+                "the write runs", () -> written.isDone() || waits(watcher, "PgSleep"));
             Rig.run(inserter, "INSERT INTO posts VALUES (2, ?, 0)", author);
             written.get();
           }
@@ -83,9 +123,9 @@ class RacesIT {
         });
   }
 
-  private static boolean sleeps(Connection watcher) {
+  private static boolean waits(Connection watcher, String event) {
     try {
-      return !Rig.run(watcher, "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
+      return !Rig.run(watcher, "SELECT 1 FROM pg_stat_activity WHERE wait_event = ?", event)
           .isEmpty();
     } catch (SQLException error) {
       throw new AssertionError(error);

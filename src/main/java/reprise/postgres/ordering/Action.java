@@ -17,6 +17,7 @@ import reprise.postgres.text.Verb;
 /** One captured statement, and what other sessions did while it ran. */
 final class Action {
   static final String CONFLICT = "40001";
+  private static final int MAX_TRIES = 16;
 
   /** What a prepared statement gives once its columns have changed. */
   private static final String STALE_PLAN = "0A000";
@@ -69,7 +70,8 @@ final class Action {
   /** Whether such a commit was visible before it ended. */
   boolean raced;
 
-  int tries;
+  private int tries;
+  private int triesForItsRows;
 
   Action(Transaction transaction, Exchange call, Footprint footprint, Verb verb) {
     this.transaction = transaction;
@@ -182,6 +184,15 @@ final class Action {
   /** Whether it can be run in each state that it may have seen, and undone. */
   boolean mayBeTried() {
     return hadNoEffect && !isForced() && !tooLate && !isSkipped();
+  }
+
+  /**
+   * Whether it may be tried once more, now that these locks are free. Those on its own rows have a
+   * separate allowance, which a busy table's other writers cannot use up.
+   */
+  boolean takeTry(List<Touch> freed) {
+    List<Touch> rows = footprint.needs.stream().filter(it -> !it.isWholeTable()).toList();
+    return (Touches.conflict(rows, freed) ? triesForItsRows++ : tries++) < MAX_TRIES;
   }
 
   /** The step that runs it in the given way. */

@@ -25,8 +25,6 @@ import reprise.postgres.text.Verb;
  * statement with no effect that others got in the way of is tried after each of them.
  */
 final class Stamper {
-  private static final int MAX_TRIES = 16;
-
   private final Output output;
   private final Doubts doubts;
   private final Ledger ledger;
@@ -184,7 +182,7 @@ final class Stamper {
       other.overtakenUnseen |= overtaken && overlap(other.footprint.exposedUnseen, changes);
       other.raced |= raced;
       boolean worthTrying = (waited || raced) && other.mayBeTried() && wasDisturbed(other);
-      if (worthTrying && !lostOneRow(other) && other.tries++ < MAX_TRIES) {
+      if (worthTrying && !lostOneRow(other) && other.takeTry(locks)) {
         output.add(attempt(other, Directions.Action.TRY));
       }
     }

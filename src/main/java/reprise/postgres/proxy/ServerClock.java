@@ -14,7 +14,6 @@ final class ServerClock {
   private static final long DRIFT = 2000;
 
   private static final long JUMP_MICROS = 1000;
-  private static final long NOTICEABLE_MICROS = 2_000_000;
 
   private record Reading(long clock, long byNanos) {
     long at(long nanos) {
@@ -40,7 +39,7 @@ final class ServerClock {
     Reading known = Objects.requireNonNull(best.get());
     long gained = clock - known.at(answeredNanos);
     long drift = 2 * (answeredNanos - known.byNanos) / DRIFT / 1000;
-    return gained > NOTICEABLE_MICROS + drift
+    return gained > ClockJumps.NOTICEABLE_MICROS + drift
         ? Optional.of(new ClockJumps.Jump(known.clock, clock, gained))
         : Optional.empty();
   }

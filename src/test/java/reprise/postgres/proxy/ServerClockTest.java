@@ -25,4 +25,16 @@ class ServerClockTest {
     assertThat(times.elapsedAt(60 * SECOND)).isEqualTo(60 * SECOND);
     assertThat(times.elapsedAt(HOUR + 70 * SECOND)).isBetween(69 * SECOND, 70 * SECOND);
   }
+
+  @Test
+  void twoJumpsThatAnIdleGatewayReportsAsOneAreBothTakenOut() {
+    var times =
+        new ClockJumps(
+            0,
+            List.of(
+                new ClockJumps.Jump(SECOND, 4205 * SECOND, 4200 * SECOND).key(),
+                new ClockJumps.Jump(2 * SECOND, 603 * SECOND, 600 * SECOND).key()));
+    assertThat(times.elapsedAt(604 * SECOND)).isEqualTo(4 * SECOND);
+    assertThat(times.elapsedAt(4206 * SECOND)).isEqualTo(6 * SECOND);
+  }
 }
