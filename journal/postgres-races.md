@@ -67,3 +67,18 @@ place where that could matter.
 
 A failed statement is tried after at most 16 releases of locks, and every insert that references its table counts as one. On a busy table those used up the tries before the
 commit on its own row came, and by its end the row had been restocked. `RacesIT` now sets that up, and failed. Releases of a statement's own rows now have 16 tries of their own.
+
+## A failure that is dated before its cause
+
+That test passed at first, for a bad reason: its gateway had been idle, and dated the failure hundreds of milliseconds early. No probe can follow a failure, so its time is the gateway's
+lower bound for the server's clock. That starts from the capture's first snapshot, and falls behind by up to 0.5 ms a second while no probe corrects it. The order
+doubted a failure if the lock that it needed was still held. It did not if the winner, on another gateway, seemed to begin only afterwards. A test with such a duplicate key gave a false mismatch.
+
+| Option | Why not |
+|---|---|
+| Date failures by an upper bound | The session's later events would move too, and a lock would seem freed after its waiter had gone on. |
+| Let each gateway poll the clock | It costs production a connection, and only narrows the window. |
+| Doubt every failure with a wide bound | The first failure of each capture would hide a dropped constraint. |
+| Keep the place, and doubt the failure only if a commit on what it used falls within the bound | Chosen. The bound is the clock of the probe ahead of it, plus its duration. |
+
+Only the last was built. The failure is undecidable then, and not exact: a try after that commit would come after its session's later steps.

@@ -82,9 +82,7 @@ class RacesIT {
                   Connection other = rig.cluster.connect(Rig.OTHER_GATEWAY);
                   Connection watcher = rig.production.connect();
                   var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-                for (int i = 0; i < 20; i++) {
-                  Rig.run(waiter, "SELECT 'its gateway learns the clock'");
-                }
+                learnClock(waiter);
                 Rig.execute(holder, "BEGIN; " + take);
                 var failed = threads.submit(() -> Rig.run(waiter, take));
                 LocalCluster.awaitUntil("it waits", () -> waits(watcher, "transactionid"));
@@ -102,6 +100,45 @@ class RacesIT {
               }
             });
     rig.expectConsistent(capture);
+  }
+
+  /** An idle gateway's estimate of the server's clock lags, and no probe can follow a failure. */
+  @Test
+  void aFailureThatIsDatedBeforeItsCauseIsNoMismatch() throws Exception {
+    rig.reset(
+        SCHEMA
+            + """
+            CREATE FUNCTION once_taken(k int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+              FOR i IN 1..2000 LOOP
+                EXIT WHEN EXISTS (SELECT FROM posts WHERE id = k);
+                PERFORM pg_sleep(0.001);
+              END LOOP;
+              RETURN 0;
+            END $$
+            """);
+    String capture =
+        rig.capture(
+            () -> {
+              try (Connection loser = rig.connect();
+                  Connection winner = rig.cluster.connect(Rig.OTHER_GATEWAY);
+                  Connection watcher = rig.production.connect();
+                  var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+                learnClock(winner);
+                var failed =
+                    threads.submit(
+                        () -> Rig.run(loser, "INSERT INTO posts VALUES (2, 1, once_taken(2))"));
+                LocalCluster.awaitUntil("it runs", () -> waits(watcher, "PgSleep"));
+                Rig.run(winner, "INSERT INTO posts VALUES (2, 2, 0)");
+                assertThatThrownBy(failed::get).hasMessageContaining("posts_pkey");
+              }
+            });
+    assertThat(rig.replay(capture).json().get("mismatches").asLong()).isZero();
+  }
+
+  private static void learnClock(Connection throughGateway) throws SQLException {
+    for (int i = 0; i < 20; i++) {
+      Rig.run(throughGateway, "SELECT 1");
+    }
   }
 
   /** A post is inserted while the write runs, and sessions on both gateways then read them all. */

@@ -30,6 +30,17 @@ public final class Footprint {
     public boolean isChangedBy(Cells change) {
       return (columns & change.columns) != 0 && rows.conflictsWith(change.rows);
     }
+
+    public static boolean overlap(List<Cells> reads, List<Cells> changes) {
+      for (Cells read : reads) {
+        for (Cells change : changes) {
+          if (read.isChangedBy(change)) {
+            return true;
+          }
+        }
+      }
+      return false;
+    }
   }
 
   /** All that it depends on, the locks that it needs included. */

@@ -72,7 +72,7 @@ public final class Ordering {
     output = new Output(new ClockJumps(first.clock(), jumps), batches);
     doubts = new Doubts(schema);
     stamper = new Stamper(output, doubts, ledger);
-    timeline = new Timeline(first, last, this::observe, this::fire);
+    timeline = new Timeline(first, last, stamper::observe, this::fire);
   }
 
   /** Takes the next from a gateway's {@link Intake}. */
@@ -105,11 +105,6 @@ public final class Ordering {
     var needs =
         new Needs(connections, List.copyOf(users), asItself, List.copyOf(doubts.aftermath.tables));
     return new Summary(doubts.caveats(), needs, ledger);
-  }
-
-  private void observe(Snapshot snapshot) {
-    stamper.deferrals.releaseAll();
-    ledger.observe(snapshot);
   }
 
   private void fire(Runnable event) {

@@ -35,11 +35,20 @@ final class Stamper {
   private final Map<Client, Transaction> open = new LinkedHashMap<>();
 
   final Deferrals deferrals = new Deferrals(this::closeNow);
+  private final LateCauses lateCauses;
 
   Stamper(Output output, Doubts doubts, Ledger ledger) {
     this.output = output;
     this.doubts = doubts;
     this.ledger = ledger;
+    lateCauses = new LateCauses(doubts);
+  }
+
+  /** Takes the next snapshot in the order, after all commits that it sees. */
+  void observe(Snapshot snapshot) {
+    deferrals.releaseAll();
+    lateCauses.observe(snapshot);
+    ledger.observe(snapshot);
   }
 
   void begin(Action action) {
@@ -74,7 +83,8 @@ final class Stamper {
       start.fill(action.takesSnapshot() ? opening(action, idle(action)) : null);
       output.add(step);
     } else {
-      start.fill(opening(action, run(action, action.raced)));
+      Step step = opening(action, run(action, action.raced));
+      lateCauses.watch(action, step, () -> start.fill(step));
     }
   }
 
@@ -89,6 +99,9 @@ final class Stamper {
 
   void close(Transaction transaction) {
     deferrals.releaseOf(transaction.client);
+    if (!transaction.changes.isEmpty()) {
+      lateCauses.committed(transaction);
+    }
     if (transaction.committed && transaction.xid != 0 && !transaction.deferred.isEmpty()) {
       deferrals.hold(transaction);
     } else {
@@ -114,6 +127,7 @@ final class Stamper {
   /** Drops the statements that had not ended when the capture did, and rolls back what is open. */
   void finish(long time) {
     deferrals.releaseAll();
+    lateCauses.releaseBefore(Long.MAX_VALUE);
     running.forEach(
         (action, start) -> {
           action.transaction.block = true;
@@ -174,29 +188,20 @@ final class Stamper {
       }
       List<Touch> needs = other.footprint.needs;
       boolean waited = Touches.conflict(needs.isEmpty() ? Step.SCHEMA : needs, locks);
-      boolean overtaken = other.floats() && overlap(other.footprint.exposed, changes);
+      boolean overtaken =
+          other.floats() && Footprint.Cells.overlap(other.footprint.exposed, changes);
       Snapshot after = other.call.after;
       boolean raced = overtaken && (after == null || after.sees(source.xid));
       other.waited |= waited;
       other.overtaken |= overtaken;
-      other.overtakenUnseen |= overtaken && overlap(other.footprint.exposedUnseen, changes);
+      other.overtakenUnseen |=
+          overtaken && Footprint.Cells.overlap(other.footprint.exposedUnseen, changes);
       other.raced |= raced;
       boolean worthTrying = (waited || raced) && other.mayBeTried() && wasDisturbed(other);
       if (worthTrying && !lostOneRow(other) && other.takeTry(locks)) {
         output.add(attempt(other, Directions.Action.TRY));
       }
     }
-  }
-
-  private static boolean overlap(List<Footprint.Cells> reads, List<Footprint.Cells> changes) {
-    for (Footprint.Cells read : reads) {
-      for (Footprint.Cells change : changes) {
-        if (read.isChangedBy(change)) {
-          return true;
-        }
-      }
-    }
-    return false;
   }
 
   /** Once a row's newer version is committed, a write under the old snapshot always fails. */
@@ -222,7 +227,8 @@ final class Stamper {
     }
     last.check = doubts.judge(reasons, action.call.statement);
     doubts.relateToRaces(last, action, Directions.Race.NONE);
-    start.fill(opening(action, first));
+    opening(action, first);
+    lateCauses.watch(action, last, () -> start.fill(first));
     output.add(last);
   }
 
