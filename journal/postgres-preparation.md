@@ -54,6 +54,6 @@ of release 0.1.0 showed this on its first run. Such a capture is still compared 
 
 ## Stored captures
 
-`tools/store-postgres-capture` made them with the builds f1a6460 and bcbfb27. A third capture for each format was tried and left out, because its test fails:
-two reads that fail only on a row which production skipped. With the table reversed, format 1 gave 2 false mismatches and format 2 gave
-1. The stop marks such statements, so a capture keeps the judgement of the release that stopped it.
+`tools/store-postgres-capture` made them with the builds f1a6460 and bcbfb27. Each format also has two reads that fail only on a row which production skipped.
+With the table reversed, format 1 at first gave 2 false mismatches and format 2 gave 1, though a replay was meant to work the marks out itself. Unmarked statements go as simple
+queries, which have no `BindComplete`, so every error passed for one from planning. And format 1's routines end in one more semicolon, so all of them looked changed. Only the stored captures showed either.

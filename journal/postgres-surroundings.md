@@ -63,6 +63,9 @@ The check from outside moved it. Set back on the test server, it hid a new resto
 all earlier ones. Put forward on production by 60 s, it made a paced replay of a 9 s window take 69 s. A gateway now saves each jump of over 2 s against its own steady clock,
 and the stop takes those out of the requests' times. The order still uses the server's readings, for which a forward jump is harmless.
 
+The next check found two faults in that. An idle gateway reports two jumps as one, which was dropped whole if another gateway had seen either. And a forward jump
+under load made a gap: a probe from just before it, answered after one from just behind it, looked like a clock set back. Each probe is now held against the estimate from when it was sent.
+
 ## Killed and paused nodes
 
 Reading found no way for an agent to cause a double write: only the gate starts a request, and it keeps the results. It found three

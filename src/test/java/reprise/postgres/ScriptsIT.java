@@ -46,6 +46,33 @@ class ScriptsIT extends ScriptRuns {
   }
 
   @Test
+  void aRowLimitOnOneRowHidesNoChange() throws Exception {
+    rig.reset(
+        """
+        CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0), (2, 0);
+        CREATE FUNCTION fee() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 1';
+        CREATE FUNCTION charge(k int) RETURNS int LANGUAGE plpgsql AS
+          'DECLARE b int; BEGIN UPDATE t SET n = n + fee() WHERE id = k RETURNING n INTO b; RETURN b; END'
+        """);
+    String capture =
+        rig.capture(
+            () -> {
+              try (Connection client = rig.connect();
+                  var statement = client.createStatement()) {
+                statement.setMaxRows(1);
+                statement.execute("SELECT charge(1)");
+                statement.execute("SELECT n FROM t WHERE id = 1 FOR UPDATE");
+              }
+            });
+    rig.expectConsistent(capture);
+    rig.cluster.run("restore", capture).expect(0);
+    String change = "CREATE OR REPLACE FUNCTION fee() RETURNS int LANGUAGE sql AS 'SELECT 2'";
+    rig.cluster.psql(Rig.TEST_GATEWAY, change).expect(0);
+    JsonNode result = rig.replay(capture, "--no-restore").expect(1).json();
+    assertThat(result.get("mismatches").asLong()).isEqualTo(2);
+  }
+
+  @Test
   void aRowLimitOfTheClientsActsAsALimit() throws Exception {
     rig.reset(
         """

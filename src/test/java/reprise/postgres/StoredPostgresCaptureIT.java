@@ -14,6 +14,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import reprise.harness.Ran;
 import reprise.harness.StoredCaptures;
 import tools.jackson.databind.JsonNode;
 
@@ -47,6 +48,18 @@ class StoredPostgresCaptureIT {
         .isEqualTo(Files.readString(CAPTURES.resolve(capture).resolve("export.jsonl")));
     assertThat(rig.expectConsistent(capture).get("reads_compared").asLong())
         .isGreaterThanOrEqualTo(30);
+  }
+
+  @ParameterizedTest
+  @MethodSource("formats")
+  void anErrorOnARowThatProductionSkippedIsNoMismatch(String format) {
+    rig.withOwnPrograms("restore", format + "-skipped").expect(0);
+    String reverse = "CREATE INDEX back ON t (id DESC); CLUSTER t USING back";
+    rig.cluster.psql(Rig.TEST_GATEWAY, reverse).expect(0);
+    Ran replay = rig.replay(format + "-skipped", "--no-restore");
+    JsonNode result = replay.json();
+    assertThat(result.get("mismatches").asLong()).as(() -> rig.mismatches(replay)).isZero();
+    assertThat(result.get("undecidable").asLong()).isEqualTo(2);
   }
 
   @ParameterizedTest

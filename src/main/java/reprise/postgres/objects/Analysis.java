@@ -65,10 +65,12 @@ final class Analysis {
     effects.verb = Verb.of(sql);
     effects.command = sql;
     effects.withoutAfterTriggers = withoutAfterTriggers(schema, sql, foreign);
-    effects.totallyOrdered =
-        effects.verb == Verb.QUERY
-            && sql.is(sql.find(0, Set.of("select")), "select")
-            && Query.around(schema, sql, sql.find(0, Set.of("select"))).isTotallyOrdered();
+    int select = sql.find(0, Set.of("select"));
+    if (select == 0 || (effects.verb == Verb.QUERY && sql.is(select, "select"))) {
+      Query query = Query.around(schema, sql, select);
+      effects.totallyOrdered = query.isTotallyOrdered();
+      effects.leavesNoChoice = select == 0 && query.tellsApart(List.of());
+    }
     if (sql.list().stream().anyMatch(token -> isObscureName(token, foreign))) {
       effects.opaque = true;
       effects.doubts.add(Doubt.UNREADABLE);

@@ -55,11 +55,11 @@ public final class ChangedCode {
     return definitions;
   }
 
-  /** Without the qualifiers, which versions print differently, and with a replay's stand-ins. */
+  /** Without the qualifiers and semicolons, which vary by version, and with the stand-ins. */
   private static String plain(String code) {
     Tokens sql = Tokens.of(Repeatable.rewrite(code));
     return IntStream.range(0, sql.size())
-        .filter(i -> !sql.is(i, ".") && !sql.is(i + 1, "."))
+        .filter(i -> !sql.is(i, ".") && !sql.is(i + 1, ".") && !sql.is(i, ";"))
         .mapToObj(i -> sql.get(i).text())
         .collect(Collectors.joining(" "));
   }

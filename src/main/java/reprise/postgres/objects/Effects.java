@@ -140,6 +140,11 @@ public final class Effects {
   /** Whether its result is one row, or has one order only. */
   boolean totallyOrdered;
 
+  /**
+   * Whether it has one row at most, or lists its rows, so that a row limit always does the same.
+   */
+  boolean leavesNoChoice;
+
   /** How many rows its own INSERT lists. */
   int listedRows;
 

@@ -205,6 +205,13 @@ public final class Footprint {
             && !effects.totallyOrdered);
   }
 
+  /** Whether a client's row limit may have kept it from some of its effects. */
+  public boolean isCutShort() {
+    return call.is(Exchange.Flag.SUSPENDED)
+        && !effects.leavesNoChoice
+        && (effects.verb == Verb.QUERY ? !changesNothing() : changes.isEmpty());
+  }
+
   /** Whether it did no more than read and lock rows. */
   public boolean changesNothing() {
     return changes.isEmpty()

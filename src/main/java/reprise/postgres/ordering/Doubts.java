@@ -15,7 +15,6 @@ import reprise.postgres.objects.Doubt;
 import reprise.postgres.objects.Footprint;
 import reprise.postgres.objects.Schema;
 import reprise.postgres.objects.Table;
-import reprise.postgres.raw.Exchange;
 import reprise.postgres.replay.Directions;
 import reprise.postgres.text.Verb;
 
@@ -61,12 +60,8 @@ final class Doubts {
     if (footprint.values.isUnknownInCode()) {
       doubts.add(Doubt.GENERATED);
     }
-    boolean partial =
-        action.call.is(Exchange.Flag.SUSPENDED)
-            && (action.verb == Verb.QUERY
-                ? !footprint.changesNothing()
-                : footprint.changes.isEmpty());
-    if (partial || (action.spread && (action.floats() || !footprint.needs.isEmpty()))) {
+    if (footprint.isCutShort()
+        || (action.spread && (action.floats() || !footprint.needs.isEmpty()))) {
       doubts.add(Doubt.CURSOR);
     }
     if (action.transaction.client.state.hidden()) {

@@ -108,7 +108,7 @@ final class Probes {
   }
 
   void snapshot(Consumer<Frame> failed, Consumer<Reading> found) {
-    long asked = recording.env.nanoTime();
+    long asked = recording.now();
     ask(
         Query.SNAPSHOT,
         List.of(),

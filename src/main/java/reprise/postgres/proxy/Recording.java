@@ -47,11 +47,11 @@ final class Recording {
     return clock.at(env.nanoTime());
   }
 
-  /** Takes the server's clock from a probe that has just been answered. */
-  void observe(long reading, long askedNanos) {
+  /** Takes the server's clock from a probe's answer. {@code asked} is {@link #now} from then. */
+  void observe(long reading, long asked) {
     long answered = env.nanoTime();
     clock.jumpTo(reading, answered).ifPresent(jump -> store(jump.key(), new ByteWriter()));
-    if (!clock.observe(reading, askedNanos, answered)) {
+    if (!clock.observe(reading, asked, answered)) {
       gap("the server's clock was set back, which hides the order of lock waits");
     }
   }

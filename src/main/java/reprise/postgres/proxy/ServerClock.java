@@ -44,9 +44,14 @@ final class ServerClock {
         : Optional.empty();
   }
 
-  /** Takes a reading made between two moments. Returns false if the clock was set back. */
-  boolean observe(long clock, long askedNanos, long answeredNanos) {
-    boolean steady = clock >= at(askedNanos) - JUMP_MICROS;
+  /**
+   * Takes a reading, and returns false if the clock was set back.
+   *
+   * @param floor what {@link #at} gave when the reading was asked for. Others' later readings say
+   *     nothing of that moment, since the clock may have been put forward in between.
+   */
+  boolean observe(long clock, long floor, long answeredNanos) {
+    boolean steady = clock >= floor - JUMP_MICROS;
     if (!steady || clock > at(answeredNanos)) {
       var next = new Reading(clock, answeredNanos);
       best.updateAndGet(known -> !steady || clock > known.at(answeredNanos) ? next : known);

@@ -15,7 +15,7 @@ final class Answer implements Pipe.Listener {
 
   Description description = new Description();
 
-  /** Whether the statement was planned, so that an error came from running it. */
+  /** Whether the statement may have been planned, so that an error came from running it. */
   boolean bound;
 
   String tag = "";

@@ -20,6 +20,7 @@ import reprise.model.Outcome;
 import reprise.model.OutcomeBuilder;
 import reprise.model.Statement;
 import reprise.plan.format.Step;
+import reprise.postgres.objects.Effects;
 import reprise.postgres.objects.Values;
 import reprise.postgres.raw.CopyData;
 import reprise.postgres.raw.Exchange;
@@ -156,6 +157,8 @@ final class ReplaySession implements ReplayBackend.Session {
     long sent = env.nanoTime();
     CompletableFuture<Long> answered;
     if (isSimpleQuery(work, directions, shape)) {
+      // Its replies do not tell planning from running.
+      answer.bound = true;
       answered = link.query(sql(shape, work.call(), directions), answer);
     } else {
       open(link, directions, answer);
@@ -189,17 +192,20 @@ final class ReplaySession implements ReplayBackend.Session {
     if (!RowErrors.mayExplain(work, outcome, answer, changed)) {
       return CompletableFuture.completedFuture(outcome);
     }
+    boolean stoodAlone = answer.alone && Objects.requireNonNull(connection).isIdle();
     return attempt
         .production()
         .thenApply(
-            schema ->
-                directions.is(Directions.Flag.MAY_MEET_BAD_ROW)
-                        || schema
-                            .effects(text)
-                            .badRows
-                            .mayDecide(work.call().statement(), work.expected())
-                    ? RowErrors.excuse(position, work, directions, outcome, changed)
-                    : outcome);
+            schema -> {
+              Effects effects = schema.effects(text);
+              if (stoodAlone && !effects.mayWrite()) {
+                directions.flags.add(Directions.Flag.LONE_READ);
+              }
+              return directions.is(Directions.Flag.MAY_MEET_BAD_ROW)
+                      || effects.badRows.mayDecide(work.call().statement(), work.expected())
+                  ? RowErrors.excuse(position, work, directions, outcome, changed)
+                  : outcome;
+            });
   }
 
   /** A statement's timeout runs on while the server waits for a stalled gateway to take rows. */

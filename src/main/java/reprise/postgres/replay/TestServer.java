@@ -159,7 +159,7 @@ public final class TestServer implements TestDatabase {
       throw Failure.refused(
           ("the rows of %s are not the capture's base, in %s: restore it first. A change to be"
                   + " tested may add tables and columns, but production's must stay, with rows that"
-                  + " print the same")
+                  + " print the same. A capture from release 0.1.0 takes no additions")
               .formatted(database.url(), String.join(", ", differing)));
     }
   }
