@@ -5,7 +5,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.text.Outside;
 import reprise.postgres.text.Repeatable;
@@ -19,11 +18,6 @@ import reprise.sqltext.Token;
  * has a known, simple form.
  */
 final class Analysis {
-  private static final Set<String> BEFORE_TABLE = Tokens.words("from join into update table copy");
-  private static final Set<String> BEFORE_KNOWN_TABLE = Tokens.words(", ( using");
-  private static final Set<String> BEFORE_SOURCES = Tokens.words("from join using table");
-  private static final Set<String> BEFORE_VALUES = Tokens.words("select into where returning");
-  private static final Set<String> CHANGES = Tokens.words("insert update delete merge");
   private static final Set<String> SCHEMA_WORDS =
       Tokens.words("create alter drop truncate refresh");
   private static final Set<String> DEFAULTS =
@@ -32,6 +26,7 @@ final class Analysis {
   private final Schema schema;
   private final Effects effects = new Effects();
   private final Repeats repeats = new Repeats(effects);
+  private final TableNames names;
   private final Writes writes;
   private final Builtins builtins;
   private final Choices choices;
@@ -55,6 +50,7 @@ final class Analysis {
 
   Analysis(Schema schema) {
     this.schema = schema;
+    names = new TableNames(schema);
     writes = new Writes(this, effects, schema, repeats);
     builtins = new Builtins(effects, schema);
     choices = new Choices(effects, schema);
@@ -94,7 +90,9 @@ final class Analysis {
     effects.opaqueByQueries = dynamicQueries && !effects.opaque;
     effects.opaque |= dynamicQueries;
     effects.indirect |=
-        !(sql.isAny(0, CHANGES) || sql.is(0, "select")) || sql.is(0, "merge") || effects.opaque;
+        !(sql.isAny(0, TableNames.CHANGES) || sql.is(0, "select"))
+            || sql.is(0, "merge")
+            || effects.opaque;
     effects.readsClock |= effects.opaque;
     repeats.judge();
     effects.badRows.judge(effects.accesses.size());
@@ -193,7 +191,7 @@ final class Analysis {
       if (changesSchema && sql.hasAny(DEFAULTS)) {
         effects.doubts.add(Doubt.UNREADABLE);
       }
-      effects.unordered |= sql.has("loop") && readsTables(sql) && !sql.has("order", "by");
+      effects.unordered |= sql.has("loop") && names.readsTables(sql) && !sql.has("order", "by");
       effects.changesSession |= sql.is(0, "set");
       statement(sql, scope);
     }
@@ -248,7 +246,7 @@ final class Analysis {
             repeats.orderedValue();
           }
         }
-      } else if (isTable(sql, i, lead)) {
+      } else if (names.isTable(sql, i, lead)) {
         var mention = new Mention(schema.table(name), sql, i, scope.nested, scope.triggeredBy);
         lone.add(mention);
         access(mention, sql, lead, scope, locking);
@@ -273,31 +271,6 @@ final class Analysis {
         : foreign && token.isName() && token.text().chars().anyMatch(c -> c > 0x7F);
   }
 
-  private boolean isTable(Tokens sql, int index, int lead) {
-    if (sql.is(lead, "update")) {
-      return !sql.isAny(lead - 1, Set.of("for", "do", "key", "then"))
-          || (sql.is(lead - 1, "then") && !sql.is(index, "set"));
-    }
-    if (sql.is(lead, "into")) {
-      return sql.isAny(lead - 1, CHANGES);
-    }
-    return (sql.isAny(lead, BEFORE_TABLE) && !sql.is(index, "stdin"))
-        || (sql.isAny(lead, BEFORE_KNOWN_TABLE)
-            && schema.hasTable(sql.name(index))
-            && mayBeSource(sql, index));
-  }
-
-  /** False in a list of columns or values, where a name only looks like a table's. */
-  private static boolean mayBeSource(Tokens sql, int index) {
-    for (int at = index - 1, depth = 0; at >= 0; at--) {
-      depth += sql.is(at, ")") ? 1 : sql.is(at, "(") && depth > 0 ? -1 : 0;
-      if (depth == 0 && (sql.isAny(at, BEFORE_VALUES) || sql.isAny(at, BEFORE_SOURCES))) {
-        return sql.isAny(at, BEFORE_SOURCES);
-      }
-    }
-    return true;
-  }
-
   private void access(Mention mention, Tokens sql, int lead, Scope scope, boolean locking) {
     Table table = mention.table;
     boolean own = !scope.nested && lead <= 1;
@@ -309,11 +282,11 @@ final class Analysis {
         collides(writes.mayCollide(table, new Assignments(set).computed()), own);
       }
     } else if (sql.is(lead, "into") || (sql.is(lead, "copy") && sql.has("from", "stdin"))) {
-      effects.fixedOrder |= own && (sql.is(0, "copy") || !readsTables(sql.from(lead + 2)));
-      effects.unordered |= !own && readsTables(sql.from(lead + 2));
+      effects.fixedOrder |= own && (sql.is(0, "copy") || !names.readsTables(sql.from(lead + 2)));
+      effects.unordered |= !own && names.readsTables(sql.from(lead + 2));
       // Where several rows of a query may compete for one row of a write, their order decides.
-      choices.openUnless(!sql.has("do", "nothing") || !readsTables(sql.from(lead + 2)));
-      if (readsTables(sql.from(lead + 2)) && mention.insertedRows().isEmpty()) {
+      choices.openUnless(!sql.has("do", "nothing") || !names.readsTables(sql.from(lead + 2)));
+      if (names.readsTables(sql.from(lead + 2)) && mention.insertedRows().isEmpty()) {
         repeats.manyRows(table, own);
       }
       writes.insert(mention, sql, own);
@@ -392,11 +365,5 @@ final class Analysis {
   private void collides(boolean mayCollide, boolean own) {
     effects.orderMatters |= mayCollide && own;
     choices.openUnless(!mayCollide || own);
-  }
-
-  private boolean readsTables(Tokens sql) {
-    return IntStream.range(0, sql.size())
-        .anyMatch(
-            i -> sql.isAny(sql.lead(i), Set.of("from", "join")) && schema.hasTable(sql.name(i)));
   }
 }

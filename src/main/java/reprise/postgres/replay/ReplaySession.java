@@ -3,8 +3,6 @@ package reprise.postgres.replay;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -12,7 +10,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Call;
 import reprise.model.Failure;
@@ -21,15 +18,11 @@ import reprise.model.OutcomeBuilder;
 import reprise.model.Statement;
 import reprise.plan.format.Step;
 import reprise.postgres.objects.Effects;
-import reprise.postgres.objects.Values;
-import reprise.postgres.raw.CopyData;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.SessionState;
-import reprise.postgres.server.Database;
 import reprise.postgres.server.Pipe;
 import reprise.postgres.text.OrderBy;
 import reprise.postgres.text.PreparedTexts;
-import reprise.postgres.text.Sql;
 import reprise.postgres.text.Tokens;
 import reprise.replay.ReplayBackend;
 import reprise.runtime.Env;
@@ -39,17 +32,7 @@ import reprise.runtime.Futures;
 final class ReplaySession implements ReplayBackend.Session {
   private static final Duration CONNECT_PATIENCE = Duration.ofSeconds(30);
   private static final Pipe.Listener UNHEARD = _ -> {};
-  private static final String SET_CLOCK = "SELECT pg_catalog.set_config('reprise.now', $1, true)";
-  private static final String GIVE =
-      """
-      SELECT pg_catalog.set_config(reprise.slot(relation, pg_catalog.convert_from($2, 'UTF8')),
-        pg_catalog.convert_from($3, 'UTF8'), true)
-      FROM pg_catalog.to_regclass(pg_catalog.convert_from($1, 'UTF8')) AS relation
-      WHERE relation IS NOT NULL
-      """;
   private static final String TIMED_OUT = "57014";
-  private static final String BRIEFLY = "SET LOCAL lock_timeout = 2";
-  private static final String FAIL = "SELECT 'this statement failed in production'::int";
 
   private final Attempt attempt;
   private final Env env;
@@ -155,20 +138,8 @@ final class ReplaySession implements ReplayBackend.Session {
       return CompletableFuture.failedFuture(lostWrite);
     }
     long sent = env.nanoTime();
-    CompletableFuture<Long> answered;
-    if (isSimpleQuery(work, directions, shape)) {
-      // Its replies do not tell planning from running.
-      answer.bound = true;
-      answered = link.query(sql(shape, work.call(), directions), answer);
-    } else {
-      open(link, directions, answer);
-      act(link, work, directions, answer);
-      if (!directions.rollBackTo.isEmpty()) {
-        link.send("ROLLBACK TO " + Database.quote(directions.rollBackTo), List.of(), UNHEARD);
-      }
-      answered = link.finish(answer::noteError);
-    }
-    return answered
+    return new Sender(attempt, link, directions)
+        .send(work, shape, answer, matched != null)
         .thenApply(
             micros -> answer.outcome(work.expected(), shape.sampling.latency(micros, answer.alone)))
         .thenApply(outcome -> unlessStarved(outcome, sent))
@@ -214,20 +185,6 @@ final class ReplaySession implements ReplayBackend.Session {
       throw Failure.failed("a statement timed out while the gateway stood still");
     }
     return outcome;
-  }
-
-  /** Whether the step is one statement that needs nothing of the extended protocol. */
-  private static boolean isSimpleQuery(Step.Work work, Directions directions, Shape shape) {
-    return directions.onlyRuns()
-        && !work.expected().failed()
-        && !shape.needsAnswer
-        && !shape.setsByName
-        && (shape.inline || work.call().arguments().isEmpty())
-        && !work.call().statement().resultFormats().contains(1);
-  }
-
-  private static Sql sql(Shape shape, Call call, Directions directions) {
-    return new Sql(shape.text.apply(call.arguments()), directions.is(Directions.Flag.FOREIGN_TEXT));
   }
 
   @Override
@@ -276,99 +233,6 @@ final class ReplaySession implements ReplayBackend.Session {
             });
   }
 
-  private static void open(Connection link, Directions directions, Answer answer) {
-    if (directions.is(Directions.Flag.BEGIN_READ_COMMITTED)) {
-      link.send("BEGIN ISOLATION LEVEL READ COMMITTED, READ WRITE", List.of(), answer::noteError);
-    } else if (directions.is(Directions.Flag.BEGIN_REPEATABLE_READ)) {
-      link.send("BEGIN ISOLATION LEVEL REPEATABLE READ, READ WRITE", List.of(), answer::noteError);
-    }
-    if (directions.is(Directions.Flag.GUARD)) {
-      link.send("SAVEPOINT " + Directions.GUARD, List.of(), answer::noteError);
-    }
-    if (directions.is(Directions.Flag.TAKE_SNAPSHOT)) {
-      link.send("SELECT", List.of(), answer::noteError);
-    }
-  }
-
-  /**
-   * What failed in production ends up failed here too, so that it holds no more locks than then.
-   */
-  private void act(Connection link, Step.Work work, Directions directions, Answer answer) {
-    switch (directions.action) {
-      case RUN -> {
-        if (directions.is(Directions.Flag.UNDONE)) {
-          runAndUndo(link, work.call(), directions, answer);
-        } else {
-          run(link, work.call(), directions, answer);
-        }
-      }
-      case TRY, LAST_TRY -> {
-        if (matched == null) {
-          runAndUndo(link, work.call(), directions, answer);
-        }
-      }
-      case COMMIT -> link.send("COMMIT", List.of(), answer::noteCommit);
-      case ROLL_BACK -> link.send("ROLLBACK", List.of(), answer);
-      case CHECK_AND_ROLL_BACK -> {
-        link.send(BRIEFLY, List.of(), answer::noteError);
-        link.send("SET CONSTRAINTS ALL IMMEDIATE", List.of(), answer);
-        link.sync(UNHEARD);
-        link.send("ROLLBACK", List.of(), UNHEARD);
-      }
-      case FAIL, NOTHING, SKIP, CONNECT, DISCONNECT -> {}
-    }
-    boolean concludes =
-        switch (directions.action) {
-          case RUN, LAST_TRY, FAIL, SKIP -> true;
-          default -> false;
-        };
-    if (concludes && work.expected().failed()) {
-      link.send(FAIL, List.of(), directions.action == Directions.Action.FAIL ? answer : UNHEARD);
-    }
-  }
-
-  private void runAndUndo(Connection link, Call call, Directions directions, Answer answer) {
-    link.send("SAVEPOINT reprise_try", List.of(), answer::noteError);
-    if (!directions.is(Directions.Flag.UNDONE)) {
-      link.send(BRIEFLY, List.of(), answer::noteError);
-    }
-    run(link, call, directions, answer);
-    link.sync(UNHEARD);
-    link.send("ROLLBACK TO reprise_try", List.of(), UNHEARD);
-    link.send("RELEASE reprise_try", List.of(), UNHEARD);
-  }
-
-  private void run(Connection link, Call call, Directions directions, Answer answer) {
-    if (directions.now != 0) {
-      String now = Instant.EPOCH.plus(directions.now, ChronoUnit.MICROS).toString();
-      link.send(SET_CLOCK, List.of(now), answer::noteError);
-    }
-    for (Values.Given given : directions.given) {
-      String values = String.join("\u001F", given.values());
-      link.send(
-          GIVE,
-          Stream.of(given.relation(), given.column(), values).map(SessionSetup::bytea).toList(),
-          answer::noteError);
-    }
-    Shape shape = attempt.shapeOf(call.statement());
-    link.send(
-        sql(shape, call, directions), attempt.typesOf(call.statement()), call, directions, answer);
-    answer.resetsUser = shape.resetsUser;
-    if (shape.copiesIn) {
-      link.sendCopy(CopyData.decode(directions.copyData), attempt::copyPiece);
-    }
-    if (shape.setsByName && mentionsTimeout(call)) {
-      attempt.resets().forEach(reset -> link.send(reset, List.of(), UNHEARD));
-    }
-  }
-
-  private static boolean mentionsTimeout(Call call) {
-    return Stream.concat(
-            Stream.of(call.statement().text()),
-            call.arguments().stream().filter(Objects::nonNull).map(it -> new String(it, UTF_8)))
-        .anyMatch(text -> text.contains("_timeout"));
-  }
-
   /** The step is not over yet, so a second query sees the rows that the first saw. */
   private CompletableFuture<Outcome> judgeOrder(
       Connection link, Step.Work work, Directions directions, Outcome outcome, Answer answer) {
@@ -392,10 +256,11 @@ final class ReplaySession implements ReplayBackend.Session {
     var call = new Call(counting, work.call().arguments(), work.call().context());
     var ties = new Ties(directions.rowOrder, order, outcome);
     var counted = new Answer(List.of(), false, ties);
+    var sender = new Sender(attempt, link, directions);
     if (link.isIdle()) {
-      run(link, call, directions, counted);
+      sender.run(call, counted);
     } else {
-      runAndUndo(link, call, directions, counted);
+      sender.runAndUndo(call, counted);
     }
     return link.finish(UNHEARD).thenApply(_ -> ties.verdict());
   }
