@@ -66,6 +66,11 @@ and the stop takes those out of the requests' times. The order still uses the se
 The next check found two faults in that. An idle gateway reports two jumps as one, which was dropped whole if another gateway had seen either. And a forward jump
 under load made a gap: a probe from just before it, answered after one from just behind it, looked like a clock set back. Each probe is now held against the estimate from when it was sent.
 
+It also found the worst fault of the product: a capture that was silently trimmed. Only a gateway's next probe noticed a clock set back. If none came, the stop
+ended the window at the server's earlier time, and 116 of 187 reads made a `complete` and `consistent` capture. The stop now first asks each gateway for the least that the clock can read, or
+takes that from a drained one's last block. Comparing after the seal was rejected: it misses any step that is shorter than the sealing. The price is that a silent gateway
+now holds up the last snapshot, for the 30 s that it used to hold up the seal.
+
 ## Killed and paused nodes
 
 Reading found no way for an agent to cause a double write: only the gate starts a request, and it keeps the results. It found three

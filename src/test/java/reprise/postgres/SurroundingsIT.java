@@ -10,6 +10,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import reprise.harness.LocalCluster;
 import reprise.harness.Ran;
 import reprise.harness.Running;
@@ -153,6 +155,29 @@ class SurroundingsIT {
     execute(rig.test, "ALTER DATABASE %s RENAME TO %s".formatted(first, ahead));
     rig.withOwnPrograms("restore", capture).expect(0);
     assertThat(onTest("SELECT current_database()")).isNotEqualTo(ahead);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aClockSetBackAfterTheLastRequestMakesAGap(boolean drained) throws Exception {
+    try (var own = new Rig(false)) {
+      own.reset(
+          """
+          CREATE SEQUENCE hours_back MINVALUE 0;
+          ALTER FUNCTION pg_catalog.clock_timestamp RENAME TO true_clock;
+          CREATE FUNCTION pg_catalog.clock_timestamp() RETURNS timestamptz LANGUAGE sql
+            AS $$ SELECT true_clock() - last_value * interval '1 hour' FROM public.hours_back $$
+          """);
+      String capture = own.start();
+      own.cluster.psql(Rig.GATEWAY, "SELECT 1").expect(0);
+      if (drained) {
+        own.cluster.run("drain", Rig.GATEWAY).expect(0);
+        own.cluster.run("drain", Rig.OTHER_GATEWAY).expect(0);
+      }
+      execute(own.production, "SELECT setval('hours_back', 1)");
+      assertThat(own.cluster.run("capture", "stop", capture, "--json").expect(3).out())
+          .contains("set back");
+    }
   }
 
   @Test

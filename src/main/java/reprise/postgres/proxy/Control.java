@@ -16,6 +16,9 @@ public final class Control {
   /** The rest of a hold is kept for the snapshot, and for telling every gateway to record. */
   public static final Duration DRAIN_LIMIT = HOLD_LIMIT.multipliedBy(3).dividedBy(4);
 
+  public static final String SET_BACK =
+      "the server's clock was set back, which hides the order of requests";
+
   static final String BLOCKED = "is in a transaction that does not end";
   static final String LAPSED = "the snapshot took longer than a gateway may hold its clients back";
 
@@ -33,6 +36,10 @@ public final class Control {
   /** Ends the hold and records from there on. Fails if the hold has run out. */
   public static final Method<Start, Done> RECORD =
       Method.of("postgres.record", Codec.json(Start.class));
+
+  /** The least that the server's clock can read from now on, or 0 if it has not recorded there. */
+  public static final Method<String, Long> EARLIEST =
+      Method.of("postgres.earliest", Codec.STRING, Codec.LONG);
 
   /** Ends the recording into the folder. Answers with the stream's name, once it has sealed. */
   public static final Method<String, String> STOP =

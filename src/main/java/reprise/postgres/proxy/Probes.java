@@ -108,7 +108,7 @@ final class Probes {
   }
 
   void snapshot(Consumer<Frame> failed, Consumer<Reading> found) {
-    long asked = recording.now();
+    long floor = recording.clock.earliest(recording.env.nanoTime());
     ask(
         Query.SNAPSHOT,
         List.of(),
@@ -116,7 +116,7 @@ final class Probes {
         row -> {
           long xid = number(row.get(1), 0);
           long clock = number(row.get(2), 0) + EPOCH_MICROS;
-          recording.observe(clock, asked);
+          recording.observe(clock, floor);
           found.accept(
               new Reading(
                   snapshot(new ByteReader(Objects.requireNonNull(row.get(0))), xid, clock),

@@ -61,7 +61,7 @@ public final class Proxy implements FrontDoor.Service {
 
   private record Hold(String folder, Env.Timer end) {}
 
-  private record Stopped(String folder, CompletableFuture<Done> sealed) {}
+  private record Stopped(RawWriter writer, CompletableFuture<Done> sealed) {}
 
   /**
    * @param loops those that serve sessions
@@ -95,6 +95,7 @@ public final class Proxy implements FrontDoor.Service {
         .on(Control.OLDEST, _ -> oldest().thenApply(Control.Oldest::new))
         .on(Control.HOLD, this::hold)
         .answer(Control.RECORD, this::record)
+        .answer(Control.EARLIEST, this::earliest)
         .on(Control.STOP, folder -> stop(folder).thenApply(_ -> stream(folder)))
         .answer(Control.ABANDON, this::abandon);
   }
@@ -216,7 +217,7 @@ public final class Proxy implements FrontDoor.Service {
     }
     LOG.info("recording into {}", start.folder());
     recording = new RawWriter(env, vault, start, stream(start.folder()));
-    var clock = new ServerClock(start.clock(), env.nanoTime());
+    ServerClock clock = recording.clock;
     for (Worker worker : loads.keySet()) {
       RawWriter.Feed feed = recording.newFeed();
       worker.env.execute(() -> worker.record(start.hints(), clock, feed));
@@ -248,14 +249,23 @@ public final class Proxy implements FrontDoor.Service {
         });
   }
 
+  private long earliest(String folder) {
+    RawWriter writer = recording != null ? recording : stopped != null ? stopped.writer : null;
+    return writer != null && writer.folder.equals(folder)
+        ? writer.clock.earliest(env.nanoTime())
+        : 0;
+  }
+
   private CompletableFuture<Done> stop(String folder) {
     if (recording != null && recording.folder.equals(folder)) {
       LOG.info("sealing {}", folder);
       RawWriter writer = recording;
       recording = null;
-      stopped = new Stopped(folder, askAll(Worker::stopRecording).thenCompose(_ -> writer.seal()));
+      stopped = new Stopped(writer, askAll(Worker::stopRecording).thenCompose(_ -> writer.seal()));
     }
-    return stopped != null && stopped.folder.equals(folder) ? stopped.sealed : Futures.done();
+    return stopped != null && stopped.writer.folder.equals(folder)
+        ? stopped.sealed
+        : Futures.done();
   }
 
   private Done abandon(String folder) {

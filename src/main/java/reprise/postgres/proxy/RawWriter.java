@@ -22,6 +22,7 @@ final class RawWriter {
   private static final long PIECE_BUFFER_BYTES = 128 << 20;
 
   final String folder;
+  final ServerClock clock;
   private final Vault vault;
   private final Env env;
   private final StreamWriter stream;
@@ -39,6 +40,7 @@ final class RawWriter {
     this.vault = vault;
     folder = start.folder();
     began = start.clock();
+    clock = new ServerClock(began, env.nanoTime());
     stream = new StreamWriter(env, vault, Control.rawFolder(folder), name);
   }
 

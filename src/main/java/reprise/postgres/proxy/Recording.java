@@ -47,12 +47,12 @@ final class Recording {
     return clock.at(env.nanoTime());
   }
 
-  /** Takes the server's clock from a probe's answer. {@code asked} is {@link #now} from then. */
-  void observe(long reading, long asked) {
+  /** Takes the server's clock from a probe's answer, as {@link ServerClock#observe} does. */
+  void observe(long reading, long floor) {
     long answered = env.nanoTime();
     clock.jumpTo(reading, answered).ifPresent(jump -> store(jump.key(), new ByteWriter()));
-    if (!clock.observe(reading, asked, answered)) {
-      gap("the server's clock was set back, which hides the order of lock waits");
+    if (!clock.observe(reading, floor, answered)) {
+      gap(Control.SET_BACK);
     }
   }
 

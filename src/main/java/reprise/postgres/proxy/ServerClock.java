@@ -32,6 +32,11 @@ final class ServerClock {
     return Objects.requireNonNull(best.get()).at(nanos);
   }
 
+  /** The least reading that would not show the clock to have been set back. */
+  long earliest(long nanos) {
+    return at(nanos) - JUMP_MICROS;
+  }
+
   /**
    * How far a reading, which has not been observed yet, shows the clock to have been put forward.
    */
@@ -47,11 +52,11 @@ final class ServerClock {
   /**
    * Takes a reading, and returns false if the clock was set back.
    *
-   * @param floor what {@link #at} gave when the reading was asked for. Others' later readings say
-   *     nothing of that moment, since the clock may have been put forward in between.
+   * @param floor what {@link #earliest} gave when the reading was asked for. Others' later readings
+   *     say nothing of that moment, since the clock may have been put forward in between.
    */
   boolean observe(long clock, long floor, long answeredNanos) {
-    boolean steady = clock >= floor - JUMP_MICROS;
+    boolean steady = clock >= floor;
     if (!steady || clock > at(answeredNanos)) {
       var next = new Reading(clock, answeredNanos);
       best.updateAndGet(known -> !steady || clock > known.at(answeredNanos) ? next : known);

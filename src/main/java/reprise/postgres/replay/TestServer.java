@@ -103,8 +103,8 @@ public final class TestServer implements TestDatabase {
     if (!first) {
       return CompletableFuture.failedFuture(
           Failure.failed(
-              "the run's sessions ended, by a cancel or with a test gateway or the test server, and"
-                  + " PostgreSQL cannot give them their snapshots back: replay again"));
+              "a test gateway or the test server was lost, or the run was cancelled, and PostgreSQL"
+                  + " cannot give sessions their snapshots back: replay again"));
     }
     return onServer(
         server -> {

@@ -68,6 +68,18 @@ final class Gateways {
     each((_, client) -> client.call(Control.ABANDON, folder, ANSWER));
   }
 
+  /** Asks these for {@link Control#EARLIEST}. One that does not answer is missing. */
+  Map<String, Long> earliest(String folder, Set<String> asked) {
+    return each(
+        (name, client) ->
+            asked.contains(name)
+                ? Futures.retry(
+                    loop.env(),
+                    PATIENCE_FOR_A_SEAL,
+                    () -> client.call(Control.EARLIEST, folder, ANSWER))
+                : CompletableFuture.completedFuture(0L));
+  }
+
   /**
    * Returns the incarnation that answers for each gateway. One that does not answer is missing. The
    * {@code unsealed} are waited for longer, since the capture is lost without them.

@@ -23,6 +23,16 @@ record RawBlocks(OffLoop loop, Vault vault, String folder, List<String> keys)
     return keys.stream().map(key -> fetch(key).thenApplyAsync(RawBlocks::decode)).iterator();
   }
 
+  /** The server's clock had reached this by its last record. */
+  long reached() {
+    return keys.isEmpty()
+        ? 0
+        : decode(OffLoop.await(fetch(keys.getLast()))).stream()
+            .mapToLong(record -> record.start)
+            .max()
+            .orElse(0);
+  }
+
   /** The texts of its statements, from a pass of its own. */
   Stream<String> statements() {
     return keys.stream()

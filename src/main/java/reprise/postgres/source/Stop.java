@@ -54,8 +54,15 @@ final class Stop {
    *
    * @param after the server's clock just after the last snapshot
    * @param unread why the server's log could not be followed that far, or empty
+   * @param misdated why that clock may not be trusted to end the window, or null
    */
-  record Ending(Moment moment, long after, String server, TableDigests digests, String unread) {}
+  record Ending(
+      Moment moment,
+      long after,
+      String server,
+      TableDigests digests,
+      String unread,
+      @Nullable String misdated) {}
 
   /** The incarnation that answered for each gateway when it was told to stop. */
   record Answers(Map<String, String> gateways) {}
@@ -107,17 +114,26 @@ final class Stop {
 
   private CaptureSource.Closing close(Database database) {
     Beginning beginning = Beginning.read(loop, vault, folder);
-    Ending ending = once(End.KEY, Codec.json(Ending.class), () -> end(database));
+    Ending ending =
+        once(End.KEY, Codec.json(Ending.class), () -> end(database, beginning.roster()));
     Answers answers =
-        once(ANSWERS, Codec.json(Answers.class), () -> stopGateways(beginning.roster()));
+        once(ANSWERS, Codec.json(Answers.class), () -> stopGateways(beginning.roster(), ending));
     once(Sequences.KEY, Sequences.CODEC, () -> Sequences.of(database));
     long end = ending.moment.snapshot().clock();
     Consumer<String> gap =
-        cause -> gaps.add(new Gap(instant(opening.wallMicros()), instant(end), cause));
+        cause ->
+            gaps.add(
+                new Gap(
+                    instant(opening.wallMicros()),
+                    instant(Math.max(end, opening.wallMicros())),
+                    cause));
     if (!ending.server.equals(opening.database())) {
       gap.accept("PostgreSQL was restarted or replaced, so some commits may not be recorded");
     }
     List<RawBlocks> streams = sealedStreams(beginning.roster(), answers, gap);
+    if (gaps.isEmpty() && ending.misdated != null) {
+      gap.accept(ending.misdated);
+    }
     if (gaps.isEmpty()) {
       try {
         return order(database, beginning, ending, streams, gap);
@@ -135,13 +151,20 @@ final class Stop {
    * The gateways record on until this is saved. So a stop that is killed before then has ended
    * nothing, and the next one takes a later snapshot.
    */
-  private Ending end(Database database) {
+  private Ending end(Database database, List<String> roster) {
+    var witnesses = new ClockWitnesses(loop, vault, gateways, folder, roster);
     Snapshot snapshot = Moment.freeze(database);
     long after = Moment.clock(database);
     frozen = database;
     var moment = new Moment(snapshot, Catalog.read(database));
     report("digesting production's tables", 0, 0);
-    return new Ending(moment, after, database.serverIdentity(), Digests.of(database), catchUp());
+    return new Ending(
+        moment,
+        after,
+        database.serverIdentity(),
+        Digests.of(database),
+        catchUp(),
+        witnesses.doubt(Math.min(snapshot.clock(), after)));
   }
 
   private String catchUp() {
@@ -158,14 +181,15 @@ final class Stop {
     }
   }
 
-  private Answers stopGateways(List<String> roster) {
+  private Answers stopGateways(List<String> roster, Ending ending) {
     var unsealed = new TreeSet<String>();
     for (String incarnation : roster) {
       if (!loop.call(() -> StreamWriter.isSealed(vault, Control.rawFolder(folder), incarnation))) {
         unsealed.add(Incarnation.gatewayOf(incarnation));
       }
     }
-    return new Answers(gateways.stop(folder, unsealed));
+    // A capture that is lost anyway is not worth a second wait.
+    return new Answers(gateways.stop(folder, ending.misdated == null ? unsealed : Set.of()));
   }
 
   private List<RawBlocks> sealedStreams(

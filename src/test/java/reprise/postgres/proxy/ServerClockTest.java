@@ -29,10 +29,10 @@ class ServerClockTest {
   @Test
   void aReadingFromJustBeforeAForwardJumpIsNoSetBack() {
     var clock = new ServerClock(0, 0);
-    long floor = clock.at(9_000_000);
+    long floor = clock.earliest(9_000_000);
     assertThat(clock.observe(2 * SECOND + 9_900, floor, 10_000_000)).isTrue();
     assertThat(clock.observe(9_500, floor, 10_100_000)).isTrue();
-    assertThat(clock.observe(11_000, clock.at(10_500_000), 12_000_000)).isFalse();
+    assertThat(clock.observe(11_000, clock.earliest(10_500_000), 12_000_000)).isFalse();
   }
 
   @Test
