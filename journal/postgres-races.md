@@ -66,7 +66,15 @@ production and passed in every try. The first guess was the gateway's estimate o
 place where that could matter.
 
 A failed statement is tried after at most 16 releases of locks, and every insert that references its table counts as one. On a busy table those used up the tries before the
-commit on its own row came, and by its end the row had been restocked. `RacesIT` now sets that up, and failed. Releases of a statement's own rows now have 16 tries of their own.
+commit on its own row came, and by its end the row had been restocked. `RacesIT` now sets that up, and failed. Releases of a statement's own rows were given 16 tries of their own.
+
+That was not enough. While one version of the stop waited for a paused gateway, the fault test of that pause kept its waiters in the window, and had 5 undecidable requests in 2,491. Twelve more runs had 1 and 5.
+Each waiter that fails counts as freeing the row where it began, so a crowd used up each other's tries before the holder committed. The separate tries are now for commits that change the row. That left 2 in
+twelve runs, as a holder may also roll back. The real fault was that those tries were useless: in a replay a failed statement never holds the row, so its end changes nothing. They are no longer made.
+
+`RacesIT` has both crowds, and each failed before its fix. But the fault test's rate stayed: 4 runs of 24 had one to three undecidable requests. So those two causes were real and were not the
+common one. What is left fits a failure that is dated before the release that it waited for, since a gateway's clock is 5 ms behind after 10 s with no probe. That was not proved, and is
+not fixed: it needs the session's later steps held back too. The stop no longer waits there, so that test's window ends inside the pause again. Such a request is undecidable, and never a mismatch.
 
 ## A failure that is dated before its cause
 

@@ -67,9 +67,10 @@ The next check found two faults in that. An idle gateway reports two jumps as on
 under load made a gap: a probe from just before it, answered after one from just behind it, looked like a clock set back. Each probe is now held against the estimate from when it was sent.
 
 It also found the worst fault of the product: a capture that was silently trimmed. Only a gateway's next probe noticed a clock set back. If none came, the stop
-ended the window at the server's earlier time, and 116 of 187 reads made a `complete` and `consistent` capture. The stop now first asks each gateway for the least that the clock can read, or
-takes that from a drained one's last block. Comparing after the seal was rejected: it misses any step that is shorter than the sealing. The price is that a silent gateway
-now holds up the last snapshot, for the 30 s that it used to hold up the seal.
+ended the window at the server's earlier time, and 116 of 187 reads made a `complete` and `consistent` capture. The stop now asks each gateway for the least that the clock can read, or
+takes that from a drained one's last block, and holds its own reading against it. Comparing with a reading from after the seal was rejected: it misses any step that is shorter than the sealing.
+The first version asked before the snapshot, so a paused gateway held that up and lengthened the window. Now the snapshot comes first, and each answer is taken back to it on the command's steady clock.
+The price is a needless gap if the clock jumps forward while the stop waits for an answer.
 
 ## Killed and paused nodes
 

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import reprise.harness.LocalCluster;
 import tools.jackson.databind.JsonNode;
 
@@ -85,18 +88,62 @@ class RacesIT {
                 learnClock(waiter);
                 Rig.execute(holder, "BEGIN; " + take);
                 var failed = threads.submit(() -> Rig.run(waiter, take));
-                LocalCluster.awaitUntil("it waits", () -> waits(watcher, "transactionid"));
+                LocalCluster.awaitUntil("it waits", () -> waiting(watcher, "Lock") > 0);
                 for (int i = 0; i < 40; i++) {
                   Rig.run(other, "INSERT INTO sales VALUES (2)");
                 }
                 // Its gateway hears of the failure only once the row is good again.
                 rig.cluster.pause(Rig.GATEWAY);
                 Rig.execute(holder, "COMMIT");
-                LocalCluster.awaitUntil("it fails", () -> !waits(watcher, "transactionid"));
+                LocalCluster.awaitUntil("it fails", () -> waiting(watcher, "Lock") == 0);
                 Thread.sleep(200);
                 Rig.run(other, "UPDATE stock SET n = 5 WHERE id = 1");
                 rig.cluster.resume(Rig.GATEWAY);
                 assertThatThrownBy(failed::get).hasMessageContaining("stock_n_check");
+              }
+            });
+    rig.expectConsistent(capture);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"COMMIT", "ROLLBACK"})
+  void aCrowdOfWaitersAllRepeatTheirLostConflict(String holdersEnd) throws Exception {
+    rig.reset(SCHEMA);
+    String upsert =
+        "INSERT INTO posts VALUES (1, 1, 0) ON CONFLICT (id) DO UPDATE SET n = posts.n + 1";
+    int crowd = 20;
+    String capture =
+        rig.capture(
+            () -> {
+              try (Connection holder = rig.cluster.connect(Rig.OTHER_GATEWAY);
+                  Connection watcher = rig.production.connect();
+                  var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+                learnClock(holder);
+                var waiters = new ArrayList<Connection>();
+                for (int i = 0; i < crowd; i++) {
+                  waiters.add(rig.connect());
+                  Rig.execute(waiters.getLast(), "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT");
+                }
+                Rig.run(holder, upsert);
+                Rig.execute(holder, "BEGIN; " + upsert);
+                for (Connection waiter : waiters) {
+                  threads.submit(
+                      () -> {
+                        try (waiter) {
+                          return Rig.run(waiter, upsert);
+                        }
+                      });
+                }
+                LocalCluster.awaitUntil("all wait", () -> waiting(watcher, "Lock") == crowd);
+                // Their gateway hears of the failures only once the row is locked again.
+                rig.cluster.pause(Rig.GATEWAY);
+                Rig.execute(holder, holdersEnd);
+                LocalCluster.awaitUntil("all fail", () -> waiting(watcher, "Lock") == 0);
+                Rig.execute(holder, "BEGIN; " + upsert);
+                Thread.sleep(200);
+                rig.cluster.resume(Rig.GATEWAY);
+                Thread.sleep(1000);
+                Rig.execute(holder, "ROLLBACK");
               }
             });
     rig.expectConsistent(capture);
@@ -127,7 +174,7 @@ class RacesIT {
                 var failed =
                     threads.submit(
                         () -> Rig.run(loser, "INSERT INTO posts VALUES (2, 1, once_taken(2))"));
-                LocalCluster.awaitUntil("it runs", () -> waits(watcher, "PgSleep"));
+                LocalCluster.awaitUntil("it runs", () -> waiting(watcher, "PgSleep") > 0);
                 Rig.run(winner, "INSERT INTO posts VALUES (2, 2, 0)");
                 assertThatThrownBy(failed::get).hasMessageContaining("posts_pkey");
               }
@@ -152,7 +199,7 @@ class RacesIT {
               var threads = Executors.newVirtualThreadPerTaskExecutor()) {
             var written = threads.submit(() -> Rig.run(writer, write));
             LocalCluster.awaitUntil(
-                "the write runs", () -> written.isDone() || waits(watcher, "PgSleep"));
+                "the write runs", () -> written.isDone() || waiting(watcher, "PgSleep") > 0);
             Rig.run(inserter, "INSERT INTO posts VALUES (2, ?, 0)", author);
             written.get();
           }
@@ -160,10 +207,14 @@ class RacesIT {
         });
   }
 
-  private static boolean waits(Connection watcher, String event) {
+  /** How many sessions wait for an event, or for one of a type. */
+  private static int waiting(Connection watcher, String event) {
     try {
-      return !Rig.run(watcher, "SELECT 1 FROM pg_stat_activity WHERE wait_event = ?", event)
-          .isEmpty();
+      return Rig.run(
+              watcher,
+              "SELECT 1 FROM pg_stat_activity WHERE ? IN (wait_event, wait_event_type)",
+              event)
+          .size();
     } catch (SQLException error) {
       throw new AssertionError(error);
     }

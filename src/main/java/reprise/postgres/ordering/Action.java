@@ -187,12 +187,13 @@ final class Action {
   }
 
   /**
-   * Whether it may be tried once more, now that these locks are free. Those on its own rows have a
-   * separate allowance, which a busy table's other writers cannot use up.
+   * Whether it may be tried once more, now that locks are free. Commits that change its own rows
+   * have a separate allowance, which other waiters and a busy table's other writers cannot use up.
    */
-  boolean takeTry(List<Touch> freed) {
+  boolean takeTry(List<Footprint.Cells> committed) {
     List<Touch> rows = footprint.needs.stream().filter(it -> !it.isWholeTable()).toList();
-    return (Touches.conflict(rows, freed) ? triesForItsRows++ : tries++) < MAX_TRIES;
+    List<Touch> changed = committed.stream().map(Footprint.Cells::rows).toList();
+    return (Touches.conflict(rows, changed) ? triesForItsRows++ : tries++) < MAX_TRIES;
   }
 
   /** The step that runs it in the given way. */

@@ -54,6 +54,7 @@ final class Stamper {
   void begin(Action action) {
     deferrals.releaseOf(action.transaction.client);
     Transaction transaction = open(action.transaction);
+    List<Touch> heldBefore = action.failed() ? transaction.held() : List.of();
     transaction.started++;
     running.put(action, output.reserve(transaction.client));
     if (action.tooLate) {
@@ -63,7 +64,8 @@ final class Stamper {
     // where rows lie in another order.
     action.waited = action.failed() && !needsOneRow(action) && isLockedByOthers(action);
     if (freesLocks(action)) {
-      release(transaction, freed(action), List.of());
+      List<Touch> freed = freed(action);
+      release(transaction, freed, action.failed() ? heldBefore : freed, List.of());
     }
   }
 
@@ -115,13 +117,13 @@ final class Stamper {
     if (transaction.block || transaction.endCounts) {
       output.add(ending(transaction).touch(held).touch(transaction.deferred));
     }
-    release(transaction, held, transaction.changes);
+    release(transaction, held, transaction.doomed ? List.of() : held, transaction.changes);
     ledger.account(transaction);
   }
 
   /** Lets statements that are running know of locks freed by a session's end. */
   void freedAtExit(Client client, List<Touch> locks) {
-    release(new Transaction(client), locks, List.of());
+    release(new Transaction(client), locks, locks, List.of());
   }
 
   /** Drops the statements that had not ended when the capture did, and rolls back what is open. */
@@ -178,7 +180,11 @@ final class Stamper {
         && (action.waited || action.raced || action.footprint.effects.isExclusive());
   }
 
-  private void release(Transaction source, List<Touch> locks, List<Footprint.Cells> changes) {
+  /**
+   * {@code inReplay} are those of the locks that a replay holds until here. A failure keeps none.
+   */
+  private void release(
+      Transaction source, List<Touch> locks, List<Touch> inReplay, List<Footprint.Cells> changes) {
     if (locks.isEmpty()) {
       return;
     }
@@ -186,8 +192,8 @@ final class Stamper {
       if (other.transaction.client == source.client || other.tooLate) {
         continue;
       }
-      List<Touch> needs = other.footprint.needs;
-      boolean waited = Touches.conflict(needs.isEmpty() ? Step.SCHEMA : needs, locks);
+      List<Touch> needs = other.footprint.needs.isEmpty() ? Step.SCHEMA : other.footprint.needs;
+      boolean waited = Touches.conflict(needs, locks);
       boolean overtaken =
           other.floats() && Footprint.Cells.overlap(other.footprint.exposed, changes);
       Snapshot after = other.call.after;
@@ -197,8 +203,9 @@ final class Stamper {
       other.overtakenUnseen |=
           overtaken && Footprint.Cells.overlap(other.footprint.exposedUnseen, changes);
       other.raced |= raced;
-      boolean worthTrying = (waited || raced) && other.mayBeTried() && wasDisturbed(other);
-      if (worthTrying && !lostOneRow(other) && other.takeTry(locks)) {
+      boolean differs = raced || (waited && Touches.conflict(needs, inReplay));
+      boolean worthTrying = differs && other.mayBeTried() && wasDisturbed(other);
+      if (worthTrying && !lostOneRow(other) && other.takeTry(changes)) {
         output.add(attempt(other, Directions.Action.TRY));
       }
     }

@@ -3,7 +3,6 @@ package reprise.postgres.source;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import reprise.capture.SealedStream;
@@ -13,48 +12,38 @@ import reprise.postgres.server.OffLoop;
 import reprise.vault.Vault;
 
 /**
- * What the gateways know of the server's clock just before a stop reads it. The window ends at that
- * reading, so a clock that was set back after their last probes would cut requests off.
+ * Holds a stop's reading of the server's clock against what the gateways know. The window ends at
+ * that reading, so a clock that was set back after their last probes would cut requests off.
  */
 final class ClockWitnesses {
-  private final Set<String> silent = new TreeSet<>();
-  private long earliest;
+  private final Gateways gateways;
+  private final String folder;
+  private final TreeSet<String> unsealed = new TreeSet<>();
+  private long reachedByDrained;
 
+  /** Call it before the reading, which the records of a stream that is sealed by now precede. */
   ClockWitnesses(OffLoop loop, Vault vault, Gateways gateways, String folder, List<String> roster) {
+    this.gateways = gateways;
+    this.folder = folder;
     String raw = Control.rawFolder(folder);
-    var unsealed = new TreeSet<String>();
     for (String stream : roster) {
-      if (!takeSealed(loop, vault, raw, stream)) {
+      Optional<SealedStream> sealed = loop.call(() -> SealedStream.read(vault, raw, stream));
+      if (sealed.isPresent()) {
+        long reached = new RawBlocks(loop, vault, raw, sealed.get().blocks()).reached();
+        reachedByDrained = Math.max(reachedByDrained, reached);
+      } else {
         unsealed.add(Incarnation.gatewayOf(stream));
       }
     }
-    Map<String, Long> answers = gateways.earliest(folder, unsealed);
-    for (String stream : roster) {
-      String name = Incarnation.gatewayOf(stream);
-      long answer = answers.getOrDefault(name, 0L);
-      earliest = Math.max(earliest, answer);
-      // It may have been drained in the meantime.
-      boolean unheard =
-          answer == 0 && unsealed.contains(name) && !takeSealed(loop, vault, raw, stream);
-      if (unheard && !answers.containsKey(name)) {
-        silent.add(name);
-      }
-    }
   }
 
-  /** Why a later reading cannot end the window, or null if it can. */
-  @Nullable String doubt(long reading) {
-    if (reading < earliest) {
+  /** Why a reading, asked for at that moment, cannot end the window. Null if it can. */
+  @Nullable String doubt(long reading, long askedNanos) {
+    Map<String, Long> answers = gateways.earliest(folder, unsealed, askedNanos);
+    if (reading < answers.values().stream().reduce(reachedByDrained, Math::max)) {
       return Control.SET_BACK;
     }
+    List<String> silent = unsealed.stream().filter(name -> !answers.containsKey(name)).toList();
     return silent.isEmpty() ? null : String.join(", ", silent) + " did not answer at the stop";
-  }
-
-  private boolean takeSealed(OffLoop loop, Vault vault, String raw, String stream) {
-    Optional<SealedStream> sealed = loop.call(() -> SealedStream.read(vault, raw, stream));
-    sealed.ifPresent(
-        it ->
-            earliest = Math.max(earliest, new RawBlocks(loop, vault, raw, it.blocks()).reached()));
-    return sealed.isPresent();
   }
 }

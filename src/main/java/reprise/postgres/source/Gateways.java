@@ -68,15 +68,19 @@ final class Gateways {
     each((_, client) -> client.call(Control.ABANDON, folder, ANSWER));
   }
 
-  /** Asks these for {@link Control#EARLIEST}. One that does not answer is missing. */
-  Map<String, Long> earliest(String folder, Set<String> asked) {
+  /**
+   * Asks these for {@link Control#EARLIEST}, and takes each answer back to an earlier moment. One
+   * that does not answer is missing.
+   */
+  Map<String, Long> earliest(String folder, Set<String> asked, long atNanos) {
     return each(
         (name, client) ->
             asked.contains(name)
                 ? Futures.retry(
-                    loop.env(),
-                    PATIENCE_FOR_A_SEAL,
-                    () -> client.call(Control.EARLIEST, folder, ANSWER))
+                        loop.env(),
+                        PATIENCE_FOR_A_SEAL,
+                        () -> client.call(Control.EARLIEST, folder, ANSWER))
+                    .thenApply(clock -> Math.max(0, clock - mostSince(atNanos)))
                 : CompletableFuture.completedFuture(0L));
   }
 
@@ -95,6 +99,12 @@ final class Gateways {
 
   Set<String> names() {
     return clients.keySet();
+  }
+
+  /** The microseconds since then, on a clock that runs up to a thousandth faster. */
+  private long mostSince(long nanos) {
+    long micros = (loop.env().nanoTime() - nanos) / 1000;
+    return micros + micros / 1000;
   }
 
   private <Q, R> List<R> all(Method<Q, R> method, Q request) {

@@ -153,18 +153,15 @@ final class Stop {
    */
   private Ending end(Database database, List<String> roster) {
     var witnesses = new ClockWitnesses(loop, vault, gateways, folder, roster);
+    long asked = loop.env().nanoTime();
     Snapshot snapshot = Moment.freeze(database);
     long after = Moment.clock(database);
     frozen = database;
+    String misdated = witnesses.doubt(Math.min(snapshot.clock(), after), asked);
     var moment = new Moment(snapshot, Catalog.read(database));
     report("digesting production's tables", 0, 0);
     return new Ending(
-        moment,
-        after,
-        database.serverIdentity(),
-        Digests.of(database),
-        catchUp(),
-        witnesses.doubt(Math.min(snapshot.clock(), after)));
+        moment, after, database.serverIdentity(), Digests.of(database), catchUp(), misdated);
   }
 
   private String catchUp() {
