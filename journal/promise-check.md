@@ -1,13 +1,13 @@
 # Checking the promises from outside
 
-This is a model-made check, by a model that wrote none of the product.
+This is a model-made check, by models that wrote none of the product.
 
 ## The problem
 
 The fault tests were written beside the product. They share its build, read captures with its classes, and watch the gate
 from inside. A wrong belief could sit in both, and speed work was changing the commit path, the gate, the planner and the
 PostgreSQL proxy. So `tools/check-promises` was written from the docs alone, in Python on libpq, and uses only SQL, the commands,
-`/metrics` and PostgreSQL's own log.
+`/metrics`, the documented file formats and PostgreSQL's own log.
 
 ## The promises
 
@@ -19,9 +19,9 @@ These come from the project's brief, the README and docs/.
 | Snapshot isolation, in real-time order | Each read must be a prefix of the final list. Each snapshot and commit is a moment between its request and its answer, and all of them must fit one order. |
 | The base and the end are exact | The test database after `restore`, and after a clean replay, enters that order as a read made during `capture start` or `capture stop`. |
 | A complete capture holds every answered request | A read of an empty table ties an exported session to a connection. From there each request's kind and each commit's rows must match, with none left over. |
-| Anything less is a gap, and is refused | A gateway is killed in one capture, and on PostgreSQL a write bypasses the gateways in another. `stop`, `plan`, `export` and `replay` must exit 3 on the first. A gap with no such cause fails. |
+| Anything less is a gap, and is refused | A gateway is killed, or sent 160 MiB while two recorders are away, and `stop`, `plan`, `export` and `replay` must exit 3. On PostgreSQL a write past the gateways must make a gap too, and a server's clock set back may. A gap with no such cause fails, as after a backlog of 48 MiB. |
 | Captured means durable on two of three | Counts never fall while recording. After all faults each export has the same hash, and `verify` finds two copies. |
-| Production never waits for a recorder | While only recorders fail, no second passes without a commit. |
+| Production never waits for a recorder | While only recorders fail, one or two at a time, no second passes without a commit. |
 | Plans are identical | The same digest for 1, 3 and 16 workers, and the same edges for 1, 7 and 40 chunks, with planners and the command killed. |
 | No request starts before its predecessors end | A commit that a reader sees in mid-replay brings all commits before it in the graph. On PostgreSQL, also each statement's first and last line in the server's log. |
 | Each write takes effect once | Every state of the test database is a prefix of production's lists, and the last holds each captured tag once. PostgreSQL's log has each statement once. |
@@ -29,38 +29,59 @@ These come from the project's brief, the README and docs/.
 | Each mismatch is reported once, with a path | The check works out which reads of insert-only rows must differ: on the store those that `lost-write` lost, on PostgreSQL those that a changed function alters. Each path must follow edges or a session, from the commit that inserted the row, and `expected` must be what the client got. |
 | A lost agent stalls others for under 2 s | While only agents fail, both `longest_stall_ms` and the time in which a reader sees no progress. |
 | Someone else's write is never a regression | One is made 4 s after `replay` starts. |
-| Exit codes, and `--resume` | Each code fits its verdict. Killed commands are run again, and every job must end. No node may stop by itself. |
+| A damaged copy is repaired, and a lost part is refused | A byte flips in every block and base part, on each recorder in turn. Exports keep their hash, and `verify` ends with three copies. With all three copies flipped, each command that needs the part exits 3 and names it. |
+| `pause`, `cancel`, `--until` and Ctrl-C | A reader sees no progress from a second after `pause` or `cancel`, though an agent is killed in the pause. A cancelled run is inconclusive, and leaves no session on PostgreSQL. After `--until N` exactly the commits up to N are there. A stopped run resumes as `consistent`. |
+| A jump of the wall clock changes nothing | All the other rules hold under jumps. A paced replay lasts as long as its window, with a jump in the capture and two in the replay. On PostgreSQL a test gateway leads to the database that `restore` has just named. |
+| First causes are stable | On the store, `lost-write` has the same ones flat out, and paced with four nodes killed. |
+| On PostgreSQL, what matches was repeated exactly | A function writes the rows of results to the test server's log. No more results may differ from production's than the report calls undecidable. `final_state` must agree with the check's own hash of each table. |
+| Exit codes, and `--resume` | Each code fits its verdict. Killed commands are run again, and every job must end. No node may stop by itself, except with 4 on a full disk. |
 | Nodes' logs hold no values or passwords, their folders are private, and other machines must use TLS | Looked at once, at 595e0c0, on several machines. |
 | The release's data opens whole, and its docs' commands work | See [The release](#the-release). |
 
-Not checked: speed and memory figures; jumps of the wall clock; full, slow or torn disks; a flipped byte on a recorder; a
-gateway's full buffer; stable first causes; `pause` and `cancel`; `compare`'s findings; which PostgreSQL requests are undecidable; and SQL
-beyond keyed reads, short ranges, updates, upserts and inserts.
+Not checked:
+
+- speed and memory figures, `compare`'s findings, the reports' pages, `import`, `generate` and `drain`;
+- torn writes within a block, a flipped byte outside a recorder's blobs and a store's log, and a full disk under PostgreSQL itself;
+- the scenes on several machines, and first causes on PostgreSQL;
+- *which* PostgreSQL requests are undecidable, since a report only counts them; what reaches outside the database; roles, policies, extensions, large
+  objects, deferred constraints and lasting schema changes.
 
 The order check is weaker on the store. No log there is independent of the product, so an early read shows only as a mismatch, and an early
 commit only in a later state or in one of about 20 that are read in mid-replay.
 
 ## A run
 
-A run takes about nine minutes. Eight clients run throughout and 40 more during each 20 s capture, in all three protocol modes. For 85 s one
-recorder and then one agent at a time fails. For the next 365 s any node is killed or paused about every 2 s, and every 40 s one disk of each
-replicated group comes back empty, old or with a flipped byte, at times while its peers are killed too. Two in five long commands draw a time
-at which they get kill -9.
+A run does one of three jobs, and takes about nine minutes.
+
+| Job | Clients | Does |
+|---|---|---|
+| `lists` | 8 throughout and 40 more during each 20 s capture, with keyed reads, ranges, updates, upserts and inserts | Captures, plans and replays in the storm. Later replays are also paused and resumed. |
+| `sql` | 32 during each 8 s capture, in a shop with joins, views, foreign keys, triggers, savepoints, row locks, scans, serial keys, partitions, COPY and pipelines, at three isolation levels | The same, on PostgreSQL. Five captures in six add one of 22 risks, such as `MERGE`, `SKIP LOCKED`, a cursor or `TRUNCATE`. |
+| `scenes` | as in `lists` | With no storm, on one machine: full buffers, flipped bytes in known places, steering, first causes and jumps of the clock. |
+
+Clients use all three protocol modes. A capture takes one risk only, because a taint spreads to most requests and would hide any false mismatch.
+A clean replay with a risk may be inconclusive. One without must be `consistent`, and no clean replay may have a mismatch.
+
+The storm begins mildly: for 85 s one recorder and then one agent at a time fails. For the next 365 s any node is killed or paused about every 2 s, and
+every 40 s one disk of each replicated group comes back empty, old or with a flipped byte, at times while its peers are killed too. With an even seed, a byte
+flips every second on one recorder. Two in five long commands draw a time at which they get kill -9. Each machine's clock jumps about every 16 s, by 0.3 s
+to a day either way, and its disk is full for about 10 s in 80.
 
 | Set-up | Machines | Besides those faults |
 |---|---|---|
-| Store, one machine | 8 cores | Two power losses. From 8b330b2 on, polling and Unix sockets are turned on after 100 s. |
-| PostgreSQL 15 to 18, one machine | 8 cores | One power loss |
-| Store, several | 6, with TLS | Five partitions, one of them one-way; power loss of all, and of one |
+| Store, one machine | 8 cores | A power loss, after which polling and Unix sockets are on; a disk of 100 operations a second |
+| PostgreSQL 15 or 18 to 18, one machine | 8 cores | In some runs a power loss, and that slow disk |
+| Store, several | 6, with TLS | Five partitions, two of them one-way; power loss of all, and of one; disks of 20 and 60 operations a second |
 | PostgreSQL 15 to 18, several | 5, with TLS to the gateways | The same |
 
-All were virtual machines, on which a power loss drops unsynced writes. After most power losses one disk of each group came back empty.
+All were virtual machines, on which a power loss drops unsynced writes. After most power losses one disk of each group came back empty. The rounds up to
+2fdb5a7 had the job `lists` only, with no jumps, no full or slow disks and no flips on recorders.
 
 ## Can it fail?
 
 | Trial | Result |
 |---|---|
-| `check plant` spoils a good record in 16 ways. One of them is a real `--unordered` run. | 16 caught on the store, and 16 on PostgreSQL |
+| `check plant` spoils a good record: in 18 ways for `lists`, 7 for `sql` and 10 for `scenes`. One of them is a real `--unordered` run. | PLANTS |
 | A build whose gate lets one request in 500 pass early, on PostgreSQL | 80 requests or states out of order, a wrong end state and false mismatches |
 | A build that forgets a ticket's commit | 501 false mismatches after a new attempt. No write came twice, since the repeat lost its conflict. |
 | A build that never syncs, with a power loss | The tables were gone, and the job never ended. |
@@ -91,14 +112,31 @@ in three protocol modes and two isolation levels, replayed as `consistent`: 464,
 At bad49eb the store's run carried a row of 400 kB that was overwritten all the time, so that checkpoints ran under the faults. Three began,
 and two were completed.
 
+### With the wider faults and SQL
+
+ROUNDS
+
+| Found | Cause |
+|---|---|
+| After the PostgreSQL test server's clock is set back, `restore` succeeds and `replay --no-restore` uses an older database. It is refused if that one has been replayed on. | The newest database is chosen by the time in its name. |
+| A forward jump of production's clock in a PostgreSQL capture becomes idle time in a paced replay. With a jump of 60 s, a window of 9 s took 69 s. | The pace follows the server's wall clock. |
+| An unpacked release that is moved after its first run fails with an internal error. A copy reads its build's identity from the old folder. | Classes from the class cache keep the old jar's path. |
+| `replay` of a capture that has lost a block is `consistent` if a plan exists, where the docs said `refused`. The verdict is right. | The plan holds the requests, so no block is read. |
+| A keyed `UPDATE … RETURNING products::text` under READ COMMITTED is undecidable when it races. Its taint covered 83% of a capture, and a planted bug gave 44 mismatches and 718 undecidable requests. This breaks no promise. | The reference to the whole row. With a list of columns there is no taint. |
+
 ### Mistakes of the check
 
-The check raised two false alarms. Each was traced to a rule in the docs, and the same record was judged again.
+Each false alarm was traced to a rule in the docs. After the first two the same record was judged again, and after the others a new seed was run.
 
 | Alarm | Cause |
 |---|---|
 | 3,361 commits lacked their rows | They had an `amend` of the whole table, which covers them. |
 | 722 requests were out of place, and so 102 seemed early | An autocommit write that deadlocks is one request, and the check expected two. |
+| A lost agent stalled a replay for 12 s | The scene had paused that replay for 12 s. The stall limit is for the job `lists` alone. |
+| `replay` did not refuse a lost block | The docs say that damage is found when a blob is read. The scene now also loses a part of the base, which a replay must read and refuse. The docs' wider wording is listed above. |
+
+One plant was missed at first: an `--unordered` run of one second ended between two looks at the test database. The reader now also looks after each leap
+in the number of rows. `TRUNCATE` during `capture start` made it fail, as documented, so the risks now wait for the start.
 
 Its first two runs spoilt no disk, because it looked for `1` where the metric says `1.0`. Only the printed count of faults showed that. The stall
 limit at first applied to any replay with only agents' faults. It never failed, but a resumed run reports its earlier parts' stalls, so it now
