@@ -136,7 +136,7 @@ class Lists(User):
 
     def replay(self, name, kind, speed, loses_gateway=False):
         options = ["--speed", speed, "--no-restore"] + ["--allow-undecidable", self.undecidable_percent] * self.postgres
-        options += {"clean": [], "unordered": ["--unordered"],
+        options += {"clean": [], "again": [], "unordered": ["--unordered"],
                     "planted": ["--inject", "lost-write"] * (not self.postgres)}[kind]
         about = {"capture": name, "kind": kind}
         for _ in self.attempts(f"replay {name}"):

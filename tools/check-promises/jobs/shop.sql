@@ -15,6 +15,9 @@ CREATE TABLE visits (id bigserial, customer int REFERENCES customers ON DELETE S
 CREATE TABLE visits_0 PARTITION OF visits FOR VALUES WITH (MODULUS 2, REMAINDER 0);
 CREATE TABLE visits_1 PARTITION OF visits FOR VALUES WITH (MODULUS 2, REMAINDER 1);
 CREATE TABLE sales (product int PRIMARY KEY, quantity bigint NOT NULL);
+CREATE TABLE bins (id int PRIMARY KEY, place int UNIQUE DEFERRABLE INITIALLY DEFERRED, weight int NOT NULL DEFAULT 0);
+CREATE TABLE parcels (id int PRIMARY KEY, bin int REFERENCES bins DEFERRABLE INITIALLY DEFERRED, weight int);
+CREATE TABLE weighings (id bigserial PRIMARY KEY, bin int, weight int);
 CREATE INDEX ON orders (customer);
 CREATE INDEX ON visits (customer);
 
@@ -38,6 +41,14 @@ BEGIN
 END $$;
 CREATE TRIGGER note_status AFTER UPDATE OF status ON orders FOR EACH ROW EXECUTE FUNCTION note_status();
 
+CREATE FUNCTION add_weight() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  UPDATE bins SET weight = (weight * 3 + NEW.weight) % 1000 WHERE id = NEW.bin;
+  RETURN NULL;
+END $$;
+CREATE CONSTRAINT TRIGGER add_weight AFTER INSERT ON weighings INITIALLY DEFERRED
+  FOR EACH ROW EXECUTE FUNCTION add_weight();
+
 CREATE FUNCTION reserve(wanted bigint, amount bigint) RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
   UPDATE products SET stock = stock - amount WHERE id = wanted;
@@ -49,3 +60,4 @@ END $$;
 INSERT INTO customers (email, region, credit) SELECT 'first' || n, n % 10, 500 FROM generate_series(1, 200) n;
 INSERT INTO products (price, stock) SELECT 1 + n / 4.0, 20 FROM generate_series(1, 60) n;
 INSERT INTO orders (customer) SELECT n FROM generate_series(1, 200) n;
+INSERT INTO bins SELECT n, n FROM generate_series(1, 6) n;

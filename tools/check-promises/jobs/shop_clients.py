@@ -22,7 +22,7 @@ from record import Log
 SEEN = ("CREATE OR REPLACE FUNCTION seen(tag bigint, shown text) RETURNS text LANGUAGE plpgsql STABLE AS $$"
         " BEGIN RAISE LOG 'seen % %', tag, shown; RETURN {}; END $$")
 PLANTED_BUG = SEEN.format("CASE WHEN tag % 7 = 0 THEN 'wrong' ELSE shown END")
-TABLES = ["customers", "products", "orders", "lines", "audit", "visits", "sales"]
+TABLES = ["customers", "products", "orders", "lines", "audit", "visits", "sales", "bins", "parcels", "weighings"]
 SNAPSHOT_LEVELS = ["REPEATABLE READ", "REPEATABLE READ", "SERIALIZABLE"]
 LEVELS = SNAPSHOT_LEVELS + ["READ COMMITTED"] * 3
 

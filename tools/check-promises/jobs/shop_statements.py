@@ -16,6 +16,7 @@ QUERIES = [
     " SELECT n, (SELECT quantity FROM sales WHERE product = {product}) FROM sold",
     "SELECT id, credit FROM customers WHERE email = 'first{customer}'",
     "SELECT id, status, total FROM orders WHERE id = {order}",
+    "SELECT b.id, b.place, b.weight, sum(p.weight) FROM bins b LEFT JOIN parcels p ON p.bin = b.id GROUP BY b.id",
 ]
 
 # A script is one transaction, at any isolation level.
@@ -57,6 +58,14 @@ RISKY_SCRIPTS = {
                   "UPDATE products SET stock = (SELECT stock + 1 FROM basket) WHERE id = {product}"],
     "cursor": ["DECLARE shelf CURSOR FOR SELECT id, stock FROM products ORDER BY id FOR UPDATE", "FETCH 2 FROM shelf",
                "UPDATE products SET stock = stock + 1 WHERE CURRENT OF shelf"],
+    "whole-row": ["UPDATE products SET stock = stock + 1 WHERE id = {few} RETURNING seen({tag}, products::text)"],
+    "deferred-key": ["INSERT INTO parcels VALUES ({product}, 6 + {few}, {few})"
+                     " ON CONFLICT (id) DO UPDATE SET bin = excluded.bin",
+                     "INSERT INTO bins VALUES (6 + {few}, NULL), (7 + {few}, NULL) ON CONFLICT (id) DO NOTHING",
+                     "DELETE FROM bins WHERE id = 6 + {few}"],
+    "deferred-unique": ["UPDATE bins SET place = {product} % 12 WHERE id = {few} RETURNING seen({tag}, weight::text)"],
+    "deferred-trigger": ["INSERT INTO weighings (bin, weight) VALUES ({few}, {product})",
+                         "SELECT seen({tag}, weight::text) FROM bins WHERE id = {few}"],
 }
 
 # The first three let the shop's own transactions of that kind run under READ COMMITTED.

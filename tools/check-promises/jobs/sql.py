@@ -38,8 +38,9 @@ class Sql(Lists):
         self.step("export", name, lambda: self.export(name))
         self.step("plan", name, lambda: self.plan(name, 4, 7))
         self.step("clean", name, lambda: self.replay(name, "clean", "1" if number % 4 == 2 else "max"))
-        if not risk:
-            self.step("planted", name, lambda: self.replay(name, "planted", "max"))
+        # A replay that matches settles a capture's races, so the next one is judged more strictly.
+        kind = "again" if risk else "planted"
+        self.step(kind, name, lambda: self.replay(name, kind, "max"))
 
     def capture_shop(self, name, risk, quiet_stop):
         """Once the clients have left, production's rows are the capture's end."""

@@ -138,7 +138,7 @@ def check_abandoned(run, report):
         restored = [it for it in run.having("restored") if it["at"] < abandoned["at"]][-1]
         lost = [it for it in run.faults_between(restored["at"], abandoned["at"] + 15)
                 if (it["event"], it["role"], it["side"]) == ("start", "gateway", "test")]
-        clean = abandoned["kind"] != "clean" or abandoned["run"]["mismatches"] == 0
+        clean = abandoned["kind"] not in ("clean", "again") or abandoned["run"]["mismatches"] == 0
         report.check(NO_NOISE, "inconclusive runs", lost and clean, abandoned)
 
 

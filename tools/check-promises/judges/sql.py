@@ -29,9 +29,9 @@ def check_rows(run, capture, replay, summary, report):
                  f"{capture.name}: {len(differing)} differ, {summary['undecidable']} undecidable: {differing[:2]}")
 
 
-def check_end(run, capture, summary, report):
+def check_end(run, capture, replay, summary, report):
     for quiet in run.having("view", what="quiet", capture=capture.name)[:1]:
-        end = run.state(run.having("view", what="end", kind="clean", capture=capture.name)[-1])
+        end = run.state(run.having("view", what="end", kind=replay["kind"], capture=capture.name)[-1])
         differing = [table for table, rows in run.state(quiet).items() if rows != end[table]]
         report.check(HONEST, "final states", bool(differing) == (summary["final_state"] == "different"),
                      f"{differing} differ, and {capture.name} is {summary['final_state']}")
@@ -47,7 +47,7 @@ def check_clean(run, capture, replay, summary, report):
     report.count(replays.NO_NOISE, "tainted", sum(it["requests"] for it in summary["caveats"]
                                                   if it["reason"].startswith("depends on rows")))
     check_rows(run, capture, replay, summary, report)
-    check_end(run, capture, summary, report)
+    check_end(run, capture, replay, summary, report)
 
 
 def check_planted(run, capture, replay, summary, report):
@@ -70,7 +70,7 @@ def check(run, report):
     captures = {it.name: it for it in run.captures}
     for replay in run.having("replayed"):
         summary = run.load(run.having("report", restored=replay["restored"])[-1]["file"])
-        judge = check_clean if replay["kind"] == "clean" else check_planted
+        judge = check_planted if replay["kind"] == "planted" else check_clean
         judge(run, captures[replay["capture"]], replay, summary, report)
     report.check(HONEST, "jobs with a replay", run.having("replayed"), "no capture was replayed")
     replays.check_abandoned(run, report)
