@@ -13,6 +13,8 @@ from record import Log, keep
 BACKLOG_MIB = 48
 OVERFLOW_MIB = 160
 HOLD_SECONDS = 12
+NUDGES = 40
+READS = 200
 
 
 class Scenes(Lists):
@@ -31,8 +33,11 @@ class Scenes(Lists):
             self.capture_without_recorders("stopped", signal.SIGKILL, BACKLOG_MIB)
             self.capture(RUINED, 2, lambda: None)
             if self.disposable:
+                self.capture("nudged", 2, self.nudge)
                 self.capture("ahead", 4, lambda: self.jump(60))
                 self.capture("back", 4, lambda: self.jump(-60))
+        if self.disposable:
+            self.capture_reads_and_set_back("late")
         for name in (it["capture"] for it in self.events("stopped", state="complete")):
             self.step("export" if name != RUINED else "last export", name, lambda: self.export(name))
             self.plan(name, 4, 7)
@@ -84,6 +89,23 @@ class Scenes(Lists):
     def jump(self, seconds):
         time.sleep(3)
         hardware.set_clock(self.faults, self.host, seconds, self.postgres)
+
+    def nudge(self):
+        """Often enough that one jump falls between two statements that are under way."""
+        for _ in range(NUDGES):
+            time.sleep(0.1)
+            hardware.set_clock(self.faults, self.host, 0.3, self.postgres)
+
+    def capture_reads_and_set_back(self, name):
+        """No request follows the jump, and no write shows what is missing."""
+        self.insist("capture", "start", name, capture=name)
+        with connect(self.urls["production"][0]) as connection:
+            for _ in range(READS):
+                connection.execute("SELECT items FROM lists WHERE id = 0")
+                time.sleep(0.02)
+        self.log.add("read", capture=name, requests=READS)
+        hardware.set_clock(self.faults, self.host, -2, self.postgres)
+        self.stop(name)
 
     def replay_across_jumps(self, name):
         def jump_twice(done):

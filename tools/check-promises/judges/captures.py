@@ -118,8 +118,9 @@ def check_gap(run, capture, report):
     starts = run.faults_between(capture.starting[0], capture.stopping[1] + 15)
     lost = [it for it in starts if (it["event"], it["role"], it["side"]) == ("start", "gateway", "production")]
     set_back = [it for it in run.faults_between(capture.starting[0], capture.stopping[1]) if it.get("server_set_back")]
-    report.check(GAPS, "gaps", lost or set_back or capture.name.startswith(MUST_HAVE_GAPS),
-                 f"no gateway was lost in {capture.verdict}")
+    blames_clock = any("clock" in it["cause"] for it in capture.verdict["gaps"])
+    report.check(GAPS, "gaps", lost or set_back and blames_clock or capture.name.startswith(MUST_HAVE_GAPS),
+                 f"no fault explains {capture.verdict}")
     report.check(GAPS, "causes", all(it["cause"] for it in capture.verdict["gaps"]) and capture.verdict["gaps"],
                  f"no cause in {capture.verdict}")
     for call in run.having("returned", capture=capture.name):

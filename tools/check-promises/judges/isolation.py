@@ -95,16 +95,22 @@ class Moments:
             return [it for it in error.args[1] if not isinstance(it, float)]
 
 
-def check(run, report):
-    """The test database before and after a clean replay counts as a read made during `start` and `stop`."""
+def clients_moments(run, report):
     moments = Moments(run, report)
     for transaction in run.transactions:
         moments.add_transaction(transaction)
+    return moments
+
+
+def check(run, report):
+    """The test database before and after a clean replay counts as a read made during `start` and `stop`."""
+    moments = clients_moments(run, report)
     for capture in run.captures:
         for view in run.having("view", what="base", capture=capture.name):
             moments.add_state(f"the base of {capture.name} at {view['at']}", capture.starting, run.state(view))
         for view in run.having("view", what="end", kind="clean", capture=capture.name):
             moments.add_state(f"the end of {capture.name} at {view['at']}", capture.stopping, run.state(view))
     cycle = moments.cycle()
-    promise = EDGES if any(isinstance(it, str) for it in cycle) else ISOLATED
+    # A cycle may pass through a base or an end that is not to blame.
+    promise = EDGES if cycle and not clients_moments(run, type(report)()).cycle() else ISOLATED
     report.check(promise, "orders of all snapshots and commits", not cycle, f"no order fits {cycle[:8]}")

@@ -161,6 +161,10 @@ def wait_out_a_jump(run):
         call["output"] = json.dumps(json.loads(call["output"]) | {"seconds": 3600})
 
 
+def trim_after_a_jump(run):
+    run.having("stopped", capture="late")[0]["verdict"].update(state="complete", requests=1)
+
+
 def change_a_first_cause(run):
     run.mismatches(run.having("causes")[1])[0]["cause"] = 0
 
@@ -229,6 +233,7 @@ SCENES = {
     leave_a_copy_damaged: scenes.DAMAGE,
     replay_without_a_lost_part: scenes.DAMAGE,
     wait_out_a_jump: scenes.CLOCKS,
+    trim_after_a_jump: captures.EXACT,
     change_a_first_cause: scenes.CAUSES,
 }
 SQL = {
@@ -255,6 +260,7 @@ def all_are_caught(folder):
     plants = dict(PLANTS[run.job])
     if not run.having("returned", capture="ahead"):
         plants.pop(wait_out_a_jump, None)
+        plants.pop(trim_after_a_jump, None)
     if run.postgres:
         plants.pop(change_a_first_cause, None)
     with multiprocessing.Pool(min(8, os.cpu_count())) as pool:

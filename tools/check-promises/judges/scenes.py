@@ -1,7 +1,7 @@
 """Judges what only the job `scenes` does."""
 import json
 
-from judges import replays
+from judges import captures, replays
 
 STEERED = "pause holds a run, --until stops it, and cancel ends it"
 DAMAGE = "a damaged copy is repaired, and a lost part is refused"
@@ -61,6 +61,13 @@ def check_pace(run, report):
                          f"not between {least:.0f} and {most:.0f} s: {call}")
 
 
+def check_untrimmed(run, report):
+    for read in run.having("read"):
+        verdict = run.having("stopped", capture=read["capture"])[0]["verdict"]
+        report.check(captures.EXACT, "stops just after a jump back",
+                     verdict["state"] == "gap" or verdict["requests"] == read["requests"], f"{read}: {verdict}")
+
+
 def check_causes(run, report):
     calm, troubled = ({it["request"] for it in run.mismatches(replay) if it["cause"] == it["request"]}
                       for replay in run.having("causes"))
@@ -75,5 +82,6 @@ def check(run, report):
     check_until(run, stopped, report)
     check_damage(run, report)
     check_pace(run, report)
+    check_untrimmed(run, report)
     if not run.postgres:
         check_causes(run, report)
