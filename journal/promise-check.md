@@ -19,7 +19,7 @@ These come from the project's brief, the README and docs/.
 | Snapshot isolation, in real-time order | Each read must be a prefix of the final list. Each snapshot and commit is a moment between its request and its answer, and all of them must fit one order. |
 | The base and the end are exact | The test database after `restore`, and after a clean replay, enters that order as a read made during `capture start` or `capture stop`. |
 | A complete capture holds every answered request | A read of an empty table ties an exported session to a connection. From there each request's kind and each commit's rows must match, with none left over. |
-| Anything less is a gap, and is refused | A gateway is killed, or sent 160 MiB while two recorders are away, and `stop`, `plan`, `export` and `replay` must exit 3. On PostgreSQL a write past the gateways must make a gap too, and a server's clock set back may. A gap with no such cause fails, as after a backlog of 48 MiB. |
+| Anything less is a gap, and is refused | A gateway is killed, or sent 160 MiB while two recorders are away, and `stop`, `plan`, `export` and `replay` must exit 3. On PostgreSQL a write past the gateways must make a gap too, and a server's clock set back may, if the gap names the clock. A gap with no such cause fails, as after a backlog of 48 MiB. |
 | Captured means durable on two of three | Counts never fall while recording. After all faults each export has the same hash, and `verify` finds two copies. |
 | Production never waits for a recorder | While only recorders fail, one or two at a time, no second passes without a commit. |
 | Plans are identical | The same digest for 1, 3 and 16 workers, and the same edges for 1, 7 and 40 chunks, with planners and the command killed. |
@@ -31,20 +31,21 @@ These come from the project's brief, the README and docs/.
 | Someone else's write is never a regression | One is made 4 s after `replay` starts. |
 | A damaged copy is repaired, and a lost part is refused | A byte flips in every block and base part, on each recorder in turn. Exports keep their hash, and `verify` ends with three copies. With all three copies flipped, each command that needs the part exits 3 and names it. |
 | `pause`, `cancel`, `--until` and Ctrl-C | A reader sees no progress from a second after `pause` or `cancel`, though an agent is killed in the pause. A cancelled run is inconclusive, and leaves no session on PostgreSQL. After `--until N` exactly the commits up to N are there. A stopped run resumes as `consistent`. |
-| A jump of the wall clock changes nothing | All the other rules hold under jumps. A paced replay lasts as long as its window, with a jump in the capture and two in the replay. On PostgreSQL a test gateway leads to the database that `restore` has just named. |
+| A jump of the wall clock changes nothing | All the other rules hold under jumps. A paced replay lasts as long as its window, with a jump in the capture and two in the replay. Forty small forward jumps under load make no gap, and a jump back just before `stop` leaves a gap or every request. On PostgreSQL a test gateway leads to the database that `restore` has just named. |
 | First causes are stable | On the store, `lost-write` has the same ones flat out, and paced with four nodes killed. |
 | On PostgreSQL, what matches was repeated exactly | A function writes the rows of results to the test server's log. No more results may differ from production's than the report calls undecidable. `final_state` must agree with the check's own hash of each table. |
 | Exit codes, and `--resume` | Each code fits its verdict. Killed commands are run again, and every job must end. No node may stop by itself, except with 4 on a full disk. |
-| Nodes' logs hold no values or passwords, their folders are private, and other machines must use TLS | Looked at once, at 595e0c0, on several machines. |
+| Nodes' logs hold no values or passwords, their folders are private, and other machines must use TLS | Looked at by script, on several machines, at 595e0c0, e98888a and a96d4ec. |
 | The release's data opens whole, and its docs' commands work | See [The release](#the-release). |
 
 Not checked:
 
-- speed and memory figures, `compare`'s findings, the reports' pages, `import`, `generate` and `drain`;
+- speed and memory figures, `compare`'s findings, the reports' pages, `import`, `generate`, and `drain` under faults;
 - torn writes within a block, a flipped byte outside a recorder's blobs and a store's log, and a full disk under PostgreSQL itself;
 - the scenes on several machines, and first causes on PostgreSQL;
-- *which* PostgreSQL requests are undecidable, since a report only counts them; what reaches outside the database; roles, policies, extensions, large
-  objects, deferred constraints and lasting schema changes.
+- *which* PostgreSQL requests are undecidable, since the check uses only their number; what reaches outside the database; roles, policies, extensions, large
+  objects and lasting schema changes;
+- PostgreSQL 13, 14, 16 and 17, a partition of more than 12 s, and the brief's size: a capture here has under 100,000 requests, and there are three agents.
 
 The order check is weaker on the store. No log there is independent of the product, so an early read shows only as a mismatch, and an early
 commit only in a later state or in one of about 20 that are read in mid-replay.
@@ -56,7 +57,7 @@ A run does one of three jobs, and takes about nine minutes.
 | Job | Clients | Does |
 |---|---|---|
 | `lists` | 8 throughout and 40 more during each 20 s capture, with keyed reads, ranges, updates, upserts and inserts | Captures, plans and replays in the storm. Later replays are also paused and resumed. |
-| `sql` | 32 during each 8 s capture, in a shop with joins, views, foreign keys, triggers, savepoints, row locks, scans, serial keys, partitions, COPY and pipelines, at three isolation levels | The same, on PostgreSQL. Five captures in six add one of 22 risks, such as `MERGE`, `SKIP LOCKED`, a cursor or `TRUNCATE`. |
+| `sql` | 32 during each 8 s capture, in a shop with joins, views, foreign keys, triggers, savepoints, row locks, scans, serial keys, partitions, COPY and pipelines, at three isolation levels | The same, on PostgreSQL. Five captures in six add one of 26 risks, such as `MERGE`, `SKIP LOCKED`, a deferred constraint or `TRUNCATE`. Those are replayed twice, since the first replay may settle their races. |
 | `scenes` | as in `lists` | With no storm, on one machine: full buffers, flipped bytes in known places, steering, first causes and jumps of the clock. |
 
 Clients use all three protocol modes. A capture takes one risk only, because a taint spreads to most requests and would hide any false mismatch.
@@ -69,19 +70,20 @@ to a day either way, and its disk is full for about 10 s in 80.
 
 | Set-up | Machines | Besides those faults |
 |---|---|---|
-| Store, one machine | 8 cores | A power loss, after which polling and Unix sockets are on; a disk of 100 operations a second |
-| PostgreSQL 15 or 18 to 18, one machine | 8 cores | In some runs a power loss, and that slow disk |
-| Store, several | 6, with TLS | Five partitions, two of them one-way; power loss of all, and of one; disks of 20 and 60 operations a second |
+| Store, one machine | 8 cores | In some runs a power loss, and a disk of 100 operations a second |
+| PostgreSQL 15 or 18 to 18, one machine | 6 or 8 cores | The same |
+| Store, several | 6 of 3 to 6 cores, with TLS | Five partitions, two of them one-way; power loss of all, and of one; disks of 20 and 60 operations a second |
 | PostgreSQL 15 to 18, several | 5, with TLS to the gateways | The same |
 
-All were virtual machines, on which a power loss drops unsynced writes. After most power losses one disk of each group came back empty. The rounds up to
+All were virtual machines, on which a power loss drops Reprise's unsynced writes. PostgreSQL was killed by it, and kept its own. After most power losses one disk of each group came back empty. The rounds up to
 2fdb5a7 had the job `lists` only, with no jumps, no full or slow disks and no flips on recorders.
 
 ## Can it fail?
 
 | Trial | Result |
 |---|---|
-| `check plant` spoils a good record: in 18 ways for `lists`, 7 for `sql` and 10 for `scenes`. One of them is a real `--unordered` run. | PLANTS |
+| `check plant` spoils a good record: in 18 ways for `lists`, 7 for `sql` and 11 for `scenes`. One of them is a real `--unordered` run. | At a96d4ec all 153 were caught, on 13 records. Before that, 305 of 306: see [Mistakes of the check](#mistakes-of-the-check). |
+| The scenes with small jumps under load, and with a jump back just before a stop, on a6318e5 | A gap with no cause, and a complete capture with 137 of 200 requests |
 | A build whose gate lets one request in 500 pass early, on PostgreSQL | 80 requests or states out of order, a wrong end state and false mismatches |
 | A build that forgets a ticket's commit | 501 false mismatches after a new attempt. No write came twice, since the repeat lost its conflict. |
 | A build that never syncs, with a power loss | The tables were gone, and the job never ended. |
@@ -100,7 +102,7 @@ Each seed was run once. The counts are sums over a round's runs.
 | b6f3bb0 | 6 | 468, 619, 108 | 439,397 | 2,071,764 | 1,221,443 | 9 | 86 | 22 | 3,938 | none |
 | 2fdb5a7 | 4 | 323, 384, 70 | 255,612 | 1,213,793 | 684,351 | 6 | 44 | 12 | 2,220 | none |
 
-2fdb5a7 is the final code, one small fix after b6f3bb0. The runs at b6f3bb0 are the four set-ups, and two more on one machine without power losses, one of them from PostgreSQL 18 to 18.
+2fdb5a7 is one small fix after b6f3bb0. The runs at b6f3bb0 are the four set-ups, and two more on one machine without power losses, one of them from PostgreSQL 18 to 18.
 An earlier try from 18 had an older `pg_dump` on its path, which `capture start` rightly refused. In those two rounds a lost agent stalled a replay for at most 0.81 s.
 
 At f1a6460 the check was still being written: its PostgreSQL run on several machines, and one on one machine, broke off on mistakes in their
@@ -114,31 +116,61 @@ and two were completed.
 
 ### With the wider faults and SQL
 
-ROUNDS
+A first round with these jobs, before e98888a, made the first five findings below. Its counts were not kept. The later rounds each had
+the job `lists` on all four set-ups, `sql` on both of PostgreSQL's, and `scenes` on the store and on PostgreSQL.
 
-| Found | Cause |
-|---|---|
-| After the PostgreSQL test server's clock is set back, `restore` succeeds and `replay --no-restore` uses an older database. It is refused if that one has been replayed on. | The newest database is chosen by the time in its name. |
-| A forward jump of production's clock in a PostgreSQL capture becomes idle time in a paced replay. With a jump of 60 s, a window of 9 s took 69 s. | The pace follows the server's wall clock. |
-| An unpacked release that is moved after its first run fails with an internal error. A copy reads its build's identity from the old folder. | Classes from the class cache keep the old jar's path. |
-| `replay` of a capture that has lost a block is `consistent` if a plan exists, where the docs said `refused`. The verdict is right. | The plan holds the requests, so no block is read. |
-| A keyed `UPDATE … RETURNING products::text` under READ COMMITTED is undecidable when it races. Its taint covered 83% of a capture, and a planted bug gave 44 mismatches and 718 undecidable requests. This breaks no promise. | The reference to the whole row. With a list of columns there is no taint. |
+| Commit | Runs | Kills, pauses, spoilt disks | Jumps, full disks | Confirmed commits | Values read | Requests matched | Gaps | Plans | Clean replays | Planted mismatches | Runs that broke a rule |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| e98888a | 12 | 751, 1,073, 146 | 494, 89 | 564,711 | 2,621,202 | 1,452,882 | 20 | 128 | 66 | 12,025 | 1, by finding 6 |
+| a6318e5 | 14 | 853, 1,346, 164 | 538, 98 | 626,330 | 2,910,879 | 1,272,429 | 33 | 115 | 95 | 12,457 | 3, by finding 6 |
+| a96d4ec | 16 | 901, 1,423, 170 | 641, 98 | 639,422 | 2,983,054 | 1,358,323 | 25 | 133 | 115 | 13,421 | 2, by findings 9 and 11 |
+
+Commits, values and matched requests are those of `lists` and `scenes`. About 2,000 bytes a round also flipped on recorders. No replay in any round had a
+false mismatch. A lost agent stalled one for at most 0.3 s.
+
+At a96d4ec, two of the runs are short ones of 200 s, for the three risks that the others had not replayed. Of the 115 clean replays, 107 were
+`consistent` and 8, all with a risk, `inconclusive`. The run that met finding 9 could not end. Its last reads and exports were then taken apart from
+the job, so that the other rules could be judged, and they held.
+
+A script outside the repository also put jumps at about 30 chosen places in PostgreSQL captures: in a statement, in `start` and `stop`, and with a
+gateway idle, paused or drained. It made finding 7 and proved finding 8. At a96d4ec each such capture was complete and `consistent`, or had a gap after a jump back.
+
+| | Found | Cause | Outcome |
+|---|---|---|---|
+| 1 | After the PostgreSQL test server's clock is set back, `replay --no-restore` uses an older database than the last restore's. | The newest was chosen by the time in its name. | Fixed in e98888a. |
+| 2 | A forward jump of production's clock becomes idle time in a paced replay. With 60 s, a window of 9 s took 69 s. | The pace followed the server's wall clock. | Fixed in e98888a. Jumps of under 2 s stay, as documented. |
+| 3 | An unpacked release that is moved after its first run fails with an internal error. | Classes from the class cache keep the old jar's path. | Fixed in e98888a. |
+| 4 | `replay` of a capture that has lost a block is `consistent` if a plan exists, where the docs said `refused`. The verdict is right. | The plan holds the requests, so no block is read. | The docs are corrected. |
+| 5 | A keyed `UPDATE … RETURNING products::text` that raced tainted 83% of a capture. This breaks no promise. | The reference to the whole row | Fixed by a6318e5. It is now one of the risks. |
+| 6 | A forward jump under load makes a gap, which says that the clock was set back. It cost 5 captures in the storms, and 3 of 3 under pgbench. | A probe from before the jump was held against another session's from after it. | Fixed in 5df0a05. |
+| 7 | With one gateway idle across two forward jumps, the second is still idle time. | Its report of both was dropped, for overlapping another gateway's of the first. | Fixed in 3581941. |
+| 8 | **A clock set back between the last request and `stop` trims the capture silently.** One was complete with 116 of 187 reads, and replayed as `consistent`. If writes were cut off, the gap blamed a write past the gateways. | The window ended at the stop's reading, and only a later probe noticed a jump back. | Fixed in 779888a. |
+| 9 | **`runs`, `runs delete` and every `replay` are refused for good**, with "no good copy is left of info". | A killed `replay` had left a new run's `info` on one recorder, while one was down and one full. A byte of it flipped, and the peers had learnt its name. | Open at a96d4ec. |
+| 10 | With the test server's clock behind its newest database, a killed `restore` makes each later one of that capture fail, until the clock catches up. | Each picks the name of the unfinished database. | Open at a96d4ec. |
+| 11 | On PostgreSQL, a `replay` that is killed before its first request cannot be resumed. It ends as `inconclusive`, and blames a lost gateway. | Probably a checkpoint that is saved before every gateway has joined | Open at a96d4ec. |
+
+Findings 8 and 10 broke no rule. They came from reading the causes of gaps and the errors of commands that were run again. Finding 8 now has a rule and a scene.
+A command may still fail for five minutes before the check objects.
 
 ### Mistakes of the check
 
-Each false alarm was traced to a rule in the docs. After the first two the same record was judged again, and after the others a new seed was run.
+Each false alarm was traced to its cause. After the first two the same record was judged again, and after the next two a new seed was run.
 
 | Alarm | Cause |
 |---|---|
 | 3,361 commits lacked their rows | They had an `amend` of the whole table, which covers them. |
 | 722 requests were out of place, and so 102 seemed early | An autocommit write that deadlocks is one request, and the check expected two. |
 | A lost agent stalled a replay for 12 s | The scene had paused that replay for 12 s. The stall limit is for the job `lists` alone. |
-| `replay` did not refuse a lost block | The docs say that damage is found when a blob is read. The scene now also loses a part of the base, which a replay must read and refuse. The docs' wider wording is listed above. |
+| `replay` did not refuse a lost block | The docs say that damage is found when a blob is read. The scene now also loses a part of the base, which a replay must read and refuse. The docs' wider wording is finding 4. |
+| Ctrl-C did not stop a replay, in both `scenes` at e98888a | The check ran in a script's background, and its commands inherited an ignored SIGINT. It now restores the signal. No rule changed, and the same seeds were run again. Only those runs are counted. |
 
 One plant was missed at first: an `--unordered` run of one second ended between two looks at the test database. The reader now also looks after each leap
 in the number of rows. `TRUNCATE` during `capture start` made it fail, as documented, so the risks now wait for the start.
 
-Its first two runs spoilt no disk, because it looked for `1` where the metric says `1.0`. Only the printed count of faults showed that. The stall
+Another counted as missed at a6318e5. The judge failed the old value that was planted, but blamed a capture's base, through which the cycle happened to pass.
+It now blames a base only if the clients' history alone has no cycle. The same records fail as before.
+
+The check's first two runs spoilt no disk, because it looked for `1` where the metric says `1.0`. Only the printed count of faults showed that. The stall
 limit at first applied to any replay with only agents' faults. It never failed, but a resumed run reports its earlier parts' stalls, so it now
 applies only to the scene that is made for it.
 
