@@ -28,6 +28,7 @@ import reprise.model.Request;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Progress;
+import reprise.vault.Refusals;
 import reprise.vault.Vault;
 
 /** The captures in a vault, by name. */

@@ -15,6 +15,7 @@ import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
+import reprise.vault.Refusals;
 import reprise.vault.Vault;
 
 /** Finds captures by name, hands out names, and clears away starts that were killed. */

@@ -23,6 +23,7 @@ import reprise.model.Done;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Progress;
+import reprise.vault.Refusals;
 import reprise.vault.Vault;
 
 /**

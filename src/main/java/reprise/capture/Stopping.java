@@ -10,6 +10,7 @@ import reprise.capture.Catalog.Opened;
 import reprise.model.TableDigests;
 import reprise.runtime.Env;
 import reprise.runtime.Progress;
+import reprise.vault.Refusals;
 import reprise.vault.Vault;
 
 /** Takes a capture to its closing and then its verdict, from wherever an earlier stop got to. */

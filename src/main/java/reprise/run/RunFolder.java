@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
 import reprise.model.Codec;
@@ -14,6 +16,7 @@ import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
+import reprise.vault.Refusals;
 import reprise.vault.Vault;
 
 /**
@@ -31,6 +34,7 @@ record RunFolder(Env env, Vault vault, String run) {
   static final String TIMINGS = "timings/";
   static final String RESULTS = "result/";
 
+  private static final Logger LOG = LoggerFactory.getLogger(RunFolder.class);
   private static final int FORMAT = 1;
   static final Duration PATIENCE = Duration.ofMinutes(2);
 
@@ -61,17 +65,31 @@ record RunFolder(Env env, Vault vault, String run) {
   }
 
   <T> CompletableFuture<T> get(String key, Codec<T> codec) {
-    return getBytes(key)
-        .thenApply(
-            bytes -> {
-              var in = new ByteReader(bytes);
-              long format = in.varint();
-              if (format != FORMAT) {
-                throw Failure.refused(
-                    "run " + run + " has format " + format + ", which needs a newer Reprise");
-              }
-              return codec.reader().apply(in);
-            });
+    return getBytes(key).thenApply(bytes -> decode(bytes, codec));
+  }
+
+  /**
+   * Empty if no good copy is left. A writer that was killed may have reached only a recorder whose
+   * copy was then damaged, and that must not stand in the way of other runs.
+   */
+  <T> CompletableFuture<Optional<T>> getUnlessLost(String key, Codec<T> codec) {
+    return Refusals.<Optional<byte[]>>recover(
+            getBytes(key).thenApply(Optional::of),
+            why -> {
+              LOG.warn("{}; `reprise runs delete {}` removes that run", why, run);
+              return completedFuture(Optional.empty());
+            })
+        .thenApply(found -> found.map(bytes -> decode(bytes, codec)));
+  }
+
+  private <T> T decode(byte[] bytes, Codec<T> codec) {
+    var in = new ByteReader(bytes);
+    long format = in.varint();
+    if (format != FORMAT) {
+      throw Failure.refused(
+          "run " + run + " has format " + format + ", which needs a newer Reprise");
+    }
+    return codec.reader().apply(in);
   }
 
   CompletableFuture<List<String>> keys(String kind) {

@@ -72,8 +72,7 @@ public final class Runs {
                     names.stream()
                         .map(
                             name ->
-                                folder(name.substring(RunFolder.PREFIX.length()))
-                                    .last(RunFolder.INFO, INFO))
+                                infoUnlessLost(folder(name.substring(RunFolder.PREFIX.length()))))
                         .toList()))
         .thenApply(
             found ->
@@ -83,16 +82,25 @@ public final class Runs {
                     .toList());
   }
 
+  private static CompletableFuture<Optional<RunInfo>> infoUnlessLost(RunFolder folder) {
+    return folder
+        .lastKey(RunFolder.INFO)
+        .thenCompose(
+            key ->
+                key.isEmpty()
+                    ? completedFuture(Optional.empty())
+                    : folder.getUnlessLost(key.get(), INFO));
+  }
+
   /** Bad input if there is no such run. */
   public CompletableFuture<RunInfo> info(String run) {
     return folder(run)
         .last(RunFolder.INFO, INFO)
-        .thenApply(
-            info ->
-                info.orElseThrow(
-                    () ->
-                        Failure.badInput(
-                            "there is no run " + run + "; `reprise runs` lists them")));
+        .thenApply(info -> info.orElseThrow(() -> unknown(run)));
+  }
+
+  private static Failure unknown(String run) {
+    return Failure.badInput("there is no run " + run + "; `reprise runs` lists them");
   }
 
   /**
@@ -130,15 +138,14 @@ public final class Runs {
   private static CompletableFuture<Optional<RunResult>> unlessOutdated(
       RunFolder folder, String key) {
     return folder
-        .get(key, RESULT)
+        .getUnlessLost(key, RESULT)
         .thenCombine(
             folder.lastKey(RunFolder.TERMS),
-            (result, term) ->
-                Optional.of(result)
-                    .filter(
-                        _ ->
-                            result.finished()
-                                || RunFolder.termOf(term.orElse(key)) == RunFolder.termOf(key)));
+            (found, term) ->
+                found.filter(
+                    result ->
+                        result.finished()
+                            || RunFolder.termOf(term.orElse(key)) == RunFolder.termOf(key)));
   }
 
   /** Notes that a command has given the user the run's final verdict. */
@@ -244,7 +251,10 @@ public final class Runs {
   }
 
   public CompletableFuture<Done> delete(String run) {
-    return info(run).thenCompose(_ -> vault.delete(RunFolder.PREFIX + run));
+    return folder(run)
+        .lastKey(RunFolder.INFO)
+        .thenApply(key -> key.orElseThrow(() -> unknown(run)))
+        .thenCompose(_ -> vault.delete(RunFolder.PREFIX + run));
   }
 
   /** The keys come oldest first. */

@@ -153,6 +153,8 @@ class SurroundingsIT {
     String ahead = "reprise_ahead_29990101_000000_000";
     String first = onTest("SELECT current_database()");
     execute(rig.test, "ALTER DATABASE %s RENAME TO %s".formatted(first, ahead));
+    // As a restore leaves it when it is killed.
+    execute(rig.test, "CREATE DATABASE reprise_%s_29990101_000000_001".formatted(capture));
     rig.withOwnPrograms("restore", capture).expect(0);
     assertThat(onTest("SELECT current_database()")).isNotEqualTo(ahead);
   }

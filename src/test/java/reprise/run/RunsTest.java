@@ -32,6 +32,27 @@ class RunsTest {
   }
 
   @Test
+  void aRunWhoseRecordsAreLostBlocksNoOtherAndCanBeDeleted() {
+    var sim = new Simulation(1);
+    var vault = new MemoryVault();
+    var runs = new Runs(sim.client("user"), vault);
+    sim.await(runs.create(info("no-info", Instant.ofEpochSecond(1))));
+    sim.await(runs.create(info("no-result", Instant.ofEpochSecond(2))));
+    vault.damage("run/no-info", RunFolder.INFO);
+    String result = RunFolder.key(RunFolder.RESULTS, 1, 1);
+    sim.await(vault.put("run/no-result", result, new byte[1]));
+    vault.damage("run/no-result", result);
+
+    sim.await(runs.create(info("later", Instant.ofEpochSecond(3))));
+    assertThat(sim.await(runs.list()))
+        .extracting(RunInfo::run)
+        .containsExactly("no-result", "later");
+    assertThat(sim.await(runs.result("no-result"))).isEmpty();
+    sim.await(runs.delete("no-info"));
+    assertThat(sim.await(vault.folders("run/"))).doesNotContain("run/no-info");
+  }
+
+  @Test
   void aLateClaimHidesOnlyAnUnfinishedRunsResult() {
     var sim = new Simulation(1);
     var runs = new Runs(sim.client("user"), new MemoryVault());

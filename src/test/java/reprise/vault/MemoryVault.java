@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -12,10 +13,17 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import reprise.model.Done;
+import reprise.model.Failure;
 
 /** A vault with no recorders behind it. */
 public final class MemoryVault implements Vault {
   private final SortedMap<String, SortedMap<String, byte[]>> folders = new TreeMap<>();
+  private final Set<List<String>> damaged = new HashSet<>();
+
+  /** Leaves a blob listed, with no good copy. */
+  public void damage(String folder, String key) {
+    damaged.add(List.of(folder, key));
+  }
 
   @Override
   public CompletableFuture<Done> put(String folder, String key, byte[] bytes) {
@@ -34,6 +42,9 @@ public final class MemoryVault implements Vault {
 
   @Override
   public CompletableFuture<Optional<byte[]>> get(String folder, String key, int maxBytes) {
+    if (damaged.contains(List.of(folder, key))) {
+      return CompletableFuture.failedFuture(Failure.refused("no good copy is left of " + key));
+    }
     return completedFuture(
         Optional.ofNullable(blobs(folder).get(key))
             .map(blob -> blob.length > maxBytes ? Arrays.copyOf(blob, maxBytes) : blob));

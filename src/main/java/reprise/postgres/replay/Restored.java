@@ -3,8 +3,10 @@ package reprise.postgres.replay;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import reprise.postgres.server.Database;
 import reprise.runtime.Cluster;
 
@@ -44,10 +46,14 @@ public final class Restored {
     Optional<Instant> latest =
         newest(server).map(name -> TIME.parse(name.substring(name.length() - 19), Instant::from));
     millis = Math.max(millis, latest.map(time -> time.toEpochMilli() + 1).orElse(0L));
-    return "reprise_%s_%s"
-        .formatted(
-            plain.substring(0, Math.min(plain.length(), MAX_NAME_CHARS)),
-            TIME.format(Instant.ofEpochMilli(millis)));
+    String prefix = "reprise_" + plain.substring(0, Math.min(plain.length(), MAX_NAME_CHARS)) + "_";
+    // A restore that was killed has left its name taken, and its database unmarked.
+    List<String> taken = server.column("SELECT datname FROM pg_database");
+    return LongStream.iterate(millis, time -> time + 1)
+        .mapToObj(time -> prefix + TIME.format(Instant.ofEpochMilli(time)))
+        .filter(name -> !taken.contains(name))
+        .findFirst()
+        .orElseThrow();
   }
 
   void markComplete(Database server, String database, String capture) {

@@ -1,4 +1,4 @@
-package reprise.capture;
+package reprise.vault;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -8,15 +8,15 @@ import java.util.function.Function;
 import reprise.model.Failure;
 
 /** Carries on after a refusal, as the vault's for a deleted folder or a blob with no good copy. */
-final class Refusals {
+public final class Refusals {
   private Refusals() {}
 
-  static <T> CompletableFuture<T> orElse(CompletableFuture<T> work, T ifRefused) {
+  public static <T> CompletableFuture<T> orElse(CompletableFuture<T> work, T ifRefused) {
     return recover(work, _ -> completedFuture(ifRefused));
   }
 
   /** {@code instead} gets the refusal's message. */
-  static <T> CompletableFuture<T> recover(
+  public static <T> CompletableFuture<T> recover(
       CompletableFuture<T> work, Function<String, CompletableFuture<T>> instead) {
     return work.exceptionallyCompose(
         error ->
