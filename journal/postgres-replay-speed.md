@@ -107,3 +107,20 @@ hop between gateways is not the limit: it is the server's commits, one after ano
 pgreplay has no such chain, because it lets a read or a write overtake another. That is why most of its reads are wrong. Two
 ways to shorten the chain were rejected on paper. Turning `synchronous_commit` off would test another server than the user's.
 Sending a write early, to wait on the row's lock, would start a request before its predecessor has finished.
+
+## What the later fixes cost
+
+Races, deferred checks, defaults that run and the gateway's repairs all touch the measured paths, so bcbfb27 and a96d4ec took three turns each on an idle machine of 32 cores.
+
+| Thousands a second | bcbfb27 | a96d4ec |
+|---|---|---|
+| Replay of 400,000 reads | 96, 129, 140 | 132, 132, 134 |
+| `light` | 62, 67, 68 | 70, 66, 55 |
+| `contended` | 19.5, 19.7, 19.8 | 20.8, 19.9, 20.4 |
+| `tpcb` | 32.8, 32.6, 32.1 | 31.6, 32.2, 31.0 |
+| Recording `select-only` | 58, 88, 82 | 80, 75, 73 |
+| Recording `tpcb-like` | 5.9, 7.3, 7.6 | 7.4, 7.4, 7.2 |
+| `capture stop` after that, in seconds | 3.7, 3.6, 3.2 | 3.7, 3.6, 3.8 |
+
+`tpcb` replays 3% slower. Recording reads may be 8% slower, which is within the older build's range. An earlier series, on a busier host,
+ was worse for it: recording gave 52, 73 and 37 against 56, 76 and 82, and 4.5, 6.1 and 4.5 against 6.1, 7.6 and 7.5. Its direct connections varied by up to 1.9 times.
