@@ -70,7 +70,8 @@ It also found the worst fault of the product: a capture that was silently trimme
 ended the window at the server's earlier time, and 116 of 187 reads made a `complete` and `consistent` capture. The stop now asks each gateway for the least that the clock can read, or
 takes that from a drained one's last block, and holds its own reading against it. Comparing with a reading from after the seal was rejected: it misses any step that is shorter than the sealing.
 The first version asked before the snapshot, so a paused gateway held that up and lengthened the window. Now the snapshot comes first, and each answer is taken back to it on the command's steady clock.
-The price is a needless gap if the clock jumps forward while the stop waits for an answer.
+That made a needless gap if the clock jumped forward while the stop waited for an answer, which looked rare and cost the next check four captures. Allowing for a jump that the command
+sees would let one hide a set-back. So a gateway now remembers each leap of its estimate, and answers with what it knew at the snapshot. That covers every request that had been answered by then.
 
 ## Killed and paused nodes
 

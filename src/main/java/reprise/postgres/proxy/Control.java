@@ -38,8 +38,8 @@ public final class Control {
       Method.of("postgres.record", Codec.json(Start.class));
 
   /** The least that the server's clock can read from now on, or 0 if it has not recorded there. */
-  public static final Method<String, Long> EARLIEST =
-      Method.of("postgres.earliest", Codec.STRING, Codec.LONG);
+  public static final Method<Ago, Long> EARLIEST =
+      Method.of("postgres.earliest", Codec.json(Ago.class), Codec.LONG);
 
   /** Ends the recording into the folder. Answers with the stream's name, once it has sealed. */
   public static final Method<String, String> STOP =
@@ -50,6 +50,9 @@ public final class Control {
 
   /** {@code clock} is a reading of the server's, from before this was sent. */
   public record Start(String folder, long clock, Hints hints) {}
+
+  /** Jumps that a gateway has seen in the last {@code nanos} are left out of its answer. */
+  public record Ago(String folder, long nanos) {}
 
   /** A transaction's session, and its age. */
   public record Open(String session, long millis) {}

@@ -249,10 +249,11 @@ public final class Proxy implements FrontDoor.Service {
         });
   }
 
-  private long earliest(String folder) {
+  private long earliest(Control.Ago ago) {
+    long now = env.nanoTime();
     RawWriter writer = recording != null ? recording : stopped != null ? stopped.writer : null;
-    return writer != null && writer.folder.equals(folder)
-        ? writer.clock.earliest(env.nanoTime())
+    return writer != null && writer.folder.equals(ago.folder())
+        ? writer.clock.earliestAsKnownAt(now - ago.nanos(), now)
         : 0;
   }
 

@@ -3,6 +3,7 @@ package reprise.postgres.proxy;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import reprise.postgres.raw.ClockJumps;
 
 /**
@@ -15,17 +16,25 @@ final class ServerClock {
 
   private static final long JUMP_MICROS = 1000;
 
-  private record Reading(long clock, long byNanos) {
+  /** {@code leap} is the last time that a reading raised the estimate by more than a little. */
+  private record Reading(long clock, long byNanos, @Nullable Leap leap) {
+    Reading then(long later, long nanos) {
+      return new Reading(
+          later, nanos, later > at(nanos) + JUMP_MICROS ? new Leap(nanos, this) : leap);
+    }
+
     long at(long nanos) {
       long elapsed = nanos - byNanos;
       return clock + Math.floorDiv(elapsed - Math.abs(elapsed) / DRIFT, 1000);
     }
   }
 
+  private record Leap(long nanos, Reading from) {}
+
   private final AtomicReference<Reading> best;
 
   ServerClock(long reading, long readByNanos) {
-    best = new AtomicReference<>(new Reading(reading, readByNanos));
+    best = new AtomicReference<>(new Reading(reading, readByNanos, null));
   }
 
   long at(long nanos) {
@@ -35,6 +44,15 @@ final class ServerClock {
   /** The least reading that would not show the clock to have been set back. */
   long earliest(long nanos) {
     return at(nanos) - JUMP_MICROS;
+  }
+
+  /** As {@link #earliest}, without the forward jumps that were seen after an earlier moment. */
+  long earliestAsKnownAt(long knownNanos, long nanos) {
+    Reading known = Objects.requireNonNull(best.get());
+    while (known.leap != null && known.leap.nanos - knownNanos > 0) {
+      known = known.leap.from;
+    }
+    return known.at(nanos) - JUMP_MICROS;
   }
 
   /**
@@ -58,8 +76,11 @@ final class ServerClock {
   boolean observe(long clock, long floor, long answeredNanos) {
     boolean steady = clock >= floor;
     if (!steady || clock > at(answeredNanos)) {
-      var next = new Reading(clock, answeredNanos);
-      best.updateAndGet(known -> !steady || clock > known.at(answeredNanos) ? next : known);
+      best.updateAndGet(
+          known ->
+              !steady || clock > known.at(answeredNanos)
+                  ? known.then(clock, answeredNanos)
+                  : known);
     }
     return steady;
   }

@@ -16,6 +16,8 @@ import reprise.vault.Vault;
  * that reading, so a clock that was set back after their last probes would cut requests off.
  */
 final class ClockWitnesses {
+  private static final int MAX_QUESTIONS = 3;
+
   private final Gateways gateways;
   private final String folder;
   private final TreeSet<String> unsealed = new TreeSet<>();
@@ -40,10 +42,19 @@ final class ClockWitnesses {
   /** Why a reading, asked for at that moment, cannot end the window. Null if it can. */
   @Nullable String doubt(long reading, long askedNanos) {
     Map<String, Long> answers = gateways.earliest(folder, unsealed, askedNanos);
-    if (reading < answers.values().stream().reduce(reachedByDrained, Math::max)) {
+    // A question that waited for a paused gateway lets in jumps from after the reading.
+    for (int asked = 1; asked < MAX_QUESTIONS && reading < earliest(answers); asked++) {
+      answers = gateways.earliest(folder, unsealed, askedNanos);
+    }
+    if (reading < earliest(answers)) {
       return Control.SET_BACK;
     }
-    List<String> silent = unsealed.stream().filter(name -> !answers.containsKey(name)).toList();
+    var silent = new TreeSet<>(unsealed);
+    silent.removeAll(answers.keySet());
     return silent.isEmpty() ? null : String.join(", ", silent) + " did not answer at the stop";
+  }
+
+  private long earliest(Map<String, Long> answers) {
+    return answers.values().stream().reduce(reachedByDrained, Math::max);
   }
 }

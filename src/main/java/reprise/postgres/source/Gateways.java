@@ -79,7 +79,11 @@ final class Gateways {
                 ? Futures.retry(
                         loop.env(),
                         PATIENCE_FOR_A_SEAL,
-                        () -> client.call(Control.EARLIEST, folder, ANSWER))
+                        () ->
+                            client.call(
+                                Control.EARLIEST,
+                                new Control.Ago(folder, loop.env().nanoTime() - atNanos),
+                                ANSWER))
                     .thenApply(clock -> Math.max(0, clock - mostSince(atNanos)))
                 : CompletableFuture.completedFuture(0L));
   }

@@ -36,6 +36,20 @@ class ServerClockTest {
   }
 
   @Test
+  void aJumpCountsOnlyForMomentsAfterItWasSeen() {
+    long nanos = SECOND * 1000;
+    var clock = new ServerClock(0, 0);
+    clock.observe(HOUR + 2 * SECOND, clock.earliest(2 * nanos), 2 * nanos);
+    clock.observe(HOUR + 3 * SECOND, clock.earliest(3 * nanos), 3 * nanos);
+    clock.observe(2 * HOUR + 5 * SECOND, clock.earliest(5 * nanos), 5 * nanos);
+    assertThat(clock.earliestAsKnownAt(nanos, 6 * nanos)).isBetween(5 * SECOND, 6 * SECOND);
+    assertThat(clock.earliestAsKnownAt(4 * nanos, 6 * nanos) - HOUR)
+        .isBetween(5 * SECOND, 6 * SECOND);
+    assertThat(clock.earliestAsKnownAt(6 * nanos, 6 * nanos) - 2 * HOUR)
+        .isBetween(5 * SECOND, 6 * SECOND);
+  }
+
+  @Test
   void twoJumpsThatAnIdleGatewayReportsAsOneAreBothTakenOut() {
     var times =
         new ClockJumps(
