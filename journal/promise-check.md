@@ -82,7 +82,7 @@ All were virtual machines, on which a power loss drops Reprise's unsynced writes
 
 | Trial | Result |
 |---|---|
-| `check plant` spoils a good record: in 18 ways for `lists`, 7 for `sql` and 11 for `scenes`. One of them is a real `--unordered` run. | At a96d4ec all 153 were caught, on 13 records. Before that, 305 of 306: see [Mistakes of the check](#mistakes-of-the-check). |
+| `check plant` spoils a good record: in 18 ways for `lists`, 7 for `sql` and 11 for `scenes`. One of them is a real `--unordered` run. | At 162bc8a all 171 were caught, on 14 records, and at a96d4ec all 153. Before that, 305 of 306: see [Mistakes of the check](#mistakes-of-the-check). |
 | The scenes with small jumps under load, and with a jump back just before a stop, on a6318e5 | A gap with no cause, and a complete capture with 137 of 200 requests |
 | A build whose gate lets one request in 500 pass early, on PostgreSQL | 80 requests or states out of order, a wrong end state and false mismatches |
 | A build that forgets a ticket's commit | 501 false mismatches after a new attempt. No write came twice, since the repeat lost its conflict. |
@@ -124,16 +124,26 @@ the job `lists` on all four set-ups, `sql` on both of PostgreSQL's, and `scenes`
 | e98888a | 12 | 751, 1,073, 146 | 494, 89 | 564,711 | 2,621,202 | 1,452,882 | 20 | 128 | 66 | 12,025 | 1, by finding 6 |
 | a6318e5 | 14 | 853, 1,346, 164 | 538, 98 | 626,330 | 2,910,879 | 1,272,429 | 33 | 115 | 95 | 12,457 | 3, by finding 6 |
 | a96d4ec | 16 | 901, 1,423, 170 | 641, 98 | 639,422 | 2,983,054 | 1,358,323 | 25 | 133 | 115 | 13,421 | 2, by findings 9 and 11 |
+| 162bc8a | 16 | 862, 1,433, 170 | 624, 97 | 617,267 | 2,878,786 | 1,363,401 | 23 | 134 | 115 | 16,127 | 3, by finding 12 |
+| 5bb70f4 | 14 | 556, 773, 102 | 342, 48 | 413,406 | 1,942,987 | 983,707 | 12 | 83 | 72 | 8,046 | 2, by finding 11, and 1 by finding 13 |
 
 Commits, values and matched requests are those of `lists` and `scenes`. About 2,000 bytes a round also flipped on recorders. No replay in any round had a
-false mismatch. A lost agent stalled one for at most 0.3 s.
+false mismatch. A lost agent stalled one for 1.26 s once, at 162bc8a, and otherwise for at most 0.3 s.
 
 At a96d4ec, two of the runs are short ones of 200 s, for the three risks that the others had not replayed. Of the 115 clean replays, 107 were
 `consistent` and 8, all with a risk, `inconclusive`. The run that met finding 9 could not end. Its last reads and exports were then taken apart from
 the job, so that the other rules could be judged, and they held.
 
+The last two rounds were run by a model that had written none of the check, with new seeds. At 162bc8a two runs were again short ones, so that all 26 risks
+were replayed. Its 115 clean replays held 3,024,810 requests, and 8 were `inconclusive`.
+
+The round at 5bb70f4 was cut to fit the time left. Its runs lasted 300 s in place of 450 s, and had no power loss of all of several machines at once.
+They had one partition fewer, and slow disks on several machines only. Its jar was that of 162bc8a, with the five changed source files compiled into it.
+The PostgreSQL `scenes` met finding 13 and never ended, so it is not judged or in the sums. The plants had finished on 6 records, and all 42 were caught.
+Which risks it covered was not counted.
+
 A script outside the repository also put jumps at about 30 chosen places in PostgreSQL captures: in a statement, in `start` and `stop`, and with a
-gateway idle, paused or drained. It made finding 7 and proved finding 8. At a96d4ec each such capture was complete and `consistent`, or had a gap after a jump back.
+gateway idle, paused or drained. It made finding 7 and proved finding 8. At a96d4ec, 162bc8a and 5bb70f4 each such capture was complete and `consistent`, or had a gap after a jump back.
 
 | | Found | Cause | Outcome |
 |---|---|---|---|
@@ -145,12 +155,36 @@ gateway idle, paused or drained. It made finding 7 and proved finding 8. At a96d
 | 6 | A forward jump under load makes a gap, which says that the clock was set back. It cost 5 captures in the storms, and 3 of 3 under pgbench. | A probe from before the jump was held against another session's from after it. | Fixed in 5df0a05. |
 | 7 | With one gateway idle across two forward jumps, the second is still idle time. | Its report of both was dropped, for overlapping another gateway's of the first. | Fixed in 3581941. |
 | 8 | **A clock set back between the last request and `stop` trims the capture silently.** One was complete with 116 of 187 reads, and replayed as `consistent`. If writes were cut off, the gap blamed a write past the gateways. | The window ended at the stop's reading, and only a later probe noticed a jump back. | Fixed in 779888a. |
-| 9 | **`runs`, `runs delete` and every `replay` are refused for good**, with "no good copy is left of info". | A killed `replay` had left a new run's `info` on one recorder, while one was down and one full. A byte of it flipped, and the peers had learnt its name. | Open at a96d4ec. |
-| 10 | With the test server's clock behind its newest database, a killed `restore` makes each later one of that capture fail, until the clock catches up. | Each picks the name of the unfinished database. | Open at a96d4ec. |
-| 11 | On PostgreSQL, a `replay` that is killed before its first request cannot be resumed. It ends as `inconclusive`, and blames a lost gateway. | Probably a checkpoint that is saved before every gateway has joined | Open at a96d4ec. |
+| 9 | **`runs`, `runs delete` and every `replay` are refused for good**, with "no good copy is left of info". | A killed `replay` had left a new run's `info` on one recorder, while one was down and one full. A byte of it flipped, and the peers had learnt its name. | Fixed in 162bc8a. |
+| 10 | With the test server's clock behind its newest database, a killed `restore` makes each later one of that capture fail, until the clock catches up. | Each picks the name of the unfinished database. | Fixed in 162bc8a. |
+| 11 | On PostgreSQL, a `replay` that is killed before its first request cannot be resumed. It ends as `inconclusive`, and blames a lost gateway. | Probably a checkpoint that is saved before every gateway has joined | Open, and documented as a limit. |
+| 12 | A forward jump during `capture stop` makes a gap, which says that the clock was set back. It cost 4 captures in the storms, each with a gateway paused. | Since a96d4ec the gateways were asked after the stop's snapshot, and answered with a jump that came in between. | Fixed in 5bb70f4. |
+| 13 | **A paced PostgreSQL replay hung on a row lock**, from the moment that the test server's clock was set back by a day. It was ended after 140 s without progress. This was seen once, with seed 5203. | Not found. One `INSERT … ON CONFLICT` waited for another session's transaction, and nothing freed it. | Open at 5bb70f4. |
 
 Findings 8 and 10 broke no rule. They came from reading the causes of gaps and the errors of commands that were run again. Finding 8 now has a rule and a scene.
 A command may still fail for five minutes before the check objects.
+
+The last three fixes were also staged on real processes, by scripts outside the repository.
+
+| Finding | Staged | Before the fix | After it |
+|---|---|---|---|
+| 9 | A byte of a run's `info` flips on all three recorders. | `runs`, `runs delete` and `replay` exit 3. | They exit 0, on the store and on PostgreSQL, and a warning names the run. So too if only one recorder has the run. |
+| 10 | The newest database is dated 2099, and unmarked ones have the next two names. | `restore` and `replay` exit 4. | `restore` takes the third name, and the replay is `consistent`. |
+| 12 | Under load, a gateway is paused for 5 s across `stop`, and the clock jumps by 45 s halfway. | A gap, 3 times of 3 | Complete and `consistent`, 3 times of 3 |
+
+The job `scenes` stages none of the three, so the check meets them only by chance.
+
+### Review of the changes to the check
+
+Three changes were made between rounds by the model that ran them. Another read them afterwards.
+
+| Commit | At least as strict? | Why |
+|---|---|---|
+| d1acd64 | Yes | It changes no rule. It lets SIGINT reach the commands, without which the Ctrl-C scene tested nothing. |
+| 08de1e2 | Yes | It adds tables, four risks and a second replay, which every rule for a clean replay judges. That replay may still be `inconclusive`, so nothing demands that races get settled. It also takes time, so a run gets through fewer risks. |
+| 489841c | Yes | A gap after a set-back must now name the clock, and two scenes and a plant are new. Any cycle still fails, and only the promise that is blamed can differ. |
+
+One leniency is older than these. A real set-back anywhere between `start` and `stop` excuses any gap that names the clock, so it would hide finding 12 in that capture.
 
 ### Mistakes of the check
 
