@@ -92,3 +92,8 @@ planner heap, and its time 37, 79 (hot-write) and 47 s at load averages of 30, 1
 
 500 agents on an overloaded machine showed 808 takeovers for 70 faults. Reading the code then showed that when a lost gateway makes every
 agent rest, all lanes went to the one whose rest ended first. They are now spread.
+
+## All three workloads on an idle machine
+
+At a96d4ec, 180 million requests took 403 s for hot-row, 454 s for hot-table and 586 s for hot-write. The last two had only been run on 12 cores of a busy machine, in 858 and
+1,067 s, so that gain is the machine's and not the code's. Hot-row had taken 342 and 384 s on earlier builds. Whether 403 s is noise or a loss was not found out: like runs differ by about 15%.
