@@ -83,3 +83,9 @@ other faults.
 - `set_config('idle_session_timeout', …)` passed the filter for `SET`, so a session that waited for a paused agent was ended.
 - A server that waits for a paused gateway to take a large result runs into the session's `statement_timeout`, and the verdict was
   `regressions` (`SetbacksIT`). The statement's transaction is lost by then, so the run now ends as `inconclusive`.
+
+## A replay that hung
+
+The last check saw one replay hang as the test server's clock was set back by a day ([promise-check.md](promise-check.md), finding 13). The likely cause is a try. It may meet a lock whose
+holder waits for it in the graph, and only `lock_timeout` ends that. PostgreSQL keeps each timeout as a wall-clock time (`fin_time` in `timeout.c`), so one that is running
+would last the day. This was not staged, and no fix was tried. The gateway could cancel a try that outlasts its own steady clock's limit.
