@@ -55,7 +55,7 @@ class ApplicationIT {
   void replaysExactlyAndADroppedIndexIsOnlySlower() {
     JsonNode before = rig.expectConsistent(capture);
     assertThat(before.get("undecidable").asLong()).isZero();
-    JsonNode after = rig.expectConsistent(replayAfter("DROP INDEX archive_by_code"));
+    JsonNode after = rig.expectConsistent(rig.replayAfter(capture, "DROP INDEX archive_by_code"));
     JsonNode slower =
         rig.cluster
             .run("compare", before.get("run").asString(), after.get("run").asString(), "--json")
@@ -76,9 +76,10 @@ class ApplicationIT {
                 }
               }
             });
-    rig.withOwnPrograms("restore", batched).expect(0);
-    rig.cluster.psql(Rig.TEST_GATEWAY, "DROP INDEX archive_by_code").expect(0);
-    String run = rig.expectConsistent(rig.replay(batched, "--no-restore")).get("run").asString();
+    String run =
+        rig.expectConsistent(rig.replayAfter(batched, "DROP INDEX archive_by_code"))
+            .get("run")
+            .asString();
     var medians = new HashMap<Boolean, Long>();
     for (JsonNode shape : rig.cluster.json("report", run).at("/speed/statements")) {
       medians.put(
@@ -149,7 +150,7 @@ class ApplicationIT {
 
   @Test
   void aTestDatabaseWithOtherRowsIsRefused() {
-    Ran refused = replayAfter("DELETE FROM archive WHERE code = 7").expect(3);
+    Ran refused = rig.replayAfter(capture, "DELETE FROM archive WHERE code = 7").expect(3);
     assertThat(refused.out() + refused.err()).contains("public.archive");
   }
 
@@ -168,14 +169,8 @@ class ApplicationIT {
     return replay;
   }
 
-  private static Ran replayAfter(String change) {
-    rig.cluster.run("restore", capture).expect(0);
-    rig.cluster.psql(Rig.TEST_GATEWAY, change).expect(0);
-    return rig.replay(capture, "--no-restore");
-  }
-
   private static List<String> mismatchedStatements(String change) {
-    String run = replayAfter(change).expect(1).json().get("run").asString();
+    String run = rig.replayAfter(capture, change).expect(1).json().get("run").asString();
     return rig.cluster.run("mismatches", run).jsonLines().stream()
         .map(line -> line.get("statement").asString())
         .distinct()

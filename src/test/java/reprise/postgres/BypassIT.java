@@ -258,10 +258,8 @@ class BypassIT {
   }
 
   private static JsonNode replayChanged(String capture) {
-    rig.withOwnPrograms("restore", capture).expect(0);
     String change = "CREATE OR REPLACE FUNCTION answer() RETURNS int LANGUAGE sql AS 'SELECT 2'";
-    rig.cluster.psql(Rig.TEST_GATEWAY, change).expect(0);
-    return rig.replay(capture, "--no-restore").json();
+    return rig.replayAfter(capture, change).json();
   }
 
   private static void fillUntilVacuumed() throws SQLException {

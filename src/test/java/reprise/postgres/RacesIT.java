@@ -221,10 +221,8 @@ class RacesIT {
   }
 
   private static JsonNode replayChanged(String capture) {
-    rig.withOwnPrograms("restore", capture).expect(0);
     String change =
         "CREATE OR REPLACE FUNCTION shown(n int) RETURNS int LANGUAGE sql AS 'SELECT -1'";
-    rig.cluster.psql(Rig.TEST_GATEWAY, change).expect(0);
-    return rig.replay(capture, "--no-restore").json();
+    return rig.replayAfter(capture, change).json();
   }
 }

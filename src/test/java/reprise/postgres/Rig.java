@@ -117,6 +117,13 @@ final class Rig implements AutoCloseable {
     return withOwnPrograms(arguments.toArray(String[]::new));
   }
 
+  /** Restores, makes a change to the test database, and replays on that. */
+  Ran replayAfter(String capture, String change) {
+    withOwnPrograms("restore", capture).expect(0);
+    cluster.psql(TEST_GATEWAY, change).expect(0);
+    return replay(capture, "--no-restore");
+  }
+
   /** Replays, and expects every request to match. */
   JsonNode expectConsistent(String capture) {
     return expectConsistent(replay(capture));

@@ -78,9 +78,7 @@ final class Script {
     if (all("test").isEmpty()) {
       return rig.replay(capture);
     }
-    rig.cluster.run("restore", capture).expect(0);
-    rig.cluster.psql(Rig.TEST_GATEWAY, text("test")).expect(0);
-    return rig.replay(capture, "--no-restore");
+    return rig.replayAfter(capture, text("test"));
   }
 
   private void client(Rig rig, Section section, int number) throws SQLException {

@@ -55,20 +55,10 @@ class ScriptsIT extends ScriptRuns {
           'DECLARE b int; BEGIN UPDATE t SET n = n + fee() WHERE id = k RETURNING n INTO b; RETURN b; END'
         """);
     String capture =
-        rig.capture(
-            () -> {
-              try (Connection client = rig.connect();
-                  var statement = client.createStatement()) {
-                statement.setMaxRows(1);
-                statement.execute("SELECT charge(1)");
-                statement.execute("SELECT n FROM t WHERE id = 1 FOR UPDATE");
-              }
-            });
+        captureFirstRows("SELECT charge(1)", "SELECT n FROM t WHERE id = 1 FOR UPDATE");
     rig.expectConsistent(capture);
-    rig.cluster.run("restore", capture).expect(0);
     String change = "CREATE OR REPLACE FUNCTION fee() RETURNS int LANGUAGE sql AS 'SELECT 2'";
-    rig.cluster.psql(Rig.TEST_GATEWAY, change).expect(0);
-    JsonNode result = rig.replay(capture, "--no-restore").expect(1).json();
+    JsonNode result = rig.replayAfter(capture, change).expect(1).json();
     assertThat(result.get("mismatches").asLong()).isEqualTo(2);
   }
 
@@ -80,20 +70,12 @@ class ScriptsIT extends ScriptRuns {
         CREATE FUNCTION f(n int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT n'
         """);
     String capture =
-        rig.capture(
-            () -> {
-              try (Connection client = rig.connect();
-                  var statement = client.createStatement()) {
-                statement.setMaxRows(1);
-                statement.execute("SELECT f(id) FROM t WHERE id = 1");
-                statement.execute("SELECT f(id) FROM t ORDER BY id");
-                statement.execute("SELECT id FROM t");
-              }
-            });
-    rig.cluster.run("restore", capture).expect(0);
+        captureFirstRows(
+            "SELECT f(id) FROM t WHERE id = 1",
+            "SELECT f(id) FROM t ORDER BY id",
+            "SELECT id FROM t");
     String change = "CREATE OR REPLACE FUNCTION f(n int) RETURNS int LANGUAGE sql AS 'SELECT 0'";
-    rig.cluster.psql(Rig.TEST_GATEWAY, "CLUSTER t USING t_pkey;" + change).expect(0);
-    JsonNode result = rig.replay(capture, "--no-restore").expect(1).json();
+    JsonNode result = rig.replayAfter(capture, "CLUSTER t USING t_pkey;" + change).expect(1).json();
     assertThat(result.get("mismatches").asLong()).isEqualTo(2);
     assertThat(result.get("undecidable").asLong()).isEqualTo(1);
   }
@@ -109,9 +91,7 @@ class ScriptsIT extends ScriptRuns {
                 Rig.run(client, "SELECT id FROM t WHERE id > ? ORDER BY id * ?", -1, 0);
               }
             });
-    rig.cluster.run("restore", capture).expect(0);
-    rig.cluster.psql(Rig.TEST_GATEWAY, "CLUSTER t USING t_pkey").expect(0);
-    rig.expectConsistent(rig.replay(capture, "--no-restore"));
+    rig.expectConsistent(rig.replayAfter(capture, "CLUSTER t USING t_pkey"));
   }
 
   @Test
@@ -294,5 +274,19 @@ class ScriptsIT extends ScriptRuns {
     }
     assertThat(rig.cluster.run("capture", "stop", capture).expect(3).out())
         .contains("without passing a gateway");
+  }
+
+  /** Records the queries from a client that fetches only one row of each. */
+  private String captureFirstRows(String... queries) throws Exception {
+    return rig.capture(
+        () -> {
+          try (Connection client = rig.connect();
+              var statement = client.createStatement()) {
+            statement.setMaxRows(1);
+            for (String query : queries) {
+              statement.execute(query);
+            }
+          }
+        });
   }
 }

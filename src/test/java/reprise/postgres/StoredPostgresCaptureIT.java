@@ -53,10 +53,8 @@ class StoredPostgresCaptureIT {
   @ParameterizedTest
   @MethodSource("formats")
   void anErrorOnARowThatProductionSkippedIsNoMismatch(String format) {
-    rig.withOwnPrograms("restore", format + "-skipped").expect(0);
     String reverse = "CREATE INDEX back ON t (id DESC); CLUSTER t USING back";
-    rig.cluster.psql(Rig.TEST_GATEWAY, reverse).expect(0);
-    Ran replay = rig.replay(format + "-skipped", "--no-restore");
+    Ran replay = rig.replayAfter(format + "-skipped", reverse);
     JsonNode result = replay.json();
     assertThat(result.get("mismatches").asLong()).as(() -> rig.mismatches(replay)).isZero();
     assertThat(result.get("undecidable").asLong()).isEqualTo(2);
