@@ -90,3 +90,13 @@ doubted a failure if the lock that it needed was still held. It did not if the w
 | Keep the place, and doubt the failure only if a commit on what it used falls within the bound | Chosen. The bound is the clock of the probe ahead of it, plus its duration. |
 
 Only the last was built. The failure is undecidable then, and not exact: a try after that commit would come after its session's later steps.
+
+## Two rows with one key
+
+Open. `RandomWorkloadIT` gave one false mismatch in 7,310 requests, from 15 to 18, after passing in every earlier run of this work. In production,
+`SELECT * FROM a LEFT JOIN b ON x = id JOIN c USING (id) ORDER BY id` had two rows of `a` with the primary key 3, and only one of them met `b`'s row. The replay had just that one.
+
+The likely cause, from the two results alone: under REPEATABLE READ a transaction inserted a key whose old row its snapshot still saw, though another session had deleted it. The planner takes the key
+for unique and may stop at the first match, so the result follows the plan. This was not staged, and no fix was tried.
+
+A fix could put a transaction's later reads of a table in doubt once it has inserted a key there and a commit since its snapshot has deleted or moved such a row. The test is unchanged, and can fail again.
