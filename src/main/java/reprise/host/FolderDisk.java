@@ -1,7 +1,6 @@
 package reprise.host;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -11,7 +10,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 import reprise.model.Failure;
 import reprise.runtime.Disk;
@@ -29,15 +27,12 @@ final class FolderDisk implements Disk {
   @Override
   public File open(String name) {
     Path path = resolve(name);
-    boolean existed = Files.exists(path);
     PrivateFiles.createFolder(PrivateFiles.parent(path));
     try {
-      var channel = FileChannel.open(path, Set.of(CREATE, READ, WRITE), PrivateFiles.OWNER_ONLY);
-      var file = new OpenFile(loop, host, channel);
-      if (!existed) {
-        PrivateFiles.syncFolderOf(path);
+      if (!Files.exists(path)) {
+        PrivateFiles.syncCreated(Files.createFile(path, PrivateFiles.OWNER_ONLY));
       }
-      return file;
+      return new OpenFile(loop, host, FileChannel.open(path, READ, WRITE));
     } catch (IOException error) {
       throw new UncheckedIOException(error);
     }

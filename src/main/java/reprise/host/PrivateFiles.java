@@ -31,7 +31,7 @@ public final class PrivateFiles {
       } catch (IOException error) {
         throw new UncheckedIOException(error);
       }
-      syncFolderOf(folder);
+      syncCreated(folder);
     }
   }
 
@@ -40,11 +40,13 @@ public final class PrivateFiles {
     createFolder(parent(file));
     try {
       Path draft = Files.createTempFile(parent(file), ".", ".draft", OWNER_ONLY);
-      Files.writeString(draft, text);
       try (var channel = FileChannel.open(draft, WRITE)) {
+        Files.writeString(draft, text);
         channel.force(true);
+        Files.move(draft, file, ATOMIC_MOVE);
+      } finally {
+        Files.deleteIfExists(draft);
       }
-      Files.move(draft, file, ATOMIC_MOVE);
     } catch (IOException error) {
       throw new UncheckedIOException(error);
     }
@@ -71,6 +73,20 @@ public final class PrivateFiles {
       tree.filter(Files::isDirectory).forEach(PrivateFiles::syncFolder);
     } catch (IOException error) {
       throw new UncheckedIOException(error);
+    }
+  }
+
+  /** Makes a new name durable, or else removes it, so that the next try does not skip the sync. */
+  static void syncCreated(Path path) {
+    try {
+      syncFolderOf(path);
+    } catch (UncheckedIOException error) {
+      try {
+        Files.delete(path);
+      } catch (IOException also) {
+        error.addSuppressed(also);
+      }
+      throw error;
     }
   }
 
