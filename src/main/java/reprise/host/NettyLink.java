@@ -29,6 +29,9 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
   /** How long a closed link keeps trying to send the rest to a peer that does not read. */
   private static final int LINGER_SECONDS = 60;
 
+  /** As long as PostgreSQL waits for a login. Netty's own limit is 10 s. */
+  private static final int TLS_HANDSHAKE_SECONDS = 60;
+
   private final Channel channel;
   private final ArrayDeque<ByteBuf> undelivered = new ArrayDeque<>(1);
   private Loop loop;
@@ -105,12 +108,18 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
   @Override
   public CompletableFuture<Done> startTls(SSLEngine engine, byte[] received) {
     flush();
-    var tls = new SslHandler(engine);
+    var tls = tlsHandler(engine);
     channel.pipeline().addFirst(tls);
     if (received.length > 0) {
       channel.pipeline().fireChannelRead(Unpooled.wrappedBuffer(received));
     }
     return loop.outcome(tls.handshakeFuture());
+  }
+
+  static SslHandler tlsHandler(SSLEngine engine) {
+    var tls = new SslHandler(engine);
+    tls.setHandshakeTimeout(TLS_HANDSHAKE_SECONDS, SECONDS);
+    return tls;
   }
 
   /** Each step goes through the loop's queue, behind whatever the link still has waiting there. */

@@ -22,7 +22,6 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.DomainSocketAddress;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
@@ -175,7 +174,7 @@ final class NettyNetwork implements Network {
       boolean server,
       CompletableFuture<Link> result) {
     if (!address.isLoopback()) {
-      channel.pipeline().addLast(new SslHandler(tls.get()));
+      channel.pipeline().addLast(NettyLink.tlsHandler(tls.get()));
     }
     channel.pipeline().addLast(new Handshake(loop, credentials, server, address.port(), result));
   }

@@ -11,6 +11,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -161,6 +162,31 @@ class NetworkTest {
                 }));
     assertThat(heard.all.join()).asString(UTF_8).isEqualTo("private");
     assertThat(engine.getSession().getProtocol()).isEqualTo("TLSv1.3");
+  }
+
+  @Test
+  void aPeerMayTakeLongerOverTlsThanNettyAllows() throws IOException {
+    Authority.issue(new Certificates(folder), List.of(OTHER_HOST));
+    Node node = echoServer(OTHER_HOST, "secret");
+    Env env = hosts.host(folder, "secret", node).startLoop("gateway");
+    on(
+        env,
+        () ->
+            env.network()
+                .listen(
+                    node.data(),
+                    Trust.FOREIGN,
+                    link -> {
+                      link.startTls(env.network().serverTls(), new byte[0]);
+                      link.receive(new Collector());
+                    }));
+    try (var peer = new Socket(OTHER_HOST, node.control().port());
+        var client = new Socket(OTHER_HOST, node.data().port())) {
+      peer.setSoTimeout(11_000);
+      assertThatThrownBy(peer.getInputStream()::read).isInstanceOf(SocketTimeoutException.class);
+      client.setSoTimeout(1);
+      assertThatThrownBy(client.getInputStream()::read).isInstanceOf(SocketTimeoutException.class);
+    }
   }
 
   @Test
