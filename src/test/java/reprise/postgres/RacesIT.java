@@ -11,11 +11,12 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reprise.harness.LocalCluster;
 import tools.jackson.databind.JsonNode;
 
-/** Writes under READ COMMITTED during which another session commits. */
+/** Writes during which, or since whose snapshot, another session commits. */
 class RacesIT {
   private static final String SCHEMA =
       """
@@ -27,6 +28,10 @@ class RacesIT {
   private static final String COUNTING =
       "UPDATE posts SET n = slowly((SELECT count(*) FROM posts WHERE author = 1)) WHERE id < 2 OR"
           + " id > 9";
+
+  private static final String OTHER_PLAN =
+      "DO $$ BEGIN EXECUTE format('ALTER DATABASE %I SET enable_nestloop = off; ALTER DATABASE %1$I"
+          + " SET enable_mergejoin = off', current_database()); END $$";
 
   private static Rig rig;
 
@@ -180,6 +185,61 @@ class RacesIT {
               }
             });
     assertThat(rig.replay(capture).json().get("mismatches").asLong()).isZero();
+  }
+
+  /** The join stops at the first match on its inner side, and a setting swaps the sides. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          DELETE FROM a WHERE id = 3         | INSERT INTO a VALUES (3, 0)       | id  | SELECT
+          UPDATE a SET id = 0 WHERE id = 3   | UPDATE a SET id = 3 WHERE id = 4  | id  | SELECT
+          UPDATE a SET tag = 0 WHERE id = 3  | UPDATE a SET tag = 3 WHERE id = 4 | tag | SELECT
+          DELETE FROM a WHERE id = 3         | INSERT INTO a VALUES (0, 3)       | tag | SELECT
+          DELETE FROM a WHERE id = 3         | INSERT INTO a VALUES (3, 0)       | id  | INSERT INTO counts SELECT
+          """)
+  void aKeyThatASnapshotSeesTwiceIsNoMismatch(String free, String take, String key, String use)
+      throws Exception {
+    String capture =
+        captureTaking(free, take, use + " count(*) FROM wanted JOIN a ON n = a." + key);
+    JsonNode result = rig.replayAfter(capture, OTHER_PLAN).expect(4).json();
+    assertThat(result.get("mismatches").asLong()).isZero();
+    assertThat(result.get("undecidable").asLong()).isPositive();
+  }
+
+  @Test
+  void aKeyThatNobodyFreedHidesNoRegression() throws Exception {
+    String capture =
+        captureTaking(
+            "DELETE FROM b WHERE id = 3",
+            "INSERT INTO b VALUES (0)",
+            "SELECT shown(sum(id)::int) FROM b");
+    assertThat(replayChanged(capture).get("verdict").asString()).isEqualTo("regressions");
+  }
+
+  /** One session frees a key after another's snapshot, and that one takes a key and goes on. */
+  private static String captureTaking(String free, String take, String then) throws Exception {
+    rig.reset(
+        SCHEMA
+            + """
+            CREATE TABLE a (id int PRIMARY KEY, tag int UNIQUE);
+            INSERT INTO a SELECT i, i FROM generate_series(1, 2000) i;
+            CREATE TABLE b (id int PRIMARY KEY); INSERT INTO b VALUES (3);
+            CREATE TABLE wanted AS SELECT 3 AS n; CREATE TABLE counts (n bigint); ANALYZE;
+            """);
+    return rig.capture(
+        () -> {
+          try (Connection taker = rig.connect();
+              Connection other = rig.cluster.connect(Rig.OTHER_GATEWAY)) {
+            Rig.execute(taker, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+            Rig.execute(other, free);
+            Rig.execute(taker, take);
+            Rig.execute(taker, then);
+            Rig.execute(taker, "COMMIT");
+            Rig.execute(other, "SELECT * FROM counts");
+          }
+        });
   }
 
   private static void learnClock(Connection throughGateway) throws SQLException {

@@ -22,6 +22,9 @@ public enum Doubt {
   CURRENT_VALUE("asks for a sequence's current value, whose draw was not recorded"),
   RACED("ran while another session changed what it depends on"),
   RACED_WRITE("wrote while another session changed rows that it had read and not locked"),
+  DOUBLED_KEY(
+      "may see a unique key twice: in its transaction's own row, and in one that has lost it since"
+          + " the snapshot"),
   AFTER_RACE(
       "depends on a write that raced, and is in doubt only if that may have come out differently"),
   CURSOR("fetches from a cursor, or leaves a part of its work undone"),

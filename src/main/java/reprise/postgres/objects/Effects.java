@@ -195,6 +195,11 @@ public final class Effects {
     return maySubcommit || opaque;
   }
 
+  /** Whether it runs code that may read what it has written itself. */
+  public boolean seesOwnWrites() {
+    return manySnapshots || opaque;
+  }
+
   public boolean isExclusive() {
     return exclusive;
   }

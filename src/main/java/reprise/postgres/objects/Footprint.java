@@ -17,7 +17,7 @@ import reprise.postgres.text.Verb;
 /** What one execution of a statement touched: its {@link Effects}, given its arguments. */
 public final class Footprint {
   private static final Touch ADVISORY = Touch.row(Touch.Mode.WRITE, "#advisory locks", 0);
-  private static final Touch EVERYTHING = Touch.wholeTable(Touch.Mode.WRITE, Touch.EVERY_TABLE);
+  static final Touch EVERYTHING = Touch.wholeTable(Touch.Mode.WRITE, Touch.EVERY_TABLE);
   private static final String NOT_ALLOWED = "42501";
   private static final String NOT_IN_STATE = "55000";
   private static final Set<String> CUTS = Tokens.words("limit offset fetch");
@@ -173,7 +173,7 @@ public final class Footprint {
     return effects.opaque ? changes : reached;
   }
 
-  private static Touch written(Touch rows) {
+  public static Touch written(Touch rows) {
     return rows.low() == rows.high()
         ? Touch.row(Touch.Mode.WRITE, rows.table(), rows.low())
         : Touch.wholeTable(Touch.Mode.AMEND, rows.table());
@@ -230,7 +230,7 @@ public final class Footprint {
 
   /** Whether the snapshot that it ran under is known exactly, even under READ COMMITTED. */
   public boolean isPinned() {
-    return call.is(Exchange.Flag.PINNED) && !effects.manySnapshots && !effects.opaque;
+    return call.is(Exchange.Flag.PINNED) && !effects.seesOwnWrites();
   }
 
   /** Its dynamic SQL looks like queries, and a transaction with no ID has written nothing. */
@@ -348,7 +348,7 @@ public final class Footprint {
       case READ, INSERT -> {}
     }
     if ((access.changes() & table.uniqueMask()) != 0) {
-      lock(Touch.wholeTable(Touch.Mode.AMEND, table.name + "#unique values"));
+      lock(table.uniqueValues());
       if (table.parts.stream().anyMatch(Catalog.Relation::defers)) {
         deferred.add(Touch.wholeTable(Touch.Mode.READ, table.name));
       }

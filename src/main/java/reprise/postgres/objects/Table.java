@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import reprise.model.Touch;
 import reprise.postgres.text.Tokens;
 
 /**
@@ -158,6 +159,11 @@ public final class Table {
 
   public long uniqueMask() {
     return uniqueMask;
+  }
+
+  /** The lock that stands for all values under its unique indexes, the primary key's aside. */
+  Touch uniqueValues() {
+    return Touch.wholeTable(Touch.Mode.AMEND, name + "#unique values");
   }
 
   long maskWhere(Predicate<Catalog.Column> test) {

@@ -70,6 +70,9 @@ final class Action {
   /** Whether such a commit was visible before it ended. */
   boolean raced;
 
+  /** Whether it may have seen two rows with one unique key. */
+  boolean metDoubledKey;
+
   private int tries;
   private int triesForItsRows;
 
@@ -169,6 +172,18 @@ final class Action {
             || verb == Verb.COPY
             || !footprint.effects.sortsItself()
             || call.outcome.rowCount() > RowOrder.MAX_LISTED);
+  }
+
+  /** Why what it read may be otherwise in a replay, given that it raced or met a doubled key. */
+  Doubt raceDoubt() {
+    return metDoubledKey
+        ? Doubt.DOUBLED_KEY
+        : footprint.releases.isEmpty() ? Doubt.RACED : Doubt.RACED_WRITE;
+  }
+
+  /** Whether, as such a write, it may do something else and still give the same result. */
+  boolean mayLoseRaceUnseen() {
+    return overtakenUnseen || loose || (metDoubledKey && !footprint.exposedUnseen.isEmpty());
   }
 
   /** Whether it carries its transaction's one snapshot. */

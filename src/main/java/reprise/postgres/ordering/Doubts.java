@@ -105,7 +105,8 @@ final class Doubts {
         && step.check != Request.Check.UNDECIDABLE
         && step.kind != Request.Kind.AUXILIARY) {
       step.directions.race = raced ? own : Directions.Race.AFTER;
-      tally(raced ? Doubt.RACED_WRITE : Doubt.AFTER_RACE, action.call.statement).requests++;
+      Doubt cause = action.metDoubledKey ? Doubt.DOUBLED_KEY : Doubt.RACED_WRITE;
+      tally(raced ? cause : Doubt.AFTER_RACE, action.call.statement).requests++;
     }
   }
 

@@ -36,6 +36,7 @@ final class Stamper {
 
   final Deferrals deferrals = new Deferrals(this::closeNow);
   private final LateCauses lateCauses;
+  private final DoubledKeys doubledKeys = new DoubledKeys();
 
   Stamper(Output output, Doubts doubts, Ledger ledger) {
     this.output = output;
@@ -73,6 +74,7 @@ final class Stamper {
     deferrals.releaseBefore(action);
     Output.Place start = Objects.requireNonNull(running.remove(action));
     Footprint footprint = action.footprint;
+    action.metDoubledKey = doubledKeys.follow(action);
     // No probe can follow a failure, so it may be dated before the commit that it waited for.
     boolean early = action.failed() && action.mayBeTried() && isLockedByOthers(action);
     if (action.isForced()) {
@@ -101,6 +103,7 @@ final class Stamper {
 
   void close(Transaction transaction) {
     deferrals.releaseOf(transaction.client);
+    doubledKeys.closed(transaction);
     if (!transaction.changes.isEmpty()) {
       lateCauses.committed(transaction);
     }
@@ -152,6 +155,7 @@ final class Stamper {
   private Transaction open(Transaction transaction) {
     if (transaction.started == 0) {
       open.put(transaction.client, transaction);
+      doubledKeys.opened(transaction);
     }
     return transaction;
   }
@@ -229,7 +233,7 @@ final class Stamper {
     }
     Step last = counted(action, attempt(action, Directions.Action.LAST_TRY));
     Set<Doubt> reasons = doubts.of(action);
-    if (early || !lostOneRow(action)) {
+    if (early || action.metDoubledKey || !lostOneRow(action)) {
       reasons.add(Doubt.RACED);
     }
     last.check = doubts.judge(reasons, action.call.statement);
@@ -263,12 +267,11 @@ final class Stamper {
     Footprint footprint = action.footprint;
     Set<Doubt> reasons = doubts.of(action);
     Directions.Race race = Directions.Race.NONE;
-    if (raced || (action.waited && action.loose)) {
+    if (raced || action.metDoubledKey || (action.waited && action.loose)) {
       if (reasons.isEmpty() && !action.hadNoEffect && !footprint.releases.isEmpty()) {
-        race =
-            action.overtakenUnseen || action.loose ? Directions.Race.UNSEEN : Directions.Race.SHOWN;
+        race = action.mayLoseRaceUnseen() ? Directions.Race.UNSEEN : Directions.Race.SHOWN;
       } else {
-        reasons.add(footprint.releases.isEmpty() ? Doubt.RACED : Doubt.RACED_WRITE);
+        reasons.add(action.raceDoubt());
       }
     }
     if (footprint.effects.defersCode() && reasons.isEmpty() && !action.hadNoEffect) {

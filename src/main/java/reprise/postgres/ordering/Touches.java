@@ -45,6 +45,12 @@ final class Touches {
     }
   }
 
+  boolean conflictsWith(Touch touch) {
+    return byTable.entrySet().stream()
+        .filter(table -> Touch.wholeTable(Touch.Mode.WRITE, table.getKey()).conflictsWith(touch))
+        .anyMatch(table -> table.getValue().stream().anyMatch(touch::conflictsWith));
+  }
+
   List<Touch> toList() {
     var all = new ArrayList<Touch>();
     byTable.values().forEach(all::addAll);

@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Touch;
 import reprise.postgres.objects.Footprint;
+import reprise.postgres.objects.UniqueKeys;
 import reprise.postgres.raw.Exchange;
 
 /** A whole captured transaction, and how far the order has got with it. */
@@ -26,6 +27,9 @@ final class Transaction {
   boolean dependsOnUser;
   boolean mayDrop;
   boolean createsWithoutFile;
+
+  /** Whether it has one snapshot, and may give a unique key to a row. */
+  boolean takesKeys;
 
   /** Whether its reads or writes rest on something that a replay lacks. */
   boolean doubtful;
@@ -85,6 +89,7 @@ final class Transaction {
       dependsOnUser |= action.footprint.dependsOnUser();
       mayDrop |= action.mayDrop();
       createsWithoutFile |= action.createsWithoutFile();
+      takesKeys = takesKeys || (oneSnapshot && !UniqueKeys.taken(action.footprint).isEmpty());
       reads.add(action.footprint.reads);
       releases.add(action.locks());
       if (committed && !action.hadNoEffect) {
