@@ -8,6 +8,7 @@ import java.sql.SQLException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import reprise.harness.LocalCluster;
 import reprise.host.PostgresServer;
 
 /** What a test database must be like for a replay, and what is said if it is not. */
@@ -121,6 +122,33 @@ class PreparationIT {
       try (Connection client = DriverManager.getConnection(url, "guest", "guest")) {
         String capture = own.capture(() -> Rig.run(client, "SELECT 1"));
         assertThat(own.replay(capture).expect(3).toString()).contains("lacks the roles reader");
+      }
+    }
+  }
+
+  @Test
+  void aRestoreByAPlainUserKeepsOutThoseWhomProductionDid() throws Exception {
+    try (var production = PostgresServer.start();
+        var test = PostgresServer.start()) {
+      String productionUrl = asReader(production);
+      String testUrl = asReader(test);
+      execute(
+          production,
+          "REVOKE CONNECT ON DATABASE postgres FROM PUBLIC; GRANT CONNECT ON DATABASE postgres TO"
+              + " reader");
+      execute(test, "ALTER ROLE reader CREATEDB");
+      try (var cluster = LocalCluster.up("--production", productionUrl, "--test", testUrl)) {
+        cluster.run("capture", "start", "closed").expect(0);
+        cluster.run("capture", "stop", "closed").expect(0);
+        cluster.run("restore", "closed").expect(0);
+      }
+      try (Connection direct = test.connect()) {
+        assertThat(
+                Rig.run(
+                    direct,
+                    "SELECT has_database_privilege('public', oid, 'CONNECT') FROM pg_database WHERE"
+                        + " datname LIKE 'reprise%'"))
+            .containsExactly(false);
       }
     }
   }

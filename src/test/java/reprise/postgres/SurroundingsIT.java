@@ -194,6 +194,15 @@ class SurroundingsIT {
   }
 
   @Test
+  void anApplicationsOwnChangedSettingIsNamedWithoutItsValue() throws Exception {
+    String capture = rig.capture(() -> psql("postgres", PRINT));
+    execute(rig.test, "ALTER ROLE postgres SET app.key = 'hunter2'");
+    assertThat(rig.expectConsistent(capture).get("reason").asString())
+        .contains("app.key")
+        .doesNotContain("hunter2");
+  }
+
+  @Test
   void aWriteLeftOverFromAnEarlierRunIsNoticed() throws Exception {
     rig.reset("CREATE TABLE t (v int)");
     String capture = rig.capture(() -> psql("postgres", "SELECT count(*) FROM t"));

@@ -24,11 +24,8 @@ public record Rights(String owner, List<List<String>> grants) {
 
   /** Only a superuser replays other users' sessions, so any other user keeps the database. */
   void applyTo(Database server, String database) {
-    if (!server.isSuperuser()) {
-      return;
-    }
     String quoted = Database.quote(database);
-    if (server.hasRole(owner)) {
+    if (server.isSuperuser() && server.hasRole(owner)) {
       server.execute("ALTER DATABASE %s OWNER TO %s".formatted(quoted, Database.quote(owner)));
     }
     // Captures from earlier releases do not say who may connect.

@@ -65,12 +65,17 @@ final class Defaults {
     after.putAll(of(test, EVERYONE));
     after.entrySet().removeIf(it -> it.getValue().equalsIgnoreCase(before.get(it.getKey())));
     var differences = new ArrayList<String>();
-    after.forEach((name, value) -> differences.add(name + " is " + value));
+    after.forEach((name, value) -> differences.add(name + isNow(name, value)));
     for (String role : Stream.concat(Stream.of(production.user()), users.stream()).toList()) {
       changed(role)
-          .forEach((name, value) -> differences.add(name + " of " + role + " is " + value));
+          .forEach((name, value) -> differences.add(name + " of " + role + isNow(name, value)));
     }
     return differences;
+  }
+
+  /** An application's own settings may hold its secrets, and a verdict ends up in build logs. */
+  private static String isNow(String name, String value) {
+    return name.contains(".") ? " has another value" : " is " + value;
   }
 
   /** The role's defaults on the test server that are not copies of production's. */
