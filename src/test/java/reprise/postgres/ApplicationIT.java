@@ -15,6 +15,10 @@ import tools.jackson.databind.JsonNode;
 
 /** A JDBC application replays with no mismatch, and real changes are found, with agents failing. */
 class ApplicationIT {
+  /** Without its index, this takes far longer than a busy machine keeps a process waiting. */
+  private static final String FOUR_LOOKUPS =
+      "SELECT (SELECT id FROM archive WHERE code = ? + i) FROM generate_series(1, 4) i";
+
   private static Rig rig;
   private static String capture;
 
@@ -72,7 +76,7 @@ class ApplicationIT {
               try (Connection connection = rig.connect()) {
                 for (int i = 0; i < 1500; i++) {
                   Rig.run(connection, "SELECT ?::int", i);
-                  Rig.run(connection, "SELECT 1 FROM archive WHERE code = ? AND id > ?", i, 0);
+                  Rig.run(connection, FOUR_LOOKUPS, i);
                 }
               }
             });
