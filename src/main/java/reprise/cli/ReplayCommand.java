@@ -286,7 +286,7 @@ final class ReplayCommand extends ClusterCommand {
 
   private static Reply reply(RunInfo info, RunResult result, Reports.Written<Report> written) {
     String advice =
-        result.finished() ? "" : "\nTo go on: reprise replay " + info.capture() + " --resume";
+        result.resumable() ? "\nTo go on: reprise replay " + info.capture() + " --resume" : "";
     // Output that is no terminal often ends in a build log.
     boolean values = Output.isTerminal();
     String text = TerminalText.of(written.content(), values).stripTrailing();

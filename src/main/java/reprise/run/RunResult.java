@@ -1,6 +1,7 @@
 package reprise.run;
 
 import java.util.List;
+import java.util.Objects;
 
 /**
  * How a run ended.
@@ -12,6 +13,7 @@ import java.util.List;
  * @param longestStallMs the longest time in which no request finished though one was due
  * @param takeovers times that an agent's lanes moved to others
  * @param attempts 1, plus the restarts after losing a gateway or the sequencer
+ * @param resumable whether it stopped early and can go on
  */
 public record RunResult(
     Verdict verdict,
@@ -23,7 +25,12 @@ public record RunResult(
     double seconds,
     long longestStallMs,
     int takeovers,
-    int attempts) {
+    int attempts,
+    Boolean resumable) {
+  /** A result from an earlier release does not say if it is resumable. */
+  public RunResult {
+    resumable = Objects.requireNonNullElse(resumable, finalState == FinalState.UNKNOWN);
+  }
 
   /** False if the run stopped before its end. */
   public boolean finished() {

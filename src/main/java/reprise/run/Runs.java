@@ -120,19 +120,29 @@ public final class Runs {
 
   /** Whether a run of the capture has matched in everything. */
   public CompletableFuture<Boolean> anyConsistent(String captureFolder) {
+    return any(
+        captureFolder,
+        info ->
+            result(info.run())
+                .thenApply(
+                    result ->
+                        result
+                            .filter(it -> it.verdict() == RunResult.Verdict.CONSISTENT)
+                            .isPresent()));
+  }
+
+  /** Whether a run of the capture passes the test. */
+  public CompletableFuture<Boolean> any(
+      String captureFolder, Function<RunInfo, CompletableFuture<Boolean>> test) {
     return list()
         .thenCompose(
             all ->
                 Futures.all(
                     all.stream()
                         .filter(info -> info.plan().capture().equals(captureFolder))
-                        .map(info -> result(info.run()))
+                        .map(test)
                         .toList()))
-        .thenApply(
-            results ->
-                results.stream()
-                    .flatMap(Optional::stream)
-                    .anyMatch(result -> result.verdict() == RunResult.Verdict.CONSISTENT));
+        .thenApply(passed -> passed.contains(true));
   }
 
   private static CompletableFuture<Optional<RunResult>> unlessOutdated(

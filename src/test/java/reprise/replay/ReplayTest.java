@@ -55,6 +55,21 @@ class ReplayTest {
   }
 
   @Test
+  void aRunThatCannotRepeatSurvivesTheLossOfItsCommandAtAnyMomentOfItsStart() {
+    boolean started = false;
+    for (int micros = 0; !started; micros += 250) {
+      var replay = new SimulatedReplay(1, 100, false);
+      replay.start(FLAT_OUT, false, ALL);
+      replay.runUntilAttemptHasBegun();
+      replay.sim.runFor(Duration.ofNanos(micros * 1000L));
+      started = !replay.database.starts.isEmpty();
+      replay.coordinator.kill();
+      replay.resume();
+      replay.awaitExactVerdict();
+    }
+  }
+
+  @Test
   void aPausedAgentStallsNobodyForTwoSeconds() {
     var replay = new SimulatedReplay(1, 20_000, false);
     replay.start(FLAT_OUT, false, ALL);

@@ -111,6 +111,10 @@ final class SimulatedReplay {
             .thenCompose(info -> resuming.resume(capture, info, Long.MAX_VALUE));
   }
 
+  void runUntilAttemptHasBegun() {
+    sim.runUntil(() -> database.attempt > 0, Duration.ofMinutes(1));
+  }
+
   void runUntilStarted(int requests) {
     sim.runUntil(() -> database.starts.size() >= requests, Duration.ofMinutes(1));
   }

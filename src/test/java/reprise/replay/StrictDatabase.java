@@ -35,7 +35,7 @@ final class StrictDatabase implements TestDatabase {
   private final boolean canRepeat;
   private final BitSet finished = new BitSet();
   private final BitSet startedInAttempt = new BitSet();
-  private int attempt;
+  int attempt;
   private long forgottenBelow;
   private boolean overwritten;
   boolean overwriteAtFinish;

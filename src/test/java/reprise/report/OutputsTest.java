@@ -113,7 +113,8 @@ class OutputsTest {
             1,
             0,
             0,
-            1);
+            1,
+            false);
     Report report =
         new EndedRun(run.info(), result, run.timings()).report(List.of(), tally, decoder);
     assertThat(report.undecidableStatements())
@@ -291,7 +292,8 @@ class OutputsTest {
             7200,
             0,
             0,
-            1),
+            1,
+            false),
         new Timings(
             List.of(new Timings.Shape(shape, micros(100), micros(150))),
             LongStream.range(0, 7200)

@@ -59,7 +59,17 @@ class RunsTest {
     for (RunResult.FinalState state : RunResult.FinalState.values()) {
       var result =
           new RunResult(
-              RunResult.Verdict.INCONCLUSIVE, "", 0, Counts.ZERO, state, List.of(), 0, 0, 0, 1);
+              RunResult.Verdict.INCONCLUSIVE,
+              "",
+              0,
+              Counts.ZERO,
+              state,
+              List.of(),
+              0,
+              0,
+              0,
+              1,
+              false);
       sim.await(runs.claim(state.name()).thenCompose(log -> log.save(result)));
       assertThat(sim.await(runs.result(state.name()))).contains(result);
       sim.await(runs.claim(state.name()));

@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import reprise.model.Request;
 import reprise.postgres.objects.Doubt;
 import reprise.postgres.objects.Footprint;
+import reprise.postgres.raw.Drift;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.Snapshot;
 
@@ -18,9 +19,6 @@ import reprise.postgres.raw.Snapshot;
 final class LateCauses {
   /** A probe reads the clock a little after it has taken its snapshot. */
   private static final long PROBE_MICROS = 100_000;
-
-  /** An estimate loses at most one in this many while no probe corrects it. */
-  private static final long DRIFT = 1000;
 
   private record Failed(Action action, Step judged, Runnable release) {}
 
@@ -67,6 +65,6 @@ final class LateCauses {
   private static long latestTime(Exchange call) {
     return call.before != null
         ? call.before.clock() + call.outcome.micros()
-        : call.end + (call.now == 0 ? 0 : (call.end - call.now) / DRIFT);
+        : call.end + (call.now == 0 ? 0 : Drift.bothWays(call.end - call.now));
   }
 }

@@ -5,15 +5,13 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.raw.ClockJumps;
+import reprise.postgres.raw.Drift;
 
 /**
  * Tells the earliest that the server's clock can have read at a moment of the gateway's own. All
  * workers share one, so that a failure is never dated before the commit that it waited for.
  */
 final class ServerClock {
-  /** The two clocks may part by one in this many: what NTP slews at most. */
-  private static final long DRIFT = 2000;
-
   private static final long JUMP_MICROS = 1000;
 
   /** {@code leap} is the last time that a reading raised the estimate by more than a little. */
@@ -25,7 +23,7 @@ final class ServerClock {
 
     long at(long nanos) {
       long elapsed = nanos - byNanos;
-      return clock + Math.floorDiv(elapsed - Math.abs(elapsed) / DRIFT, 1000);
+      return clock + Math.floorDiv(elapsed - Drift.within(Math.abs(elapsed)), 1000);
     }
   }
 
@@ -61,7 +59,7 @@ final class ServerClock {
   Optional<ClockJumps.Jump> jumpTo(long clock, long answeredNanos) {
     Reading known = Objects.requireNonNull(best.get());
     long gained = clock - known.at(answeredNanos);
-    long drift = 2 * (answeredNanos - known.byNanos) / DRIFT / 1000;
+    long drift = Drift.bothWays(answeredNanos - known.byNanos) / 1000;
     return gained > ClockJumps.NOTICEABLE_MICROS + drift
         ? Optional.of(new ClockJumps.Jump(known.clock, clock, gained))
         : Optional.empty();

@@ -37,6 +37,8 @@ public record Hints(
   public static final Set<String> PEEKS =
       Tokens.words("setval restart last_value pg_sequence_last_value pg_sequences");
 
+  private static final Set<String> ENDS = Tokens.words("commit rollback spi_commit spi_rollback");
+
   /** Whether code may drop prepared statements, itself or in one of those routines. */
   public static boolean mayDeallocate(String code, Set<String> deallocating) {
     String text = code.toLowerCase(Locale.ROOT);
@@ -51,7 +53,7 @@ public record Hints(
     for (int i = 0; i < code.size(); i++) {
       boolean calls =
           code.is(i, "call") && !atomic.contains(code.name(code.find(i, Set.of("(")) - 1));
-      boolean ends = code.isAny(i, Set.of("commit", "rollback")) && !code.is(i - 1, "on");
+      boolean ends = code.isAny(i, ENDS) && !code.is(i - 1, "on");
       if (calls
           || ends
           || (Repeatable.isBody(code, i) && mayCommit(Tokens.of(code.string(i)), atomic))) {

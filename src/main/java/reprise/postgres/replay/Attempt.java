@@ -91,6 +91,7 @@ public final class Attempt implements ReplayBackend.Sessions {
   }
 
   final Stalls stalls;
+  final ClockWatch clockWatch;
   final Ticket ticket;
 
   /** Complete before any session has logged in. */
@@ -111,9 +112,13 @@ public final class Attempt implements ReplayBackend.Sessions {
     this.ticket = ticket;
     stalls = new Stalls(env);
     races = new Races(new Runs(env, vault), ticket.run);
+    ServerUrl restored = url.withDatabase(ticket.database);
+    clockWatch =
+        new ClockWatch(
+            env, restored, () -> sessions.stream().flatMap(ReplaySession::connection).toList());
     screen =
         ticket.screened
-            ? env.offload(() -> Optional.of(screenOf(url.withDatabase(ticket.database))))
+            ? env.offload(() -> Optional.of(screenOf(restored)))
             : CompletableFuture.completedFuture(Optional.empty());
   }
 
@@ -138,6 +143,7 @@ public final class Attempt implements ReplayBackend.Sessions {
   @Override
   public void close() {
     stalls.close();
+    clockWatch.close();
     List.copyOf(sessions).forEach(ReplaySession::close);
   }
 

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import reprise.postgres.objects.Catalog;
-import reprise.postgres.objects.ChangedCode;
 import reprise.postgres.objects.Schema;
 import reprise.postgres.server.Database;
 import reprise.postgres.text.Repeatable;
@@ -21,12 +20,17 @@ final class ColumnDefaults {
   private final Schema test;
   private final Set<String> changedCode;
 
-  ColumnDefaults(Database database, AsRestored restored, Catalog production, Catalog test) {
+  ColumnDefaults(
+      Database database,
+      AsRestored restored,
+      Catalog production,
+      Catalog test,
+      Set<String> changedCode) {
     this.database = database;
     this.restored = restored;
     this.production = new Schema(production);
     this.test = new Schema(test);
-    changedCode = ChangedCode.names(production, test);
+    this.changedCode = changedCode;
   }
 
   /** The columns that get production's values, though other code than production's makes theirs. */

@@ -2,6 +2,7 @@ package reprise.postgres.replay;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -168,6 +169,17 @@ final class Connection implements Wire.Handler {
 
   void close() {
     wire.close();
+  }
+
+  /** Fails all that is unanswered. */
+  void abandon(String why) {
+    lastWords = why;
+    close();
+  }
+
+  /** Whether the server has been on one batch for this long. */
+  boolean hasWaited(Duration time) {
+    return !unanswered.isEmpty() && env.nanoTime() - turnNanos > time.toNanos();
   }
 
   @Override

@@ -3,13 +3,11 @@ package reprise.postgres.replay;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import reprise.model.Done;
 import reprise.model.Outcome;
 import reprise.run.Runs;
-import reprise.runtime.Futures;
 
 /**
  * Judges the writes that raced in production, and the requests that depend on them. Gateways tell
@@ -37,16 +35,9 @@ final class Races {
 
   /** Whether an ordered run of the capture has shown that its races do no harm. */
   static CompletableFuture<Boolean> areSettled(Runs runs, String captureFolder) {
-    return runs.list()
-        .thenCompose(
-            all ->
-                Futures.all(
-                    all.stream()
-                        .filter(info -> info.plan().capture().equals(captureFolder))
-                        .filter(info -> !info.unordered())
-                        .map(info -> runs.hasNote(info.run(), SETTLED))
-                        .toList()))
-        .thenApply((List<Boolean> notes) -> notes.contains(true));
+    return runs.any(
+        captureFolder,
+        info -> info.unordered() ? completedFuture(false) : runs.hasNote(info.run(), SETTLED));
   }
 
   CompletableFuture<Outcome> judge(Directions.Race race, Outcome expected, Outcome outcome) {

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Call;
 import reprise.model.Failure;
@@ -142,7 +143,7 @@ final class ReplaySession implements ReplayBackend.Session {
         .send(work, shape, answer, matched != null)
         .thenApply(
             micros -> answer.outcome(work.expected(), shape.sampling.latency(micros, answer.alone)))
-        .thenApply(outcome -> unlessStarved(outcome, sent))
+        .thenCompose(outcome -> judgeTimeout(outcome, sent))
         .thenCompose(outcome -> judgeError(position, work, directions, outcome, answer, text))
         .thenApply(
             outcome -> answer.description.judge(work, directions, outcome, attempt.ticket.types()))
@@ -180,11 +181,23 @@ final class ReplaySession implements ReplayBackend.Session {
   }
 
   /** A statement's timeout runs on while the server waits for a stalled gateway to take rows. */
-  private Outcome unlessStarved(Outcome outcome, long sentNanos) {
-    if (outcome.sqlState().equals(TIMED_OUT) && attempt.stalls.anySince(sentNanos)) {
+  private CompletableFuture<Outcome> judgeTimeout(Outcome outcome, long sentNanos) {
+    if (!outcome.sqlState().equals(TIMED_OUT)) {
+      return CompletableFuture.completedFuture(outcome);
+    }
+    if (attempt.stalls.anySince(sentNanos)) {
       throw Failure.failed("a statement timed out while the gateway stood still");
     }
-    return outcome;
+    return attempt
+        .clockWatch
+        .hasJumpedAhead()
+        .thenApply(
+            jumped -> {
+              if (jumped) {
+                throw Failure.failed("a statement timed out after the test server's clock jumped");
+              }
+              return outcome;
+            });
   }
 
   @Override
@@ -194,6 +207,10 @@ final class ReplaySession implements ReplayBackend.Session {
     if (connection != null) {
       connection.close();
     }
+  }
+
+  Stream<Connection> connection() {
+    return Stream.ofNullable(connection);
   }
 
   private CompletableFuture<Outcome> connect(SessionState captured) {

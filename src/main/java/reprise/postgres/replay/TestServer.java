@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -40,6 +41,8 @@ public final class TestServer implements TestDatabase {
 
   private static final Duration ANSWER = Duration.ofSeconds(5);
 
+  private record Accepted(Beginning beginning, Users users) {}
+
   private final Env env;
   private final OffLoop loop;
   private final ServerUrl url;
@@ -62,8 +65,9 @@ public final class TestServer implements TestDatabase {
   public CompletableFuture<Done> restore(Manifest capture, Progress progress) {
     return onServer(
         server -> {
-          accept(server, capture).requireMemberships();
-          Beginning beginning = Beginning.read(loop, vault, capture.folder());
+          Accepted accepted = accept(server, capture);
+          accepted.users.requireMemberships();
+          Beginning beginning = accepted.beginning;
           String name = restored.newName(server, capture.name());
           var captures = new Captures(env, vault);
           int parts = capture.opening().baseParts();
@@ -123,7 +127,8 @@ public final class TestServer implements TestDatabase {
     var roles = new Users(database, beginning, needs);
     var asRestored = new AsRestored(database);
     asRestored.requireLogins(roles.names);
-    var columnDefaults = new ColumnDefaults(database, asRestored, captured, catalog);
+    Set<String> changedCode = ChangedCode.names(captured, catalog);
+    var columnDefaults = new ColumnDefaults(database, asRestored, captured, catalog, changedCode);
     StandIns.install(database, columnDefaults, run);
     // Without production's last catalog, the final state can only be compared by whole rows.
     var layout = new Layout(beginning.hasEnd() ? captured : catalog, catalog);
@@ -142,7 +147,7 @@ public final class TestServer implements TestDatabase {
         startups,
         Stream.concat(defaults.differences(users).stream(), roles.differences().stream()).toList(),
         capture.folder(),
-        ChangedCode.names(captured, catalog),
+        changedCode,
         !beginning.marksOutsideCalls(),
         roles.own.orElse(""),
         needs.racedTables().isEmpty()
@@ -226,7 +231,7 @@ public final class TestServer implements TestDatabase {
   }
 
   /** Refuses a capture that this server cannot, or must not, take. */
-  private Users accept(Database server, Manifest capture) {
+  private Accepted accept(Database server, Manifest capture) {
     if (!capture.opening().backend().equals(Beginning.BACKEND)) {
       throw Failure.refused(capture.name() + " was not captured from PostgreSQL");
     }
@@ -241,9 +246,10 @@ public final class TestServer implements TestDatabase {
               .formatted(needs.connections(), allowed));
     }
     requireSockets(needs.connections());
-    var users = new Users(server, Beginning.read(loop, vault, capture.folder()), needs);
+    Beginning beginning = Beginning.read(loop, vault, capture.folder());
+    var users = new Users(server, beginning, needs);
     users.requireRoles();
-    return users;
+    return new Accepted(beginning, users);
   }
 
   /** Sessions are spread by a hash, so each gateway needs room for more than an even share. */

@@ -13,6 +13,7 @@ import java.util.function.BiFunction;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.postgres.proxy.Control;
+import reprise.postgres.raw.Drift;
 import reprise.postgres.server.OffLoop;
 import reprise.postgres.wal.Watch;
 import reprise.runtime.Cluster;
@@ -105,10 +106,10 @@ final class Gateways {
     return clients.keySet();
   }
 
-  /** The microseconds since then, on a clock that runs up to a thousandth faster. */
+  /** The microseconds since then, at most, on the server's clock. */
   private long mostSince(long nanos) {
     long micros = (loop.env().nanoTime() - nanos) / 1000;
-    return micros + micros / 1000;
+    return micros + Drift.bothWays(micros);
   }
 
   private <Q, R> List<R> all(Method<Q, R> method, Q request) {

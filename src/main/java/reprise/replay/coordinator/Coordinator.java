@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.model.Done;
@@ -91,7 +92,11 @@ final class Coordinator {
             gateways -> {
               ledger.beginAttempt(attempt, gateways);
               // Saved first, so that a successor never needs results from before the attempt.
-              return ledger.save().thenCompose(_ -> joinAll());
+              // A run's only attempt is saved last, so that a successor finds it whole or not at
+              // all.
+              return job.database().canRepeat()
+                  ? ledger.save().thenCompose(_ -> joinAll(Futures::done))
+                  : joinAll(ledger::save);
             });
   }
 
@@ -104,7 +109,7 @@ final class Coordinator {
     return trusted.isEmpty() ? List.copyOf(answering.keySet()) : trusted;
   }
 
-  private CompletableFuture<Ending> joinAll() {
+  private CompletableFuture<Ending> joinAll(Supplier<CompletableFuture<Done>> beforeRequests) {
     Duration patience = job.database().canRepeat() ? Duration.ofSeconds(2) : Job.PATIENCE;
     return Futures.all(
             ledger.standing().gateways().stream()
@@ -120,7 +125,7 @@ final class Coordinator {
         .handle(
             (_, error) ->
                 error == null
-                    ? drive()
+                    ? beforeRequests.get().thenCompose(_ -> drive())
                     : completedFuture((Ending) new Ending.Lost(Failure.describe(error), List.of())))
         .thenCompose(Function.identity());
   }
@@ -146,7 +151,7 @@ final class Coordinator {
 
   private CompletableFuture<RunResult> conclude(CompletableFuture<Ending> attempt) {
     return attempt
-        .exceptionally(Coordinator::stoppedBy)
+        .exceptionally(error -> stoppedBy(error, true))
         .thenCompose(
             ending ->
                 switch (ending) {
@@ -156,9 +161,9 @@ final class Coordinator {
                 });
   }
 
-  static Ending stoppedBy(Throwable error) {
+  static Ending stoppedBy(Throwable error, boolean keepSessions) {
     if (Failure.unwrap(error) instanceof Failure) {
-      return new Ending.Stopped(Failure.describe(error), true);
+      return new Ending.Stopped(Failure.describe(error), keepSessions);
     }
     throw new IllegalStateException(Failure.unwrap(error));
   }
@@ -209,7 +214,8 @@ final class Coordinator {
                 Verdicts.ofStopped(
                     job.capture(),
                     standing,
-                    "its final state could not be read: " + Failure.describe(error)))
+                    "its final state could not be read: " + Failure.describe(error),
+                    true))
         .thenCompose(this::save);
   }
 
@@ -225,7 +231,13 @@ final class Coordinator {
                         .askAll(GateControl.LEAVE, job.claim())
                         .thenApply(_ -> Done.DONE))
         .thenCompose(
-            _ -> save(Verdicts.ofStopped(job.capture(), ledger.standing(), stopped.why())));
+            _ ->
+                save(
+                    Verdicts.ofStopped(
+                        job.capture(),
+                        ledger.standing(),
+                        stopped.why(),
+                        stopped.keepSessions() || job.database().canRepeat())));
   }
 
   private CompletableFuture<RunResult> save(RunResult result) {

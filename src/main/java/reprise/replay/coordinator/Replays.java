@@ -310,8 +310,8 @@ public final class Replays {
     if (!Failure.is(Failure.Kind.REFUSED, error)
         || !database.canRepeat()
         || !job.info().restore()) {
-      return coordinator(job, last)
-          .thenCompose(coordinator -> coordinator.endWith(Coordinator.stoppedBy(error)));
+      Ending ending = Coordinator.stoppedBy(error, database.canRepeat());
+      return coordinator(job, last).thenCompose(coordinator -> coordinator.endWith(ending));
     }
     LOG.warn("{}: starting the run over", Failure.describe(error));
     return job.log()

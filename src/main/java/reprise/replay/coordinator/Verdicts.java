@@ -21,14 +21,16 @@ import reprise.run.RunResult.Verdict;
 final class Verdicts {
   private Verdicts() {}
 
-  static RunResult ofStopped(Manifest capture, Checkpoint.Standing standing, String why) {
+  static RunResult ofStopped(
+      Manifest capture, Checkpoint.Standing standing, String why, boolean resumable) {
     return result(
         Verdict.INCONCLUSIVE,
         "the run did not finish: " + why,
         capture,
         standing,
         FinalState.UNKNOWN,
-        List.of());
+        List.of(),
+        resumable);
   }
 
   static RunResult ofFinished(
@@ -41,11 +43,11 @@ final class Verdicts {
     Counts counts = standing.counts();
     String spoiled = spoiled(capture, info, counts, state);
     if (!spoiled.isEmpty()) {
-      return result(Verdict.INCONCLUSIVE, spoiled, capture, standing, finalState, differing);
+      return result(Verdict.INCONCLUSIVE, spoiled, capture, standing, finalState, differing, false);
     }
     String doubt = job.doubt().isEmpty() ? state.doubt() : job.doubt();
     if (!doubt.isEmpty() && (counts.mismatches() > 0 || !differing.isEmpty())) {
-      return result(Verdict.INCONCLUSIVE, doubt, capture, standing, finalState, differing);
+      return result(Verdict.INCONCLUSIVE, doubt, capture, standing, finalState, differing, false);
     }
     List<String> doubtful =
         Stream.concat(
@@ -54,7 +56,8 @@ final class Verdicts {
             .toList();
     if (counts.mismatches() > 0
         || !(doubtful.contains(Touch.EVERY_TABLE) || doubtful.containsAll(differing))) {
-      return result(Verdict.REGRESSIONS, state.note(), capture, standing, finalState, differing);
+      return result(
+          Verdict.REGRESSIONS, state.note(), capture, standing, finalState, differing, false);
     }
     String unsure =
         Stream.of(unsure(info, counts, differing), state.untested())
@@ -68,7 +71,8 @@ final class Verdicts {
         capture,
         standing,
         finalState,
-        differing);
+        differing,
+        false);
   }
 
   /** Why not even a mismatch of this run means anything, or empty. */
@@ -112,7 +116,8 @@ final class Verdicts {
       Manifest capture,
       Checkpoint.Standing standing,
       FinalState finalState,
-      List<String> differing) {
+      List<String> differing,
+      boolean resumable) {
     return new RunResult(
         verdict,
         reason,
@@ -123,6 +128,7 @@ final class Verdicts {
         standing.elapsedMillis() / 1000.0,
         standing.longestStallMs(),
         standing.takeovers(),
-        standing.attempts());
+        standing.attempts(),
+        resumable);
   }
 }
