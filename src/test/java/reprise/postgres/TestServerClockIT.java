@@ -51,10 +51,33 @@ class TestServerClockIT {
   }
 
   @Test
-  void aWaitThatASetBackStretchesEndsTheRun() throws Exception {
+  void aSleepThatASetBackStretchesEndsTheRun() throws Exception {
     assertThat(replayAcross("-1d", "0").expect(4).out())
         .contains("clock was set back")
         .doesNotContain("--resume");
+  }
+
+  /** Times that a signal handler reads are real ones, so the clock is set back from the future. */
+  @Test
+  void aLockWaitThatASetBackStretchesStillTimesOut() throws Exception {
+    setOffset("+1d");
+    rig.reset("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)");
+    String capture =
+        rig.capture(() -> rig.cluster.psql(Rig.GATEWAY, "UPDATE t SET n = 1").expect(0));
+    rig.withOwnPrograms("restore", capture).expect(0);
+    try (Connection holder = rig.cluster.connect(Rig.TEST_GATEWAY);
+        Connection watcher = rig.test.connect()) {
+      Rig.execute(
+          holder,
+          "CREATE FUNCTION hold() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM"
+              + " pg_advisory_xact_lock(1); RETURN NULL; END'; CREATE TRIGGER hold AFTER UPDATE ON"
+              + " t EXECUTE FUNCTION hold(); SELECT pg_advisory_lock(1)");
+      try (Running replay = rig.cluster.start("replay", capture, "--no-restore", "--json")) {
+        SetbacksIT.awaitRow(watcher, "SELECT 1 FROM pg_locks WHERE NOT granted");
+        setOffset("+0");
+        assertThat(rig.mismatches(replay.await().expect(1))).contains("55P03", "waited too long");
+      }
+    }
   }
 
   @Test

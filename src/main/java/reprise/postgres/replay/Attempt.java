@@ -16,7 +16,6 @@ import reprise.model.Failure;
 import reprise.model.Json;
 import reprise.model.Outcome;
 import reprise.model.Statement;
-import reprise.pgwire.Wire;
 import reprise.postgres.base.Beginning;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.objects.ChangedCode;
@@ -90,8 +89,7 @@ public final class Attempt implements ReplayBackend.Sessions {
     }
   }
 
-  final Stalls stalls;
-  final ClockWatch clockWatch;
+  final Timeouts timeouts;
   final Ticket ticket;
 
   /** Complete before any session has logged in. */
@@ -110,12 +108,15 @@ public final class Attempt implements ReplayBackend.Sessions {
     this.env = env;
     this.login = login;
     this.ticket = ticket;
-    stalls = new Stalls(env);
     races = new Races(new Runs(env, vault), ticket.run);
     ServerUrl restored = url.withDatabase(ticket.database);
-    clockWatch =
-        new ClockWatch(
-            env, restored, () -> sessions.stream().flatMap(ReplaySession::connection).toList());
+    timeouts =
+        new Timeouts(
+            new Stalls(env),
+            new ClockWatch(
+                env,
+                restored,
+                () -> sessions.stream().flatMap(ReplaySession::connection).toList()));
     screen =
         ticket.screened
             ? env.offload(() -> Optional.of(screenOf(restored)))
@@ -142,8 +143,7 @@ public final class Attempt implements ReplayBackend.Sessions {
 
   @Override
   public void close() {
-    stalls.close();
-    clockWatch.close();
+    timeouts.close();
     List.copyOf(sessions).forEach(ReplaySession::close);
   }
 
@@ -157,7 +157,7 @@ public final class Attempt implements ReplayBackend.Sessions {
         .thenCompose(blob -> env.offload(() -> CopyData.unpack(blob)));
   }
 
-  CompletableFuture<Wire> logIn(SessionState state) {
+  CompletableFuture<Login.Opened> logIn(SessionState state) {
     return screen.thenCompose(
         _ -> login.open(ticket.database, SessionSetup.startup(state, ticket)));
   }

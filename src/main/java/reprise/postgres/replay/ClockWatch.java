@@ -1,9 +1,13 @@
 package reprise.postgres.replay;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import reprise.postgres.base.Moment;
 import reprise.postgres.raw.Drift;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.ServerUrl;
@@ -11,35 +15,56 @@ import reprise.runtime.Env;
 
 /**
  * The server keeps its timeouts and sleeps by its wall clock. One that is under way lasts longer if
- * that is set back, and may end early if it jumps ahead. The run then ends, instead of hanging or
- * blaming a statement.
+ * that is set back, and may end early if it jumps ahead.
+ *
+ * <p>A lock wait that has outlasted its timeout is cancelled. Nothing can end a sleep without an
+ * error, so one with over a minute to go ends the run.
  */
 final class ClockWatch implements AutoCloseable {
-  private static final Duration OVERDUE = Duration.ofSeconds(5);
+  private static final Duration TICK = Duration.ofMillis(100);
   private static final Duration JUMP = Duration.ofSeconds(1);
-  private static final String STUCK =
+
+  /** Finds the waits that began in the future, and cancels those of the given processes. */
+  private static final String STRETCHED =
       """
-      SELECT count(*) FROM pg_stat_activity
-      WHERE datname = current_database() AND (wait_event_type = 'Lock' OR wait_event = 'PgSleep')
-        AND query_start > clock_timestamp() + interval '1 minute'
+      SELECT pid, CASE WHEN wait_event = 'PgSleep' THEN 'SLEEPING' WHEN pid <> ALL (?) THEN 'WAITING'
+        WHEN pg_cancel_backend(pid) THEN 'CANCELLED' ELSE 'FREE' END
+      FROM pg_stat_activity
+      WHERE datname = current_database()
+        AND (wait_event_type = 'Lock' AND query_start > clock_timestamp()
+          OR wait_event = 'PgSleep' AND query_start > clock_timestamp() + interval '1 minute')
       """;
+
+  private enum State {
+    FREE,
+    SLEEPING,
+    WAITING,
+    CANCELLED
+  }
 
   /** The server's clock at some time between two of the gateway's steady one. */
   private record Reading(long askedNanos, long serverMicros, long answeredNanos) {}
+
+  private record Overdue(Connection link, Batch batch) {
+    /** Others are seen twice first, in case a long statement has only just begun to wait. */
+    boolean mayBeCancelled() {
+      return batch.brief || batch.seenWaiting;
+    }
+  }
 
   private final Env env;
   private final ServerUrl url;
   private final Supplier<List<Connection>> connections;
   private final CompletableFuture<Reading> first;
   private Env.Timer timer;
-  private boolean closed;
+  private boolean looking;
 
   ClockWatch(Env env, ServerUrl url, Supplier<List<Connection>> connections) {
     this.env = env;
     this.url = url;
     this.connections = connections;
     first = read();
-    timer = env.schedule(OVERDUE, this::look);
+    timer = env.schedule(TICK, this::tick);
   }
 
   /** Since the gateway joined the run. */
@@ -55,44 +80,63 @@ final class ClockWatch implements AutoCloseable {
 
   @Override
   public void close() {
-    closed = true;
     timer.cancel();
   }
 
-  private void look() {
-    List<Connection> overdue =
-        connections.get().stream().filter(link -> link.hasWaited(OVERDUE)).toList();
-    if (overdue.isEmpty()) {
-      lookAgain();
-      return;
+  private void tick() {
+    timer = env.schedule(TICK, this::tick);
+    List<Overdue> overdue =
+        connections.get().stream()
+            .flatMap(link -> link.overdueBy(TICK).stream().map(batch -> new Overdue(link, batch)))
+            .toList();
+    if (!overdue.isEmpty() && !looking) {
+      look(overdue);
     }
-    ask(STUCK)
-        .whenComplete(
-            (stuck, unreachable) -> {
-              if (unreachable == null && stuck > 0) {
-                overdue.forEach(link -> link.abandon("its clock was set back during a wait"));
-              }
-              lookAgain();
-            });
   }
 
-  private void lookAgain() {
-    if (!closed) {
-      timer = env.schedule(OVERDUE, this::look);
+  private void look(List<Overdue> overdue) {
+    looking = true;
+    int[] targets =
+        overdue.stream().filter(Overdue::mayBeCancelled).mapToInt(it -> it.link.process).toArray();
+    CompletableFuture<Map<Integer, State>> states =
+        ask(server -> stretched(server, targets)).exceptionally(_ -> Map.of());
+    for (Overdue it : overdue) {
+      it.batch.overdue = it.batch.overdue.multipliedBy(2).plus(TICK);
+      CompletableFuture<Boolean> cancelled =
+          states.thenApply(all -> follow(it, all.getOrDefault(it.link.process, State.FREE)));
+      if (it.mayBeCancelled()) {
+        it.batch.cancelled = cancelled;
+      }
     }
+    states.thenRun(() -> looking = false);
+  }
+
+  private static boolean follow(Overdue it, State state) {
+    it.batch.seenWaiting = state == State.WAITING;
+    if (state == State.SLEEPING) {
+      it.link.abandon("its clock was set back during a sleep");
+    }
+    return state == State.CANCELLED;
+  }
+
+  private static Map<Integer, State> stretched(Database server, int[] targets) {
+    var states = new HashMap<Integer, State>();
+    for (List<String> row : server.rows(STRETCHED, (Object) targets)) {
+      states.put(Integer.valueOf(row.getFirst()), State.valueOf(row.getLast()));
+    }
+    return states;
   }
 
   private CompletableFuture<Reading> read() {
     long asked = env.nanoTime();
-    return ask("SELECT (extract(epoch FROM clock_timestamp()) * 1e6)::bigint")
-        .thenApply(micros -> new Reading(asked, micros, env.nanoTime()));
+    return ask(Moment::clock).thenApply(micros -> new Reading(asked, micros, env.nanoTime()));
   }
 
-  private CompletableFuture<Long> ask(String query) {
+  private <T> CompletableFuture<T> ask(Function<Database, T> question) {
     return env.offload(
         () -> {
-          try (var database = new Database(url)) {
-            return database.number(query);
+          try (var server = new Database(url)) {
+            return question.apply(server);
           }
         });
   }

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,8 @@ import reprise.runtime.Env;
 final class Connection implements Wire.Handler {
   private static final int MAX_PREPARED = 512;
   private static final int COPY_PIECE_BYTES = 256 << 10;
+  private static final String BRIEFLY =
+      "SET LOCAL lock_timeout = " + SessionSetup.BRIEF_LOCK_TIMEOUT.toMillis();
   private static final Frontend EXECUTE = new Frontend.Execute("", 0);
 
   private record Parsed(Sql sql, List<Integer> types) {}
@@ -38,22 +41,29 @@ final class Connection implements Wire.Handler {
     }
   }
 
+  /** The server's. */
+  final int process;
+
   private final Env env;
   private final Wire wire;
   private final Pipe pipe;
   private final LinkedHashMap<Parsed, Named> prepared = new LinkedHashMap<>(16, 0.75f, true);
   private final CompletableFuture<Done> closed = new CompletableFuture<>();
-  private final ArrayDeque<CompletableFuture<Long>> unanswered = new ArrayDeque<>();
+  private final ArrayDeque<Batch> unanswered = new ArrayDeque<>();
   private String lastWords = "it closed the connection";
   private long names;
   private int preparing;
 
+  /** Whether the batch that is being sent waits for locks only briefly. */
+  private boolean brief;
+
   /** When the server could begin the oldest unanswered batch. */
   private long turnNanos;
 
-  Connection(Env env, Wire wire) {
+  Connection(Env env, Login.Opened opened) {
     this.env = env;
-    this.wire = wire;
+    wire = opened.wire();
+    process = opened.process();
     pipe = new Pipe(wire, this::noteFatal);
     wire.handTo(this);
   }
@@ -65,6 +75,12 @@ final class Connection implements Wire.Handler {
     String name = parse(new Sql(text, false), List.of(), !arguments.isEmpty(), listener).name;
     pipe.send(new Frontend.Bind("", name, List.of(), values, List.of()), listener);
     pipe.send(EXECUTE, listener);
+  }
+
+  /** Shortens the lock timeout for the rest of the transaction or savepoint. */
+  void waitBriefly(Pipe.Listener listener) {
+    brief = true;
+    send(BRIEFLY, List.of(), listener);
   }
 
   /** Sends a captured statement, under a name if its client had given it one. */
@@ -115,18 +131,18 @@ final class Connection implements Wire.Handler {
     pipe.send(Frontend.Signal.SYNC, listener);
   }
 
-  /** Ends a batch. Once all of it has been answered, gives the microseconds that it took. */
-  CompletableFuture<Long> finish(Pipe.Listener listener) {
-    var answered = expect();
+  /** Ends a batch. */
+  Batch finish(Pipe.Listener listener) {
+    Batch batch = expect();
     sync(untilReady(listener));
-    return answered;
+    return batch;
   }
 
   /** A whole batch in the simple protocol, which costs the server less. */
-  CompletableFuture<Long> query(Sql sql, Pipe.Listener listener) {
-    var answered = expect();
+  Batch query(Sql sql, Pipe.Listener listener) {
+    Batch batch = expect();
     pipe.send(sql.query(), untilReady(listener));
-    return answered;
+    return batch;
   }
 
   /** Whether a statement has been given a name that the server may yet refuse. */
@@ -134,15 +150,18 @@ final class Connection implements Wire.Handler {
     return preparing > 0;
   }
 
-  private CompletableFuture<Long> expect() {
+  private Batch expect() {
+    var batch = new Batch(brief);
+    brief = false;
     if (closed.isDone()) {
-      return CompletableFuture.failedFuture(lost());
+      batch.answered.completeExceptionally(lost());
+      return batch;
     }
     if (unanswered.isEmpty()) {
       turnNanos = env.nanoTime();
     }
-    unanswered.add(new CompletableFuture<>());
-    return unanswered.getLast();
+    unanswered.add(batch);
+    return batch;
   }
 
   private Pipe.Listener untilReady(Pipe.Listener listener) {
@@ -151,7 +170,7 @@ final class Connection implements Wire.Handler {
       if (frame.type() == 'Z') {
         long began = turnNanos;
         turnNanos = env.nanoTime();
-        unanswered.remove().complete((turnNanos - began) / 1000);
+        unanswered.remove().answered.complete((turnNanos - began) / 1000);
       }
     };
   }
@@ -177,9 +196,10 @@ final class Connection implements Wire.Handler {
     close();
   }
 
-  /** Whether the server has been on one batch for this long. */
-  boolean hasWaited(Duration time) {
-    return !unanswered.isEmpty() && env.nanoTime() - turnNanos > time.toNanos();
+  /** The batch that the server is on, if that is overdue by this much. */
+  Optional<Batch> overdueBy(Duration margin) {
+    return Optional.ofNullable(unanswered.peek())
+        .filter(batch -> env.nanoTime() - turnNanos > batch.overdue.plus(margin).toNanos());
   }
 
   @Override
@@ -196,7 +216,7 @@ final class Connection implements Wire.Handler {
   @Override
   public void closed() {
     closed.complete(Done.DONE);
-    unanswered.forEach(batch -> batch.completeExceptionally(lost()));
+    unanswered.forEach(batch -> batch.answered.completeExceptionally(lost()));
   }
 
   private void noteFatal(Frame frame) {

@@ -33,6 +33,9 @@ import reprise.runtime.Env;
 
 /** Logs a replay's connections in as the test URL's user. */
 final class Login {
+  /** {@code process} is the server's. */
+  record Opened(Wire wire, int process) {}
+
   private final ServerUrl url;
   private final Dialer dialer;
   private final Env env;
@@ -47,7 +50,7 @@ final class Login {
   }
 
   /** The caller must take the wire over as soon as the future completes. */
-  CompletableFuture<Wire> open(String database, Map<String, String> settings) {
+  CompletableFuture<Opened> open(String database, Map<String, String> settings) {
     var parameters = new LinkedHashMap<>(settings);
     parameters.put("user", url.user());
     parameters.put("database", database);
@@ -63,11 +66,12 @@ final class Login {
   }
 
   private final class Handshake implements Wire.Handler {
-    final CompletableFuture<Wire> ready = new CompletableFuture<>();
+    final CompletableFuture<Opened> ready = new CompletableFuture<>();
     private final Wire wire;
     private final String nonce =
         Long.toHexString(env.random().nextLong()) + Long.toHexString(env.random().nextLong());
     private @Nullable ScramClient scram;
+    private int process;
 
     Handshake(Wire wire) {
       this.wire = wire;
@@ -88,7 +92,8 @@ final class Login {
           boolean full = report.sqlState().equals("53300");
           ready.completeExceptionally(full ? Failure.unreachable(why) : Failure.failed(why));
         }
-        case Backend.Ready _ -> ready.complete(wire);
+        case Backend.KeyData key -> process = key.process();
+        case Backend.Ready _ -> ready.complete(new Opened(wire, process));
         default -> {}
       }
     }

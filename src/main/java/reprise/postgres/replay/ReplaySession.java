@@ -33,7 +33,6 @@ import reprise.runtime.Futures;
 final class ReplaySession implements ReplayBackend.Session {
   private static final Duration CONNECT_PATIENCE = Duration.ofSeconds(30);
   private static final Pipe.Listener UNHEARD = _ -> {};
-  private static final String TIMED_OUT = "57014";
 
   private final Attempt attempt;
   private final Env env;
@@ -139,11 +138,12 @@ final class ReplaySession implements ReplayBackend.Session {
       return CompletableFuture.failedFuture(lostWrite);
     }
     long sent = env.nanoTime();
-    return new Sender(attempt, link, directions)
-        .send(work, shape, answer, matched != null)
+    Batch batch = new Sender(attempt, link, directions).send(work, shape, answer, matched != null);
+    return batch
+        .answered
         .thenApply(
             micros -> answer.outcome(work.expected(), shape.sampling.latency(micros, answer.alone)))
-        .thenCompose(outcome -> judgeTimeout(outcome, sent))
+        .thenCompose(outcome -> attempt.timeouts.judge(batch, outcome, sent))
         .thenCompose(outcome -> judgeError(position, work, directions, outcome, answer, text))
         .thenApply(
             outcome -> answer.description.judge(work, directions, outcome, attempt.ticket.types()))
@@ -180,26 +180,6 @@ final class ReplaySession implements ReplayBackend.Session {
             });
   }
 
-  /** A statement's timeout runs on while the server waits for a stalled gateway to take rows. */
-  private CompletableFuture<Outcome> judgeTimeout(Outcome outcome, long sentNanos) {
-    if (!outcome.sqlState().equals(TIMED_OUT)) {
-      return CompletableFuture.completedFuture(outcome);
-    }
-    if (attempt.stalls.anySince(sentNanos)) {
-      throw Failure.failed("a statement timed out while the gateway stood still");
-    }
-    return attempt
-        .clockWatch
-        .hasJumpedAhead()
-        .thenApply(
-            jumped -> {
-              if (jumped) {
-                throw Failure.failed("a statement timed out after the test server's clock jumped");
-              }
-              return outcome;
-            });
-  }
-
   @Override
   public void close() {
     closed = true;
@@ -220,7 +200,7 @@ final class ReplaySession implements ReplayBackend.Session {
     return Futures.retry(
             env,
             CONNECT_PATIENCE,
-            () -> attempt.logIn(captured).thenApply(wire -> new Connection(env, wire)))
+            () -> attempt.logIn(captured).thenApply(opened -> new Connection(env, opened)))
         .thenCompose(
             link -> {
               connection = link;
@@ -238,6 +218,7 @@ final class ReplaySession implements ReplayBackend.Session {
     var answer = new Answer(List.of(), false, UNHEARD);
     statements.forEach(text -> link.send(text, List.of(), answer::noteError));
     return link.finish(answer::noteError)
+        .answered
         .thenApply(
             micros -> {
               Outcome outcome = answer.outcome(Exchange.NOTHING, micros);
@@ -279,7 +260,7 @@ final class ReplaySession implements ReplayBackend.Session {
     } else {
       sender.runAndUndo(call, counted);
     }
-    return link.finish(UNHEARD).thenApply(_ -> ties.verdict());
+    return link.finish(UNHEARD).answered.thenApply(_ -> ties.verdict());
   }
 
   private CompletableFuture<Outcome> conclude(

@@ -6,7 +6,6 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import reprise.model.Call;
 import reprise.plan.format.Step;
@@ -27,15 +26,12 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
       FROM pg_catalog.to_regclass(pg_catalog.convert_from($1, 'UTF8')) AS relation
       WHERE relation IS NOT NULL
       """;
-  private static final String BRIEFLY = "SET LOCAL lock_timeout = 2";
   private static final String FAIL = "SELECT 'this statement failed in production'::int";
 
   /**
-   * Completes with the microseconds that the answer took.
-   *
    * @param matched whether an earlier try of the statement gave production's result
    */
-  CompletableFuture<Long> send(Step.Work work, Shape shape, Answer answer, boolean matched) {
+  Batch send(Step.Work work, Shape shape, Answer answer, boolean matched) {
     if (isSimpleQuery(work, shape)) {
       // Its replies do not tell planning from running.
       answer.bound = true;
@@ -97,7 +93,7 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
       case COMMIT -> link.send("COMMIT", List.of(), answer::noteCommit);
       case ROLL_BACK -> link.send("ROLLBACK", List.of(), answer);
       case CHECK_AND_ROLL_BACK -> {
-        link.send(BRIEFLY, List.of(), answer::noteError);
+        link.waitBriefly(answer::noteError);
         link.send("SET CONSTRAINTS ALL IMMEDIATE", List.of(), answer);
         link.sync(UNHEARD);
         link.send("ROLLBACK", List.of(), UNHEARD);
@@ -117,7 +113,7 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
   void runAndUndo(Call call, Answer answer) {
     link.send("SAVEPOINT reprise_try", List.of(), answer::noteError);
     if (!directions.is(Directions.Flag.UNDONE)) {
-      link.send(BRIEFLY, List.of(), answer::noteError);
+      link.waitBriefly(answer::noteError);
     }
     run(call, answer);
     link.sync(UNHEARD);

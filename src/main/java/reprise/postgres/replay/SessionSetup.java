@@ -1,6 +1,7 @@
 package reprise.postgres.replay;
 
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -16,6 +17,11 @@ import reprise.sqltext.Lexer;
 
 /** What makes a replay's connection look like the captured session. */
 public final class SessionSetup {
+  static final Duration LOCK_TIMEOUT = Duration.ofSeconds(3);
+
+  /** For a try, which may meet a lock whose holder waits for it. */
+  static final Duration BRIEF_LOCK_TIMEOUT = Duration.ofMillis(2);
+
   /**
    * Settings that a replay keeps for itself. Its sessions idle while they wait for others. None
    * waits for a lock unless a regression has changed which rows are locked, and the timeout then
@@ -23,7 +29,7 @@ public final class SessionSetup {
    */
   public static final Map<String, String> OWN_SETTINGS =
       Map.of(
-          "lock_timeout", "3s",
+          "lock_timeout", LOCK_TIMEOUT.toSeconds() + "s",
           "idle_in_transaction_session_timeout", "0",
           "idle_session_timeout", "0",
           "transaction_timeout", "0");
