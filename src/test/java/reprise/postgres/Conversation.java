@@ -242,11 +242,11 @@ final class Conversation {
         case 7 -> parse(statement);
         case 8 -> {
           bind(statement, "p", parse(statement));
-          // The probes of that Bind make a pipeline, which only the next statement could tell.
-          if (oneIn(2)) {
-            add(Frontend.Signal.SYNC);
-          } else {
-            run("", "", parse("", pick(WITH_A_PARAMETER)));
+          // On 18 its probes open a block, which a LOCK, a DECLARE or a CALL could tell.
+          switch (random.nextInt(4)) {
+            case 0, 1 -> add(Frontend.Signal.SYNC);
+            case 2 -> run("", "", parse("", pick(WITH_A_PARAMETER)));
+            default -> run("", "", parse("", oneIn(2) ? "VACUUM t" : "DISCARD ALL"));
           }
         }
         default -> run(statement, portal, parse(statement));

@@ -26,6 +26,11 @@ final class FixedConversations {
           " -- nothing",
           "SELECT 1;;",
           "SELECT $1",
+          "CALL add($1)",
+          "CREATE TABLE never AS SELECT $1",
+          "SET LOCAL datestyle = German; SELECT date '2020-01-02'",
+          "SET timezone = 'Asia/Tokyo'; COMMIT; SET timezone = 'Europe/Oslo'; SELECT 1 / 0",
+          "SELECT set_config('timezone', 'UTC', false)",
           "SELEC 1",
           "SELECT nope FROM t",
           "SELECT 1 / (id - 3) FROM t",
@@ -191,6 +196,7 @@ final class FixedConversations {
   List<String> converse() throws SQLException {
     QUERIES.forEach(sql -> say(new Frontend.Query(sql)));
     pipelines();
+    unusedBinds();
     portals();
     copies();
     earlySnapshot();
@@ -235,6 +241,33 @@ final class FixedConversations {
         new Frontend.Execute("", 0),
         sync());
     say(sync());
+  }
+
+  /**
+   * The server counts a pipeline from its first Execute, and a Bind's probes must not start one.
+   */
+  private void unusedBinds() {
+    for (String unused : List.of("SELECT v FROM t WHERE id = 1", "TABLE t", "DELETE FROM t")) {
+      List<Frontend> bind = List.of(parse("", unused), WireClient.bind("unused", ""));
+      for (String sql : List.of("VACUUM t", "DISCARD ALL", "REINDEX SCHEMA public")) {
+        List<Frontend> alone = WireClient.extended(sql);
+        sayAll(bind, alone, List.of(sync()));
+        sayAll(bind, List.of(new Frontend.Query(sql)));
+        sayAll(bind, alone, List.of(new Frontend.Execute("unused", 0), sync()));
+        sayAll(bind, alone, bind, alone, WireClient.extended("SELECT 1"), alone, List.of(sync()));
+      }
+    }
+    say(
+        parse("", "VACUUM t"),
+        WireClient.bind("first", ""),
+        parse("late", "TABLE late"),
+        WireClient.bind("unused", "late"),
+        new Frontend.Execute("first", 0),
+        sync());
+    sayAll(
+        List.of(WireClient.bind("kept", "late")),
+        WireClient.extended("ANALYZE t"),
+        List.of(new Frontend.Close(true, "kept"), sync()));
   }
 
   private void portals() {
@@ -324,6 +357,15 @@ final class FixedConversations {
     Stream<Frontend> messages =
         Stream.of(statements).flatMap(sql -> WireClient.extended(sql).stream());
     say(Stream.concat(messages, Stream.of(sync())).toArray(Message[]::new));
+  }
+
+  @SafeVarargs
+  private void sayAll(List<? extends Frontend>... parts) {
+    var messages = new ArrayList<Frontend>();
+    for (List<? extends Frontend> part : parts) {
+      messages.addAll(part);
+    }
+    say(messages.toArray(Message[]::new));
   }
 
   void say(Message... messages) {

@@ -13,7 +13,6 @@ import reprise.postgres.server.Pipe;
 import reprise.postgres.server.ResultDigest;
 import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
-import reprise.sqltext.Token;
 
 /** Runs one recorded statement between its probes, from its Bind to its last reply. */
 final class Execution {
@@ -28,6 +27,7 @@ final class Execution {
   private Exchange exchange;
   private long startedNanos;
   private @Nullable Pin pin;
+  private @Nullable Rerun rerun;
   private @Nullable Execution displaced;
 
   /**
@@ -79,8 +79,7 @@ final class Execution {
     boolean strayParameter =
         prepared.template != null
             && !prepared.template.statement().inline()
-            && shape.tokens().isAny(0, Shapes.ROW_STATEMENTS)
-            && shape.tokens().list().stream().anyMatch(t -> t.kind() == Token.Kind.PARAMETER);
+            && shape.wantsArguments();
     return !isProbed() || strayParameter;
   }
 
@@ -105,6 +104,7 @@ final class Execution {
     exchange.arguments = bind.arguments();
     transcript.bound(bind);
     boundAfter = diary.statements();
+    rerun = shape.mayStandAlone() ? new Rerun(tap, prepared, bind) : null;
     if (isProbed() && !diary.transaction.hasOneSnapshot() && verb() == Verb.QUERY) {
       pin = new Pin(tap, this, exchange, piece, bind.portal());
       pin.start(piece, shape.keyLookup() && diary.syncCommitsNothing());
@@ -134,7 +134,7 @@ final class Execution {
 
   void execute(Piece sent, String portal) {
     boolean ahead = pin != null && pin.executing();
-    Piece piece = ahead ? sent.copy() : sent;
+    Piece piece = ahead || rerun != null ? sent.copy() : sent;
     tap.binding = null;
     tap.running = this;
     if (executed) {
@@ -214,14 +214,16 @@ final class Execution {
     return new Pipe.Listener() {
       @Override
       public void reply(Frame frame) {
-        if (frame.type() == 'E') {
-          fail(piece, frame);
-        } else {
+        if (frame.type() != 'E') {
           if (frame.type() == '2') {
             bound = true;
             displaced = null;
           }
           replies.accept(frame);
+        } else if (executed && rerun != null && rerun.takes(piece, frame)) {
+          tap.release(Execution.this);
+        } else {
+          fail(piece, frame);
         }
       }
 

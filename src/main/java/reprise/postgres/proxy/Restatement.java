@@ -27,7 +27,6 @@ final class Restatement {
       Piece.frameOf(new Frontend.Bind("", "", List.of(), List.of(), List.of()));
   private static final Frame DESCRIBE = Piece.frameOf(new Frontend.Describe(true, ""));
   private static final Frame EXECUTE = Piece.frameOf(new Frontend.Execute("", 0));
-  private static final Piece SYNC = new Piece(Frontend.Signal.SYNC, Piece.Audience.PROXY);
   private static final Set<String> OPENS = Tokens.words("begin start");
   private static final Set<String> CONTROL =
       Tokens.words("begin start commit end rollback abort savepoint release");
@@ -76,7 +75,7 @@ final class Restatement {
   List<Piece> proceed() {
     adopted = false;
     if (failed || next == query.parts.size()) {
-      return pipe.isSettled() ? own("COMMIT") : List.of(SYNC);
+      return pipe.isSettled() ? own("COMMIT") : List.of(Tap.OWN_SYNC);
     }
     if (rejection != null) {
       return reject(rejection);
@@ -88,6 +87,11 @@ final class Restatement {
     current = prepared(new Sql(text, query.whole.foreign()));
     var execution = new Execution(tap, current);
     Tokens sql = execution.tokens();
+    if (tap.diary.hasOnlyProbed()
+        && query.isSingle()
+        && (execution.shape.mayStandAlone() || execution.shape.mayCommit())) {
+      return List.of(Tap.OWN_SYNC);
+    }
     if (!sql.isAny(0, CONTROL)) {
       boolean needsBlock =
           execution.needsNoProbe()
@@ -120,7 +124,7 @@ final class Restatement {
       pieces.add(new Piece(frame, audience, offset, last && (probed || (ownBlock && !adopted))));
     }
     if (probed && last) {
-      pieces.add(SYNC);
+      pieces.add(Tap.OWN_SYNC);
     }
     return pieces;
   }
@@ -173,11 +177,11 @@ final class Restatement {
 
   /** Gives the client the check's error, and fails its transaction where that error would have. */
   private List<Piece> reject(Frame error) {
-    tap.stray().fail(SYNC, error);
+    tap.stray().fail(Tap.OWN_SYNC, error);
     if (pipe.status() == 'T') {
       parseWhole(Pipe.UNHEARD, Pipe.UNHEARD);
     }
-    return List.of(SYNC);
+    return List.of(Tap.OWN_SYNC);
   }
 
   private void parseWhole(Pipe.Listener parsed, Pipe.Listener ready) {

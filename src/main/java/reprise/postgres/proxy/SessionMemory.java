@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
@@ -44,6 +45,10 @@ final class SessionMemory {
   /** Taken for the text of any Execute, since drivers parse each DEALLOCATE afresh. */
   private String lastParsed = "";
 
+  /** The settings that the server reports. */
+  private final Map<String, String> reported = new HashMap<>();
+
+  private String replaced = "";
   private String standardStrings = "on";
   private String clientEncoding = "";
   private String serverEncoding = "";
@@ -51,6 +56,7 @@ final class SessionMemory {
   /** Looks at a message from the server. */
   void observe(Frame frame) {
     if (frame.type() == 'S' && Backend.parse(frame) instanceof Backend.ParameterStatus status) {
+      replaced = Objects.requireNonNullElse(reported.put(status.name(), status.value()), "");
       switch (status.name()) {
         case "standard_conforming_strings" -> standardStrings = status.value();
         case "client_encoding" -> clientEncoding = status.value();
@@ -58,6 +64,16 @@ final class SessionMemory {
         default -> {}
       }
     }
+  }
+
+  /** The value that the last reported setting had before. */
+  String replaced() {
+    return replaced;
+  }
+
+  /** Whether settings are reported only at a query's end. Both this and the name came with 14. */
+  boolean reportsLate() {
+    return reported.containsKey("in_hot_standby");
   }
 
   /** Looks at a client's message that no tap records, and wraps its listener. */

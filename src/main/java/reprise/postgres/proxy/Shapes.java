@@ -12,6 +12,7 @@ import reprise.postgres.text.Outside;
 import reprise.postgres.text.Repeatable;
 import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
+import reprise.sqltext.Token;
 
 /** Reads each statement text once, and keeps a bounded number of the results. */
 final class Shapes {
@@ -22,6 +23,7 @@ final class Shapes {
   private static final int MAX_CACHED_CHARS = 8 << 20;
   private static final int MAX_FORMS = 100_000;
   private static final Set<String> HOLD_A_QUERY = Tokens.words("call create");
+  private static final Set<String> ROUTINES = Tokens.words("function procedure");
   private static final Set<String> DROP_STATE = Tokens.words("close deallocate");
   private static final Set<String> REINDEXED = Tokens.words("index table schema database system");
   private static final Set<String> MANY_TABLES = Tokens.words("schema database system");
@@ -65,6 +67,13 @@ final class Shapes {
     /** Whether its Bind may take a snapshot even if it has no arguments. */
     boolean mayBeAnalysed() {
       return tokens.isAny(0, ROW_STATEMENTS) || tokens.isAny(0, HOLD_A_QUERY);
+    }
+
+    /** Whether it has a parameter that is not one of a routine or statement which it defines. */
+    boolean wantsArguments() {
+      return mayBeAnalysed()
+          && tokens.list().stream().anyMatch(token -> token.kind() == Token.Kind.PARAMETER)
+          && !(tokens.is(0, "create") && tokens.hasAny(ROUTINES));
     }
 
     /** Whether it may run deferred checks, which wait for locks. */

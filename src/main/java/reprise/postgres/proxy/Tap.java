@@ -22,10 +22,11 @@ import reprise.postgres.text.Verb;
  * time, so that it always knows the state of the transaction that it sends a probe into.
  */
 final class Tap {
+  static final Piece OWN_SYNC = new Piece(Frontend.Signal.SYNC, Piece.Audience.PROXY);
+
   private static final Prepared UNKNOWN_TEXT = new Prepared(new Sql("", false), List.of(), false);
   private static final Set<String> USE_A_CURSOR = Tokens.words("fetch move close");
   private static final Piece CLIENT_SYNC = new Piece(Frontend.Signal.SYNC, Piece.Audience.CLIENT);
-  private static final Piece OWN_SYNC = new Piece(Frontend.Signal.SYNC, Piece.Audience.PROXY);
   private static final Piece FLUSH = new Piece(Frontend.Signal.FLUSH, Piece.Audience.PROXY);
 
   final Recording recording;
@@ -42,6 +43,7 @@ final class Tap {
   private final Wire client;
   private final SessionMemory memory;
   private final CopySyncs copySyncs;
+  private final HeldSettings settings;
   private final ArrayDeque<Piece> restated = new ArrayDeque<>();
   private @Nullable Restatement restatement;
   private @Nullable Execution parsed;
@@ -61,6 +63,7 @@ final class Tap {
     this.memory = memory;
     probes = new Probes(pipe, recording);
     copySyncs = new CopySyncs(pipe);
+    settings = new HeldSettings(memory);
   }
 
   /** Sends what is left of a restated query. Returns whether a client's message may go next. */
@@ -72,6 +75,7 @@ final class Tap {
       } else if (restatement.isOver()) {
         restatement = null;
         showTag();
+        settings.release(client);
         client.send(new Backend.Ready(pipe.status()));
       } else {
         restated.addAll(restatement.proceed());
@@ -90,7 +94,8 @@ final class Tap {
 
   /** Takes a message that no request waits for. Returns false if it goes to the client. */
   boolean claims(Frame reply) {
-    return copySyncs.claims(reply);
+    return copySyncs.claims(reply)
+        || (restatement != null && reply.type() == 'S' && settings.holds(reply));
   }
 
   /** Runs a query again, with the Sync or Flush that the client may have sent behind it. */
@@ -157,6 +162,10 @@ final class Tap {
       client.forward(heldTag);
       heldTag = null;
     }
+  }
+
+  @Nullable Prepared statement(String name) {
+    return memory.statement(name);
   }
 
   /** Whether a command names a statement or a portal that messages made, which a replay lacks. */

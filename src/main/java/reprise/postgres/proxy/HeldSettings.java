@@ -1,0 +1,43 @@
+package reprise.postgres.proxy;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import reprise.pgwire.Backend;
+import reprise.pgwire.Frame;
+import reprise.pgwire.Wire;
+
+/**
+ * The settings that change during a restated query. The server reports only what differs at a
+ * query's end, and some drivers hang up on a value that a {@code SET LOCAL} had for a moment.
+ */
+final class HeldSettings {
+  private final SessionMemory memory;
+  private final Map<String, String> known = new HashMap<>();
+  private final Map<String, Frame> held = new LinkedHashMap<>();
+
+  HeldSettings(SessionMemory memory) {
+    this.memory = memory;
+  }
+
+  /** Takes a message that the session's memory has just observed. Returns whether it is held. */
+  boolean holds(Frame frame) {
+    if (!memory.reportsLate() || !(Backend.parse(frame) instanceof Backend.ParameterStatus now)) {
+      return false;
+    }
+    if (known.computeIfAbsent(now.name(), _ -> memory.replaced()).equals(now.value())) {
+      held.remove(now.name());
+    } else {
+      held.put(now.name(), frame.copy());
+    }
+    return true;
+  }
+
+  void release(Wire client) {
+    if (!known.isEmpty()) {
+      held.values().forEach(client::forward);
+      held.clear();
+      known.clear();
+    }
+  }
+}
