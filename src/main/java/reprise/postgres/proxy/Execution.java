@@ -409,7 +409,7 @@ final class Execution {
   }
 
   private void finish(Outcome outcome) {
-    transcript.complete(exchange, outcome);
+    transcript.complete(exchange, outcome, tap.secrets.follow(shape, outcome));
     tap.release(this);
     diary.finished(exchange);
   }

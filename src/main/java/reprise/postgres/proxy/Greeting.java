@@ -1,15 +1,15 @@
 package reprise.postgres.proxy;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import reprise.pgwire.Frontend;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.server.Pipe;
-import reprise.postgres.text.Credentials;
-import reprise.postgres.text.Outside;
 import reprise.postgres.text.Tokens;
 import reprise.sqltext.Lexer;
 
@@ -43,25 +43,32 @@ final class Greeting {
                     login.user(),
                     login.startup(),
                     held.settings(),
-                    prepares(held.prepared(), recording.hints.outgoing()),
+                    prepares(held.prepared(), tap.secrets),
                     held.hidden())));
     tap.pipe.send(Frontend.Signal.SYNC, Pipe.UNHEARD);
   }
 
   /**
-   * The server keeps the whole query that held a PREPARE, whatever else was in it. Passwords are
-   * masked and not blanked, since a replay must still be able to prepare the statement.
+   * The server keeps the whole query that held a PREPARE, with its other statements and the
+   * PREPAREs that have been deallocated since.
    */
-  static List<String> prepares(List<String> queries, Set<String> outgoing) {
+  static List<String> prepares(Map<String, List<String>> queries, Secrets secrets) {
     var kept = new ArrayList<String>();
-    for (String query : queries) {
-      for (String text : Lexer.statements(query)) {
-        Tokens sql = Tokens.of(text);
-        if (sql.is(0, "prepare")) {
-          kept.add(Outside.mayHoldPassword(sql, outgoing) ? Credentials.mask(text) : text);
-        }
-      }
-    }
+    queries.forEach(
+        (query, names) -> {
+          var texts = new LinkedHashMap<String, String>();
+          for (String text : Lexer.statements(query)) {
+            Tokens sql = Tokens.of(text);
+            if (sql.is(0, "prepare")) {
+              texts.put(sql.name(1), text);
+            }
+          }
+          // A name that the server spells otherwise could be any of them.
+          if (texts.keySet().containsAll(names)) {
+            texts.keySet().retainAll(Set.copyOf(names));
+          }
+          texts.values().forEach(text -> kept.add(secrets.earlier(text)));
+        });
     return kept;
   }
 }

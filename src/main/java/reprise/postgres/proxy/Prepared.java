@@ -16,6 +16,9 @@ final class Prepared {
   final List<Integer> parameterTypes;
   final boolean named;
 
+  /** The numbers of the parameters that name a setting which it changes for the session. */
+  List<Integer> settingNames = List.of();
+
   /** Whether a capture has an execution of it. */
   boolean recorded;
 

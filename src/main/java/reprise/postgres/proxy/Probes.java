@@ -67,13 +67,15 @@ final class Probes {
                 WHERE source = 'session' AND name NOT LIKE 'transaction%'
               UNION ALL SELECT pg_catalog.unnest(pg_catalog.string_to_array($1, ','))) AS names
             ) AS known WHERE value IS NOT NULL),
-          'prepared', ARRAY(SELECT DISTINCT statement FROM pg_catalog.pg_prepared_statements
-            WHERE from_sql),
+          'prepared', (SELECT coalesce(pg_catalog.json_object_agg(statement, names), '{}') FROM (
+            SELECT statement, pg_catalog.array_agg(name) AS names
+            FROM pg_catalog.pg_prepared_statements WHERE from_sql GROUP BY statement) AS queries),
           'hidden', EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable)
             OR EXISTS (SELECT FROM pg_catalog.pg_locks
               WHERE locktype = 'advisory' AND pid = pg_catalog.pg_backend_pid())
-            OR pg_catalog.pg_my_temp_schema() <> 0 AND EXISTS (SELECT FROM pg_catalog.pg_class
-              WHERE relnamespace = pg_catalog.pg_my_temp_schema()))::text, 'UTF8')
+            OR pg_catalog.pg_my_temp_schema() <> 0 AND EXISTS (SELECT FROM pg_catalog.pg_depend
+              WHERE refclassid = 'pg_catalog.pg_namespace'::pg_catalog.regclass
+                AND refobjid = pg_catalog.pg_my_temp_schema()))::text, 'UTF8')
         """);
 
     final String text;
@@ -90,8 +92,12 @@ final class Probes {
     }
   }
 
-  /** The part of a {@link SessionState} that only the server knows. */
-  record Held(Map<String, String> settings, List<String> prepared, boolean hidden) {}
+  /**
+   * The part of a {@link SessionState} that only the server knows.
+   *
+   * @param prepared each query that held a PREPARE, and the names that are left of it
+   */
+  record Held(Map<String, String> settings, Map<String, List<String>> prepared, boolean hidden) {}
 
   private final Pipe pipe;
   private final Recording recording;

@@ -34,6 +34,8 @@ final class SessionMemory {
       Set.of("SJIS", "SHIFT_JIS_2004", "BIG5", "GBK", "UHC", "GB18030", "JOHAB");
   private static final Pattern CUSTOM_SETTING =
       Pattern.compile("(?i)set(?:\\s+session)?(?:\\s+\"?|_config\\s*\\(\\s*')(\\w+\\.[\\w.]+)");
+  private static final Pattern SETS_BY_PARAMETER =
+      Pattern.compile("(?i)set_config\\s*\\(\\s*\\$(\\d{1,5})\\b(?![^,]*,[^,]*,\\s*true)");
 
   private final Map<String, Prepared> confirmed = new HashMap<>();
 
@@ -49,6 +51,7 @@ final class SessionMemory {
   private final Map<String, String> reported = new HashMap<>();
 
   private String replaced = "";
+  private boolean setsByParameter;
   private String standardStrings = "on";
   private String clientEncoding = "";
   private String serverEncoding = "";
@@ -84,6 +87,12 @@ final class SessionMemory {
           Parsing parsing = parsing(frame);
           lastParsed = parsing.prepared.sql.text();
           yield parsing.then(next);
+        }
+        case 'B' -> {
+          if (setsByParameter) {
+            noteSettings((Frontend.Bind) Frontend.parse(frame));
+          }
+          yield next;
         }
         case 'C' -> closing((Frontend.Close) Frontend.parse(frame), next);
         case 'E' -> running(lastParsed, next);
@@ -180,7 +189,17 @@ final class SessionMemory {
   }
 
   Parsing parsing(String name, Prepared prepared) {
-    noteSettings(prepared.sql.text());
+    String text = prepared.sql.text();
+    noteSettings(text);
+    if (text.contains("_config") || text.contains("_CONFIG")) {
+      prepared.settingNames =
+          SETS_BY_PARAMETER
+              .matcher(text)
+              .results()
+              .map(it -> Integer.valueOf(it.group(1)))
+              .toList();
+      setsByParameter |= !prepared.settingNames.isEmpty();
+    }
     unconfirmed.put(name, prepared);
     return new Parsing(name, prepared);
   }
@@ -200,6 +219,17 @@ final class SessionMemory {
       Matcher names = CUSTOM_SETTING.matcher(text);
       while (names.find() && customSettings.size() < MAX_SETTINGS) {
         customSettings.add(names.group(1).toLowerCase(Locale.ROOT));
+      }
+    }
+  }
+
+  void noteSettings(Frontend.Bind bind) {
+    Prepared prepared = setsByParameter ? statement(bind.statement()) : null;
+    for (int number : prepared == null ? List.<Integer>of() : prepared.settingNames) {
+      List<byte @Nullable []> values = bind.arguments();
+      byte[] name = number >= 1 && number <= values.size() ? values.get(number - 1) : null;
+      if (name != null) {
+        noteSettings("SET " + new String(name, UTF_8));
       }
     }
   }

@@ -24,6 +24,7 @@ final class Shapes {
   private static final int MAX_FORMS = 100_000;
   private static final Set<String> HOLD_A_QUERY = Tokens.words("call create");
   private static final Set<String> ROUTINES = Tokens.words("function procedure");
+  private static final Set<String> MAY_EXECUTE = Tokens.words("execute explain create");
   private static final Set<String> DROP_STATE = Tokens.words("close deallocate");
   private static final Set<String> REINDEXED = Tokens.words("index table schema database system");
   private static final Set<String> MANY_TABLES = Tokens.words("schema database system");
@@ -40,6 +41,7 @@ final class Shapes {
    * @param mayCommit true for a CALL or DO that may end its own transaction
    * @param mayDeallocate true if it may drop the probes' statements, whatever its tag says
    * @param secret true if its strings or arguments may hold a password
+   * @param executes the name of the prepared statement that it runs, if any
    * @param storesRows true if the server runs it to its end before it sends the first row
    */
   record Shape(
@@ -49,6 +51,7 @@ final class Shapes {
       boolean mayCommit,
       boolean mayDeallocate,
       boolean secret,
+      String executes,
       boolean storesRows,
       boolean keyLookup) {
     /** Whether it ends a transaction and begins the next. */
@@ -144,6 +147,7 @@ final class Shapes {
               mayCommit,
               Hints.mayDeallocate(text, hints.deallocating()),
               secret,
+              executes(tokens),
               verb == Verb.DATA && storesRows(tokens),
               verb == Verb.QUERY && KeyLookup.is(tokens, hints));
       cachedChars += text.length() * 16L;
@@ -154,6 +158,10 @@ final class Shapes {
       cache.put(text, shape);
     }
     return shape;
+  }
+
+  private static String executes(Tokens sql) {
+    return sql.isAny(0, MAY_EXECUTE) ? sql.name(sql.find(0, Set.of("execute")) + 1) : "";
   }
 
   private static boolean storesRows(Tokens sql) {

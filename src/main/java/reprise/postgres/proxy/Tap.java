@@ -33,6 +33,7 @@ final class Tap {
   final Pipe pipe;
   final Probes probes;
   final Diary diary;
+  final Secrets secrets;
 
   /** The query whose snapshot is being pinned. */
   @Nullable Pin binding;
@@ -64,6 +65,7 @@ final class Tap {
     probes = new Probes(pipe, recording);
     copySyncs = new CopySyncs(pipe);
     settings = new HeldSettings(memory);
+    secrets = new Secrets(recording.shapes, memory);
   }
 
   /** Sends what is left of a restated query. Returns whether a client's message may go next. */
@@ -305,6 +307,7 @@ final class Tap {
   }
 
   private void bind(Piece piece, Frontend.Bind bind, @Nullable Execution justParsed) {
+    memory.noteSettings(bind);
     Prepared prepared = memory.statement(bind.statement());
     if (prepared == null) {
       pipe.send(

@@ -65,12 +65,12 @@ final class Transcript {
   }
 
   /** Writes it all into the record. */
-  void complete(Exchange exchange, Outcome outcome) {
+  void complete(Exchange exchange, Outcome outcome, boolean mayHoldPassword) {
     List<Backend.Column> columns = prepared.columnsOrNone();
     Template template = prepared.template;
     boolean unreplayed = shape.verb() == Verb.UNREPLAYED;
     // Such text may hold a password, so only its first words, or all but its values, are kept.
-    boolean secret = unreplayed || shape.secret();
+    boolean secret = unreplayed || mayHoldPassword;
     boolean inline = !secret && template != null && template.statement().inline();
     exchange.statement =
         new Statement(
@@ -86,13 +86,12 @@ final class Transcript {
     if (secret) {
       exchange.set(unreplayed ? Exchange.Flag.UNREPLAYED : Exchange.Flag.BLANKED, true);
       exchange.arguments = List.of();
-      exchange.outcome =
-          outcome.failed()
-              ? OutcomeBuilder.failed(outcome.sqlState(), "", outcome.micros())
-              : outcome;
-    } else {
-      exchange.outcome = outcome;
     }
+    // An error may quote a password, and with no text there is no telling.
+    exchange.outcome =
+        outcome.failed() && (secret || prepared.sql.text().isEmpty())
+            ? OutcomeBuilder.failed(outcome.sqlState(), "", outcome.micros())
+            : outcome;
     exchange.set(Exchange.Flag.FOREIGN_TEXT, prepared.sql.foreign());
     exchange.set(Exchange.Flag.PREPARED, prepared.named);
     exchange.set(Exchange.Flag.NEWLY_PREPARED, prepared.named && !prepared.recorded);
