@@ -85,7 +85,6 @@ Checking the cases' wording against their tests found one miss: a stalled replay
 
 ## Left open
 
-- A false mismatch where a transaction sees two rows with one key ([postgres-races.md](postgres-races.md#two-rows-with-one-key)).
 - Fast-path calls and two-phase commit make gaps ([postgres-proxy.md](postgres-proxy.md)).
 - Where the server's log cannot be read, a write past the gateways that leaves no row is a doubt and not a gap
   ([postgres-bypass.md](postgres-bypass.md)). So is a direct schema change during a client's `VACUUM FULL` or `REINDEX`.

@@ -93,10 +93,21 @@ Only the last was built. The failure is undecidable then, and not exact: a try a
 
 ## Two rows with one key
 
-Open. `RandomWorkloadIT` gave one false mismatch in 7,310 requests, from 15 to 18, after passing in every earlier run of this work. In production,
+`RandomWorkloadIT` gave one false mismatch in 7,310 requests, from 15 to 18, after passing in about six earlier runs. In production,
 `SELECT * FROM a LEFT JOIN b ON x = id JOIN c USING (id) ORDER BY id` had two rows of `a` with the primary key 3, and only one of them met `b`'s row. The replay had just that one.
 
-The likely cause, from the two results alone: under REPEATABLE READ a transaction inserted a key whose old row its snapshot still saw, though another session had deleted it. The planner takes the key
-for unique and may stop at the first match, so the result follows the plan. This was not staged, and no fix was tried.
+Under REPEATABLE READ a transaction had inserted a key whose old row its snapshot still saw, though another session had deleted it. Unique checks look at the newest
+rows, so the insert succeeds. The planner takes the key for unique and may stop at the first match, so the result follows the plan. The replay had repeated the state exactly: the
+wrong assumption was that one state gives one result. `RacesIT` stages it in five ways, with another plan on the test server, and each gave a false mismatch.
 
-A fix could put a transaction's later reads of a table in doubt once it has inserted a key there and a commit since its snapshot has deleted or moved such a row. The test is unchanged, and can fail again.
+| Option | Why not |
+|---|---|
+| Doubt every read of a table after the transaction's own insert there | It would blind most REPEATABLE READ applications, for a state that needs a concurrent delete of the same key. |
+| Look for equal keys in the result | A join or a count does not show them. |
+| Doubt the statement as any other, and taint what it writes | A foreign key's check takes the first of the two rows too, so ordinary child inserts would taint their tables, though they nearly always repeat. |
+| Follow which keys commits free and the transaction takes, and treat a statement that may meet such a key as one that raced | Chosen. |
+
+Only the last was built. Primary keys are followed by row, so there the doubt is nearly exact. A table's other unique values count as one, since the
+capture does not know them, and then only statements that reach several rows and use such a column are in doubt. A read in doubt still matches if it gives the same result.
+
+A wider random workload then looked for more of this kind: FUZZ_RESULT

@@ -84,8 +84,29 @@ other faults.
 - A server that waits for a paused gateway to take a large result runs into the session's `statement_timeout`, and the verdict was
   `regressions` (`SetbacksIT`). The statement's transaction is lost by then, so the run now ends as `inconclusive`.
 
-## A replay that hung
+## The test server's clock
 
-The last check saw one replay hang as the test server's clock was set back by a day ([promise-check.md](promise-check.md), finding 13). The likely cause is a try. It may meet a lock whose
+The outside check saw one replay hang as the test server's clock was set back by a day ([promise-check.md](promise-check.md), finding 13). A try may meet a lock whose
 holder waits for it in the graph, and only `lock_timeout` ends that. PostgreSQL keeps each timeout as a wall-clock time (`fin_time` in `timeout.c`), so one that is running
-would last the day. This was not staged, and no fix was tried. The gateway could cancel a try that outlasts its own steady clock's limit.
+lasts the day. The check then staged it, for a try's 2 ms and for the 3 s of any other statement.
+
+| Option | Outcome |
+|---|---|
+| End the run as inconclusive, once a wait that began in the future has lasted 5 s (a30a19a) | No hang, but it throws a run away that could go on exactly. The check demands a verdict. |
+| Send a cancel request after a fixed time | Not built. It cannot tell a lock wait from a slow statement. |
+| Ask `pg_stat_activity` about overdue round trips, and cancel a lock wait that began in the future | Chosen. |
+
+A round trip is looked at 100 ms after its lock timeout, and then at doubling ages, so a long query costs a few connections. A cancel can land after its lock was granted. The
+step therefore waits for the cancel's result, and a cancel that its statement did not get ends the run. A stretched `pg_sleep` has no such remedy.
+
+Reading `timeout.c` for this showed the opposite fault. Since version 14 an alarm stays pending from one statement to the next. If the clock jumps ahead and that alarm goes off, the
+running statement's timeout seems to be over: one of 4 s fired after 1.0 s, in a statement that takes 2.2 s. That would be a false regression, so a timeout after a jump now ends the run.
+
+A first attempt to stage that with `pg_sleep` showed nothing, and nearly ruled the fault out. libfaketime gives a signal handler the real time while its process is in `epoll_wait`. A
+query that keeps the processor busy showed it.
+
+## A resume before the first request
+
+The coordinator saved an attempt and then had the gateways join it. After a kill in between, its successor saw an attempt that a gateway did not hold, which on PostgreSQL means
+lost snapshots. On the store the save has to come first. A run that has only one attempt now saves it after the last gateway has joined, and before any request. So a successor finds it
+whole, or starts afresh. `ReplayTest` kills the coordinator at every 250 µs of a start.
