@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import reprise.harness.LocalCluster;
 import reprise.harness.Ran;
@@ -15,10 +16,6 @@ import tools.jackson.databind.JsonNode;
 
 /** A JDBC application replays with no mismatch, and real changes are found, with agents failing. */
 class ApplicationIT {
-  /** Without its index, this takes far longer than a busy machine keeps a process waiting. */
-  private static final String FOUR_LOOKUPS =
-      "SELECT (SELECT id FROM archive WHERE code = ? + i) FROM generate_series(1, 4) i";
-
   private static Rig rig;
   private static String capture;
 
@@ -69,6 +66,7 @@ class ApplicationIT {
   }
 
   @Test
+  @Tag("alone")
   void batchesKeepEachStatementsLatencyApart() throws Exception {
     String batched =
         rig.capture(
@@ -76,7 +74,7 @@ class ApplicationIT {
               try (Connection connection = rig.connect()) {
                 for (int i = 0; i < 1500; i++) {
                   Rig.run(connection, "SELECT ?::int", i);
-                  Rig.run(connection, FOUR_LOOKUPS, i);
+                  Rig.run(connection, "SELECT 1 FROM archive WHERE code = ? AND id > ?", i, 0);
                 }
               }
             });

@@ -1,0 +1,30 @@
+package reprise.postgres.replay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class SamplingTest {
+  private final Sampling sampling = new Sampling();
+
+  @Test
+  void aRareStatementAlwaysGoesAloneAndAFrequentOneNowAndThen() {
+    assertThat(countAlone(256)).isEqualTo(256);
+    countAlone(10_000);
+    assertThat(countAlone(3200)).isEqualTo(100);
+  }
+
+  @Test
+  void aReplyInAClumpGetsTheLastTimeAloneUnlessItWasVerySlow() {
+    assertThat(sampling.latency(300, true)).isEqualTo(300);
+    assertThat(sampling.latency(1, false)).isEqualTo(300);
+    assertThat(sampling.latency(9000, false)).isEqualTo(300);
+    assertThat(sampling.latency(900_000, false)).isEqualTo(900_000);
+    assertThat(sampling.latency(100, true)).isEqualTo(100);
+  }
+
+  private long countAlone(int executions) {
+    return IntStream.range(0, executions).filter(_ -> sampling.nextGoesAlone()).count();
+  }
+}
