@@ -84,5 +84,10 @@ The script is not in the repository. The review read its final version, and neit
 
 ## A latency test on a busy machine
 
-`ApplicationIT` demands that a trivial statement's median latency in a batch is under a third of a table scan's. Beside the other tests it failed twice, once with 983 µs against a
-limit of 965: a busy machine keeps a process waiting about as long as the scan took. The statement now scans four times, and the assertion is the same. LATENCY_MUTANT
+`ApplicationIT` demands that a trivial statement's median latency in a batch is under a third of a 3 ms table scan's. Beside the other tests it failed twice, once with 983 µs against a
+limit of 965. At a load of 25 on 32 cores the trivial one's median was 3.3 to 4.5 ms, even from executions that went alone, which is about a scheduler's time slice.
+
+The first change made the scan four times as long (f519b1e). That passed, but a build with no sampling at all then passed one run of two, where the old test failed both of its runs. So it was undone. The test
+is unchanged, and runs after all others, with the machine to itself. MUTANT_IDLE `SamplingTest` now holds the rule itself.
+
+That build also showed clumps of 6 to 12 ms, which the product passed on: a batched execution got the longer of its own gap and the last sample. It now gets the sample, unless its gap is over 100 ms.

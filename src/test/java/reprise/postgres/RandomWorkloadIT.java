@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import reprise.harness.Ran;
+import reprise.postgres.server.Database;
 
 /**
  * Random transactions on a few rows, so that most statements wait, fail or lose a race. Statements
@@ -68,7 +71,7 @@ class RandomWorkloadIT {
                     rig.clients(
                         12,
                         (connection, n) ->
-                            work(connection, new SplittableRandom(round * 100 + n))));
+                            work(connection, ANYWHERE, new SplittableRandom(round * 100 + n))));
         Ran replay = rig.replay(capture, "--allow-undecidable", "0.1");
         rig.expectConsistent(replay);
         assertThat(replay.err()).doesNotContain("undecidable write");
@@ -76,11 +79,45 @@ class RandomWorkloadIT {
     }
   }
 
-  private static void work(Connection connection, SplittableRandom random) throws SQLException {
+  /**
+   * Much of this is undecidable. Each round takes a few statements, so that some stay decidable.
+   */
+  @Test
+  void neverGivesAFalseMismatchOnWiderSql() throws Exception {
+    List<String> wider = Database.script(getClass(), "wide-statements.txt").lines().toList();
+    try (var rig = new Rig(true)) {
+      for (int round = 0; round < Integer.getInteger("rounds", 2); round++) {
+        var random = new SplittableRandom(round);
+        var mix = new ArrayList<>(ANYWHERE.stream().filter(_ -> random.nextInt(3) == 0).toList());
+        int first = random.nextInt(wider.size());
+        IntStream.range(first, first + 8).forEach(i -> mix.add(wider.get(i % wider.size())));
+        long seed = random.nextLong();
+        rig.reset(SCHEMA + Database.script(getClass(), "wide-schema.sql"));
+        Ran replay =
+            rig.replay(
+                rig.capture(
+                    () ->
+                        rig.clients(
+                            12,
+                            (connection, n) ->
+                                work(connection, mix, new SplittableRandom(seed + n)))));
+        assertThat(replay.exitCode()).as(() -> replay + rig.mismatches(replay)).isIn(0, 4);
+        assertThat(replay.json().get("mismatches").asLong())
+            .as(() -> rig.mismatches(replay))
+            .isZero();
+        assertThat(replay.json().get("final_state").asString())
+            .as(replay.out())
+            .isNotEqualTo("unknown");
+      }
+    }
+  }
+
+  private static void work(Connection connection, List<String> anywhere, SplittableRandom random)
+      throws SQLException {
     for (int i = 0; i < 250; i++) {
       int kind = random.nextInt(3);
       if (kind == 0) {
-        attempt(connection, pick(ANYWHERE, random));
+        attempt(connection, pick(anywhere, random));
         continue;
       }
       attempt(
@@ -92,7 +129,7 @@ class RandomWorkloadIT {
         alive =
             attempt(
                 connection,
-                pick(kind == 2 && random.nextInt(6) == 0 ? UNDER_ONE_SNAPSHOT : ANYWHERE, random));
+                pick(kind == 2 && random.nextInt(6) == 0 ? UNDER_ONE_SNAPSHOT : anywhere, random));
         if (guarded && (!alive || random.nextBoolean())) {
           alive = attempt(connection, "ROLLBACK TO s");
         }
@@ -113,7 +150,7 @@ class RandomWorkloadIT {
       return true;
     } catch (SQLException error) {
       // PostgreSQL 15 itself raises XX000 now and then when many sessions lock one row.
-      if (!error.getSQLState().matches("40...|23...|55P03|XX000")) {
+      if (!error.getSQLState().matches("40...|23...|21000|55P03|XX000")) {
         throw error;
       }
       return false;
