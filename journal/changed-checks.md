@@ -82,12 +82,12 @@ one machine and in the simulation there is one clock.
 
 The script is not in the repository. The review read its final version, and neither the earlier one nor the probes.
 
-## A latency test on a busy machine
+## A latency test that read the wrong statement
 
-`ApplicationIT` demands that a trivial statement's median latency in a batch is under a third of a 3 ms table scan's. Beside the other tests it failed twice, once with 983 µs against a
-limit of 965. At a load of 25 on 32 cores the trivial one's median was 3.3 to 4.5 ms, even from executions that went alone, which is about a scheduler's time slice.
+`ApplicationIT` demands that a trivial statement's median latency in a batch is under a third of a 3 ms table scan's. It failed now and then, once with 983 µs against a limit of 965.
 
-The first change made the scan four times as long (f519b1e). That passed, but a build with no sampling at all then passed one run of two, where the old test failed both of its runs. So it was undone. The test
-is unchanged, and runs after all others, with the machine to itself. MUTANT_IDLE `SamplingTest` now holds the rule itself.
+Two guesses were wrong. The first was a busy machine, and the scan was made four times as long (f519b1e). The second was that a clump of replies gives its time to the quick statement, and the product
+was changed for that. Both are undone. The test then failed on an idle machine, and printing the report's rows showed why: it took the last statement that was not the scan. That is the driver's one
+`SET application_name`, which a cold gateway takes 1 to 13 ms for. The trivial statement's median was 174 µs.
 
-That build also showed clumps of 6 to 12 ms, which the product passed on: a batched execution got the longer of its own gap and the last sample. It now gets the sample, unless its gap is over 100 ms.
+The test now names both statements, with the same limits, and runs last with the machine to itself. A build without sampling passes it there (55 µs), since an idle machine makes no clumps. `SamplingTest` holds that rule.

@@ -82,13 +82,13 @@ class ApplicationIT {
         rig.expectConsistent(rig.replayAfter(batched, "DROP INDEX archive_by_code"))
             .get("run")
             .asString();
-    var medians = new HashMap<Boolean, Long>();
+    var medians = new HashMap<String, Long>();
     for (JsonNode shape : rig.cluster.json("report", run).at("/speed/statements")) {
-      medians.put(
-          shape.get("statement").asString().contains("archive"),
-          shape.at("/replay/p50_micros").asLong());
+      medians.put(shape.get("statement").asString(), shape.at("/replay/p50_micros").asLong());
     }
-    assertThat(medians.get(false)).isGreaterThan(5).isLessThan(medians.get(true) / 3);
+    assertThat(medians.get("SELECT $1::int"))
+        .isGreaterThan(5)
+        .isLessThan(medians.get("SELECT 1 FROM archive WHERE code = $1 AND id > $2") / 3);
   }
 
   @Test

@@ -9,9 +9,6 @@ final class Sampling {
   private static final int EXECUTIONS_PER_STRIDE = 256;
   private static final int LONGEST_STRIDE = 32;
 
-  /** A busy machine wakes the gateway late, and the first reply then gets its neighbours' time. */
-  private static final long LONGEST_CLUMP_MICROS = 100_000;
-
   private long executions;
   private long nextAlone;
   private long aloneMicros;
@@ -26,11 +23,11 @@ final class Sampling {
   }
 
   /**
-   * An execution's latency, given the time since the reply before it. One that is very slow stands
-   * out in a batch too.
+   * An execution's latency, given the time since the reply before it. One that is slow stands out
+   * in a batch too.
    */
   long latency(long micros, boolean alone) {
     aloneMicros = alone ? micros : aloneMicros;
-    return micros > LONGEST_CLUMP_MICROS ? micros : aloneMicros;
+    return Math.max(micros, aloneMicros);
   }
 }

@@ -16,11 +16,10 @@ class SamplingTest {
   }
 
   @Test
-  void aReplyInAClumpGetsTheLastTimeAloneUnlessItWasVerySlow() {
+  void aReplyInAClumpGetsTheLastTimeAloneUnlessItWasSlower() {
     assertThat(sampling.latency(300, true)).isEqualTo(300);
     assertThat(sampling.latency(1, false)).isEqualTo(300);
-    assertThat(sampling.latency(9000, false)).isEqualTo(300);
-    assertThat(sampling.latency(900_000, false)).isEqualTo(900_000);
+    assertThat(sampling.latency(9000, false)).isEqualTo(9000);
     assertThat(sampling.latency(100, true)).isEqualTo(100);
   }
 
