@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -247,6 +248,14 @@ class ScriptsIT extends ScriptRuns {
         CREATE FUNCTION one() RETURNS text LANGUAGE sql AS $$ SELECT dblink_exec('password=hunter2 port=1', '') $$;
         CREATE FUNCTION two() RETURNS text RETURN dblink_exec('postgresql://me:hunter2@/none', '');
         CREATE VIEW three AS SELECT dblink_exec('port=1 password=''hunter2'' ', '');
+        CREATE VIEW four AS SELECT dblink_exec(json_build_object('password', 1, 'a', '{"password": "hunter2"}')::text, '');
+        CREATE FOREIGN DATA WRAPPER far OPTIONS (password 'hunter2');
+        CREATE SERVER far FOREIGN DATA WRAPPER far OPTIONS (conn_string 'user=me password=hunter2');
+        CREATE USER MAPPING FOR PUBLIC SERVER far OPTIONS ("odbc_PWD" 'hunter2');
+        CREATE FOREIGN TABLE far () SERVER far OPTIONS (token 'hunter2');
+        CREATE FUNCTION hook() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM dblink_exec(TG_ARGV[0], ''); END $$;
+        CREATE TABLE hooked ();
+        CREATE TRIGGER hook AFTER INSERT ON hooked EXECUTE FUNCTION hook('port=1 password=hunter2');
         CREATE FUNCTION local() RETURNS text LANGUAGE sql AS $$ SELECT 'password=kept' $$;
         """);
     String capture = rig.capture(() -> rig.cluster.psql(Rig.GATEWAY, "SELECT local()").expect(0));
@@ -256,9 +265,43 @@ class ScriptsIT extends ScriptRuns {
             + " pg_get_functiondef('two'::regproc)";
     assertThat(rig.cluster.psql(Rig.TEST_GATEWAY, code).out())
         .contains("password=xxxxxxx port", "me:xxxxxxx@", "password=''xxxxxxx''");
+    String dump = rig.test.bin().resolve("pg_dump").toString();
+    String restored = rig.cluster.psql(Rig.TEST_GATEWAY, "SELECT current_catalog").out().strip();
+    assertThat(
+            rig.cluster
+                .startProgram(List.of(dump, "-s", rig.test.url(restored)))
+                .await()
+                .expect(0)
+                .out())
+        .contains("odbc_PWD", "CREATE TRIGGER hook", "user=me")
+        .doesNotContain("hunter2");
     try (var production = new Database(ServerUrl.parse(rig.production.url()))) {
       assertThat(Catalog.read(production).toString()).contains("kept").doesNotContain("hunter2");
     }
+  }
+
+  @Test
+  void aPasswordThatDynamicSqlGetsAsAnArgumentIsNotInTheCapture() throws Exception {
+    rig.reset(
+        "CREATE FUNCTION run(q text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE q; END'");
+    String capture =
+        rig.capture(
+            () -> {
+              try (Connection client = rig.connect()) {
+                Rig.run(client, "SELECT run(?)", "CREATE ROLE passing PASSWORD 'hunter2'");
+              }
+              rig.cluster
+                  .psql(Rig.GATEWAY, "SELECT run('ALTER ROLE passing PASSWORD ''hunter2''')")
+                  .expect(0);
+            });
+    String run = rig.replay(capture).expect(4).json().get("run").asString();
+    var explained = new StringBuilder();
+    for (JsonNode line : rig.cluster.run("capture", "export", capture).expect(0).jsonLines()) {
+      if (line.has("ts")) {
+        explained.append(rig.cluster.run("explain", run, line.get("ts").asString()).out());
+      }
+    }
+    assertThat(explained).containsPattern("(?s)run\\(.*run\\(").doesNotContain("hunter2");
   }
 
   @ParameterizedTest

@@ -17,10 +17,11 @@ import reprise.postgres.text.Outside;
 final class Passwords {
   private static final String OPTIONS =
       """
-      SELECT option_name || ' ''' || replace(option_value, '''', '''''') || '''' AS text, 'option' AS kind
-      FROM (SELECT umoptions FROM pg_user_mappings
-            UNION SELECT srvoptions FROM pg_foreign_server) AS lists, pg_options_to_table(umoptions)
-      WHERE option_name ~ '(password|secret|token|key)$'
+      SELECT quote_ident(option_name) || ' ''' || replace(option_value, '''', '''''') || '''' AS text,
+        CASE WHEN option_name ~* '(password|passwd|pwd|passphrase|secret|token|key)$' THEN 'secret' ELSE 'option' END AS kind
+      FROM (SELECT umoptions FROM pg_user_mappings UNION SELECT srvoptions FROM pg_foreign_server
+            UNION SELECT fdwoptions FROM pg_foreign_data_wrapper UNION SELECT ftoptions FROM pg_foreign_table) AS lists,
+        pg_options_to_table(umoptions)
       """;
   private static final String CODE =
       """
@@ -30,6 +31,9 @@ final class Passwords {
       FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE p.oid >= 16384 AND prokind <> 'a'
       UNION ALL
       SELECT rtrim(pg_get_viewdef(oid), ';'), 'sql' FROM pg_class WHERE oid >= 16384 AND relkind IN ('v', 'm')
+      UNION ALL
+      SELECT substring(pg_get_triggerdef(g.oid) FROM ' EXECUTE FUNCTION .*'), 'trigger ' || prosrc
+      FROM pg_trigger g JOIN pg_proc p ON p.oid = tgfoid WHERE tgnargs > 0
       """;
 
   private final Map<String, String> replacements;
@@ -59,11 +63,14 @@ final class Passwords {
     return new Passwords(replacements);
   }
 
-  /** {@code kind} is that of an option, or the code's language. */
+  /** {@code kind} is that of an option, the code's language, or a trigger's with its routine. */
   private static String blanked(String text, String kind) {
-    if (kind.equals("option")) {
+    if (kind.equals("secret")) {
       int value = text.indexOf('\'') + 1;
       return text.substring(0, value) + "x".repeat(text.length() - value - 1) + "'";
+    }
+    if (kind.startsWith("trigger ")) {
+      return Outside.isInCode(kind) ? Credentials.mask(text) : text;
     }
     return Outside.SAFE_LANGUAGES.contains(kind)
         ? Credentials.maskIfOutgoing(text)

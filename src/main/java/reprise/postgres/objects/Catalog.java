@@ -82,6 +82,10 @@ public record Catalog(
     static final int TRUNCATE = 32;
     static final int INSTEAD = 64;
 
+    public Trigger {
+      definition = Credentials.mask(definition);
+    }
+
     boolean is(int bits) {
       return (type & bits) == bits;
     }

@@ -1,5 +1,8 @@
 package reprise.postgres.ordering;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -244,9 +247,16 @@ final class Action {
       directions.flags.add(Directions.Flag.REPEATABLE);
     }
     step.statement = call.statement;
-    step.arguments = call.arguments;
+    // Dynamic SQL that is not replayed may have a password in the argument that it runs.
+    boolean secret = footprint.effects.isOpaque() && isSkipped();
+    step.arguments = secret ? blankArguments() : call.arguments;
     step.outcome = call.outcome;
     step.reads = footprint.reads;
+  }
+
+  private List<byte @Nullable []> blankArguments() {
+    byte[] blank = call.statement.inline() ? "NULL".getBytes(US_ASCII) : null;
+    return Collections.nCopies(call.arguments.size(), blank);
   }
 
   /** SERIALIZABLE's own failures depend on timing. A lost race for a row does not. */

@@ -10,7 +10,7 @@ public final class Credentials {
   /** As an option or a keyword argument, in a connection string, or in a URL. */
   private static final Pattern PASSWORD =
       Pattern.compile(
-          "(?i)(password\\s*[=:]?\\s*['\"]+)([^'\"|\\n]+)(?=['\"])"
+          "(?i)(password(?:['\"]*\\s*[=:]\\s*|\\s+)['\"]+)([^'\"|\\n]+)(?=['\"])"
               + "|(password=)([^\\s'\"&;$%]+)"
               + "|(://[^\\s:/@'\"]+:)([^\\s@'\"]+)(?=@)");
 
