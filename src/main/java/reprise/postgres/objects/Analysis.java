@@ -18,6 +18,7 @@ import reprise.sqltext.Token;
  * has a known, simple form.
  */
 final class Analysis {
+  private static final Set<String> ANALYZE = Tokens.words("analyze analyse");
   private static final Set<String> SCHEMA_WORDS =
       Tokens.words("create alter drop truncate refresh");
   private static final Set<String> DEFAULTS =
@@ -76,7 +77,7 @@ final class Analysis {
     }
     switch (effects.verb) {
       case QUERY, DATA, COPY -> {
-        if (sql.is(0, "explain") && !sql.hasAny(Set.of("analyze", "analyse"))) {
+        if (sql.is(0, "explain") && !sql.hasAny(ANALYZE)) {
           effects.doubts.add(Doubt.SERVER_STATE);
         } else if (!sql.is(0, "prepare")) {
           statement(sql);
@@ -86,6 +87,10 @@ final class Analysis {
       case SAVEPOINT -> effects.maySubcommit = true;
       case SESSION -> builtins.sessionCommand(sql);
       default -> {}
+    }
+    if (runsPreparedInside(sql)) {
+      dynamicQueries = true;
+      effects.doubts.add(Doubt.UNREADABLE);
     }
     effects.opaqueByQueries = dynamicQueries && !effects.opaque;
     effects.opaque |= dynamicQueries;
@@ -98,6 +103,12 @@ final class Analysis {
     effects.badRows.judge(effects.accesses.size());
     choices.openUnless(!effects.anyRows || !(effects.changesRows() || effects.changesSession));
     return effects;
+  }
+
+  /** Only a plain EXECUTE is read together with the statement that it runs. */
+  private static boolean runsPreparedInside(Tokens sql) {
+    return (sql.is(0, "create") && sql.has("as", "execute"))
+        || (sql.is(0, "explain") && sql.hasAny(ANALYZE) && sql.has("execute"));
   }
 
   private static Supplier<Effects> withoutAfterTriggers(
