@@ -258,6 +258,8 @@ final class Session {
     @Override
     public void closed() {
       clientGone = true;
+      // In a COPY, PostgreSQL 13 takes the first for an error and goes on.
+      enqueue(TERMINATE);
       enqueue(TERMINATE);
       advance();
       server.resume();

@@ -71,7 +71,7 @@ class SessionTest {
     client.say(new Frontend.Query("COMMIT"));
     assertThat(server.heard).doesNotContain("COMMIT");
     client.input.closed();
-    assertThat(server.heard).containsSubsequence("first", "COMMIT", "X");
+    assertThat(server.heard).containsSubsequence("first", "COMMIT", "X", "X");
   }
 
   @Test
