@@ -203,6 +203,9 @@ class RacesIT {
       throws Exception {
     String capture =
         captureTaking(free, take, use + " count(*) FROM wanted JOIN a ON n = a." + key);
+    if (!use.equals("SELECT")) {
+      rig.expectConsistent(capture);
+    }
     JsonNode result = rig.replayAfter(capture, OTHER_PLAN).expect(4).json();
     assertThat(result.get("mismatches").asLong()).isZero();
     assertThat(result.get("undecidable").asLong()).isPositive();

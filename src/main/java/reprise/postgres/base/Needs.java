@@ -13,16 +13,23 @@ import reprise.vault.Vault;
  * @param users those who logged in, other than the user of production's URL
  * @param asItself whether that user's own sessions depend on who they are
  * @param racedTables those that may differ if a write that raced comes out differently
+ * @param racesFollowPlans whether a query's plan may decide such a write, so that no run speaks for
+ *     another
  */
 public record Needs(
-    int connections, List<String> users, Boolean asItself, List<String> racedTables) {
+    int connections,
+    List<String> users,
+    Boolean asItself,
+    List<String> racedTables,
+    Boolean racesFollowPlans) {
   public static final String KEY = "postgres/needs";
   public static final Codec<Needs> CODEC = Codec.json(Needs.class);
 
-  /** Captures from earlier releases lack the last two. */
+  /** Captures from earlier releases lack the last three. */
   public Needs {
     asItself = Objects.requireNonNullElse(asItself, false);
     racedTables = Objects.requireNonNullElse(racedTables, List.of());
+    racesFollowPlans = Objects.requireNonNullElse(racesFollowPlans, false);
   }
 
   public static Needs read(OffLoop loop, Vault vault, String folder) {

@@ -16,6 +16,9 @@ final class Aftermath {
   /** By their names in digests. */
   final Set<String> tables = new TreeSet<>();
 
+  /** Whether one of those writes met a doubled key. */
+  boolean followsPlans;
+
   private final Taints taints;
   private boolean advisoryLocks;
 
@@ -35,6 +38,7 @@ final class Aftermath {
         || (advisoryLocks && effects.usesAdvisoryLocks()))) {
       return false;
     }
+    followsPlans |= raced && action.metDoubledKey;
     if (transaction.afterRace) {
       taint(action.locks());
     }

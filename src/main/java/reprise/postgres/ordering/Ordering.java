@@ -103,7 +103,12 @@ public final class Ordering {
     }
     output.flush();
     var needs =
-        new Needs(connections, List.copyOf(users), asItself, List.copyOf(doubts.aftermath.tables));
+        new Needs(
+            connections,
+            List.copyOf(users),
+            asItself,
+            List.copyOf(doubts.aftermath.tables),
+            doubts.aftermath.followsPlans);
     return new Summary(doubts.caveats(), needs, ledger);
   }
 

@@ -35,16 +35,21 @@ record Finish(OffLoop loop, Vault vault, Manifest capture, Attempt.Ticket ticket
     long foreignWrites =
         database.number("SELECT count(DISTINCT xmin::text) FROM reprise.foreign_writes");
     if (!ticket.racesSettled() && foreignWrites == 0) {
-      List<String> raced = Needs.read(loop, vault, capture.folder()).racedTables();
+      Needs needs = Needs.read(loop, vault, capture.folder());
+      List<String> raced = needs.racedTables();
       List<String> differing = closing.digests().differences(contents.digests());
       var races = new Races(new Runs(loop.env(), vault), ticket.run());
       boolean alike =
           differing.stream().noneMatch(it -> covers(raced, it) && !isInDoubt(closing, it));
-      if (!(alike && loop.call(races::settle)) && loop.call(races::isLost)) {
+      if (!(alike && !needs.racesFollowPlans() && loop.call(races::settle))
+          && loop.call(races::isLost)) {
         doubtful.addAll(raced);
         notes.add(
-            "Writes that raced in production may have come out differently. A replay in which all"
-                + " that depends on them matches, as on an unchanged server, would settle that.");
+            "Writes that raced in production may have come out differently."
+                + (needs.racesFollowPlans()
+                    ? ""
+                    : " A replay in which all that depends on them matches, as on an unchanged"
+                          + " server, would settle that."));
       }
     }
     if (!ticket.added().isEmpty()) {
