@@ -83,8 +83,30 @@ Each of these ran on a virtual machine of 8 cores, beside up to three other test
 
 Checking the cases' wording against their tests found one miss: a stalled replay showed no time left, since its recent rate was zero.
 
+## A second reading, of contracts and defaults
+
+Models that wrote none of the code read it again. One read the store's log, the recorders, the run records, `host` and the gateway's sessions against the contracts of `fsync` and Netty, whose source it could
+not fetch. It found no lost confirmed write and no wrong answer. About 13,000 connections through one gateway, with TLS, resets and slow readers, left no buffer or session behind under Netty's leak detector.
+Another set the proxy against parts of PostgreSQL's protocol chapter and source, but not the chapters on snapshots, and tried the defaults.
+
+| Finding | Now |
+|---|---|
+| After a folder's sync failed, the next try found the new name and skipped the sync. | The name is removed, so the next try makes and syncs it again. |
+| Netty ended a TLS handshake after 10 s, where a gateway means to wait 60. | Netty's limit is 60 s. |
+| PostgreSQL 13 takes a Terminate during `COPY FROM` for an ordinary error. A client that died there left its session, and no capture could start. | The gateway sends two. |
+| A restore by a plain user left production's rows open to every role of the test server. | It copies the right to connect. |
+| A verdict showed the values of changed settings, such as `app.jwt_secret`. | Only the server's own settings show values. |
+| Passwords stayed in options with other names, in triggers' arguments, and in the arguments of `EXECUTE` and of dynamic SQL. | Blanked. |
+| The mask took the `', '` in `'password', 'x'` for a password, which would break a view's syntax. | It needs a space, `=` or `:` before the value. |
+| `EXPLAIN ANALYZE EXECUTE` of a write touched nothing, and gave false mismatches. | It counts as dynamic SQL. |
+| Deallocated statements, temporary types and `set_config($1, …)` from before the start spoiled a replay. | Left out, in doubt, and copied. |
+| Three more differences for clients ([postgres-unused-binds.md](postgres-unused-binds.md) has one). | Fixed. Those that remain are in docs/postgres.md. |
+
 ## Left open
 
+- From reading only: a gateway has no timeout for a server's answer to its request for TLS; `certs` replaces a key and its certificate in two steps; a crash just after a recorder's failed commit
+  can leave an unconfirmed blob listed as damaged; `REPACK`, which versions after 18 have, is probed like a schema change.
+- On 15, an Execute right behind its portal's Close gets an error that names another source routine (`TransparencyIT`, seed 900187).
 - Fast-path calls and two-phase commit make gaps ([postgres-proxy.md](postgres-proxy.md)).
 - Where the server's log cannot be read, a write past the gateways that leaves no row is a doubt and not a gap
   ([postgres-bypass.md](postgres-bypass.md)). So is a direct schema change during a client's `VACUUM FULL` or `REINDEX`.

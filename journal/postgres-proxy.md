@@ -80,15 +80,15 @@ Eight runs of `TransparencyIT` with `-Dconversations=N -Dseed=S` covered 4,200 s
 
 That is two faults in 4,200 seeds, so a larger run will probably find more. These runs predate the probing of `SET CONSTRAINTS`.
 
-One difference is known, and the grammar avoids it: the probes of a Bind that is not executed start a pipeline, so the server refuses a `VACUUM` or
-`DISCARD ALL` behind it with 25001.
+The probes of a Bind that is not executed start a pipeline, so the server refused a `VACUUM` or
+`DISCARD ALL` behind it with 25001. [postgres-unused-binds.md](postgres-unused-binds.md) has the fix.
 
 ## Statements prepared before the start
 
 A session's first record holds its `PREPARE`s, from `pg_prepared_statements`. That view shows the whole query that held each one, so a password in a
 `dblink` call, or in an `ALTER ROLE` beside it, reached the capture. Now only the `PREPARE`s are kept, and those that reach outside are masked.
 Blanking every string, as for recorded statements, would hide more. But a replay prepares them as it connects, and `''::int` would fail there. So a
-password that is a bare argument, with no `password=` or URL around it, is still recorded, as are the arguments of `EXECUTE`.
+password that is a bare argument, with no `password=` or URL around it, was still recorded, as were the arguments of `EXECUTE`, until [postgres-unused-binds.md](postgres-unused-binds.md).
 
 ## A start that waits
 

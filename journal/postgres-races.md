@@ -110,4 +110,8 @@ wrong assumption was that one state gives one result. `RacesIT` stages it in fiv
 Only the last was built. Primary keys are followed by row, so there the doubt is nearly exact. A table's other unique values count as one, since the
 capture does not know them, and then only statements that reach several rows and use such a column are in doubt. A read in doubt still matches if it gives the same result.
 
-A wider random workload then looked for more of this kind: FUZZ_RESULT
+The first version of the fix (a4d4a4f) let a matching run settle these writes, as it does races. The outside check caught that: a race is fixed by our order, but this follows the server's plan, so the
+next plan gave a false regression. A capture with such a write is now never settled.
+
+A wider random workload then looked for more of this kind, with 43 more statements: partitions, triggers, deferred and exclusion constraints, views, `MERGE` and writing CTEs. In 430 rounds and
+1.5 million requests from 15 to 18 it found no false mismatch. A third of the rounds had over 0.1% undecidable requests, one of them 15%, so it sees less than its size suggests. Two rounds of it now run in CI.
