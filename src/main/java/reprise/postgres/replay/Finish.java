@@ -49,7 +49,7 @@ record Finish(OffLoop loop, Vault vault, Manifest capture, Attempt.Ticket ticket
                 + (needs.racesFollowPlans()
                     ? ""
                     : " A replay in which all that depends on them matches, as on an unchanged"
-                          + " server, would settle that."));
+                        + " server, would settle that."));
       }
     }
     if (!ticket.added().isEmpty()) {
