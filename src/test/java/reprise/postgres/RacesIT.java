@@ -2,6 +2,7 @@ package reprise.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchException;
 
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -185,6 +186,34 @@ class RacesIT {
               }
             });
     assertThat(rig.replay(capture).json().get("mismatches").asLong()).isZero();
+  }
+
+  /** A rollback has no place among the snapshots, so only the clock puts its waiter behind it. */
+  @ParameterizedTest
+  @ValueSource(strings = {"ROLLBACK", "ROLLBACK TO s", "SELECT 1 / 0"})
+  void aReadThatWaitedForAMigrationFollowsItsRollback(String end) throws Exception {
+    rig.reset(SCHEMA);
+    String capture =
+        rig.capture(
+            () -> {
+              try (Connection migration = rig.connect();
+                  Connection watcher = rig.production.connect();
+                  var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+                Rig.execute(migration, "BEGIN; SAVEPOINT s; ALTER TABLE posts ADD title text");
+                for (String read :
+                    new String[] {"TABLE posts", "SELECT n FROM posts WHERE id = 1"}) {
+                  threads.submit(
+                      () -> {
+                        try (Connection reader = rig.cluster.connect(Rig.OTHER_GATEWAY)) {
+                          return Rig.run(reader, read);
+                        }
+                      });
+                }
+                LocalCluster.awaitUntil("both wait", () -> waiting(watcher, "Lock") == 2);
+                catchException(() -> Rig.execute(migration, end));
+              }
+            });
+    rig.expectConsistent(capture);
   }
 
   /** The join stops at the first match on its inner side, and a setting swaps the sides. */

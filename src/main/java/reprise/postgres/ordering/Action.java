@@ -199,6 +199,11 @@ final class Action {
     return !transaction.oneSnapshot && !footprint.isPinned();
   }
 
+  /** Whether its snapshot already puts it after every commit that it waited for. */
+  boolean isPinnedRead() {
+    return !transaction.oneSnapshot && footprint.isPinned() && footprint.needs.isEmpty() && !failed;
+  }
+
   /** Whether it can be run in each state that it may have seen, and undone. */
   boolean mayBeTried() {
     return hadNoEffect && !isForced() && !tooLate && !isSkipped();

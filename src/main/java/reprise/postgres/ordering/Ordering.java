@@ -154,10 +154,7 @@ public final class Ordering {
     Exchange call = action.call;
     Timeline.Line line = action.transaction.client.line;
     boolean instant =
-        action.footprint.needs.isEmpty()
-            && !action.failed()
-            && ((action.footprint.isPinned() && !action.transaction.oneSnapshot)
-                || !action.verb.isProbed());
+        action.footprint.needs.isEmpty() && !action.failed() && !action.verb.isProbed();
     Runnable begin =
         () -> {
           stamper.begin(action);

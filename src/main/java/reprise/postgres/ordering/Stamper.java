@@ -66,7 +66,7 @@ final class Stamper {
     action.waited = action.failed() && !needsOneRow(action) && isLockedByOthers(action);
     if (freesLocks(action)) {
       List<Touch> freed = freed(action);
-      release(transaction, freed, action.failed() ? heldBefore : freed, List.of());
+      release(transaction, freed, action.failed() ? heldBefore : freed, false);
     }
   }
 
@@ -120,13 +120,13 @@ final class Stamper {
     if (transaction.block || transaction.endCounts) {
       output.add(ending(transaction).touch(held).touch(transaction.deferred));
     }
-    release(transaction, held, transaction.doomed ? List.of() : held, transaction.changes);
+    release(transaction, held, transaction.doomed ? List.of() : held, transaction.committed);
     ledger.account(transaction);
   }
 
   /** Lets statements that are running know of locks freed by a session's end. */
   void freedAtExit(Client client, List<Touch> locks) {
-    release(new Transaction(client), locks, locks, List.of());
+    release(new Transaction(client), locks, locks, false);
   }
 
   /** Drops the statements that had not ended when the capture did, and rolls back what is open. */
@@ -188,12 +188,15 @@ final class Stamper {
    * {@code inReplay} are those of the locks that a replay holds until here. A failure keeps none.
    */
   private void release(
-      Transaction source, List<Touch> locks, List<Touch> inReplay, List<Footprint.Cells> changes) {
+      Transaction source, List<Touch> locks, List<Touch> inReplay, boolean commits) {
     if (locks.isEmpty()) {
       return;
     }
+    List<Footprint.Cells> changes = commits ? source.changes : List.of();
     for (Action other : running.keySet()) {
-      if (other.transaction.client == source.client || other.tooLate) {
+      if (other.transaction.client == source.client
+          || other.tooLate
+          || (commits && source.xid != 0 && other.isPinnedRead())) {
         continue;
       }
       List<Touch> needs = other.footprint.needs.isEmpty() ? Step.SCHEMA : other.footprint.needs;
