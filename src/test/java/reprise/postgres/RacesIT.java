@@ -216,6 +216,37 @@ class RacesIT {
     rig.expectConsistent(capture);
   }
 
+  /**
+   * Outside a block no probe can follow it, so it is dated before the commit that it waited for.
+   */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"ANALYZE posts", "VACUUM FULL posts", "BEGIN; ANALYZE posts; TABLE posts; COMMIT"})
+  void maintenanceThatWaitedForALockIsNoMismatch(String maintenance) throws Exception {
+    rig.reset(SCHEMA);
+    String capture =
+        rig.capture(
+            () -> {
+              try (Connection waiter = rig.connect();
+                  Connection holder = rig.cluster.connect(Rig.OTHER_GATEWAY);
+                  Connection watcher = rig.production.connect();
+                  var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+                Rig.execute(holder, "BEGIN; ALTER TABLE posts ALTER n SET NOT NULL");
+                threads.submit(() -> catchException(() -> Rig.execute(waiter, maintenance)));
+                LocalCluster.awaitUntil("it waits", () -> waiting(watcher, "Lock") == 1);
+                // Its gateway's estimate of the clock falls behind by 0.5 ms a second.
+                Thread.sleep(4000);
+                learnClock(holder);
+                Rig.execute(holder, "COMMIT");
+              }
+            });
+    JsonNode result = rig.replay(capture).json();
+    assertThat(result.get("mismatches").asLong()).isZero();
+    assertThat(result.get("final_state").asString()).isEqualTo("equal");
+    assertThat(result.get("undecidable").asLong())
+        .isLessThan(maintenance.startsWith("BEGIN") ? 1 : 2);
+  }
+
   /** The join stops at the first match on its inner side, and a setting swaps the sides. */
   @ParameterizedTest
   @CsvSource(

@@ -17,6 +17,9 @@ public enum Doubt {
   ROW_ORDER("sorts on values that it does not show, and its ties cannot be found"),
   BAD_ROW(
       "computes on rows that the plan may skip, so only an error from a row's values is in doubt"),
+  MAINTAINS(
+      "is a command such as VACUUM, whose time is not known exactly, so only a lock timeout is in"
+          + " doubt"),
   SKIPS_LOCKED("skips or tests locks that other sessions hold"),
   GENERATED("stores a generated value that could not be recorded"),
   CURRENT_VALUE("asks for a sequence's current value, whose draw was not recorded"),

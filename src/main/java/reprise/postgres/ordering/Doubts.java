@@ -120,6 +120,8 @@ final class Doubts {
       tally(Doubt.ROW_ORDER, statement).requests++;
     } else if (doubts.isEmpty() && footprint.mayMeetBadRow()) {
       tally(Doubt.BAD_ROW, statement).requests++;
+    } else if (doubts.isEmpty() && action.verb == Verb.MAINTENANCE) {
+      tally(Doubt.MAINTAINS, statement).requests++;
     }
     action.transaction.client.settingsInDoubt |=
         !doubts.isEmpty() && footprint.effects.changesSession();

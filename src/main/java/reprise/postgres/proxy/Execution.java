@@ -242,7 +242,9 @@ final class Execution {
   }
 
   private boolean isProbed() {
-    return (verb().isProbed() || (shape.setsConstraints() && diary.transaction.hasWritten()))
+    return (verb().isProbed()
+            || (verb() == Verb.MAINTENANCE && diary.inBlock)
+            || (shape.setsConstraints() && diary.transaction.hasWritten()))
         && !diary.transaction.isAborted()
         && !commitsInside()
         && !isStrayCursor();

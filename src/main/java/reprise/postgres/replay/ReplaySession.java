@@ -144,6 +144,8 @@ final class ReplaySession implements ReplayBackend.Session {
         .thenApply(
             micros -> answer.outcome(work.expected(), shape.sampling.latency(micros, answer.alone)))
         .thenCompose(outcome -> attempt.timeouts.judge(batch, outcome, sent))
+        .thenApply(
+            outcome -> shape.maintains ? Timeouts.ofMaintenance(outcome, link.isIdle()) : outcome)
         .thenCompose(outcome -> judgeError(position, work, directions, outcome, answer, text))
         .thenApply(
             outcome -> answer.description.judge(work, directions, outcome, attempt.ticket.types()))

@@ -8,6 +8,7 @@ import reprise.model.Statement;
 import reprise.postgres.text.PreparedTexts;
 import reprise.postgres.text.Repeatable;
 import reprise.postgres.text.Tokens;
+import reprise.postgres.text.Verb;
 import reprise.sqltext.Template;
 
 /** A captured statement as replay sends it. */
@@ -19,6 +20,9 @@ final class Shape {
 
   final boolean copiesIn;
   final boolean resetsUser;
+
+  /** Whether it is a command such as VACUUM, which changes no row. */
+  final boolean maintains;
 
   /** Whether it may change a setting otherwise than by SET. */
   final boolean setsByName;
@@ -39,7 +43,9 @@ final class Shape {
     copiesIn = sql.is(0, "copy") && sql.has("from", "stdin");
     resetsUser = SessionSetup.resetsUser(sql);
     setsByName = sql.has("set_config") || sql.is(0, "do");
-    needsAnswer = copiesIn || resetsUser || sql.isAny(0, Set.of("deallocate", "discard"));
+    maintains = Verb.of(sql) == Verb.MAINTENANCE;
+    needsAnswer =
+        maintains || copiesIn || resetsUser || sql.isAny(0, Set.of("deallocate", "discard"));
     prepares = sql.is(0, "prepare");
     executes = sql.is(0, "execute");
   }

@@ -20,6 +20,20 @@ record Timeouts(Stalls stalls, ClockWatch clock) implements AutoCloseable {
             ours -> ours ? completedFuture(asLockTimeout(outcome)) : judgeOwn(outcome, sentNanos));
   }
 
+  /**
+   * No probe can follow a command that commits by itself, so its place may be before the end of a
+   * lock that it waited for.
+   */
+  static Outcome ofMaintenance(Outcome outcome, boolean stoodAlone) {
+    if (!outcome.sqlState().equals(LOCK_TIMED_OUT)) {
+      return outcome;
+    }
+    if (!stoodAlone) {
+      throw Failure.failed("a command such as ANALYZE met a lock, and failed its transaction");
+    }
+    return outcome.undecided();
+  }
+
   @Override
   public void close() {
     stalls.close();
