@@ -281,6 +281,16 @@ class RacesIT {
     assertThat(replayChanged(capture).get("verdict").asString()).isEqualTo("regressions");
   }
 
+  @Test
+  void aKeyFromASequenceHidesNoRegression() throws Exception {
+    String capture =
+        captureTaking(
+            "DELETE FROM drawn WHERE id + 0 = 1",
+            "INSERT INTO drawn DEFAULT VALUES",
+            "INSERT INTO counts SELECT shown(sum(id)::int) FROM drawn");
+    assertThat(replayChanged(capture).get("verdict").asString()).isEqualTo("regressions");
+  }
+
   /** One session frees a key after another's snapshot, and that one takes a key and goes on. */
   private static String captureTaking(String free, String take, String then) throws Exception {
     rig.reset(
@@ -289,6 +299,7 @@ class RacesIT {
             CREATE TABLE a (id int PRIMARY KEY, tag int UNIQUE);
             INSERT INTO a SELECT i, i FROM generate_series(1, 2000) i;
             CREATE TABLE b (id int PRIMARY KEY); INSERT INTO b VALUES (3);
+            CREATE TABLE drawn (id serial PRIMARY KEY); INSERT INTO drawn DEFAULT VALUES;
             CREATE TABLE wanted AS SELECT 3 AS n; CREATE TABLE counts (n bigint); ANALYZE;
             """);
     return rig.capture(

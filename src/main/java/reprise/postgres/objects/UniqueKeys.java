@@ -2,13 +2,19 @@ package reprise.postgres.objects;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import reprise.model.Touch;
+import reprise.postgres.text.Tokens;
 
 /**
  * What a statement does with unique keys. A primary key is its row's place. All of a table's other
  * unique values count as one object.
  */
 public final class UniqueKeys {
+  private static final Set<Effects.Mode> LOCKS = Set.of(Effects.Mode.SHARE, Effects.Mode.LOCK);
+  private static final Set<Effects.Mode> LOCKS_OR_WRITES =
+      Set.of(Effects.Mode.SHARE, Effects.Mode.LOCK, Effects.Mode.UPDATE, Effects.Mode.DELETE);
+
   private UniqueKeys() {}
 
   /** Those that it may give to rows, as reads. */
@@ -21,15 +27,33 @@ public final class UniqueKeys {
     return changed(footprint, Effects.Mode.DELETE);
   }
 
-  /** Those for which its plan may expect one row at most, as reads. */
-  public static List<Touch> trusted(Footprint footprint) {
-    if (footprint.effects.opaque || footprint.effects.readsAnything) {
-      return List.of(Footprint.EVERYTHING.asRead());
-    }
+  /** Those for which a query in it may expect one row at most. */
+  public static List<Touch> trustedByQueries(Footprint footprint) {
+    Effects effects = footprint.effects;
+    return effects.opaque || effects.readsAnything
+        ? List.of(Footprint.EVERYTHING.asRead())
+        : reached(footprint, Set.of(Effects.Mode.READ));
+  }
+
+  /**
+   * Those of which it may lock only the first row, so that it fails or not by the plan. A write
+   * with no join comes to every row, so one that succeeded always does.
+   */
+  public static List<Touch> trustedByLocks(Footprint footprint) {
+    Tokens sql = footprint.effects.command;
+    boolean maySkip =
+        footprint.hadNoEffect()
+            || sql.has("using")
+            || (sql.has("update") && sql.has("from"))
+            || footprint.effects.accesses.stream().anyMatch(it -> it.mode() == Effects.Mode.READ);
+    return reached(footprint, maySkip ? LOCKS_OR_WRITES : LOCKS);
+  }
+
+  private static List<Touch> reached(Footprint footprint, Set<Effects.Mode> modes) {
     var keys = new ArrayList<Touch>();
     for (Effects.Access access : footprint.effects.accesses) {
       Table table = access.table();
-      if (access.mode() != Effects.Mode.INSERT) {
+      if (modes.contains(access.mode())) {
         List<Touch> rows = footprint.values.rows(table, access.rows());
         keys.addAll(rows);
         if ((access.mode() == Effects.Mode.SHARE || (access.uses() & table.uniqueMask()) != 0)
@@ -52,7 +76,9 @@ public final class UniqueKeys {
     for (Effects.Access access : footprint.effects.accesses) {
       Table table = access.table();
       if (access.mode() == besidesUpdate || access.mode() == Effects.Mode.UPDATE) {
-        if ((access.changes() & table.keyMask()) != 0 || table.parts.isEmpty()) {
+        boolean fresh =
+            access.mode() == Effects.Mode.INSERT && makesUpKey(footprint.effects, table);
+        if (!fresh && ((access.changes() & table.keyMask()) != 0 || table.parts.isEmpty())) {
           footprint
               .values
               .rows(table, access.rows())
@@ -64,5 +90,12 @@ public final class UniqueKeys {
       }
     }
     return keys;
+  }
+
+  /** A key from a sequence or another default that makes up values has not been used before. */
+  private static boolean makesUpKey(Effects effects, Table table) {
+    return effects.generated.stream()
+        .filter(it -> it.table() == table && !effects.given.contains(it))
+        .anyMatch(it -> (table.mask(List.of(it.column())) & table.keyMask()) != 0);
   }
 }

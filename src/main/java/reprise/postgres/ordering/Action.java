@@ -76,6 +76,9 @@ final class Action {
   /** Whether it may have seen two rows with one unique key. */
   boolean metDoubledKey;
 
+  /** Whether that was in a query, whose rows may decide what it writes. */
+  boolean queriedDoubledKey;
+
   private int tries;
   private int triesForItsRows;
 
@@ -186,7 +189,7 @@ final class Action {
 
   /** Whether, as such a write, it may do something else and still give the same result. */
   boolean mayLoseRaceUnseen() {
-    return overtakenUnseen || loose || (metDoubledKey && !footprint.exposedUnseen.isEmpty());
+    return overtakenUnseen || loose || queriedDoubledKey;
   }
 
   /** Whether it carries its transaction's one snapshot. */

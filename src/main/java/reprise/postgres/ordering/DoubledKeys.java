@@ -33,11 +33,11 @@ final class DoubledKeys {
     }
   }
 
-  /** Takes a statement as it ends, and tells whether it may have met a key twice. */
-  boolean follow(Action action) {
+  /** Takes a statement as it ends, and notes if it may have met a key twice. */
+  void follow(Action action) {
     Keys keys = action.transaction.takesKeys ? watched.get(action.transaction) : null;
     if (keys == null || action.tooLate) {
-      return false;
+      return;
     }
     Footprint footprint = action.footprint;
     List<Touch> doubles =
@@ -45,11 +45,14 @@ final class DoubledKeys {
             .filter(keys.freedSinceSnapshot::conflictsWith)
             .map(Footprint::written)
             .toList();
-    List<Touch> trusted = UniqueKeys.trusted(footprint);
-    boolean met =
-        trusted.stream().anyMatch(keys.doubled::conflictsWith)
-            || (footprint.effects.seesOwnWrites() && Touches.conflict(trusted, doubles));
+    if (footprint.effects.seesOwnWrites()) {
+      keys.doubled.addAll(doubles);
+    }
+    action.queriedDoubledKey =
+        UniqueKeys.trustedByQueries(footprint).stream().anyMatch(keys.doubled::conflictsWith);
+    action.metDoubledKey =
+        action.queriedDoubledKey
+            || UniqueKeys.trustedByLocks(footprint).stream().anyMatch(keys.doubled::conflictsWith);
     keys.doubled.addAll(doubles);
-    return met;
   }
 }

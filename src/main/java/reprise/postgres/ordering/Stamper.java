@@ -74,7 +74,7 @@ final class Stamper {
     deferrals.releaseBefore(action);
     Output.Place start = Objects.requireNonNull(running.remove(action));
     Footprint footprint = action.footprint;
-    action.metDoubledKey = doubledKeys.follow(action);
+    doubledKeys.follow(action);
     // No probe can follow a failure, so it may be dated before the commit that it waited for.
     boolean early = action.failed() && action.mayBeTried() && isLockedByOthers(action);
     if (action.isForced()) {
