@@ -97,6 +97,15 @@ class SetbacksIT {
     }
   }
 
+  @Test
+  void someoneElsesLockIsNoRegression() throws Exception {
+    rig.withOwnPrograms("restore", capture).expect(0);
+    try (Connection holder = cluster.connect(Rig.TEST_GATEWAY)) {
+      Rig.execute(holder, "BEGIN; SELECT FROM t FOR UPDATE");
+      assertThat(rig.replay(capture, "--no-restore").expect(4).out()).contains("waited for a lock");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void oneCopyWithAFlippedByteOrCutShortIsRepaired(boolean cutShort) throws Exception {

@@ -25,13 +25,17 @@ record Timeouts(Stalls stalls, ClockWatch clock) implements AutoCloseable {
    * lock that it waited for.
    */
   static Outcome ofMaintenance(Outcome outcome, boolean stoodAlone) {
-    if (!outcome.sqlState().equals(LOCK_TIMED_OUT)) {
+    if (!isOfLock(outcome)) {
       return outcome;
     }
     if (!stoodAlone) {
       throw Failure.failed("a command such as ANALYZE met a lock, and failed its transaction");
     }
     return outcome.undecided();
+  }
+
+  static boolean isOfLock(Outcome outcome) {
+    return outcome.sqlState().equals(LOCK_TIMED_OUT);
   }
 
   @Override
