@@ -87,7 +87,8 @@ Checking the cases' wording against their tests found one miss: a stalled replay
 
 Models that wrote none of the code read it again. One read the store's log, the recorders, the run records, `host` and the gateway's sessions against the contracts of `fsync` and Netty, whose source it could
 not fetch. It found no lost confirmed write and no wrong answer. About 13,000 connections through one gateway, with TLS, resets and slow readers, left no buffer or session behind under Netty's leak detector.
-Another set the proxy against parts of PostgreSQL's protocol chapter and source, but not the chapters on snapshots, and tried the defaults.
+Another set the proxy against parts of PostgreSQL's protocol chapter and source, and tried the defaults. The manual's caveats to snapshots
+led to [a test with table locks](postgres-races.md#table-locks).
 
 | Finding | Now |
 |---|---|
@@ -104,6 +105,8 @@ Another set the proxy against parts of PostgreSQL's protocol chapter and source,
 
 ## Left open
 
+- One lock timeout in about 600 random rounds is not explained ([postgres-races.md](postgres-races.md#table-locks)). It makes a run `inconclusive`.
+- A jump ahead of a command's own clock during its login to PostgreSQL can fail the command, which may be run again.
 - From reading only: a gateway has no timeout for a server's answer to its request for TLS; `certs` replaces a key and its certificate in two steps; a crash just after a recorder's failed commit
   can leave an unconfirmed blob listed as damaged; `REPACK`, which versions after 18 have, is probed like a schema change.
 - On 15, an Execute right behind its portal's Close gets an error that names another source routine (`TransparencyIT`, seed 900187).

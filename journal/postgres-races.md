@@ -113,5 +113,27 @@ capture does not know them, and then only statements that reach several rows and
 The first version of the fix (a4d4a4f) let a matching run settle these writes, as it does races. The outside check caught that: a race is fixed by our order, but this follows the server's plan, so the
 next plan gave a false regression. A capture with such a write is now never settled.
 
+That made a second fault costly. An insert with a serial key counted as taking whatever a cascade had freed, so the check's ordinary shop had 54 to 86 such statements, and could never be settled. Of a planted
+bug's mismatches, 97% became undecidable. Keys that a default makes up no longer count, nor does a successful write with no join, which comes to both rows under any plan.
+
 A wider random workload then looked for more of this kind, with 43 more statements: partitions, triggers, deferred and exclusion constraints, views, `MERGE` and writing CTEs. In 430 rounds and
 1.5 million requests from 15 to 18 it found no false mismatch. A third of the rounds had over 0.1% undecidable requests, one of them 15%, so it sees less than its size suggests. Two rounds of it now run in CI.
+
+## Table locks
+
+PostgreSQL's list of caveats to its snapshots prompted a run of that workload with `TRUNCATE`, `ALTER TABLE`, `CLUSTER` and their kin among the statements. Those caveats did no harm. But 3 rounds of 50 gave a false
+mismatch, each a lock timeout.
+
+| Cause | Fix |
+|---|---|
+| A READ COMMITTED query sat at its snapshot, on the ground that a snapshot follows every commit that the query waited for. A rollback has no place among the snapshots, so a query that had waited for a failed migration ran while the replay still held its lock. | The query has a start and an end, like any other, and is tried after each release that is no commit. It costs the stop one more event for each such read. |
+| `ANALYZE` and its kin had no probe behind them, so their end was the gateway's lower bound, and could lie before the release that they waited for. | In a block they get probes. Outside one they cannot, and a lock timeout there is undecidable. It changes no row, so nothing else is in doubt. |
+
+Moving the first query's snapshot to its end time was rejected on paper: it would pull other sessions' events ahead of commits that they had waited for. Holding maintenance back until the next snapshot was too, since
+its waiters take their locks at once.
+
+After both, 1 round of 54 still gave one, which is not explained. By the capture, production had let one session hold `FOR UPDATE` on a row while another's foreign key check held `FOR KEY SHARE` on it. Both had just
+been woken by one commit. A race in the server would fit, but 229,000 transactions that tried for it did not show one, nor did 700 sequential histories on each of 15 and 18. It may as well be a fault of the order.
+
+Every false mismatch of this section began as a lock timeout, so that is now the net. A run whose first mismatch is one, with no changed code, is `inconclusive`. Ending the run at the timeout was rejected: a gateway
+does not know if a real mismatch came first and caused the wait. The price is that a new constraint or version which only makes a statement wait gives `inconclusive`, with the request named.
