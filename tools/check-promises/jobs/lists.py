@@ -56,7 +56,16 @@ class Lists(User):
         for name in (it["capture"] for it in self.events("step", title="export")):
             self.export(name)
             self.command("capture", "verify", name, capture=name)
+        self.try_without_tls()
         self.log.add("finished")
+
+    def try_without_tls(self):
+        for url in (it for it in self.urls["production"] if f"@{self.host}:" not in it):
+            try:
+                connect(f"{url}{'&' if '?' in url else '?'}sslmode=disable").close()
+                self.log.add("without TLS", url=url, error="")
+            except psycopg.Error as error:
+                self.log.add("without TLS", url=url, error=str(error))
 
     def cycle(self, name, number):
         if number == CYCLE_WITH_GAP and self.postgres:

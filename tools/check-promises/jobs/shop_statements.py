@@ -64,6 +64,9 @@ RISKY_SCRIPTS = {
                      "INSERT INTO bins VALUES (6 + {few}, NULL), (7 + {few}, NULL) ON CONFLICT (id) DO NOTHING",
                      "DELETE FROM bins WHERE id = 6 + {few}"],
     "deferred-unique": ["UPDATE bins SET place = {product} % 12 WHERE id = {few} RETURNING seen({tag}, weight::text)"],
+    "reinsert": ["SELECT count(*) FROM parcels", "DELETE FROM parcels WHERE id = {few} AND {product} > 30",
+                 "INSERT INTO parcels SELECT {few}, {few}, {product} WHERE {product} <= 30 ON CONFLICT DO NOTHING",
+                 "SELECT seen({tag}, (b.id, p.weight)::text) FROM bins b LEFT JOIN parcels p USING (id)"],
     "deferred-trigger": ["INSERT INTO weighings (bin, weight) VALUES ({few}, {product})",
                          "SELECT seen({tag}, weight::text) FROM bins WHERE id = {few}"],
 }

@@ -86,8 +86,11 @@ class User:
             if code in final:
                 return output
 
-    def command(self, *words, killed_within=None, interrupted_after=None, **about):
-        """Runs it once. In the storm, two in five of those with killed_within get kill -9."""
+    def command(self, *words, killed_within=None, interrupted_after=None, patience=PATIENCE, watch=None, **about):
+        """Runs it once. In the storm, two in five of those with killed_within get kill -9.
+
+        So does any that outlasts the patience. `watch` gets the process, in a thread.
+        """
         words = [str(word) for word in words]
         if words[0] not in ("graph", "mismatches") and "--json" not in words:
             words.append("--json")
@@ -96,11 +99,13 @@ class User:
         invoked = self.log.add("invoked", words=words, **about)
         with subprocess.Popen(self.program + words, stdout=subprocess.PIPE, stderr=subprocess.PIPE,
                               text=True) as process:
+            if watch:
+                threading.Thread(target=watch, args=[process], daemon=True).start()
             if interrupted_after:
                 threading.Timer(interrupted_after, process.send_signal, [signal.SIGINT]).start()
             try:
                 output, errors = process.communicate(
-                    timeout=self.random.uniform(0.3, killed_within) if doomed else PATIENCE)
+                    timeout=self.random.uniform(0.3, killed_within) if doomed else patience)
             except subprocess.TimeoutExpired:
                 process.kill()
                 output, errors = process.communicate()

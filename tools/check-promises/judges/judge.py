@@ -4,19 +4,19 @@ import functools
 import json
 
 import record
-from judges import captures, history, isolation, replays, scenes, sql
+from judges import captures, graphs, history, isolation, replays, scenes, sql, staged
 
 CODES = "exit codes are as documented"
 RECOVERS = "nodes stay up, and every job ends"
 PROMISES = [isolation.DURABLE, isolation.ISOLATED, isolation.EDGES, captures.EXACT, captures.GAPS, captures.KEPT,
-            captures.UNHINDERED, captures.PLANS, replays.ORDERED, replays.ONCE, replays.NO_NOISE,
-            replays.REPORTED, replays.STALLS, replays.STRANGERS, replays.NEWEST, scenes.STEERED, scenes.DAMAGE,
-            scenes.CLOCKS, scenes.CAUSES, sql.HONEST, CODES, RECOVERS]
+            captures.UNHINDERED, captures.PLANS, graphs.SUFFICIENT, replays.ORDERED, replays.ONCE,
+            replays.NO_NOISE, replays.REPORTED, replays.STALLS, replays.STRANGERS, replays.NEWEST, scenes.STEERED,
+            scenes.DAMAGE, scenes.CLOCKS, scenes.CAUSES, sql.HONEST, *staged.PROMISES, CODES, RECOVERS]
 VERDICT_CODES = {"consistent": 0, "regressions": 1, "refused": 3, "inconclusive": 4}
 REPLAY_CODES = {"planted": {1, 4, -9}, "unordered": {4, -9}, "disturbed": {0, 3, 4},
                 "cancelled": {4}, "after cancel": {0, 2, 3, 4}, "stopped early": {4}, "from its plan": {0, 3}}
-JUDGES = {"lists": [captures, replays, isolation], "scenes": [captures, replays, isolation, scenes],
-          "sql": [captures, sql]}
+JUDGES = {"lists": [captures, graphs, replays, isolation], "scenes": [captures, graphs, replays, isolation, scenes],
+          "sql": [captures, sql], "cases": [staged], "jumps": [staged]}
 
 
 class Run:
@@ -89,6 +89,8 @@ def check_commands(run, report):
             allowed.add(2)
         if words[0] in ("pause", "resume") and run.job == "lists":
             allowed.add(2)  # No replay need be running.
+        if JUDGES[run.job] == [staged]:
+            allowed = {0, 1, 2, 3, 4, -9}  # Each case's rule names its own.
         allowed = REPLAY_CODES.get(call.get("kind"), allowed)
         if words[0] == "replay" and code >= 0:
             answer = json.loads(call["output"])
@@ -98,6 +100,13 @@ def check_commands(run, report):
         full = record.having(run.faults_between(stopped["at"] - 10, stopped["at"]), "fill disk", host=stopped["host"])
         report.check(RECOVERS, "exits" if stopped["code"] == -9 else f"exits of a {stopped['role']} on a full disk",
                      stopped["code"] == -9 or stopped["code"] == 4 and full, stopped)
+    for case in run.having("broke off"):
+        report.check(RECOVERS, "cases", False, case)
+    for case in run.having("ended"):
+        report.check(RECOVERS, "cases", set(case["states"]) == {"running"}, case)
+    for attempt in run.having("without TLS"):
+        report.check(staged.PRIVATE, "clients of other machines without TLS",
+                     "TLS" in attempt["error"] or "SSL" in attempt["error"], attempt)
     report.check(RECOVERS, "runs of the driver", run.having("finished"), run.having("gave up"))
 
 

@@ -3,7 +3,7 @@ import json
 import multiprocessing
 import os
 
-from judges import captures, isolation, judge, replays, scenes, sql
+from judges import captures, graphs, isolation, judge, replays, scenes, sql, staged
 
 
 def middle(items):
@@ -65,6 +65,13 @@ def change_a_later_export(run):
 
 def change_a_plan(run):
     next(it for it in run.captures if len(it.graphs) > 1).graphs[1]["plan"]["digest"] = ""
+
+
+def drop_edges(run):
+    capture = complete(run)
+    for number, sources in capture.predecessors.items():
+        if number % 100 == 0:
+            del sources[:-1]
 
 
 def apply_a_write_twice(run):
@@ -212,6 +219,7 @@ LISTS = {
     accept_a_gap: captures.GAPS,
     change_a_later_export: captures.KEPT,
     change_a_plan: captures.PLANS,
+    drop_edges: graphs.SUFFICIENT,
     apply_a_write_twice: replays.ONCE,
     ignore_the_graph: replays.ORDERED,
     hide_a_mismatch: replays.REPORTED,
@@ -247,6 +255,34 @@ SQL = {
 }
 PLANTS = {"lists": LISTS, "scenes": SCENES, "sql": SQL}
 
+# For each rule of the staged jobs, facts that must break it.
+WRONG_FACTS = {
+    "whole": {"least": 10 ** 9, "span": [0, 0]},
+    "paced": {"span": [10, 0]},
+    "consistent": {"run": {"code": 4}},
+    "no noise": {"run": {"code": 1, "mismatches": 1}},
+    "regressions": {"run": {"code": 0}},
+    "resumed": {"run": {"code": 4}},
+    "gap": {"verdict": {"code": 0}},
+    "refused": {"answer": {"code": 0}},
+    "same": {"outputs": ["one", "another"]},
+    "private": {"leaks": ["a log"]},
+    "not run": {"ran_again": True},
+    "start": {"longest": 1.5},
+    "counts": {"captured": -1},
+}
+
+
+class WrongFacts:
+    """Gives them to every case of one rule."""
+
+    def __init__(self, rule):
+        self.rule, self.__name__ = rule, f"wrong facts for `{rule}`"
+
+    def __call__(self, run):
+        for observed in run.having("observed", rule=self.rule):
+            observed.update(WRONG_FACTS[self.rule])
+
 
 def violations(folder, plant):
     run = judge.Run(folder)
@@ -257,7 +293,8 @@ def violations(folder, plant):
 
 def all_are_caught(folder):
     run = judge.Run(folder)
-    plants = dict(PLANTS[run.job])
+    rules = {it["rule"] for it in run.having("observed")}
+    plants = PLANTS.get(run.job, {}) | {WrongFacts(it): staged.RULES[it][0] for it in sorted(rules)}
     if not run.having("returned", capture="ahead"):
         plants.pop(wait_out_a_jump, None)
         plants.pop(trim_after_a_jump, None)

@@ -1,0 +1,50 @@
+"""Cases in which a transaction sees two rows with one key: its own, and one that was removed since its snapshot.
+
+The planner takes the key for unique, so results follow the plan. Each capture is replayed under other plans.
+"""
+import collections
+
+TABLES = [
+    "DROP TABLE IF EXISTS shelves, slots, copies CASCADE",
+    "CREATE TABLE slots (id int PRIMARY KEY, code int UNIQUE, item text){partitioned}",
+    "CREATE TABLE shelves (id int PRIMARY KEY)",
+    "CREATE TABLE copies (id int, item text)",
+    "INSERT INTO slots SELECT n, n, 'old' FROM generate_series(1, 6) n",
+    "INSERT INTO shelves SELECT generate_series(1, 6)",
+    "CREATE VIEW stocked AS SELECT s.id, t.item FROM shelves s LEFT JOIN slots t USING (id)",
+    "CREATE OR REPLACE FUNCTION stock(wanted int) RETURNS void LANGUAGE plpgsql AS"
+    " $$ BEGIN INSERT INTO slots VALUES (wanted, 103, 'new'); END $$",
+]
+PARTITIONS = ["CREATE TABLE slots_low PARTITION OF slots FOR VALUES FROM (0) TO (5)",
+              "CREATE TABLE slots_high PARTITION OF slots DEFAULT"]
+JOIN = "SELECT s.id, t.item FROM shelves s LEFT JOIN slots t USING (id) ORDER BY s.id"
+READS = [JOIN, "SELECT * FROM stocked", "SELECT s.id, t.item FROM shelves s JOIN slots t ON t.code = s.id",
+         "SELECT id, item FROM slots GROUP BY id", "SELECT item FROM slots WHERE id >= 3 ORDER BY id LIMIT 1",
+         "SELECT item FROM slots WHERE id = 3", "SELECT count(*) FROM shelves JOIN slots USING (id)"]
+PLANNER_SETTINGS = [["enable_hashjoin", "enable_mergejoin"], ["enable_nestloop", "enable_mergejoin"],
+                    ["enable_nestloop", "enable_hashjoin", "enable_hashagg", "enable_seqscan"]]
+
+Case = collections.namedtuple("Case", "removal insertion level then waits partitioned", defaults=[
+    "DELETE FROM slots WHERE id = 3", "INSERT INTO slots VALUES (3, 103, 'new')", "REPEATABLE READ", READS, False, False])
+CASES = {
+    "deleted": Case(),
+    "serializable": Case(level="SERIALIZABLE"),
+    "moved-away": Case(removal="UPDATE slots SET id = 30 WHERE id = 3"),
+    "moved-in": Case(insertion="UPDATE slots SET id = 3, item = 'new' WHERE id = 6"),
+    "unique-column": Case("UPDATE slots SET code = 30 WHERE id = 3", "INSERT INTO slots VALUES (9, 3, 'new')"),
+    "deleted-by-scan": Case(removal="DELETE FROM slots WHERE code + 0 = 3"),
+    "upsert": Case(insertion="INSERT INTO slots VALUES (3, 103, 'new') ON CONFLICT (id) DO UPDATE SET item = 'both'"),
+    "in-a-function": Case(insertion="SELECT stock(3)"),
+    "in-a-savepoint": Case(insertion="SAVEPOINT s; INSERT INTO slots SELECT 1 + 2, 103, 'new'; RELEASE s"),
+    "after-a-wait": Case(waits=True),
+    "partitioned": Case(partitioned=True, then=READS[:2] + READS[4:]),
+    "copied": Case(then=["INSERT INTO copies SELECT * FROM stocked"]),
+    "control": Case(removal="UPDATE slots SET item = 'other' WHERE id = 2", insertion="INSERT INTO shelves VALUES (7)"),
+}
+
+
+def tables(case):
+    texts = [it.replace("{partitioned}", " PARTITION BY RANGE (id)" * case.partitioned) for it in TABLES]
+    if case.partitioned:
+        texts[1:2] = [texts[1].replace(" UNIQUE", ""), *PARTITIONS]
+    return texts

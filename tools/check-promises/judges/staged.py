@@ -1,0 +1,63 @@
+"""Judges the jobs `cases` and `jumps`. Each fact that a case observed names its rule."""
+from judges import captures, replays, scenes
+
+RESUMED = "--resume finishes a run whose command was killed"
+REFUSED = "a command that would do harm is refused"
+SAME = "what should be the same is"
+PRIVATE = "values and passwords stay private"
+CONTAINED = "what reaches outside the database is not run again"
+BRIEF = "capture start holds clients for at most a second"
+COUNTED = "a report accounts for every request"
+PROMISES = [RESUMED, REFUSED, SAME, PRIVATE, CONTAINED, BRIEF, COUNTED]
+# A paced replay idles through a forward jump of less than this many seconds.
+UNNOTICED = 2
+
+
+def jumps_in(run, it):
+    return [fault["by"] for fault in run.faults_between(*it["span"]) if fault["event"] == "set clock"]
+
+
+def is_whole(run, it):
+    verdict = it["verdict"]
+    if verdict["code"] == 3 and any(by < 0 for by in jumps_in(run, it)):
+        return any("clock" in gap["cause"] for gap in verdict["gaps"])
+    return verdict["code"] == 0 and 0 < it["least"] <= verdict["requests"] <= it["most"]
+
+
+def is_consistent(_, it):
+    return it["run"]["code"] == 0 and it["run"]["mismatches"] == 0 and it["run"]["final_state"] == "equal"
+
+
+def is_paced(run, it):
+    first, last = it["span"]
+    idle = sum(by for by in jumps_in(run, it) if 0 < by < UNNOTICED)
+    return is_consistent(run, it) and it["run"]["seconds"] < last - first + idle + 5
+
+
+def has_no_noise(_, it):
+    """Undecidable requests and tainted tables are allowed, if the run reached its end."""
+    return it["run"]["code"] in (0, 4) and it["run"].get("mismatches") == 0 and it["run"]["final_state"] != "unknown"
+
+
+RULES = {
+    "whole": (captures.EXACT, is_whole),
+    "paced": (scenes.CLOCKS, is_paced),
+    "consistent": (replays.NO_NOISE, is_consistent),
+    "no noise": (replays.NO_NOISE, has_no_noise),
+    "regressions": (replays.REPORTED, lambda _, it: it["run"]["code"] == 1 and it["run"]["mismatches"] > 0),
+    "resumed": (RESUMED, lambda run, it: is_consistent(run, it) and it["rows"] == it["production"]),
+    "gap": (captures.GAPS, lambda _, it: it["verdict"]["code"] == it["run"]["code"] == 3 and it["verdict"]["gaps"]),
+    "refused": (REFUSED, lambda _, it: it["answer"]["code"] == it["code"]),
+    "same": (SAME, lambda _, it: it["outputs"][0] and len(set(it["outputs"])) == 1),
+    "private": (PRIVATE, lambda _, it: it["shown"] and not it["leaks"]),
+    "not run": (CONTAINED, lambda run, it: it["ran"] and not it["ran_again"] and has_no_noise(run, it)),
+    # A tenth of a second is for the statement itself.
+    "start": (BRIEF, lambda _, it: it["longest"] < 1.1),
+    "counts": (COUNTED, lambda _, it: it["captured"] == it["requests"] == sum(it["parts"])),
+}
+
+
+def check(run, report):
+    for observed in run.having("observed"):
+        promise, holds = RULES[observed["rule"]]
+        report.check(promise, f"cases of `{observed['rule']}`", holds(run, observed), observed)
