@@ -53,6 +53,8 @@ class Cases(Staged):
         if self.postgres and self.disposable:
             yield "set-back-in-a-wait", self.set_back_in_a_wait
             yield "set-back-in-tries", self.set_back_in_tries
+            for setting in "statement_timeout", "idle_in_transaction_session_timeout":
+                yield f"ahead-of-{setting}", functools.partial(self.jump_past_timeouts, setting)
 
     def capture_load(self, seconds):
         with self.traffic.load(self.gateways), self.capturing():
@@ -214,7 +216,8 @@ class Cases(Staged):
             for text in case.insertion, *case.then, "COMMIT":
                 reader.execute(text)
             self.await_timers()
-            remover.execute("SELECT * FROM copies")
+            for table in "copies", "shelves":
+                remover.execute(f"SELECT * FROM {table}")
         for settings in two_rows.PLANNER_SETTINGS:
             run = self.replay("--speed", "max", change=lambda database: [
                 f"ALTER DATABASE {database} SET {it} = off" for it in settings])
@@ -295,17 +298,32 @@ class Cases(Staged):
                         time.sleep(0.002)
                     connection.execute("COMMIT")
 
-        def set_back(done):
-            while not done.wait(0.02):
-                self.jump(-3600)
-
         with self.capturing(), contextlib.ExitStack() as clients:
             for number in range(12):
                 clients.enter_context(beside(functools.partial(collide, number)))
             time.sleep(3)
         self.observe("no noise", run=self.replay(), clock="steady")
         for speed in 1, "max":
-            with beside(set_back):
+            with beside(functools.partial(self.keep_jumping, -3600)):
                 self.observe("no noise", run=self.replay("--speed", speed), clock="set back")
             time.clock_settime(time.CLOCK_REALTIME, clock.now())
             self.command("cancel")
+
+    def keep_jumping(self, seconds, done):
+        while not done.wait(0.02):
+            self.jump(seconds)
+
+    def jump_past_timeouts(self, setting):
+        """A client's own timeout, which never struck in production, is timed by the test server's wall clock."""
+        with self.capturing(), connect(self.gateways[0]) as connection:
+            connection.execute(f"SET {setting} = '1s'")
+            for _ in range(40):
+                with connection.transaction():
+                    connection.execute("SELECT count(*) FROM generate_series(1, 400000)")
+                    connection.execute("UPDATE counters SET n = n + 1 WHERE id = 1")
+                    time.sleep(0.05)
+        self.insist("restore", self.case)
+        with beside(functools.partial(self.keep_jumping, 3600)):
+            # A jump can fail a login, before there is any run. A user then gives the command again.
+            runs = (self.replay("--no-restore") for _ in range(5))
+            self.observe("no regression", run=next((it for it in runs if it.get("kind") != "failed"), {"code": None}))

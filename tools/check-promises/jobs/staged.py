@@ -2,6 +2,7 @@
 import contextlib
 import json
 import os
+import re
 import signal
 import threading
 import time
@@ -65,7 +66,8 @@ class Staged(User):
             self.sql("CREATE TABLE counters (id int PRIMARY KEY, n bigint NOT NULL, note text)",
                      "INSERT INTO counters (id, n) VALUES " + ", ".join(f"({it}, 0)" for it in range(64)))
             for self.case, work in self.cases():
-                self.try_case(work)
+                if re.search(os.environ.get("CASES", ""), self.case):
+                    self.try_case(work)
             self.log.add("finished")
         finally:
             self.command("down", "--allow-gap")
@@ -96,7 +98,7 @@ class Staged(User):
     def sql(self, *texts, url=None):
         with connect(url or self.gateways[0]) as connection:
             cursors = [connection.execute(text) for text in texts]
-            return cursors[-1].fetchall() if cursors[-1].description else None
+            return cursors[-1].fetchall() if cursors and cursors[-1].description else None
 
     def later(self, seconds, work, *arguments):
         self.timers.append(threading.Timer(seconds, work, arguments))

@@ -261,6 +261,7 @@ WRONG_FACTS = {
     "paced": {"span": [10, 0]},
     "consistent": {"run": {"code": 4}},
     "no noise": {"run": {"code": 1, "mismatches": 1}},
+    "no regression": {"run": {"code": 1, "mismatches": 1}},
     "regressions": {"run": {"code": 0}},
     "resumed": {"run": {"code": 4}},
     "gap": {"verdict": {"code": 0}},

@@ -44,6 +44,7 @@ RULES = {
     "paced": (scenes.CLOCKS, is_paced),
     "consistent": (replays.NO_NOISE, is_consistent),
     "no noise": (replays.NO_NOISE, has_no_noise),
+    "no regression": (replays.NO_NOISE, lambda _, it: it["run"]["code"] in (0, 4) and it["run"].get("mismatches") == 0),
     "regressions": (replays.REPORTED, lambda _, it: it["run"]["code"] == 1 and it["run"]["mismatches"] > 0),
     "resumed": (RESUMED, lambda run, it: is_consistent(run, it) and it["rows"] == it["production"]),
     "gap": (captures.GAPS, lambda _, it: it["verdict"]["code"] == it["run"]["code"] == 3 and it["verdict"]["gaps"]),
