@@ -23,6 +23,7 @@ These come from the project's brief, the README and docs/.
 | Captured means durable on two of three | Counts never fall while recording. After all faults each export has the same hash, and `verify` finds two copies. |
 | Production never waits for a recorder | While only recorders fail, one or two at a time, no second passes without a commit. |
 | Plans are identical | The same digest for 1, 3 and 16 workers, and the same edges for 1, 7 and 40 chunks, with planners and the command killed. |
+| The graph is sufficient | For each value that a client read, the graph must have a path from the last commit in it to the snapshot, and from there to the next commit in the final list. |
 | No request starts before its predecessors end | A commit that a reader sees in mid-replay brings all commits before it in the graph. On PostgreSQL, also each statement's first and last line in the server's log. |
 | Each write takes effect once | Every state of the test database is a prefix of production's lists, and the last holds each captured tag once. PostgreSQL's log has each statement once. |
 | No false mismatch | Clean runs are `consistent`. Beside a planted bug, requests that it cannot touch are not reported. |
@@ -35,15 +36,23 @@ These come from the project's brief, the README and docs/.
 | First causes are stable | On the store, `lost-write` has the same ones flat out, and paced with four nodes killed. |
 | On PostgreSQL, what matches was repeated exactly | A function writes the rows of results to the test server's log. No more results may differ from production's than the report calls undecidable. `final_state` must agree with the check's own hash of each table. |
 | Exit codes, and `--resume` | Each code fits its verdict. Killed commands are run again, and every job must end. No node may stop by itself, except with 4 on a full disk. |
-| Nodes' logs hold no values or passwords, their folders are private, and other machines must use TLS | Looked at by script, on several machines, at 595e0c0, e98888a and a96d4ec. |
+| `--resume`, from the first moment | `replay` is killed 36 times: at drawn times, and as its `info`, its term and its first checkpoint reach a recorder. Some kills have a test gateway paused, or hit the first `--resume` too. Each run that exists must end as `consistent`, with production's rows. |
+| A jump of the test server's clock costs only time | It is set back in a lock wait that a regression makes, and 50 times a second during tries. Each run must end within 60 s, with the right verdict. Forward jumps past a client's own timeouts make no mismatch. |
+| Two rows with one key make no false mismatch | 16 ways to see a key twice, each replayed unchanged and then under three other plans. A control with no such key stays `consistent`. |
+| `drain`, `down` and racing stops lose nothing | The capture's count lies between the requests that were surely and possibly in the window, and it replays as `consistent`. All stops print one verdict. |
+| What is in the way is refused | A second capture, a taken name, a second replay, a `restore` or `delete` during one, and `--no-restore` on a used database give their exit codes. Two-phase commit and a `DO` that commits make a gap. |
+| The same input gives the same output | A shuffled export imports to the same graph, `generate` repeats itself, and `stale-read` and `phantom` give the same mismatches paced and flat out. |
+| `capture start` holds clients for at most a second | The longest statement while a transaction of 1.7 s is always open |
+| What reaches outside is not run again | Files that a `COPY` and a routine's `COPY … TO PROGRAM` wrote do not come back. |
+| Values and passwords stay private | A marked value is in `mismatches`, and not in logs, metrics, arguments, `junit.xml`, `replay`'s output or anything made with `--no-values`. Nor is a secret. The cluster folder's entries are private, and a client of another machine is refused without TLS. |
 | The release's data opens whole, and its docs' commands work | See [The release](#the-release). |
 
 Not checked:
 
-- speed and memory figures, `compare`'s findings, the reports' pages, `import`, `generate`, and `drain` under faults;
+- speed and memory figures, `compare`'s findings, the reports' pages, and `import`, `generate` and `drain` in the storm;
 - torn writes within a block, a flipped byte outside a recorder's blobs and a store's log, and a full disk under PostgreSQL itself;
-- the scenes on several machines, and first causes on PostgreSQL;
-- *which* PostgreSQL requests are undecidable, since the check uses only their number; what reaches outside the database; roles, policies, extensions, large
+- the scenes and the staged jobs on several machines, and first causes on PostgreSQL;
+- *which* PostgreSQL requests are undecidable, since the check uses only their number; what reaches outside the database by other ways than `COPY`; passwords in SQL; roles, policies, extensions, large
   objects and lasting schema changes;
 - PostgreSQL 13, 14, 16 and 17, a partition of more than 12 s, and the brief's size: a capture here has under 100,000 requests, and there are three agents.
 
@@ -52,13 +61,15 @@ commit only in a later state or in one of about 20 that are read in mid-replay.
 
 ## A run
 
-A run does one of three jobs, and takes about nine minutes.
+A run does one of five jobs, and takes about nine minutes. [The tool's page](../tools/check-promises/README.md) says how to run a whole round.
 
 | Job | Clients | Does |
 |---|---|---|
 | `lists` | 8 throughout and 40 more during each 20 s capture, with keyed reads, ranges, updates, upserts and inserts | Captures, plans and replays in the storm. Later replays are also paused and resumed. |
-| `sql` | 32 during each 8 s capture, in a shop with joins, views, foreign keys, triggers, savepoints, row locks, scans, serial keys, partitions, COPY and pipelines, at three isolation levels | The same, on PostgreSQL. Five captures in six add one of 26 risks, such as `MERGE`, `SKIP LOCKED`, a deferred constraint or `TRUNCATE`. Those are replayed twice, since the first replay may settle their races. |
+| `sql` | 32 during each 8 s capture, in a shop with joins, views, foreign keys, triggers, savepoints, row locks, scans, serial keys, partitions, COPY and pipelines, at three isolation levels | The same, on PostgreSQL. Five captures in six add one of 27 risks, such as `MERGE`, `SKIP LOCKED`, a deferred constraint or `TRUNCATE`. Those are replayed twice, since the first replay may settle their races. |
 | `scenes` | as in `lists` | With no storm, on one machine: full buffers, flipped bytes in known places, steering, first causes and jumps of the clock. |
+| `cases` | up to 12 | With no storm, on one machine: the short cases in the table above, from `--resume` on. |
+| `jumps` | up to 32 | 42 PostgreSQL captures, each with jumps at a chosen place: in a statement, in `start` and `stop`, and with a gateway idle, paused or drained. |
 
 Clients use all three protocol modes. A capture takes one risk only, because a taint spreads to most requests and would hide any false mismatch.
 A clean replay with a risk may be inconclusive. One without must be `consistent`, and no clean replay may have a mismatch.
@@ -82,7 +93,7 @@ All were virtual machines, on which a power loss drops Reprise's unsynced writes
 
 | Trial | Result |
 |---|---|
-| `check plant` spoils a good record: in 18 ways for `lists`, 7 for `sql` and 11 for `scenes`. One of them is a real `--unordered` run. | At 162bc8a all 171 were caught, on 14 records, and at a96d4ec all 153. Before that, 305 of 306: see [Mistakes of the check](#mistakes-of-the-check). |
+| `check plant` spoils a good record: in 19 ways for `lists`, 7 for `sql`, 11 for `scenes`, and one for each rule of the staged jobs. One of them is a real `--unordered` run. | At 162bc8a all 171 were caught, on 14 records, and at a96d4ec all 153. Before that, 305 of 306: see [Mistakes of the check](#mistakes-of-the-check). |
 | The scenes with small jumps under load, and with a jump back just before a stop, on a6318e5 | A gap with no cause, and a complete capture with 137 of 200 requests |
 | A build whose gate lets one request in 500 pass early, on PostgreSQL | 80 requests or states out of order, a wrong end state and false mismatches |
 | A build that forgets a ticket's commit | 501 false mismatches after a new attempt. No write came twice, since the repeat lost its conflict. |
@@ -142,8 +153,7 @@ They had one partition fewer, and slow disks on several machines only. Its jar w
 The PostgreSQL `scenes` met finding 13 and never ended, so it is not judged or in the sums. The plants had finished on 6 records, and all 42 were caught.
 Which risks it covered was not counted.
 
-A script outside the repository also put jumps at about 30 chosen places in PostgreSQL captures: in a statement, in `start` and `stop`, and with a
-gateway idle, paused or drained. It made finding 7 and proved finding 8. At a96d4ec, 162bc8a and 5bb70f4 each such capture was complete and `consistent`, or had a gap after a jump back.
+A script, which is now the job `jumps`, also put jumps at about 30 chosen places in PostgreSQL captures. It made finding 7 and proved finding 8. At a96d4ec, 162bc8a and 5bb70f4 each such capture was complete and `consistent`, or had a gap after a jump back.
 
 | | Found | Cause | Outcome |
 |---|---|---|---|
@@ -157,9 +167,9 @@ gateway idle, paused or drained. It made finding 7 and proved finding 8. At a96d
 | 8 | **A clock set back between the last request and `stop` trims the capture silently.** One was complete with 116 of 187 reads, and replayed as `consistent`. If writes were cut off, the gap blamed a write past the gateways. | The window ended at the stop's reading, and only a later probe noticed a jump back. | Fixed in 779888a. |
 | 9 | **`runs`, `runs delete` and every `replay` are refused for good**, with "no good copy is left of info". | A killed `replay` had left a new run's `info` on one recorder, while one was down and one full. A byte of it flipped, and the peers had learnt its name. | Fixed in 162bc8a. |
 | 10 | With the test server's clock behind its newest database, a killed `restore` makes each later one of that capture fail, until the clock catches up. | Each picks the name of the unfinished database. | Fixed in 162bc8a. |
-| 11 | On PostgreSQL, a `replay` that is killed before its first request cannot be resumed. It ends as `inconclusive`, and blames a lost gateway. | Probably a checkpoint that is saved before every gateway has joined | Open, and documented as a limit. |
+| 11 | On PostgreSQL, a `replay` that is killed before its first request cannot be resumed. It ends as `inconclusive`, and blames a lost gateway. | The first checkpoint is saved before every gateway has joined. | Fixed in a30a19a. |
 | 12 | A forward jump during `capture stop` makes a gap, which says that the clock was set back. It cost 4 captures in the storms, each with a gateway paused. | Since a96d4ec the gateways were asked after the stop's snapshot, and answered with a jump that came in between. | Fixed in 5bb70f4. |
-| 13 | **A paced PostgreSQL replay hung on a row lock**, from the moment that the test server's clock was set back by a day. It was ended after 140 s without progress. This was seen once, with seed 5203. | Not found. One `INSERT … ON CONFLICT` waited for another session's transaction, and nothing freed it. | Open at 5bb70f4. |
+| 13 | **A paced PostgreSQL replay hung on a row lock**, from the moment that the test server's clock was set back by a day. It was ended after 140 s without progress. This was seen once, with seed 5203. | PostgreSQL times `lock_timeout` by its wall clock. Staging showed the same hang in a wait that a regression makes. | Fixed in f3f4a29. |
 
 Findings 8 and 10 broke no rule. They came from reading the causes of gaps and the errors of commands that were run again. Finding 8 now has a rule and a scene.
 A command may still fail for five minutes before the check objects.
