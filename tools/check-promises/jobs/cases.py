@@ -4,7 +4,9 @@ import contextlib
 import functools
 import hashlib
 import json
+import os
 import random
+import signal
 import tempfile
 import time
 import tomllib
@@ -49,6 +51,8 @@ class Cases(Staged):
             yield name, functools.partial(self.make_gap, texts)
         for name, case in two_rows.CASES.items() if self.postgres else ():
             yield f"two-rows-{name}", functools.partial(self.two_rows, case)
+        if self.postgres:
+            yield "slow-moment", self.slow_moment
         yield "killed-early", self.kill_early
         if self.postgres and self.disposable:
             yield "set-back-in-a-wait", self.set_back_in_a_wait
@@ -270,7 +274,7 @@ class Cases(Staged):
         """A regression makes a statement wait for a lock, and the clock goes back by a day in that wait."""
         def set_back(done):
             waiters = "SELECT count(*) FROM pg_locks WHERE NOT granted"
-            with connect(tomllib.loads((self.cluster / "cluster.toml").read_text())["test"]) as server:
+            with connect(self.test_server()) as server:
                 while not done.wait(0.2):
                     if server.execute(waiters).fetchone()[0]:
                         return self.jump(-86_400)
@@ -308,6 +312,28 @@ class Cases(Staged):
                 self.observe("no noise", run=self.replay("--speed", speed), clock="set back")
             time.clock_settime(time.CLOCK_REALTIME, clock.now())
             self.command("cancel")
+
+    def slow_moment(self):
+        """The test server's process stands still for longer than the client's own timeout, as on a busy machine."""
+        def stop_process(done):
+            scans = ("SELECT pid FROM pg_stat_activity WHERE state = 'active' AND pid <> pg_backend_pid()"
+                     " AND query LIKE '%generate_series(1, 400000)%'")
+            with connect(self.test_server()) as server:
+                while not done.wait(0.3):
+                    for pid, in server.execute(scans).fetchall():
+                        os.kill(pid, signal.SIGSTOP)
+                        time.sleep(0.7)
+                        os.kill(pid, signal.SIGCONT)
+
+        with self.capturing(), connect(self.gateways[0]) as connection:
+            connection.execute("SET statement_timeout = 500")
+            for _ in range(60):
+                connection.execute("SELECT count(*) FROM generate_series(1, 400000)")
+        with beside(stop_process):
+            self.observe("no regression", run=self.replay())
+
+    def test_server(self):
+        return tomllib.loads((self.cluster / "cluster.toml").read_text())["test"]
 
     def keep_jumping(self, seconds, done):
         while not done.wait(0.02):
