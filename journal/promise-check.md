@@ -37,7 +37,7 @@ These come from the project's brief, the README and docs/.
 | On PostgreSQL, what matches was repeated exactly | A function writes the rows of results to the test server's log. No more results may differ from production's than the report calls undecidable. `final_state` must agree with the check's own hash of each table. |
 | Exit codes, and `--resume` | Each code fits its verdict. Killed commands are run again, and every job must end. No node may stop by itself, except with 4 on a full disk. |
 | `--resume`, from the first moment | `replay` is killed 36 times: at drawn times, and as its `info`, its term and its first checkpoint reach a recorder. Some kills have a test gateway paused, or hit the first `--resume` too. Each run that exists must end as `consistent`, with production's rows. |
-| A jump of the test server's clock costs only time | It is set back in a lock wait that a regression makes, and 50 times a second during tries. Each run must end within 60 s, with the right verdict. Forward jumps past a client's own timeouts make no mismatch. |
+| A jump of the test server's clock costs only time | It is set back in a lock wait that a regression makes, and 50 times a second during tries. Each run must end within 60 s, with the right verdict. Forward jumps past a client's own timeouts make no mismatch, nor does a server's process that stands still for as long. |
 | Two rows with one key make no false mismatch | 16 ways to see a key twice, each replayed unchanged and then under three other plans. A control with no such key stays `consistent`. |
 | `drain`, `down` and racing stops lose nothing | The capture's count lies between the requests that were surely and possibly in the window, and it replays as `consistent`. All stops print one verdict. |
 | What is in the way is refused | A second capture, a taken name, a second replay, a `restore` or `delete` during one, and `--no-restore` on a used database give their exit codes. Two-phase commit and a `DO` that commits make a gap. |
@@ -137,21 +137,39 @@ the job `lists` on all four set-ups, `sql` on both of PostgreSQL's, and `scenes`
 | a96d4ec | 16 | 901, 1,423, 170 | 641, 98 | 639,422 | 2,983,054 | 1,358,323 | 25 | 133 | 115 | 13,421 | 2, by findings 9 and 11 |
 | 162bc8a | 16 | 862, 1,433, 170 | 624, 97 | 617,267 | 2,878,786 | 1,363,401 | 23 | 134 | 115 | 16,127 | 3, by finding 12 |
 | 5bb70f4 | 14 | 556, 773, 102 | 342, 48 | 413,406 | 1,942,987 | 983,707 | 12 | 83 | 72 | 8,046 | 2, by finding 11, and 1 by finding 13 |
+| 8a2c0d8 | 16 | 1,070, 1,572, 173 | 672, 98 | 564,216 | 2,664,298 | 1,194,690 | 23 | 121 | 101 | 9,543 | 1, by finding 11 |
+| 2947e1e | 16 | 978, 1,566, 179 | 664, 104 | 519,456 | 2,467,530 | 1,203,119 | 17 | 115 | 99 | 9,786 | 2, by finding 17 |
 
-Commits, values and matched requests are those of `lists` and `scenes`. About 2,000 bytes a round also flipped on recorders. No replay in any round had a
-false mismatch. A lost agent stalled one for 1.26 s once, at 162bc8a, and otherwise for at most 0.3 s.
+Commits, values and matched requests are those of `lists` and `scenes`. About 2,000 bytes a round also flipped on recorders. Two replays at 2947e1e had
+false mismatches, and no other in these rounds. A lost agent stalled one for 1.26 s at 162bc8a, for 1.21 s at 2947e1e, and otherwise for at most 0.3 s.
 
 At a96d4ec, two of the runs are short ones of 200 s, for the three risks that the others had not replayed. Of the 115 clean replays, 107 were
 `consistent` and 8, all with a risk, `inconclusive`. The run that met finding 9 could not end. Its last reads and exports were then taken apart from
 the job, so that the other rules could be judged, and they held.
 
-The last two rounds were run by a model that had written none of the check, with new seeds. At 162bc8a two runs were again short ones, so that all 26 risks
+The rounds at 162bc8a and 5bb70f4 were run by a model that had written none of the check, with new seeds. At 162bc8a two runs were again short ones, so that all 26 risks
 were replayed. Its 115 clean replays held 3,024,810 requests, and 8 were `inconclusive`.
 
 The round at 5bb70f4 was cut to fit the time left. Its runs lasted 300 s in place of 450 s, and had no power loss of all of several machines at once.
 They had one partition fewer, and slow disks on several machines only. Its jar was that of 162bc8a, with the five changed source files compiled into it.
 The PostgreSQL `scenes` met finding 13 and never ended, so it is not judged or in the sums. The plants had finished on 6 records, and all 42 were caught.
 Which risks it covered was not counted.
+
+The rounds at 8a2c0d8 and 2947e1e were full waves on Maven's builds, with seeds from 6100 and from 7000. A third model ran them, and added the graph's rule and
+the staged jobs. The 16 runs replayed 23 of the 27 risks at 8a2c0d8, and 25 at 2947e1e. There four more runs of 200 s, which are not in the table, replayed the
+other two and broke no rule. Of the 99 clean replays at 2947e1e, with 2,296,247 requests, 89 were `consistent`, 8 with a risk `inconclusive`, and 2 `regressions`.
+The graph had a path for each of 1,215,989 commits that a read saw or missed. In each wave all 191 plants were caught, and so were those of the staged jobs.
+
+| Staged jobs | 8a2c0d8 | 2947e1e |
+|---|---|---|
+| Captures with jumps at chosen places | 42 of 42 held | 42 of 42 |
+| Replays of two rows with one key | 33 of 36 had false mismatches | none of 64 |
+| Runs that were killed at their start | 3 of 29 on PostgreSQL could not be resumed | all 51 resumed, on both back ends |
+| Replays with the clock set back in lock waits | 3 of 3 hung | 3 of 3 ended rightly, the slowest in 8 s |
+| A test server that stands still past a client's timeout | not yet staged | 10 false mismatches in 61 reads |
+| All other cases | held | held |
+
+Between the waves, the job `cases` on f3f4a29 made findings 14 and 16, and two `sql` runs of 300 s on 3cb2c5a made finding 15.
 
 A script, which is now the job `jumps`, also put jumps at about 30 chosen places in PostgreSQL captures. It made finding 7 and proved finding 8. At a96d4ec, 162bc8a and 5bb70f4 each such capture was complete and `consistent`, or had a gap after a jump back.
 
@@ -170,11 +188,15 @@ A script, which is now the job `jumps`, also put jumps at about 30 chosen places
 | 11 | On PostgreSQL, a `replay` that is killed before its first request cannot be resumed. It ends as `inconclusive`, and blames a lost gateway. | The first checkpoint is saved before every gateway has joined. | Fixed in a30a19a. |
 | 12 | A forward jump during `capture stop` makes a gap, which says that the clock was set back. It cost 4 captures in the storms, each with a gateway paused. | Since a96d4ec the gateways were asked after the stop's snapshot, and answered with a jump that came in between. | Fixed in 5bb70f4. |
 | 13 | **A paced PostgreSQL replay hung on a row lock**, from the moment that the test server's clock was set back by a day. It was ended after 140 s without progress. This was seen once, with seed 5203. | PostgreSQL times `lock_timeout` by its wall clock. Staging showed the same hang in a wait that a regression makes. | Fixed in f3f4a29. |
+| 14 | **After one matching replay, a write that saw a key twice gave `regressions` under another plan.** | The first fix for [two rows with one key](postgres-races.md#two-rows-with-one-key) treated it as a race, which a matching replay settles. | Fixed in 517d95b. |
+| 15 | A planted bug gave 48 mismatches and 1,696 undecidable reads in two captures with no risk. Before, none was undecidable. This broke no rule, and showed only in the counts. | Keys from sequences and plain writes counted as doubled keys, which nothing settles. | Fixed in c184dca. At 2947e1e none of 7,246 was undecidable. |
+| 16 | With a forward jump every 20 ms, `replay` failed to log in to PostgreSQL: once before its run, and once for the final state, which made it `inconclusive`. | Not proved. The driver may time its login by the wall clock. | Not fixed. It costs only time. |
+| 17 | **A clean PostgreSQL replay gives `regressions` if a client's own `statement_timeout` strikes only in the replay.** With a limit of 3 ms, 2 of 4 replays had 123 and 32 mismatches, most of them after the write that was lost. Seeds 7007 and 7010. | The captured timeout is in force, and only a stalled gateway or a jump of the clock excuses it. The case `slow-moment` stages it. | Open at 2947e1e. |
 
 Findings 8 and 10 broke no rule. They came from reading the causes of gaps and the errors of commands that were run again. Finding 8 now has a rule and a scene.
 A command may still fail for five minutes before the check objects.
 
-The last three fixes were also staged on real processes, by scripts outside the repository.
+Three fixes were also staged on real processes, by scripts outside the repository.
 
 | Finding | Staged | Before the fix | After it |
 |---|---|---|---|
@@ -182,7 +204,7 @@ The last three fixes were also staged on real processes, by scripts outside the 
 | 10 | The newest database is dated 2099, and unmarked ones have the next two names. | `restore` and `replay` exit 4. | `restore` takes the third name, and the replay is `consistent`. |
 | 12 | Under load, a gateway is paused for 5 s across `stop`, and the clock jumps by 45 s halfway. | A gap, 3 times of 3 | Complete and `consistent`, 3 times of 3 |
 
-The job `scenes` stages none of the three, so the check meets them only by chance.
+The job `jumps` stages finding 12. The check meets the other two only by chance.
 
 ### Review of the changes to the check
 
@@ -207,6 +229,16 @@ Each false alarm was traced to its cause. After the first two the same record wa
 | A lost agent stalled a replay for 12 s | The scene had paused that replay for 12 s. The stall limit is for the job `lists` alone. |
 | `replay` did not refuse a lost block | The docs say that damage is found when a blob is read. The scene now also loses a part of the base, which a replay must read and refuse. The docs' wider wording is finding 4. |
 | Ctrl-C did not stop a replay, in both `scenes` at e98888a | The check ran in a script's background, and its commands inherited an ignored SIGINT. It now restores the signal. No rule changed, and the same seeds were run again. Only those runs are counted. |
+
+The graph's rule and the staged jobs had five mistakes of their own. Nobody else has reviewed the corrections.
+
+| Alarm | Cause | Correction |
+|---|---|---|
+| 13 snapshots had no path to a commit that they missed | On PostgreSQL an auxiliary step takes the snapshot of a write that may wait. | Both orders are held to that step. |
+| 46 had none from a commit that they saw | That correction also took a session's connection for such a step. | Only an auxiliary read counts. The same record then held. |
+| An import's graph was empty, like the original's | The clients shared no row. | Each reads another's. |
+| A replay past a client's timeout had no verdict | The command had failed before its run, by finding 16. | The case gives such a command again, up to five times, as the storm does. Its rule is the same. |
+| At 8a2c0d8, the three runs on several machines broke off | The power loss emptied a `cluster.toml` that the check had not synced. | It syncs its copy. The same seeds were run again, and only those runs are counted. |
 
 One plant was missed at first: an `--unordered` run of one second ended between two looks at the test database. The reader now also looks after each leap
 in the number of rows. `TRUNCATE` during `capture start` made it fail, as documented, so the risks now wait for the start.
