@@ -210,7 +210,8 @@ class RacesIT {
                       });
                 }
                 LocalCluster.awaitUntil("both wait", () -> waiting(watcher, "Lock") == 2);
-                catchException(() -> Rig.execute(migration, end));
+                assertThat(catchException(() -> Rig.execute(migration, end)) != null)
+                    .isEqualTo(end.contains("/ 0"));
               }
             });
     rig.expectConsistent(capture);

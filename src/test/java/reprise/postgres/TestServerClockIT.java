@@ -81,9 +81,9 @@ class TestServerClockIT {
   }
 
   @Test
-  void aTimeoutIsARegressionUnlessAJumpAheadMayHaveCausedIt() throws Exception {
-    replayAcross("+0", "'2s'").expect(1);
-    assertThat(replayAcross("+1d", "'2s'").expect(4).out()).contains("clock jumped");
+  void aClientsTimeoutStrikesNeitherASlowStatementNorAfterAJump() throws Exception {
+    replayAcross("+0", "'2s'").expect(0);
+    replayAcross("+1d", "'2s'").expect(0);
   }
 
   /** The clock is changed during a call that takes 3 s on the test server alone. */

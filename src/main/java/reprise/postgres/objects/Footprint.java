@@ -257,7 +257,8 @@ public final class Footprint {
         String text = new String(argument, ISO_8859_1);
         if (Builtins.isRelativeTime(text)) {
           doubts.add(Doubt.VOLATILE);
-        } else if (SERVER_SETTING.matcher(text).matches()) {
+        } else if (SERVER_SETTING.matcher(text).matches()
+            || (text.contains("_timeout") && effects.command.has("current_setting"))) {
           doubts.add(Doubt.SERVER_STATE);
         }
       }

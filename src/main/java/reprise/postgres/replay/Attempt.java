@@ -89,7 +89,6 @@ public final class Attempt implements ReplayBackend.Sessions {
     }
   }
 
-  final Timeouts timeouts;
   final Ticket ticket;
 
   /** Complete before any session has logged in. */
@@ -99,6 +98,7 @@ public final class Attempt implements ReplayBackend.Sessions {
   private final Vault vault;
   private final Login login;
   private final Races races;
+  private final ClockWatch clockWatch;
   private final Set<ReplaySession> sessions = new LinkedHashSet<>();
   private final Map<String, Shape> shapes = new HashMap<>();
   private @Nullable CompletableFuture<Schema> production;
@@ -110,13 +110,9 @@ public final class Attempt implements ReplayBackend.Sessions {
     this.ticket = ticket;
     races = new Races(new Runs(env, vault), ticket.run);
     ServerUrl restored = url.withDatabase(ticket.database);
-    timeouts =
-        new Timeouts(
-            new Stalls(env),
-            new ClockWatch(
-                env,
-                restored,
-                () -> sessions.stream().flatMap(ReplaySession::connection).toList()));
+    clockWatch =
+        new ClockWatch(
+            env, restored, () -> sessions.stream().flatMap(ReplaySession::connection).toList());
     screen =
         ticket.screened
             ? env.offload(() -> Optional.of(screenOf(restored)))
@@ -143,7 +139,7 @@ public final class Attempt implements ReplayBackend.Sessions {
 
   @Override
   public void close() {
-    timeouts.close();
+    clockWatch.close();
     List.copyOf(sessions).forEach(ReplaySession::close);
   }
 

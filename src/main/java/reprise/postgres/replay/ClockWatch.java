@@ -5,24 +5,20 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Supplier;
-import reprise.postgres.base.Moment;
-import reprise.postgres.raw.Drift;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.ServerUrl;
 import reprise.runtime.Env;
 
 /**
  * The server keeps its timeouts and sleeps by its wall clock. One that is under way lasts longer if
- * that is set back, and may end early if it jumps ahead.
+ * that is set back.
  *
  * <p>A lock wait that has outlasted its timeout is cancelled. Nothing can end a sleep without an
  * error, so one with over a minute to go ends the run.
  */
 final class ClockWatch implements AutoCloseable {
   private static final Duration TICK = Duration.ofMillis(100);
-  private static final Duration JUMP = Duration.ofSeconds(1);
 
   /** Finds the waits that began in the future, and cancels those of the given processes. */
   private static final String STRETCHED =
@@ -42,9 +38,6 @@ final class ClockWatch implements AutoCloseable {
     CANCELLED
   }
 
-  /** The server's clock at some time between two of the gateway's steady one. */
-  private record Reading(long askedNanos, long serverMicros, long answeredNanos) {}
-
   private record Overdue(Connection link, Batch batch) {
     /** Others are seen twice first, in case a long statement has only just begun to wait. */
     boolean mayBeCancelled() {
@@ -55,7 +48,6 @@ final class ClockWatch implements AutoCloseable {
   private final Env env;
   private final ServerUrl url;
   private final Supplier<List<Connection>> connections;
-  private final CompletableFuture<Reading> first;
   private Env.Timer timer;
   private boolean looking;
 
@@ -63,19 +55,7 @@ final class ClockWatch implements AutoCloseable {
     this.env = env;
     this.url = url;
     this.connections = connections;
-    first = read();
     timer = env.schedule(TICK, this::tick);
-  }
-
-  /** Since the gateway joined the run. */
-  CompletableFuture<Boolean> hasJumpedAhead() {
-    return first.thenCombine(
-        read(),
-        (then, now) -> {
-          long nanos = now.answeredNanos - then.askedNanos;
-          return (now.serverMicros - then.serverMicros) * 1000
-              > nanos + Drift.within(nanos) + JUMP.toNanos();
-        });
   }
 
   @Override
@@ -99,7 +79,7 @@ final class ClockWatch implements AutoCloseable {
     int[] targets =
         overdue.stream().filter(Overdue::mayBeCancelled).mapToInt(it -> it.link.process).toArray();
     CompletableFuture<Map<Integer, State>> states =
-        ask(server -> stretched(server, targets)).exceptionally(_ -> Map.of());
+        env.offload(() -> stretched(targets)).exceptionally(_ -> Map.of());
     for (Overdue it : overdue) {
       it.batch.overdue = it.batch.overdue.multipliedBy(2).plus(TICK);
       CompletableFuture<Boolean> cancelled =
@@ -119,25 +99,13 @@ final class ClockWatch implements AutoCloseable {
     return state == State.CANCELLED;
   }
 
-  private static Map<Integer, State> stretched(Database server, int[] targets) {
+  private Map<Integer, State> stretched(int[] targets) {
     var states = new HashMap<Integer, State>();
-    for (List<String> row : server.rows(STRETCHED, (Object) targets)) {
-      states.put(Integer.valueOf(row.getFirst()), State.valueOf(row.getLast()));
+    try (var server = new Database(url)) {
+      for (List<String> row : server.rows(STRETCHED, (Object) targets)) {
+        states.put(Integer.valueOf(row.getFirst()), State.valueOf(row.getLast()));
+      }
     }
     return states;
-  }
-
-  private CompletableFuture<Reading> read() {
-    long asked = env.nanoTime();
-    return ask(Moment::clock).thenApply(micros -> new Reading(asked, micros, env.nanoTime()));
-  }
-
-  private <T> CompletableFuture<T> ask(Function<Database, T> question) {
-    return env.offload(
-        () -> {
-          try (var server = new Database(url)) {
-            return question.apply(server);
-          }
-        });
   }
 }

@@ -21,7 +21,7 @@ final class Defaults {
           "TimeZone DateStyle IntervalStyle timezone_abbreviations extra_float_digits bytea_output"
               + " lc_monetary lc_numeric lc_time search_path default_text_search_config xmlbinary"
               + " xmloption standard_conforming_strings array_nulls transform_null_equals"
-              + " quote_all_identifiers row_security statement_timeout");
+              + " quote_all_identifiers row_security");
 
   private static final String EVERYONE = "";
 

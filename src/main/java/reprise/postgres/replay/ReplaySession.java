@@ -137,13 +137,12 @@ final class ReplaySession implements ReplayBackend.Session {
       followable = null;
       return CompletableFuture.failedFuture(lostWrite);
     }
-    long sent = env.nanoTime();
     Batch batch = new Sender(attempt, link, directions).send(work, shape, answer, matched != null);
     return batch
         .answered
         .thenApply(
             micros -> answer.outcome(work.expected(), shape.sampling.latency(micros, answer.alone)))
-        .thenCompose(outcome -> attempt.timeouts.judge(batch, outcome, sent))
+        .thenCompose(outcome -> Timeouts.judge(batch, outcome))
         .thenApply(
             outcome -> shape.maintains ? Timeouts.ofMaintenance(outcome, link.isIdle()) : outcome)
         .thenCompose(outcome -> judgeError(position, work, directions, outcome, answer, text))

@@ -25,14 +25,20 @@ public final class SessionSetup {
   /**
    * Settings that a replay keeps for itself. Its sessions idle while they wait for others. None
    * waits for a lock unless a regression has changed which rows are locked, and the timeout then
-   * turns a hang into an error.
+   * turns a hang into an error. A statement that is slow here shows in its latency, not its result.
    */
   public static final Map<String, String> OWN_SETTINGS =
       Map.of(
-          "lock_timeout", LOCK_TIMEOUT.toSeconds() + "s",
-          "idle_in_transaction_session_timeout", "0",
-          "idle_session_timeout", "0",
-          "transaction_timeout", "0");
+          "lock_timeout",
+          LOCK_TIMEOUT.toSeconds() + "s",
+          "statement_timeout",
+          "0",
+          "idle_in_transaction_session_timeout",
+          "0",
+          "idle_session_timeout",
+          "0",
+          "transaction_timeout",
+          "0");
 
   private static final List<String> IDENTITY = List.of("session_authorization", "role");
   private static final Pattern OPTION = Pattern.compile("(?:^|\\s)(?:-c\\s*|--)([\\w.-]+)=");

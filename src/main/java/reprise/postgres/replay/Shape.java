@@ -24,7 +24,7 @@ final class Shape {
   /** Whether it is a command such as VACUUM, which changes no row. */
   final boolean maintains;
 
-  /** Whether it may change a setting otherwise than by SET. */
+  /** Whether it may change a setting otherwise than by a SET that the capture leaves out. */
   final boolean setsByName;
 
   /** Whether what the session sends next depends on its answer. */
@@ -42,7 +42,7 @@ final class Shape {
     text = inline ? Template.splicer(rewritten) : _ -> rewritten;
     copiesIn = sql.is(0, "copy") && sql.has("from", "stdin");
     resetsUser = SessionSetup.resetsUser(sql);
-    setsByName = sql.has("set_config") || sql.is(0, "do");
+    setsByName = sql.has("set_config") || sql.is(0, "do") || sql.has("statement_timeout");
     maintains = Verb.of(sql) == Verb.MAINTENANCE;
     needsAnswer =
         maintains || copiesIn || resetsUser || sql.isAny(0, Set.of("deallocate", "discard"));

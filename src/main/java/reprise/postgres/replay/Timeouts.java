@@ -7,17 +7,18 @@ import reprise.model.Failure;
 import reprise.model.Outcome;
 import reprise.model.OutcomeBuilder;
 
-/** Keeps a timeout that the replay's surroundings caused from being blamed on its statement. */
-record Timeouts(Stalls stalls, ClockWatch clock) implements AutoCloseable {
+/** Keeps a cancel or a timeout that a replay's surroundings caused from passing for a result. */
+final class Timeouts {
   private static final String CANCELLED = "57014";
   private static final String LOCK_TIMED_OUT = "55P03";
 
-  CompletableFuture<Outcome> judge(Batch batch, Outcome outcome, long sentNanos) {
+  private Timeouts() {}
+
+  static CompletableFuture<Outcome> judge(Batch batch, Outcome outcome) {
     CompletableFuture<Boolean> cancelled = batch.cancelled;
     return cancelled == null
-        ? judgeOwn(outcome, sentNanos)
-        : cancelled.thenCompose(
-            ours -> ours ? completedFuture(asLockTimeout(outcome)) : judgeOwn(outcome, sentNanos));
+        ? completedFuture(unlessCancelled(outcome))
+        : cancelled.thenApply(ours -> ours ? asLockTimeout(outcome) : unlessCancelled(outcome));
   }
 
   /**
@@ -38,12 +39,6 @@ record Timeouts(Stalls stalls, ClockWatch clock) implements AutoCloseable {
     return outcome.sqlState().equals(LOCK_TIMED_OUT);
   }
 
-  @Override
-  public void close() {
-    stalls.close();
-    clock.close();
-  }
-
   private static Outcome asLockTimeout(Outcome outcome) {
     if (!outcome.sqlState().equals(CANCELLED)) {
       throw Failure.failed(
@@ -52,22 +47,10 @@ record Timeouts(Stalls stalls, ClockWatch clock) implements AutoCloseable {
     return OutcomeBuilder.failed(LOCK_TIMED_OUT, "it waited too long for a lock", outcome.micros());
   }
 
-  /** A statement's timeout runs on while the server waits for a stalled gateway to take rows. */
-  private CompletableFuture<Outcome> judgeOwn(Outcome outcome, long sentNanos) {
-    if (!outcome.sqlState().equals(CANCELLED)) {
-      return completedFuture(outcome);
+  private static Outcome unlessCancelled(Outcome outcome) {
+    if (outcome.sqlState().equals(CANCELLED)) {
+      throw Failure.failed("a statement was cancelled on the test server");
     }
-    if (stalls.anySince(sentNanos)) {
-      throw Failure.failed("a statement timed out while the gateway stood still");
-    }
-    return clock
-        .hasJumpedAhead()
-        .thenApply(
-            jumped -> {
-              if (jumped) {
-                throw Failure.failed("a statement timed out after the test server's clock jumped");
-              }
-              return outcome;
-            });
+    return outcome;
   }
 }
