@@ -124,3 +124,14 @@ Races, deferred checks, defaults that run and the gateway's repairs all touch th
 
 `tpcb` replays 3% slower. Recording reads may be 8% slower, which is within the older build's range. An earlier series, on a busier host,
  was worse for it: recording gave 52, 73 and 37 against 56, 76 and 82, and 4.5, 6.1 and 4.5 against 6.1, 7.6 and 7.5. Its direct connections varied by up to 1.9 times.
+
+The fixes for doubled keys, table locks and the clock then took three turns against 8a2c0d8. No difference is beyond the ranges. The stops are too small to show the cost of the event that each read has gained.
+
+| Thousands a second | 8a2c0d8 | 2947e1e |
+|---|---|---|
+| Replay of 400,000 reads | 92, 129, 118 | 133, 124, 129 |
+| `light` | 63, 58, 64 | 61, 60, 65 |
+| `contended` | 16.7, 19.1, 18.0 | 18.1, 18.1, 19.0 |
+| Recording `select-only` | 74, 68, 79 | 76, 76, 77 |
+| Recording `tpcb-like` | 7.1, 6.8, 6.9 | 5.8, 7.3, 7.0 |
+| `capture stop` after `select-only`, in seconds | 3.5, 3.7, 3.5 | 3.5, 3.4, 3.5 |

@@ -100,10 +100,17 @@ A round trip is looked at 100 ms after its lock timeout, and then at doubling ag
 step therefore waits for the cancel's result, and a cancel that its statement did not get ends the run. A stretched `pg_sleep` has no such remedy.
 
 Reading `timeout.c` for this showed the opposite fault. Since version 14 an alarm stays pending from one statement to the next. If the clock jumps ahead and that alarm goes off, the
-running statement's timeout seems to be over: one of 4 s fired after 1.0 s, in a statement that takes 2.2 s. That would be a false regression, so a timeout after a jump now ends the run.
+running statement's timeout seems to be over: one of 4 s fired after 1.0 s, in a statement that takes 2.2 s. That would be a false regression, so a timeout after a jump was made to end the run.
 
 A first attempt to stage that with `pg_sleep` showed nothing, and nearly ruled the fault out. libfaketime gives a signal handler the real time while its process is in `epoll_wait`. A
 query that keeps the processor busy showed it.
+
+## The clients' own timeouts
+
+That was the second excuse for a timeout, after a paused gateway, and the next outside check found a third case. With `statement_timeout` at 3 ms, a busy test server failed a write that production had finished, and 123 mismatches followed
+([promise-check.md](promise-check.md), finding 17). The wrong idea was that a timeout in a replay is a result at all: production's never were.
+
+A replay now runs without it, and both excuses are gone (2947e1e has them). Calling such a run `inconclusive` would have kept the knock-on mismatches. The price is that a statement which never ends holds the run.
 
 ## A resume before the first request
 
