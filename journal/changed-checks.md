@@ -91,3 +91,27 @@ was changed for that. Both are undone. The test then failed on an idle machine, 
 `SET application_name`, which a cold gateway takes 1 to 13 ms for. The trivial statement's median was 174 µs.
 
 The test now names both statements, with the same limits, and runs last with the machine to itself. A build without sampling passes it there (55 µs), since an idle machine makes no clumps. `SamplingTest` holds that rule.
+
+## The review of 8a2c0d8 to 86825e6
+
+A model that wrote none of these changes read them. The first five are [corrections to the outside check](promise-check.md#mistakes-of-the-check).
+Their earlier versions were never committed, so the review rests on the present code and that page's account.
+
+| Change | As strict? |
+|---|---|
+| The graph's rule holds both orders to the step that takes the snapshot | Yes, for what is promised. One step must follow the commits seen and precede those missed. It believes the product that this step takes the snapshot. In one capture it applied to 163 of 20,483 writes, and to no read. |
+| Only an auxiliary read is such a step | Yes. Fewer steps qualify, and both orders still meet in one. |
+| Clients read each other's rows before the import | Stricter. An empty graph fails the rule. |
+| A replay past a client's timeout is given up to five times | No, it is looser: it excuses finding 16. It repeats any command that ends as `failed`, and not only a failed login. It cannot hide a mismatch, since the first verdict counts and five failures break the rule. |
+| `cluster.toml` is synced | Yes. No rule or fault changed, and it is synced before any node starts. |
+| `ApplicationIT` names its statements | Stricter. The limits are the same, and now hold the right statement. |
+| That test runs alone | No, it is looser: as said above, a build without sampling passes it. Only `SamplingTest` holds that rule, and nothing does from end to end. |
+| `pom.xml` runs the tests in two executions, with one `verify` | Yes. In a small project with the same plugin block, each test ran once, and a failure in either execution failed the build. |
+| `RandomWorkloadIT` | Yes. The old test has the same statements, seeds and assertions. Its clients now tolerate 21000, which none of its statements can raise. The new test only adds, but sets no limit on undecidable requests. |
+| `TestServerClockIT` expects 0 where it expected 1 and 4 | Yes, for the new promise: it demands `consistent` both times, which the old code fails. A statement that outlasts its client's timeout is no longer a regression, on purpose. |
+
+Three checks are weaker than the promise of 86825e6:
+
+- No test cancels a statement on the test server, which must make the run `inconclusive`. The old `TestServerClockIT` reached the branch that this replaced.
+- `SetbacksIT.aTimeoutThatAPausedGatewayCausedIsNoRegression` still accepts `inconclusive`, and could demand `consistent`.
+- So could the outside check's case `slow-moment`. It also does not demand that a process was stopped.

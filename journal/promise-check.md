@@ -139,6 +139,7 @@ the job `lists` on all four set-ups, `sql` on both of PostgreSQL's, and `scenes`
 | 5bb70f4 | 14 | 556, 773, 102 | 342, 48 | 413,406 | 1,942,987 | 983,707 | 12 | 83 | 72 | 8,046 | 2, by finding 11, and 1 by finding 13 |
 | 8a2c0d8 | 16 | 1,070, 1,572, 173 | 672, 98 | 564,216 | 2,664,298 | 1,194,690 | 23 | 121 | 101 | 9,543 | 1, by finding 11 |
 | 2947e1e | 16 | 978, 1,566, 179 | 664, 104 | 519,456 | 2,467,530 | 1,203,119 | 17 | 115 | 99 | 9,786 | 2, by finding 17 |
+| 86825e6 | 16 | 995, 1,548, 183 | 654, 106 | 572,256 | 2,710,075 | 1,230,072 | 24 | 128 | 105 | 10,753 | none |
 
 Commits, values and matched requests are those of `lists` and `scenes`. About 2,000 bytes a round also flipped on recorders. Two replays at 2947e1e had
 false mismatches, and no other in these rounds. A lost agent stalled one for 1.26 s at 162bc8a, for 1.21 s at 2947e1e, and otherwise for at most 0.3 s.
@@ -160,16 +161,24 @@ the staged jobs. The 16 runs replayed 23 of the 27 risks at 8a2c0d8, and 25 at 2
 other two and broke no rule. Of the 99 clean replays at 2947e1e, with 2,296,247 requests, 89 were `consistent`, 8 with a risk `inconclusive`, and 2 `regressions`.
 The graph had a path for each of 1,215,989 commits that a read saw or missed. In each wave all 191 plants were caught, and so were those of the staged jobs.
 
-| Staged jobs | 8a2c0d8 | 2947e1e |
-|---|---|---|
-| Captures with jumps at chosen places | 42 of 42 held | 42 of 42 |
-| Replays of two rows with one key | 33 of 36 had false mismatches | none of 64 |
-| Runs that were killed at their start | 3 of 29 on PostgreSQL could not be resumed | all 51 resumed, on both back ends |
-| Replays with the clock set back in lock waits | 3 of 3 hung | 3 of 3 ended rightly, the slowest in 8 s |
-| A test server that stands still past a client's timeout | not yet staged | 10 false mismatches in 61 reads |
-| All other cases | held | held |
+The round at 86825e6 was a full wave on Maven's build, with seeds from 8026. A fourth model ran it, and changed nothing in the check. Of its 105 clean replays, with
+2,484,803 requests, 97 were `consistent` and 8 with a risk `inconclusive`. The graph had a path for each of 1,245,455 commits. The 16 runs replayed 24 risks.
+Four runs of 200 s, which are not in the table, replayed the other three and `timeout` again, and broke no rule. Two things went amiss in the check:
 
-Between the waves, the job `cases` on f3f4a29 made findings 14 and 16, and two `sql` runs of 300 s on 3cb2c5a made finding 15.
+- After the power loss of seed 8036, `pg_ctl` took the killed server's lock file for a live one's, and that run missed its last 200 s of faults. It was carried on, and broke no rule.
+  The seed was then run again in full, and only that run is counted.
+- Of 191 plants, `stall` was missed on seed 8068. That run's first replay lasted into the storm, where the stall limit does not apply, so the run says nothing of stalls. It reported 0.23 s.
+
+| Staged jobs | 8a2c0d8 | 2947e1e | 86825e6 |
+|---|---|---|---|
+| Captures with jumps at chosen places | 42 of 42 held | 42 of 42 | 42 of 42 |
+| Replays of two rows with one key | 33 of 36 had false mismatches | none of 64 | none of 64 |
+| Runs that were killed at their start | 3 of 29 on PostgreSQL could not be resumed | all 51 resumed, on both back ends | all 55 resumed |
+| Replays with the clock set back in lock waits | 3 of 3 hung | 3 of 3 ended rightly, the slowest in 8 s | 3 of 3, the slowest in 9 s |
+| A test server that stands still past a client's timeout | not yet staged | 10 false mismatches in 61 reads | `consistent`, with a stall of 0.8 s |
+| All other cases | held | held | held |
+
+Between the first two of these waves, the job `cases` on f3f4a29 made findings 14 and 16, and two `sql` runs of 300 s on 3cb2c5a made finding 15.
 
 A script, which is now the job `jumps`, also put jumps at about 30 chosen places in PostgreSQL captures. It made finding 7 and proved finding 8. At a96d4ec, 162bc8a and 5bb70f4 each such capture was complete and `consistent`, or had a gap after a jump back.
 
@@ -190,8 +199,8 @@ A script, which is now the job `jumps`, also put jumps at about 30 chosen places
 | 13 | **A paced PostgreSQL replay hung on a row lock**, from the moment that the test server's clock was set back by a day. It was ended after 140 s without progress. This was seen once, with seed 5203. | PostgreSQL times `lock_timeout` by its wall clock. Staging showed the same hang in a wait that a regression makes. | Fixed in f3f4a29. |
 | 14 | **After one matching replay, a write that saw a key twice gave `regressions` under another plan.** | The first fix for [two rows with one key](postgres-races.md#two-rows-with-one-key) treated it as a race, which a matching replay settles. | Fixed in 517d95b. |
 | 15 | A planted bug gave 48 mismatches and 1,696 undecidable reads in two captures with no risk. Before, none was undecidable. This broke no rule, and showed only in the counts. | Keys from sequences and plain writes counted as doubled keys, which nothing settles. | Fixed in c184dca. At 2947e1e none of 7,246 was undecidable. |
-| 16 | With a forward jump every 20 ms, `replay` failed to log in to PostgreSQL: once before its run, and once for the final state, which made it `inconclusive`. | Not proved. The driver may time its login by the wall clock. | Not fixed. It costs only time. |
-| 17 | **A clean PostgreSQL replay gives `regressions` if a client's own `statement_timeout` strikes only in the replay.** With a limit of 3 ms, 2 of 4 replays had 123 and 32 mismatches, most of them after the write that was lost. Seeds 7007 and 7010. | The captured timeout is in force, and only a stalled gateway or a jump of the clock excuses it. The case `slow-moment` stages it. | Open at 2947e1e. |
+| 16 | With a forward jump every 20 ms, `replay` failed to log in to PostgreSQL: once before its run, and once for the final state, which made it `inconclusive`. | Not proved. The driver may time its login by the wall clock. | Not fixed, and not seen at 86825e6. It costs only time. |
+| 17 | **A clean PostgreSQL replay gives `regressions` if a client's own `statement_timeout` strikes only in the replay.** With a limit of 3 ms, 2 of 4 replays had 123 and 32 mismatches, most of them after the write that was lost. Seeds 7007 and 7010. | The captured timeout is in force, and only a stalled gateway or a jump of the clock excuses it. The case `slow-moment` stages it. | Fixed in 86825e6. There `slow-moment` and all 6 replays of the risk `timeout`, from 3 captures, were `consistent`. |
 
 Findings 8 and 10 broke no rule. They came from reading the causes of gaps and the errors of commands that were run again. Finding 8 now has a rule and a scene.
 A command may still fail for five minutes before the check objects.
@@ -230,7 +239,7 @@ Each false alarm was traced to its cause. After the first two the same record wa
 | `replay` did not refuse a lost block | The docs say that damage is found when a blob is read. The scene now also loses a part of the base, which a replay must read and refuse. The docs' wider wording is finding 4. |
 | Ctrl-C did not stop a replay, in both `scenes` at e98888a | The check ran in a script's background, and its commands inherited an ignored SIGINT. It now restores the signal. No rule changed, and the same seeds were run again. Only those runs are counted. |
 
-The graph's rule and the staged jobs had five mistakes of their own. Nobody else has reviewed the corrections.
+The graph's rule and the staged jobs had five mistakes of their own. [Another model's review](changed-checks.md#the-review-of-8a2c0d8-to-86825e6) found the fourth correction looser, and the others as strict.
 
 | Alarm | Cause | Correction |
 |---|---|---|
