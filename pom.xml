@@ -125,18 +125,7 @@
           <systemPropertyVariables><archive>${project.build.directory}/reprise-${project.version}.tar.gz</archive></systemPropertyVariables>
           <classesDirectory>${project.build.outputDirectory}</classesDirectory>
         </configuration>
-        <executions>
-          <execution>
-            <goals><goal>integration-test</goal></goals>
-            <configuration><excludedGroups>alone</excludedGroups></configuration>
-          </execution>
-          <!-- Tests that judge latencies have the machine to themselves. -->
-          <execution>
-            <id>alone</id>
-            <goals><goal>integration-test</goal><goal>verify</goal></goals>
-            <configuration><groups>alone</groups><forkCount>1</forkCount></configuration>
-          </execution>
-        </executions>
+        <executions><execution><goals><goal>integration-test</goal><goal>verify</goal></goals></execution></executions>
       </plugin>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>

@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import reprise.harness.LocalCluster;
 import reprise.harness.Ran;
@@ -66,7 +65,6 @@ class ApplicationIT {
   }
 
   @Test
-  @Tag("alone")
   void batchesKeepEachStatementsLatencyApart() throws Exception {
     String batched =
         rig.capture(

@@ -106,6 +106,18 @@ class SetbacksIT {
     }
   }
 
+  @Test
+  void someoneElsesCancelIsNoRegression() throws Exception {
+    rig.withOwnPrograms("restore", capture).expect(0);
+    try (Connection holder = cluster.connect(Rig.TEST_GATEWAY)) {
+      Rig.execute(holder, HOLD_COMMITS);
+      try (Running replay = cluster.start("replay", capture, "--no-restore")) {
+        awaitRow(holder, "SELECT pg_cancel_backend(pid) FROM pg_locks WHERE NOT granted");
+        assertThat(replay.await().expect(4).out()).contains("was cancelled on the test server");
+      }
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void oneCopyWithAFlippedByteOrCutShortIsRepaired(boolean cutShort) throws Exception {
