@@ -90,7 +90,7 @@ Two guesses were wrong. The first was a busy machine, and the scan was made four
 was changed for that. Both are undone. The test then failed on an idle machine, and printing the report's rows showed why: it took the last statement that was not the scan. That is the driver's one
 `SET application_name`, which a cold gateway takes 1 to 13 ms for. The trivial statement's median was 174 µs.
 
-The test now names both statements, with the same limits, and runs last with the machine to itself. A build without sampling passes it there (55 µs), since an idle machine makes no clumps. `SamplingTest` holds that rule.
+The test now names both statements, with the same limits. For a while it also ran with the machine to itself, where a build without sampling passes it (55 µs), since an idle machine makes no clumps. `SamplingTest` holds that rule.
 
 ## The review of 8a2c0d8 to 86825e6
 
@@ -115,3 +115,5 @@ Three checks are weaker than the promise of 86825e6:
 - No test cancels a statement on the test server, which must make the run `inconclusive`. The old `TestServerClockIT` reached the branch that this replaced.
 - `SetbacksIT.aTimeoutThatAPausedGatewayCausedIsNoRegression` still accepts `inconclusive`, and could demand `consistent`.
 - So could the outside check's case `slow-moment`. It also does not demand that a process was stopped.
+
+After that review, the latency test runs beside the others again, a cancel on the test server has a test, and the paused gateway's test demands `consistent`.

@@ -257,7 +257,7 @@ class SetbacksIT {
   }
 
   @Test
-  void aTimeoutThatAPausedGatewayCausedIsNoRegression() throws Exception {
+  void aPausedGatewayCausesNoTimeout() throws Exception {
     String query =
         "SELECT repeat('x', 1000000) FROM generate_series(1, 60), (SELECT pg_sleep(1) OFFSET 0) s";
     String name =
@@ -275,8 +275,7 @@ class SetbacksIT {
       gateways.forEach(gateway -> cluster.pause(gateway.name()));
       Running.sleep(Duration.ofMillis(5200));
       gateways.forEach(gateway -> cluster.resume(gateway.name()));
-      assertThat(replay.await().json().get("verdict").asString())
-          .matches("inconclusive|consistent");
+      rig.expectConsistent(replay.await());
     }
   }
 
