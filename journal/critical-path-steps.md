@@ -90,3 +90,8 @@ lengthen the gateways' turns just when the path runs through them, and their com
 If the plan gave each step the position of its first successor in another session, a gate could run the earliest deadline first and
 send other commits along with urgent ones. A commit would then take one sync on an idle disk, about 250 µs. This is the next thing to try.
 It changes the page format, and makes latencies in a flat-out replay depend on a request's place in the graph.
+
+## A slower day
+
+At 2947e1e the full hot-row took 479 s and hot-write 816 s, against 403 and 586 s at a96d4ec. Generating them, whose code had not changed, took 10 and 12 minutes in place of 7, though partly beside tests. On another
+machine, a96d4ec and fdf1c28 took three turns at hot-write with 2.5 million requests: 84, 115 and 114 thousand requests a second against 115, 116 and 115. So we put the difference down to the machine. That was not shown at full size.
