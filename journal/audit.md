@@ -106,8 +106,6 @@ led to [a test with table locks](postgres-races.md#table-locks).
 ## Left open
 
 - One lock timeout in about 600 random rounds is not explained ([postgres-races.md](postgres-races.md#table-locks)). It makes a run `inconclusive`.
-- A store gateway that is drained, wiped and started again within one capture reuses its session IDs, with a chance of 1 in 256. With reuse forced, 4 of 2,000 simulated seeds showed two
-  clients' sessions as one. Those runs stopped there, so they were not replayed.
 - A jump ahead of a command's own clock during its login to PostgreSQL can fail the command, which may be run again.
 - From reading only: a gateway has no timeout for a server's answer to its request for TLS; `certs` replaces a key and its certificate in two steps; a crash just after a recorder's failed commit
   can leave an unconfirmed blob listed as damaged; `REPACK`, which versions after 18 have, is probed like a schema change.

@@ -50,6 +50,20 @@ A gateway that sees a timestamp past a window seals by itself, so one that is cu
 Tie-breaks follow the clock in 4 µs ticks rather than a counter. With counters, a read-only stretch would be ordered by
 each gateway's count, and a busy gateway's requests would sort far from a quiet one's of the same moment.
 
+## Keeping gateways' IDs apart
+
+Session IDs and tie-breaks end in 16 bits that must differ between all the gateway lives in a capture. At first those were the gateway's index and a count of its starts, kept
+on its disk, with a random count for an empty disk. So a gateway that was drained and replaced during a capture repeated its IDs with a chance of 1 in 256, and one with an old disk could too. With the repeat forced, 4 of 2,000
+simulated seeds showed two clients' sessions as one.
+
+| Option | Why not |
+|---|---|
+| Start each life's sessions at a random or clock-given number | It only lowers the chance, and gives IDs of 16 digits. |
+| Make a gap when two lives clash | It refuses a capture that lost nothing. |
+| Take the place on the window's roster, which the store already keeps on two disks | Chosen. |
+
+Only the last was built. A gateway now keeps nothing on its disk for this. `WindowTest` replaces one 300 times in a capture. On PostgreSQL a gateway records in one life at most, so its index is enough.
+
 ## Portals
 
 A suspended portal could stay open while other statements run, but its outcome would then depend on how the client

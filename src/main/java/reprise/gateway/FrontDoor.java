@@ -58,7 +58,7 @@ public final class FrontDoor {
    * A client that has sent its start-up packet and is not yet authenticated.
    *
    * @param wire limited to small messages until the service raises {@link Wire#limit}
-   * @param session its ID in any capture
+   * @param session its ID in a capture, once a {@link Seat} has marked it
    * @param ended to be run once, after the session's last request has been recorded
    */
   public record Client(
@@ -69,7 +69,6 @@ public final class FrontDoor {
   }
 
   private final Env env;
-  private final Incarnation incarnation;
   private final Service service;
   private final int maxSessions;
   private int sessions;
@@ -79,9 +78,8 @@ public final class FrontDoor {
   private boolean draining;
   private @Nullable CompletableFuture<Done> retired;
 
-  public FrontDoor(Env env, Incarnation incarnation, Service service, int maxSessions) {
+  public FrontDoor(Env env, Service service, int maxSessions) {
     this.env = env;
-    this.incarnation = incarnation;
     this.service = service;
     this.maxSessions = maxSessions;
   }
@@ -202,7 +200,7 @@ public final class FrontDoor {
       } else {
         leave();
         sessions++;
-        long session = incarnation.session(++admitted);
+        long session = Seat.unmarked(++admitted);
         service.admit(new Client(wire, hello, encrypted, session, FrontDoor.this::sessionEnded));
       }
     }

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import reprise.capture.CaptureSource;
 import reprise.gateway.FrontDoor;
 import reprise.gateway.Incarnation;
+import reprise.gateway.Seat;
 import reprise.postgres.proxy.Proxy;
 import reprise.postgres.replay.Attempt;
 import reprise.postgres.replay.Restored;
@@ -36,7 +37,8 @@ public final class PostgresBackend {
       Env env, Cluster cluster, Node node, RpcServer control) {
     Node.Side side = Objects.requireNonNull(node.side());
     ServerUrl url = ServerUrl.of(cluster, side);
-    Incarnation incarnation = Incarnation.begin(env, cluster, node);
+    // A gateway records in one life at most, so its place in the cluster will do as its seat.
+    var seat = new Seat(cluster.nodes(Node.Role.GATEWAY, side).indexOf(node));
     boolean production = side == Node.Side.PRODUCTION;
     Vault vault = Vaults.connect(env, cluster);
     var proxy =
@@ -44,7 +46,8 @@ public final class PostgresBackend {
             env,
             production ? workerLoops(env) : List.of(env),
             url,
-            incarnation,
+            Incarnation.begin(env, node),
+            seat,
             vault,
             () ->
                 production
@@ -56,7 +59,7 @@ public final class PostgresBackend {
     } else {
       control.answer(Attempt.CAPACITY, _ -> (long) FrontDoor.sessionLimit(env, 1));
     }
-    return new FrontDoor(env, incarnation, proxy, FrontDoor.sessionLimit(env, 2))
+    return new FrontDoor(env, proxy, FrontDoor.sessionLimit(env, 2))
         .open(node, control)
         .thenApply(_ -> Attempt.backend(env, vault, url));
   }

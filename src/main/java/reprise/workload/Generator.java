@@ -49,7 +49,7 @@ public final class Generator {
   }
 
   private CompletableFuture<Captures.Written> fill(String folder) {
-    String name = VirtualProduction.GATEWAY.name();
+    String name = VirtualProduction.STREAM;
     var stream = new StreamWriter(env, vault, folder, name);
     long began = env.wallMicros();
     var source =

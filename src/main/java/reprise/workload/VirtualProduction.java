@@ -9,7 +9,6 @@ import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
-import reprise.gateway.Incarnation;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.model.Hashes;
@@ -32,11 +31,11 @@ import reprise.store.sql.table.Memory;
  * One thread at a time may use it.
  */
 final class VirtualProduction {
-  static final Incarnation GATEWAY = new Incarnation("generator", 0);
+  static final String STREAM = "generator";
 
   private static final Statement BEGIN = Statement.plain("BEGIN");
 
-  final MemoryStore store = new MemoryStore(GATEWAY.name());
+  final MemoryStore store = new MemoryStore(STREAM);
 
   private final Application application;
   private final Sessions sessions;
@@ -52,8 +51,7 @@ final class VirtualProduction {
     undrawnRequests = requests;
     var clock = new Clock(() -> now, () -> now);
     sessions =
-        new Sessions(
-            store, Memory.ofHeap(), clock, new Recordings(GATEWAY, clock, _ -> new Collector()));
+        new Sessions(store, Memory.ofHeap(), clock, new Recordings(clock, _ -> new Collector()));
     for (int number = 0; number < application.workload.sessions(); number++) {
       seats.add(new Seat(number));
     }

@@ -31,8 +31,7 @@ class FrontDoorTest implements FrontDoor.Service {
   private final CompletableFuture<Done> cancelled = new CompletableFuture<>();
   private final Env gateway = sim.client(node.host());
   private final Env client = sim.client("client");
-  private final FrontDoor door =
-      new FrontDoor(gateway, Incarnation.begin(gateway, cluster, node), this, 10);
+  private final FrontDoor door = new FrontDoor(gateway, this, 10);
 
   @Test
   void aClientOnAnotherMachineMustUseTls() {
@@ -65,22 +64,16 @@ class FrontDoorTest implements FrontDoor.Service {
   }
 
   @Test
-  void gatewaysAndTheirLivesShareNoSessionIdOrTieBreak() {
+  void seatsShareNoSessionIdOrTieBreak() {
     var sessions = new ArrayList<Long>();
     var tieBreaks = new ArrayList<Long>();
-    for (Node each : cluster.nodes(Node.Role.GATEWAY, Node.Side.TEST)) {
-      Env env = sim.client(each.host());
-      for (int life = 0; life < 256; life++) {
-        Incarnation incarnation = Incarnation.begin(env, cluster, each);
-        assertThat(Incarnation.gatewayOf(incarnation.name())).isEqualTo(each.name());
-        sessions.addAll(List.of(incarnation.session(1), incarnation.session(2)));
-        List<Long> made =
-            Stream.of(0L, 900L, 900L, 5L, Long.MAX_VALUE, 7L)
-                .map(new TieBreaks(incarnation)::next)
-                .toList();
-        assertThat(made).isSorted().allMatch(tieBreak -> tieBreak > 0);
-        tieBreaks.addAll(made);
-      }
+    for (int number = 0; number < Seat.COUNT; number++) {
+      var seat = new Seat(number);
+      sessions.addAll(List.of(seat.mark(Seat.unmarked(1)), seat.mark(Seat.unmarked(2))));
+      List<Long> made =
+          Stream.of(0L, 900L, 900L, 5L, Long.MAX_VALUE, 7L).map(new TieBreaks(seat)::next).toList();
+      assertThat(made).isSorted().allMatch(tieBreak -> tieBreak > 0);
+      tieBreaks.addAll(made);
     }
     assertThat(sessions).doesNotHaveDuplicates();
     assertThat(tieBreaks).doesNotHaveDuplicates();

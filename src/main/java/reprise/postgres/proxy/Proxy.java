@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
 import reprise.capture.Captures;
 import reprise.gateway.FrontDoor;
 import reprise.gateway.Incarnation;
+import reprise.gateway.Seat;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.pgwire.Frame;
@@ -44,6 +45,7 @@ public final class Proxy implements FrontDoor.Service {
   private final ServerUrl url;
   private final Dialer dialer;
   private final Incarnation incarnation;
+  private final Seat seat;
   private final Vault vault;
   private final Supplier<CompletableFuture<String>> database;
 
@@ -72,11 +74,13 @@ public final class Proxy implements FrontDoor.Service {
       List<Env> loops,
       ServerUrl url,
       Incarnation incarnation,
+      Seat seat,
       Vault vault,
       Supplier<CompletableFuture<String>> database) {
     this.env = env;
     this.url = url;
     this.incarnation = incarnation;
+    this.seat = seat;
     this.vault = vault;
     this.database = database;
     dialer = new Dialer(env, url);
@@ -117,7 +121,7 @@ public final class Proxy implements FrontDoor.Service {
             arrival.wire(),
             arrival.hello(),
             arrival.encrypted(),
-            arrival.session(),
+            seat.mark(arrival.session()),
             () -> env.execute(ended));
     Map<String, String> parameters = client.parameters();
     String named = parameters.getOrDefault("database", "");

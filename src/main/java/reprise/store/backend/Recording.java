@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import reprise.gateway.Seat;
 import reprise.gateway.TieBreaks;
 import reprise.model.ByteWriter;
 import reprise.model.Call;
@@ -22,6 +23,7 @@ final class Recording {
   final Window window;
   final Tape tape;
 
+  private final Seat seat;
   private final TieBreaks tieBreaks;
   private final Clock clock;
   private final long origin;
@@ -30,10 +32,11 @@ final class Recording {
   private boolean cutOff;
 
   /** {@code origin} is when the window opened, on the steady clock. */
-  Recording(Window window, Tape tape, TieBreaks tieBreaks, Clock clock, long origin) {
+  Recording(Window window, Tape tape, Clock clock, long origin) {
     this.window = window;
     this.tape = tape;
-    this.tieBreaks = tieBreaks;
+    seat = new Seat(window.seat());
+    tieBreaks = new TieBreaks(seat);
     this.clock = clock;
     this.origin = origin;
     latest = window.timestamp();
@@ -62,7 +65,7 @@ final class Recording {
   }
 
   Stamper begin(long session, long snapshotTimestamp) {
-    var stamper = new Stamper(this, session, snapshotTimestamp);
+    var stamper = new Stamper(this, seat.mark(session), snapshotTimestamp);
     open.add(stamper);
     return stamper;
   }
@@ -98,7 +101,7 @@ final class Recording {
       tape.append(
           new Request(
               last ? new OrderKey(timestamp, 0) : keyAfter(timestamp - 1),
-              session,
+              seat.mark(session),
               last ? Request.Kind.COMMIT : Request.Kind.AUXILIARY,
               from == 0,
               last,

@@ -1,5 +1,6 @@
 package reprise.store.backend;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,8 +10,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import reprise.gateway.Incarnation;
-import reprise.gateway.TieBreaks;
+import reprise.gateway.Seat;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.runtime.Futures;
@@ -28,7 +28,6 @@ public final class Recordings {
   /** Session numbers from here on are no client's. */
   private static final long FIRST_SPARE_SESSION = 1L << 40;
 
-  private final Incarnation incarnation;
   private final Clock clock;
   private final Function<String, Tape> tapes;
   private final List<Recording> active = new ArrayList<>();
@@ -56,8 +55,7 @@ public final class Recordings {
   }
 
   /** {@code tapes} opens this incarnation's stream in a capture's folder. */
-  public Recordings(Incarnation incarnation, Clock clock, Function<String, Tape> tapes) {
-    this.incarnation = incarnation;
+  public Recordings(Clock clock, Function<String, Tape> tapes) {
     this.clock = clock;
     this.tapes = tapes;
   }
@@ -143,7 +141,7 @@ public final class Recordings {
 
   /** A session of its own, for a commit that is settled after its client has gone on. */
   long spareSession() {
-    return incarnation.session(FIRST_SPARE_SESSION + spareSessions++);
+    return Seat.unmarked(FIRST_SPARE_SESSION + spareSessions++);
   }
 
   private CompletableFuture<Done> callsSoFar() {
@@ -166,9 +164,12 @@ public final class Recordings {
   private Recording begin(Window window) {
     LOG.info("recording into {}", window.folder());
     long opened = clock.micros() - window.ageMicros();
-    var recording =
-        new Recording(
-            window, tapes.apply(window.folder()), new TieBreaks(incarnation), clock, opened);
+    var recording = new Recording(window, tapes.apply(window.folder()), clock, opened);
+    if (window.seat() >= Seat.COUNT) {
+      recording.tape.markGap(
+          Instant.ofEpochMilli(clock.wallMicros() / 1000),
+          "gateways joined the capture more than " + Seat.COUNT + " times");
+    }
     active.add(recording);
     unplaced.moveTo(recording);
     return recording;

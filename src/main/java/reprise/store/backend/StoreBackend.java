@@ -26,7 +26,7 @@ public final class StoreBackend {
   /** Serves SQL clients on a gateway of either side, and returns what a test gateway replays on. */
   public static CompletableFuture<ReplayBackend> startGateway(
       Env env, Cluster cluster, Node node, RpcServer control) {
-    Incarnation incarnation = Incarnation.begin(env, cluster, node);
+    Incarnation incarnation = Incarnation.begin(env, node);
     var store = new StoreClient(env, cluster, requireNonNull(node.side()), incarnation.name());
     Vault vault = Vaults.connect(env, cluster);
     Memory memory = Memory.ofHeap();

@@ -51,14 +51,14 @@ final class StoreGateway implements FrontDoor.Service {
     this.env = env;
     this.incarnation = incarnation;
     Clock clock = Clock.of(env);
-    recordings = new Recordings(incarnation, clock, tapes);
+    recordings = new Recordings(clock, tapes);
     sessions = new Sessions(storage, memory, clock, recordings);
     scram = new Scram(password, env.random());
   }
 
   CompletableFuture<Done> open(Node node, RpcServer control, int maxSessions) {
     control.on(SEAL, this::seal);
-    return new FrontDoor(env, incarnation, this, maxSessions).open(node, control);
+    return new FrontDoor(env, this, maxSessions).open(node, control);
   }
 
   @Override

@@ -121,20 +121,18 @@ final class Sequencer {
     Window window = snapshot.window();
     if (window == null) {
       return completedFuture(snapshot);
-    } else if (gateway.isEmpty()) {
-      return completedFuture(new Snapshot(snapshot.timestamp(), snapshot.schemaTimestamp(), null));
-    } else if (window.equals(enrolled.get(gateway))) {
-      return completedFuture(told(snapshot));
+    } else if (gateway.isEmpty() || window.equals(enrolled.get(gateway))) {
+      return completedFuture(told(gateway, snapshot));
     }
     // If the window is closing, it is too late to join, and the second try falls after it.
     ledger.enroll(gateway);
-    boolean joined = !ledger.missesRoster(gateway, confirmed);
+    boolean joined = ledger.seat(gateway, window) >= 0;
     return allConfirmed()
         .thenCompose(
             _ -> {
               if (joined) {
                 enrolled.put(gateway, window);
-                return completedFuture(told(snapshot));
+                return completedFuture(told(gateway, snapshot));
               }
               return snapshot(begin);
             });
@@ -156,28 +154,31 @@ final class Sequencer {
           CommitResult result =
               ledger.commit(
                   commit.snapshot(), commit.writes(), commit.transaction(), commit.ticket());
-          return commit.incarnation().isEmpty()
-              ? new CommitResult(result.committed(), result.timestamp(), null)
-              : told(result);
+          return told(commit.incarnation(), result);
         });
   }
 
   CompletableFuture<CommitResult> settle(SequencerCalls.Settle lost) {
-    return durably(() -> told(ledger.settle(lost.snapshot(), lost.transaction())));
+    return durably(
+        () -> told(lost.incarnation(), ledger.settle(lost.snapshot(), lost.transaction())));
   }
 
-  private Snapshot told(Snapshot it) {
-    return new Snapshot(it.timestamp(), it.schemaTimestamp(), aged(it.window()));
+  private Snapshot told(String gateway, Snapshot it) {
+    return new Snapshot(it.timestamp(), it.schemaTimestamp(), told(gateway, it.window()));
   }
 
-  private CommitResult told(CommitResult it) {
+  private CommitResult told(String gateway, CommitResult it) {
     return it.window() == null
         ? it
-        : new CommitResult(it.committed(), it.timestamp(), aged(it.window()));
+        : new CommitResult(it.committed(), it.timestamp(), told(gateway, it.window()));
   }
 
-  private @Nullable Window aged(@Nullable Window window) {
-    return window == null ? null : window.aged(windowClock.ageMicros(window.timestamp()));
+  /** Only those on a window's roster hear of it. */
+  private @Nullable Window told(String gateway, @Nullable Window window) {
+    int seat = window == null ? -1 : ledger.seat(gateway, window);
+    return window == null || seat < 0
+        ? null
+        : window.asTold(windowClock.ageMicros(window.timestamp()), seat);
   }
 
   long hold(Hold hold) {

@@ -149,7 +149,7 @@ final class SequencerCalls {
 
   record Reset(long request, long seen) {}
 
-  record Settle(long snapshot, long transaction) {}
+  record Settle(String incarnation, long snapshot, long transaction) {}
 
   record Reserve(String sequence, int count) {}
 
@@ -169,12 +169,12 @@ final class SequencerCalls {
   private static void writeWindow(@Nullable Window window, ByteWriter out) {
     out.bool(window != null);
     if (window != null) {
-      out.value(window, Codecs.WINDOW).varint(window.ageMicros());
+      out.value(window, Codecs.WINDOW).varint(window.ageMicros()).varint(window.seat());
     }
   }
 
   private static @Nullable Window readWindow(ByteReader in) {
-    return in.bool() ? in.value(Codecs.WINDOW).aged(in.varint()) : null;
+    return in.bool() ? in.value(Codecs.WINDOW).asTold(in.varint(), in.smallVarint()) : null;
   }
 
   private static void writeSnapshot(Snapshot snapshot, ByteWriter out) {

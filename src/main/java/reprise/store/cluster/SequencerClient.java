@@ -108,7 +108,7 @@ final class SequencerClient {
   }
 
   CompletableFuture<CommitResult> settle(long transaction, long snapshot) {
-    var settle = new SequencerCalls.Settle(snapshot, transaction);
+    var settle = new SequencerCalls.Settle(incarnation, snapshot, transaction);
     return Futures.retry(env, SETTLE_PATIENCE, () -> callOnce(SequencerCalls.SETTLE, settle));
   }
 

@@ -175,10 +175,10 @@ public final class Ledger {
     }
   }
 
-  /** Whether a timestamp lies in a window whose roster lacks the gateway. */
-  public boolean missesRoster(String incarnation, long at) {
-    Windows.Span span = windows.at(at);
-    return span != null && !span.roster.contains(incarnation);
+  /** A gateway's place on a window's roster, or -1. */
+  public int seat(String incarnation, Window window) {
+    Windows.Span span = windows.at(window.timestamp());
+    return span == null ? -1 : span.roster.indexOf(incarnation);
   }
 
   public ClosedWindow closeWindow(String folder) {

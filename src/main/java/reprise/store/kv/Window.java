@@ -9,13 +9,14 @@ package reprise.store.kv;
  * @param wallMicros when it opened, by the clock of the sequencer that opened it
  * @param ageMicros how long it had been open when a gateway was told of it. A gateway's own wall
  *     clock may be far from the sequencer's.
+ * @param seat that gateway's place on the roster
  */
-public record Window(long timestamp, String folder, long wallMicros, long ageMicros) {
+public record Window(long timestamp, String folder, long wallMicros, long ageMicros, int seat) {
   public Window(long timestamp, String folder, long wallMicros) {
-    this(timestamp, folder, wallMicros, 0);
+    this(timestamp, folder, wallMicros, 0, 0);
   }
 
-  public Window aged(long micros) {
-    return new Window(timestamp, folder, wallMicros, micros);
+  public Window asTold(long micros, int place) {
+    return new Window(timestamp, folder, wallMicros, micros, place);
   }
 }

@@ -2,8 +2,6 @@ package reprise.store.kv;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
@@ -21,7 +19,10 @@ final class Windows {
   /** A window. It covers timestamps from its base up to but without its end. */
   static final class Span {
     final Window window;
-    final SortedSet<String> roster = new TreeSet<>();
+
+    /** In the order of joining, which gives each incarnation its seat. */
+    final List<String> roster = new ArrayList<>();
+
     long end = OPEN;
     private boolean basePinned = true;
     private boolean endPinned = true;
@@ -85,7 +86,7 @@ final class Windows {
     for (Span span : spans) {
       out.value(span.window, Codecs.WINDOW);
       out.varint(span.end).bool(span.basePinned).bool(span.endPinned);
-      out.list(List.copyOf(span.roster), Codec.STRING);
+      out.list(span.roster, Codec.STRING);
     }
   }
 

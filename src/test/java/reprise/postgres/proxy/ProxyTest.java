@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import reprise.capture.StreamWriter;
 import reprise.gateway.Incarnation;
+import reprise.gateway.Seat;
 import reprise.host.TestHosts;
 import reprise.postgres.server.ServerUrl;
 import reprise.runtime.Address;
@@ -38,7 +39,8 @@ class ProxyTest {
           () -> {
             var control = new RpcServer(env);
             var url = ServerUrl.parse("postgresql://localhost");
-            new Proxy(env, List.of(env), url, new Incarnation("gateway.1", 0), vault, null)
+            new Proxy(
+                    env, List.of(env), url, new Incarnation("gateway.1"), new Seat(0), vault, null)
                 .answer(control);
             gateway = new RpcClient(env, address);
             return control.listen(address);

@@ -3,11 +3,10 @@ package reprise.store.backend;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import reprise.capture.Captures;
 import reprise.capture.Manifest;
@@ -48,7 +47,7 @@ final class Production {
   final StoreSource source;
 
   private final Map<Node, DistantStore> views = new HashMap<>();
-  private final Map<String, Set<String>> rosters = new HashMap<>();
+  private final Map<String, List<String>> rosters = new HashMap<>();
   private final long memoryBytes;
   private long startedMicros;
 
@@ -168,11 +167,7 @@ final class Production {
   Result run(MemoryStore other, String sql) {
     Clock clock = Clock.of(env);
     Session session =
-        new Sessions(
-                other,
-                Memory.ofHeap(),
-                clock,
-                new Recordings(new Incarnation("other", 0), clock, _ -> null))
+        new Sessions(other, Memory.ofHeap(), clock, new Recordings(clock, _ -> null))
             .open(1, Settings.DEFAULTS);
     return sim.await(
         session
@@ -180,19 +175,23 @@ final class Production {
             .thenCompose(result -> session.sync().thenApply(_ -> result)));
   }
 
-  private Set<String> roster(String folder) {
-    return rosters.computeIfAbsent(folder, _ -> new TreeSet<>());
+  private List<String> roster(String folder) {
+    return rosters.computeIfAbsent(folder, _ -> new ArrayList<>());
   }
 
   private CompletableFuture<?> boot(Env loop, Node node, int maxSessions) {
-    Incarnation incarnation = Incarnation.begin(loop, cluster, node);
+    Incarnation incarnation = Incarnation.begin(loop, node);
     var view =
         new DistantStore(
             loop,
             store,
             window -> {
-              roster(window.folder()).add(incarnation.name());
-              return window.aged(env.wallMicros() - startedMicros);
+              List<String> roster = roster(window.folder());
+              if (!roster.contains(incarnation.name())) {
+                roster.add(incarnation.name());
+              }
+              return window.asTold(
+                  env.wallMicros() - startedMicros, roster.indexOf(incarnation.name()));
             });
     views.put(node, view);
     var control = new RpcServer(loop);

@@ -252,6 +252,28 @@ class WindowTest {
   }
 
   @Test
+  void aGatewayThatIsReplacedAgainAndAgainNeverRepeatsASessionId() {
+    int lives = 300;
+    production.start("it");
+    b.drop();
+    for (int life = 0; life < lives; life++) {
+      Client client = production.client(1);
+      client.run("update t set v = v + 1 where k = 1");
+      client.drop();
+      drain();
+      production.settle();
+      production.machine(1).kill();
+      production.machine(1).disk().wipe();
+      production.machine(1).start();
+      production.awaitGateways();
+    }
+
+    HostileReplays replays = production.finish("it");
+    assertThat(replays.requests.stream().map(Request::session).distinct()).hasSize(lives);
+    replays.assertConsistent();
+  }
+
+  @Test
   void aDrainedGatewayThatOnlyParsedInTheWindowSealsToo() {
     production.start("it");
     b.pipeline(new Frontend.Parse("s", "select v from t", List.of()));

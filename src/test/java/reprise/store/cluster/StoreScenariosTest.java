@@ -229,6 +229,19 @@ class StoreScenariosTest {
   }
 
   @Test
+  void eachGatewayKeepsASeatOfItsOwn() {
+    StoreClient later = store.client(env, "a later one");
+    sim.await(store.client(env, "").openWindow("w"));
+    assertThat(sim.await(client.snapshot(null)).window().seat()).isZero();
+    assertThat(sim.await(write(later, 2, "second")).window().seat()).isOne();
+    store.machines.forEach(Machine::losePower);
+    sim.healAll();
+    assertThat(sim.await(store.client(env, "a").snapshot(null)).window().seat()).isEqualTo(2);
+    assertThat(sim.await(later.snapshot(null)).window().seat()).isOne();
+    assertThat(sim.await(write(client, 3, "third")).window().seat()).isZero();
+  }
+
+  @Test
   void aLongScanMergesThePartitionsInOrder() {
     List<Row> rows =
         LongStream.range(0, 12_000).mapToObj(i -> new Row(key(i), new byte[300])).toList();
