@@ -2,6 +2,7 @@ package reprise.postgres.base;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -42,6 +43,9 @@ final class Passwords {
   /** The end of what has been read, which may be the start of such a text. */
   private String held = "";
 
+  /** Kept apart, since one text may hold another, and is found only as it was. */
+  private byte[] heldBlanked = {};
+
   /** Each text is as the dump spells it, with a character for each byte. */
   Passwords(Map<String, String> replacements) {
     this.replacements = replacements;
@@ -80,11 +84,21 @@ final class Passwords {
   /** Takes the dump's next bytes, or none at its end, and gives those that may be stored now. */
   byte[] blank(byte[] next) {
     String text = held + new String(next, ISO_8859_1);
-    for (Map.Entry<String, String> replacement : replacements.entrySet()) {
-      text = text.replace(replacement.getKey(), replacement.getValue());
-    }
+    byte[] out = Arrays.copyOf(heldBlanked, text.length());
+    System.arraycopy(next, 0, out, held.length(), next.length);
+    replacements.forEach(
+        (plain, blanked) -> {
+          for (int at = text.indexOf(plain); at >= 0; at = text.indexOf(plain, at + 1)) {
+            for (int i = 0; i < plain.length(); i++) {
+              if (blanked.charAt(i) != plain.charAt(i)) {
+                out[at + i] = (byte) blanked.charAt(i);
+              }
+            }
+          }
+        });
     int safe = next.length == 0 ? text.length() : Math.max(0, text.length() - longest);
     held = text.substring(safe);
-    return text.substring(0, safe).getBytes(ISO_8859_1);
+    heldBlanked = Arrays.copyOfRange(out, safe, out.length);
+    return Arrays.copyOf(out, safe);
   }
 }

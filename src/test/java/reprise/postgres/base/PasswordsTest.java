@@ -3,21 +3,41 @@ package reprise.postgres.base;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import reprise.postgres.text.Credentials;
 
 class PasswordsTest {
   @Test
   void blanksAPasswordWhereverTheDumpIsCut() {
-    String dump = "OPTIONS (password 'it''s', user 'me')";
+    assertBlanks(
+        Map.of("password 'it''s'", "password 'xxxxx'"),
+        "OPTIONS (password 'it''s', user 'me')",
+        "OPTIONS (password 'xxxxx', user 'me')");
+  }
+
+  @Test
+  void blanksARoutineThatContainsTheTextOfAnother() {
+    String one = "SELECT dblink_exec('password=one', 'a');";
+    String both = one + " SELECT dblink_exec('password=two', 'b');";
+    String dump = "AS $$" + one + "$$ AS $$" + both + "$$";
+    for (List<String> texts : List.of(List.of(one, both), List.of(both, one))) {
+      var replacements = new LinkedHashMap<String, String>();
+      texts.forEach(text -> replacements.put(text, Credentials.mask(text)));
+      assertBlanks(replacements, dump, dump.replaceAll("one|two", "xxx"));
+    }
+  }
+
+  private static void assertBlanks(Map<String, String> replacements, String dump, String blanked) {
     for (int cut = 1; cut < dump.length(); cut++) {
-      var passwords = new Passwords(Map.of("password 'it''s'", "password 'xxxxx'"));
+      var passwords = new Passwords(replacements);
       var stored = new StringBuilder();
       for (String part : List.of(dump.substring(0, cut), dump.substring(cut), "")) {
         stored.append(new String(passwords.blank(part.getBytes(UTF_8)), UTF_8));
       }
-      assertThat(stored).hasToString("OPTIONS (password 'xxxxx', user 'me')");
+      assertThat(stored).hasToString(blanked);
     }
   }
 }
