@@ -3,7 +3,7 @@ package reprise.postgres.base;
 import java.util.List;
 import reprise.postgres.server.Database;
 
-/** What decides results in a database, and is otherwise in every restore of it. */
+/** What decides results in a database, and no restore can copy. */
 final class Omissions {
   private Omissions() {}
 

@@ -93,7 +93,7 @@ final class Probes {
   }
 
   /**
-   * The part of a {@link SessionState} that only the server knows.
+   * The part of a session's state that only the server knows.
    *
    * @param prepared each query that held a PREPARE, and the names that are left of it
    */
