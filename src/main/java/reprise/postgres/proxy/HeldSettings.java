@@ -12,20 +12,22 @@ import reprise.pgwire.Wire;
  * query's end, and some drivers hang up on a value that a {@code SET LOCAL} had for a moment.
  */
 final class HeldSettings {
-  private final SessionMemory memory;
+  private final ReportedSettings reported;
   private final Map<String, String> known = new HashMap<>();
   private final Map<String, Frame> held = new LinkedHashMap<>();
 
-  HeldSettings(SessionMemory memory) {
-    this.memory = memory;
+  HeldSettings(ReportedSettings reported) {
+    this.reported = reported;
   }
 
-  /** Takes a message that the session's memory has just observed. Returns whether it is held. */
+  /**
+   * Takes a message that {@link ReportedSettings} has just observed. Returns whether it is held.
+   */
   boolean holds(Frame frame) {
-    if (!memory.reportsLate() || !(Backend.parse(frame) instanceof Backend.ParameterStatus now)) {
+    if (!reported.reportsLate() || !(Backend.parse(frame) instanceof Backend.ParameterStatus now)) {
       return false;
     }
-    if (known.computeIfAbsent(now.name(), _ -> memory.replaced()).equals(now.value())) {
+    if (known.computeIfAbsent(now.name(), _ -> reported.replaced()).equals(now.value())) {
       held.remove(now.name());
     } else {
       held.put(now.name(), frame.copy());

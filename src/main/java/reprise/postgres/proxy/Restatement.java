@@ -35,7 +35,7 @@ final class Restatement {
   private final Tap tap;
   private final Pipe pipe;
   private final SimpleQuery query;
-  private final SessionMemory memory;
+  private final ReportedSettings settings;
   private @Nullable Prepared current;
   private @Nullable Frame rejection;
   private int next;
@@ -47,12 +47,12 @@ final class Restatement {
   /** Whether the last statement was a BEGIN, which makes the proxy's block the client's. */
   private boolean adopted;
 
-  Restatement(Tap tap, SimpleQuery query, SessionMemory memory) {
+  Restatement(Tap tap, SimpleQuery query, ReportedSettings settings) {
     this.tap = tap;
     this.query = query;
-    this.memory = memory;
+    this.settings = settings;
     pipe = tap.pipe;
-    checked = query.isSingle() || tap.recording.shapes.isWellFormed(query.form(memory));
+    checked = query.isSingle() || tap.recording.shapes.isWellFormed(query.form(settings));
   }
 
   /** The statement of the pieces that were last handed out. */
@@ -108,7 +108,7 @@ final class Restatement {
     }
     adopted = ownBlock && sql.isAny(0, OPENS);
     List<Piece> pieces = pieces(current.sql, !execution.needsNoProbe());
-    offset += memory.characters(current.sql);
+    offset += settings.characters(current.sql);
     next++;
     return pieces;
   }
@@ -161,7 +161,7 @@ final class Restatement {
     if (guarded) {
       pipe.send(new Frontend.Query("SAVEPOINT reprise_check"), listener);
     }
-    long form = query.form(memory);
+    long form = query.form(settings);
     parseWhole(
         listener,
         _ -> {

@@ -39,6 +39,7 @@ final class Session {
   private final Pipe pipe;
   private final Pipe.Listener toClient;
   private final SessionMemory memory = new SessionMemory();
+  private final ReportedSettings reported = new ReportedSettings();
   private final ArrayDeque<Frame> waiting = new ArrayDeque<>();
   private final @Nullable SessionState login;
   private @Nullable Tap tap;
@@ -131,7 +132,7 @@ final class Session {
     }
     Recording recording = worker.recording();
     if (recording != null) {
-      tap = new Tap(recording, pipe, client.wire(), client.session(), memory);
+      tap = new Tap(recording, pipe, client.wire(), client.session(), memory, reported);
       busySince = worker.env.nanoTime();
       Greeting.record(tap, memory, login, used);
       return tap.isReadyFor(type);
@@ -269,7 +270,7 @@ final class Session {
   private final class FromServer implements Wire.Handler {
     @Override
     public void message(Frame frame) {
-      memory.observe(frame);
+      reported.observe(frame);
       if (started) {
         if (frame.type() == 'E' && ((Backend.Report) Backend.parse(frame)).isFatal()) {
           // It may answer a request whose replies the client does not get.

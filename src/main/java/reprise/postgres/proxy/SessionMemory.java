@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
@@ -15,7 +14,6 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import reprise.model.ByteReader;
 import reprise.model.Failure;
-import reprise.pgwire.Backend;
 import reprise.pgwire.Fields;
 import reprise.pgwire.Frame;
 import reprise.pgwire.Frontend;
@@ -30,8 +28,6 @@ import reprise.sqltext.Lexer;
  */
 final class SessionMemory {
   private static final int MAX_SETTINGS = 256;
-  private static final Set<String> ASCII_INSIDE_CHARACTERS =
-      Set.of("SJIS", "SHIFT_JIS_2004", "BIG5", "GBK", "UHC", "GB18030", "JOHAB");
   private static final Pattern CUSTOM_SETTING =
       Pattern.compile("(?i)set(?:\\s+session)?(?:\\s+\"?|_config\\s*\\(\\s*')(\\w+\\.[\\w.]+)");
   private static final Pattern SETS_BY_PARAMETER =
@@ -47,37 +43,7 @@ final class SessionMemory {
   /** Taken for the text of any Execute, since drivers parse each DEALLOCATE afresh. */
   private String lastParsed = "";
 
-  /** The settings that the server reports. */
-  private final Map<String, String> reported = new HashMap<>();
-
-  private String replaced = "";
   private boolean setsByParameter;
-  private String standardStrings = "on";
-  private String clientEncoding = "";
-  private String serverEncoding = "";
-
-  /** Looks at a message from the server. */
-  void observe(Frame frame) {
-    if (frame.type() == 'S' && Backend.parse(frame) instanceof Backend.ParameterStatus status) {
-      replaced = Objects.requireNonNullElse(reported.put(status.name(), status.value()), "");
-      switch (status.name()) {
-        case "standard_conforming_strings" -> standardStrings = status.value();
-        case "client_encoding" -> clientEncoding = status.value();
-        case "server_encoding" -> serverEncoding = status.value();
-        default -> {}
-      }
-    }
-  }
-
-  /** The value that the last reported setting had before. */
-  String replaced() {
-    return replaced;
-  }
-
-  /** Whether settings are reported only at a query's end. Both this and the name came with 14. */
-  boolean reportsLate() {
-    return reported.containsKey("in_hot_standby");
-  }
 
   /** Looks at a client's message that no tap records, and wraps its listener. */
   Pipe.Listener listener(Frame frame, Pipe.Listener next) {
@@ -137,38 +103,6 @@ final class SessionMemory {
       case "PREPARE" -> confirmed.remove(sql.name(1));
       default -> {}
     }
-  }
-
-  /** The settings by which the server reads the session's text. */
-  String reading() {
-    return standardStrings + clientEncoding;
-  }
-
-  /** Whether one of those settings has this value. */
-  boolean readsWith(String value) {
-    return value.equalsIgnoreCase(standardStrings)
-        || value.replace("-", "").equalsIgnoreCase(clientEncoding);
-  }
-
-  /** Whether a backslash's byte is an escape in E strings only, and never half a character. */
-  boolean hasPlainBackslashes() {
-    return standardStrings.equals("on") && !ASCII_INSIDE_CHARACTERS.contains(clientEncoding);
-  }
-
-  /** Whether the text is valid, and needs no conversion that could fail. */
-  boolean takesAsIs(Sql sql) {
-    return clientEncoding.equals(serverEncoding)
-        && !(sql.foreign() && clientEncoding.matches("UTF8|EUC.*"));
-  }
-
-  /** The text's length as an error's position counts it. Only UTF-8 is taken to join bytes. */
-  int characters(Sql sql) {
-    String encoding = clientEncoding.equals("SQL_ASCII") ? serverEncoding : clientEncoding;
-    boolean joins = encoding.equals("UTF8") && !serverEncoding.equals("SQL_ASCII");
-    String text = sql.text();
-    return joins || sql.foreign()
-        ? text.codePointCount(0, text.length())
-        : text.getBytes(UTF_8).length;
   }
 
   @Nullable Prepared statement(String name) {

@@ -52,8 +52,8 @@ final class SimpleQuery {
   }
 
   /** Whether the server would read the parts, one by one, as it reads the whole at once. */
-  boolean canBeSplit(SessionMemory session) {
-    if (innerSemicolon && whole.text().contains("\\'") && !session.hasPlainBackslashes()) {
+  boolean canBeSplit(ReportedSettings settings) {
+    if (innerSemicolon && whole.text().contains("\\'") && !settings.hasPlainBackslashes()) {
       return false;
     }
     if (isSingle()) {
@@ -63,15 +63,15 @@ final class SimpleQuery {
     return parts.stream()
         .map(Tokens::of)
         .noneMatch(
-            sql -> Verb.of(sql) == Verb.TWO_PHASE || (delicate && changesReading(sql, session)));
+            sql -> Verb.of(sql) == Verb.TWO_PHASE || (delicate && changesReading(sql, settings)));
   }
 
   /** A hash that queries share only if the server's parser accepts all of them or none. */
-  long form(SessionMemory session) {
+  long form(ReportedSettings settings) {
     Tokens sql = Tokens.of(whole.text());
     boolean valuesMatter =
-        sql.has("uescape") || sql.has("float", "(") || !(isAscii() || session.takesAsIs(whole));
-    long hash = Hashes.of(session.reading() + (valuesMatter ? whole.text() : ""));
+        sql.has("uescape") || sql.has("float", "(") || !(isAscii() || settings.takesAsIs(whole));
+    long hash = Hashes.of(settings.reading() + (valuesMatter ? whole.text() : ""));
     for (Token token : sql.list()) {
       hash = Hashes.of(hash, Hashes.of(forParser(token)));
     }
@@ -90,11 +90,11 @@ final class SimpleQuery {
     };
   }
 
-  private static boolean changesReading(Tokens sql, SessionMemory session) {
+  private static boolean changesReading(Tokens sql, ReportedSettings settings) {
     int last = sql.find(0, Set.of(";")) - 1;
     return sql.is(0, "set")
         && sql.hasAny(READING_SETTINGS)
-        && !session.readsWith(sql.name(last) + sql.string(last));
+        && !settings.readsWith(sql.name(last) + sql.string(last));
   }
 
   private boolean isAscii() {

@@ -43,6 +43,7 @@ final class Tap {
 
   private final Wire client;
   private final SessionMemory memory;
+  private final ReportedSettings reported;
   private final CopySyncs copySyncs;
   private final HeldSettings settings;
   private final ArrayDeque<Piece> restated = new ArrayDeque<>();
@@ -56,15 +57,22 @@ final class Tap {
   /** Whether the unnamed statement and portal are a restatement's. A Query would leave neither. */
   private boolean leftovers;
 
-  Tap(Recording recording, Pipe pipe, Wire client, long session, SessionMemory memory) {
+  Tap(
+      Recording recording,
+      Pipe pipe,
+      Wire client,
+      long session,
+      SessionMemory memory,
+      ReportedSettings reported) {
     this.recording = recording;
     this.pipe = pipe;
     this.client = client;
     diary = new Diary(recording, session);
     this.memory = memory;
+    this.reported = reported;
     probes = new Probes(pipe, recording);
     copySyncs = new CopySyncs(pipe);
-    settings = new HeldSettings(memory);
+    settings = new HeldSettings(reported);
     secrets = new Secrets(recording.shapes, memory);
   }
 
@@ -286,8 +294,8 @@ final class Tap {
     ByteReader in = piece.frame().body();
     var query = new SimpleQuery(Sql.read(in));
     Fields.end(in);
-    if (query.canBeSplit(memory)) {
-      restatement = new Restatement(this, query, memory);
+    if (query.canBeSplit(reported)) {
+      restatement = new Restatement(this, query, reported);
     } else {
       passUnrecorded(
           piece,

@@ -1,0 +1,78 @@
+package reprise.postgres.proxy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import reprise.pgwire.Backend;
+import reprise.pgwire.Frame;
+import reprise.postgres.text.Sql;
+
+/** The settings that the server reports to a session, and how it reads text under them. */
+final class ReportedSettings {
+  private static final Set<String> ASCII_INSIDE_CHARACTERS =
+      Set.of("SJIS", "SHIFT_JIS_2004", "BIG5", "GBK", "UHC", "GB18030", "JOHAB");
+
+  private final Map<String, String> reported = new HashMap<>();
+  private String replaced = "";
+  private String standardStrings = "on";
+  private String clientEncoding = "";
+  private String serverEncoding = "";
+
+  /** Looks at a message from the server. */
+  void observe(Frame frame) {
+    if (frame.type() == 'S' && Backend.parse(frame) instanceof Backend.ParameterStatus status) {
+      replaced = Objects.requireNonNullElse(reported.put(status.name(), status.value()), "");
+      switch (status.name()) {
+        case "standard_conforming_strings" -> standardStrings = status.value();
+        case "client_encoding" -> clientEncoding = status.value();
+        case "server_encoding" -> serverEncoding = status.value();
+        default -> {}
+      }
+    }
+  }
+
+  /** The value that the last reported setting had before. */
+  String replaced() {
+    return replaced;
+  }
+
+  /** Whether settings are reported only at a query's end. Both this and the name came with 14. */
+  boolean reportsLate() {
+    return reported.containsKey("in_hot_standby");
+  }
+
+  /** The settings by which the server reads the session's text. */
+  String reading() {
+    return standardStrings + clientEncoding;
+  }
+
+  /** Whether one of those settings has this value. */
+  boolean readsWith(String value) {
+    return value.equalsIgnoreCase(standardStrings)
+        || value.replace("-", "").equalsIgnoreCase(clientEncoding);
+  }
+
+  /** Whether a backslash's byte is an escape in E strings only, and never half a character. */
+  boolean hasPlainBackslashes() {
+    return standardStrings.equals("on") && !ASCII_INSIDE_CHARACTERS.contains(clientEncoding);
+  }
+
+  /** Whether the text is valid, and needs no conversion that could fail. */
+  boolean takesAsIs(Sql sql) {
+    return clientEncoding.equals(serverEncoding)
+        && !(sql.foreign() && clientEncoding.matches("UTF8|EUC.*"));
+  }
+
+  /** The text's length as an error's position counts it. Only UTF-8 is taken to join bytes. */
+  int characters(Sql sql) {
+    String encoding = clientEncoding.equals("SQL_ASCII") ? serverEncoding : clientEncoding;
+    boolean joins = encoding.equals("UTF8") && !serverEncoding.equals("SQL_ASCII");
+    String text = sql.text();
+    return joins || sql.foreign()
+        ? text.codePointCount(0, text.length())
+        : text.getBytes(UTF_8).length;
+  }
+}
