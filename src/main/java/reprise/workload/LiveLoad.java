@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -36,6 +37,7 @@ public final class LiveLoad {
   private static final int CONNECTING_AT_ONCE = 32;
   private static final int LOADERS = 8;
   private static final long LONGEST_MICROS = Duration.ofHours(1).toNanos() / 1000;
+  private static final Set<String> CONFLICTS = Set.of("40001", "40P01");
 
   /**
    * What a load measured.
@@ -178,7 +180,7 @@ public final class LiveLoad {
       }
       client.ended(true);
     } catch (SQLException error) {
-      if (!String.valueOf(error.getSQLState()).startsWith("40")) {
+      if (!CONFLICTS.contains(String.valueOf(error.getSQLState()))) {
         throw error;
       }
       latency.record(microsSince(sent));

@@ -7,6 +7,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import reprise.harness.LocalCluster;
 import reprise.host.PostgresServer;
@@ -59,6 +60,31 @@ class LiveLoadIT {
       }
       assertThat(requests).isBetween(1L, 900L).isEqualTo(logged);
       assertThatThrownBy(load::initialise).hasMessageContaining("already exists");
+    }
+  }
+
+  @Test
+  void countsLostConflictsButStopsAtAnUnknownOutcome() throws Exception {
+    try (var postgres = PostgresServer.start();
+        var connection = postgres.connect()) {
+      var url = PostgresUrl.parse(postgres.url(), "the URL").withPassword(postgres.password());
+      var workload = new Workload(Mix.COMMIT_STORM, 1, 2, 10, 500, 1);
+      var unread = new PrintWriter(new StringWriter());
+      Supplier<LiveLoad> load = () -> new LiveLoad(workload, List.of(url), unread, Progress.NONE);
+      load.get().initialise();
+      var sql = connection.createStatement();
+      sql.execute(
+          "CREATE FUNCTION fail() RETURNS trigger LANGUAGE plpgsql"
+              + " AS $$ BEGIN RAISE 'planted' USING ERRCODE = TG_ARGV[0]; END $$");
+      String failWith =
+          "CREATE OR REPLACE TRIGGER fail BEFORE UPDATE ON t001 EXECUTE FUNCTION fail('%s')";
+      for (String conflict : List.of("40001", "40P01")) {
+        sql.execute(failWith.formatted(conflict));
+        assertThat(load.get().run(Duration.ofSeconds(1)).conflicts()).isPositive();
+      }
+      sql.execute(failWith.formatted("40003"));
+      assertThatThrownBy(() -> load.get().run(Duration.ofSeconds(1)))
+          .hasMessageContainingAll("the load stopped", "planted");
     }
   }
 }
