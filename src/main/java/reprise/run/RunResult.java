@@ -10,7 +10,7 @@ import java.util.Objects;
  * @param captured the capture's count of requests
  * @param differingTables tables whose final state is not production's
  * @param seconds spent replaying, without plan and restore
- * @param longestStallMs the longest time in which no request finished though one was due
+ * @param longestStallMs the longest that one request stayed the oldest unfinished one while due
  * @param takeovers times that an agent's lanes moved to others
  * @param attempts 1, plus the restarts after losing a gateway or the sequencer
  * @param resumable whether it stopped early and can go on

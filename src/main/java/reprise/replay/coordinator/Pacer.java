@@ -7,7 +7,7 @@ import reprise.runtime.Env;
 
 /** Says which moment of the capture is due. It starts held, until the gateways have their pages. */
 final class Pacer {
-  /** With {@code --skip-idle}, a pause in the capture that is longer than this is cut to it. */
+  /** With {@code --skip-idle}, a pause in the capture of more than twice this is cut to it. */
   private static final long IDLE_MICROS = 200_000;
 
   private final Env env;
