@@ -7,7 +7,7 @@ import reprise.model.Failure;
 
 /** Length-prefixed messages over a link. */
 final class Frames implements Link.Receiver {
-  static final int MAX_BYTES = 256 << 20;
+  private static final int MAX_BYTES = 256 << 20;
   private static final int KEPT_BUFFER_BYTES = 4 << 20;
 
   private final Link link;
@@ -23,13 +23,21 @@ final class Frames implements Link.Receiver {
     this.onClosed = onClosed;
   }
 
+  static boolean fits(int bodyBytes) {
+    return bodyBytes <= MAX_BYTES - Integer.BYTES;
+  }
+
+  static Failure tooLarge() {
+    return Failure.badInput(
+        "a message between nodes is over the limit of " + (MAX_BYTES >> 20) + " MiB");
+  }
+
   void send(Consumer<ByteWriter> body) {
     outgoing.truncate(0);
     body.accept(outgoing.int32(0));
-    if (outgoing.size() > MAX_BYTES) {
+    if (!fits(outgoing.size() - Integer.BYTES)) {
       outgoing = new ByteWriter();
-      throw Failure.badInput(
-          "a message between nodes is over the limit of " + (MAX_BYTES >> 20) + " MiB");
+      throw tooLarge();
     }
     outgoing.setInt32(0, outgoing.size() - Integer.BYTES);
     link.send(outgoing.array(), 0, outgoing.size());

@@ -125,6 +125,9 @@ public final class RpcClient {
       } else {
         var out = new ByteWriter();
         body.accept(out);
+        if (!Frames.fits(out.size())) {
+          throw Frames.tooLarge();
+        }
         unsent.add(out.toArray());
       }
     }

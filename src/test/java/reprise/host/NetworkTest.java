@@ -86,6 +86,26 @@ class NetworkTest {
   }
 
   @Test
+  void aMessageOverTheLimitFailsAloneEvenWhileConnecting() {
+    Node server = echoServer("127.0.0.1", "secret");
+    Env env = hosts.host(folder, "secret", server).startLoop("client");
+    var client = new RpcClient(env, server.control());
+    Duration patience = Duration.ofSeconds(20);
+    for (String state : List.of("connecting", "connected")) {
+      List<CompletableFuture<byte[]>> calls =
+          on(
+              env,
+              () ->
+                  CompletableFuture.completedFuture(
+                      List.of(
+                          client.call(ECHO, new byte[256 << 20], patience),
+                          client.call(ECHO, new byte[3], patience))));
+      assertThatThrownBy(calls.getFirst()::join, state).hasMessageContaining("over the limit");
+      assertThat(calls.getLast().join()).as(state).hasSize(3);
+    }
+  }
+
+  @Test
   void aNodeThatPollsIsAuthenticatedAndAnsweredOnLoopback() {
     Node server = echoServer("127.0.0.1", "secret");
     Duration polling = Duration.ofMillis(1);
