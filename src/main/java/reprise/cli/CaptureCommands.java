@@ -3,7 +3,6 @@ package reprise.cli;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -209,19 +208,8 @@ final class CaptureCommands {
           .thenCompose(
               capture ->
                   Export.run(
-                      context.env(),
-                      captures,
-                      capture,
-                      lines -> print(context.out(), lines),
-                      context.progress()))
+                      context.env(), captures, capture, context.out()::print, context.progress()))
           .thenApply(_ -> Reply.STREAMED);
-    }
-
-    private static void print(PrintWriter out, String lines) {
-      out.print(lines);
-      if (out.checkError()) {
-        throw Failure.failed("the export is incomplete: standard output is closed or full");
-      }
     }
   }
 

@@ -1,6 +1,5 @@
 package reprise.cli;
 
-import java.io.PrintWriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -43,10 +42,6 @@ final class ReportCommands {
 
   @Command(name = "mismatches", description = "Print every mismatch of a run, as JSON Lines.")
   static final class Mismatches extends ReadsRuns {
-    private static final int LINES_A_FLUSH = 1024;
-
-    private long printed;
-
     @Parameters(paramLabel = "RUN", description = "The run's name, as `runs` shows it.")
     String run;
 
@@ -56,25 +51,8 @@ final class ReportCommands {
       ObjectWriter json = Json.MAPPER.writer().with(JsonWriteFeature.ESCAPE_NON_ASCII);
       return reports(context)
           .mismatches(
-              run,
-              !noValues,
-              line -> json.writeValueAsString(line) + "\n",
-              line -> print(context.out(), line))
-          .thenRun(() -> flush(context.out()))
+              run, !noValues, line -> json.writeValueAsString(line) + "\n", context.out()::print)
           .thenApply(_ -> Reply.STREAMED);
-    }
-
-    private void print(PrintWriter out, String line) {
-      out.print(line);
-      if (++printed % LINES_A_FLUSH == 0) {
-        flush(out);
-      }
-    }
-
-    private static void flush(PrintWriter out) {
-      if (out.checkError()) {
-        throw Failure.failed("the list is incomplete: standard output is closed or full");
-      }
     }
   }
 
