@@ -10,10 +10,11 @@ import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.model.Hashes;
 import reprise.runtime.Method;
+import reprise.runtime.Shape;
 
 /** What clients and recorders say to a recorder. */
 final class Protocol {
-  static final int RECORDERS = 3;
+  static final int RECORDERS = Shape.RECORDERS;
   static final int QUORUM = 2;
 
   /** A blob's full name. */
