@@ -45,7 +45,7 @@ public record ClusterFolder(Path path) {
     return new PidFiles(path.resolve("run"));
   }
 
-  /** Held while a command starts or stops nodes. */
+  /** Held while {@code reprise up} changes the settings and starts nodes. */
   public Path changeLock() {
     return path.resolve("run", "lock");
   }
