@@ -86,6 +86,20 @@ class ProtocolTest {
   }
 
   @Test
+  void settingTransactionReadOnlyLastsForOneTransaction() {
+    String write = "update t set v = 'x'";
+    assertThat(a.attempt("set transaction_read_only = on; " + write).sqlState()).isEqualTo("25006");
+    a.run("begin; set transaction_read_only = on; commit");
+    assertThat(a.attempt(write).types()).isEqualTo("CZ");
+
+    a.run("set default_transaction_read_only = on");
+    a.run("begin; set transaction_read_only = off; " + write + "; commit");
+    assertThat(a.attempt(write).sqlState()).isEqualTo("25006");
+    a.run("reset transaction_read_only");
+    assertThat(a.attempt(write).sqlState()).isEqualTo("25006");
+  }
+
+  @Test
   void aQueryOfSeveralStatementsIsOneTransaction() {
     assertThat(a.attempt("delete from t where k = 1; select 1 / 0").sqlState()).isEqualTo("22012");
     assertThat(a.attempt("delete from t where k = 1; commit; selec").types()).isEqualTo("EZ");

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 import reprise.pgtypes.SqlError;
 import reprise.store.sql.Parsed;
 import reprise.store.sql.Parsed.Assignment;
@@ -33,7 +34,7 @@ final class SessionParser {
     } else if (in.take("set")) {
       return new Parsed(Kind.SET, "SET", "", set());
     } else if (in.take("reset")) {
-      return new Parsed(Kind.SET, "RESET", "", List.of(new Assignment(setting(), null, false)));
+      return new Parsed(Kind.SET, "RESET", "", List.of(assignment(setting(), null, false)));
     } else if (in.take("show")) {
       return new Parsed(Kind.SHOW, "SHOW", setting(), List.of());
     } else if (in.take("deallocate", "prepare") || in.take("deallocate")) {
@@ -80,8 +81,12 @@ final class SessionParser {
       throw in.atEnd() ? in.syntaxError() : SqlError.unsupported("SET " + name);
     }
     boolean reset = in.take("default") || (timeZone && in.take("local"));
-    return List.of(
-        new Assignment(name, reset ? null : String.join(", ", in.list(this::value)), local));
+    return List.of(assignment(name, reset ? null : String.join(", ", in.list(this::value)), local));
+  }
+
+  /** A transaction's own mode ends with it, with or without LOCAL. */
+  private static Assignment assignment(String name, @Nullable String value, boolean local) {
+    return new Assignment(name, value, local || name.equals("transaction_read_only"));
   }
 
   private String setting() {
