@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -108,8 +107,7 @@ final class BaseExport {
       boolean more = rows.size() == limit;
       var run = new BasePart.Rows(table, rows);
       long bytes = run.bytes();
-      byte[] last = rows.getLast().key();
-      from = Arrays.copyOf(last, last.length + 1);
+      from = Row.keyAfter(rows.getLast().key());
       limit = Math.clamp((long) PAGE_BYTES * rows.size() / bytes, 1, limit * 16);
       found += rows.size();
       pending.add(run);

@@ -1,5 +1,6 @@
 package reprise.store.backend;
 
+import java.time.Instant;
 import java.util.function.LongSupplier;
 import reprise.runtime.Env;
 
@@ -20,5 +21,9 @@ public record Clock(LongSupplier steady, LongSupplier wall) {
 
   long wallMicros() {
     return wall.getAsLong();
+  }
+
+  Instant instant() {
+    return Instant.ofEpochMilli(wallMicros() / 1000);
   }
 }

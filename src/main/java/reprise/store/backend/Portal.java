@@ -31,9 +31,6 @@ import reprise.store.sql.RowSink;
 final class Portal implements RowSink {
   static final int MAX_HELD_BYTES = 64 << 20;
 
-  /** Where the line of a row of COPY TO starts, after the column count and the length. */
-  private static final int COPY_LINE = 6;
-
   final Parsed parsed;
   final Statement statement;
 

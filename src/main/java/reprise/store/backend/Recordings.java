@@ -1,6 +1,5 @@
 package reprise.store.backend;
 
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -167,8 +166,7 @@ public final class Recordings {
     var recording = new Recording(window, tapes.apply(window.folder()), clock, opened);
     if (window.seat() >= Seat.COUNT) {
       recording.tape.markGap(
-          Instant.ofEpochMilli(clock.wallMicros() / 1000),
-          "gateways joined the capture more than " + Seat.COUNT + " times");
+          clock.instant(), "gateways joined the capture more than " + Seat.COUNT + " times");
     }
     active.add(recording);
     unplaced.moveTo(recording);

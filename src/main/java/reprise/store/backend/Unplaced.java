@@ -35,7 +35,7 @@ final class Unplaced {
       entries.add(new Entry(lastMicros, weight, record));
       bytes += weight;
     } else if (overflowSince == null) {
-      overflowSince = Instant.ofEpochMilli(clock.wallMicros() / 1000);
+      overflowSince = clock.instant();
     }
   }
 

@@ -100,7 +100,7 @@ final class ShardClient {
             () -> {
               int wanted = limit - rows.size();
               int each = (int) Math.min(wanted, (long) wanted / partitions.size() + EXTRA_ROWS);
-              byte[] next = rows.isEmpty() ? from : after(rows.getLast().key());
+              byte[] next = rows.isEmpty() ? from : Row.keyAfter(rows.getLast().key());
               var parts = new ArrayList<CompletableFuture<Scanned>>();
               for (int partition : partitions) {
                 var scan = new Scan(partition, snapshot, table, next, to, each);
@@ -126,10 +126,6 @@ final class ShardClient {
     int known = bound == null ? merged.size() : Collections.binarySearch(merged, bound, BY_KEY) + 1;
     rows.addAll(merged.subList(0, Math.min(known, limit - rows.size())));
     return bound != null && rows.size() < limit;
-  }
-
-  private static byte[] after(byte[] key) {
-    return Arrays.copyOf(key, key.length + 1);
   }
 
   /** Goes through every partition, {@code width} at a time, and waits for each step's use. */

@@ -52,7 +52,7 @@ final class RowTree {
         // Keys that arrive in order leave full leaves behind them.
         byte[] last = leaf.key(Leaf.MAX_ROWS - 1);
         int capacity = Leaf.withSlack(Math.min(leaf.bytes(), LEAF_BYTES));
-        insert(index + 1, new Leaf(Arrays.copyOf(last, last.length + 1), capacity));
+        insert(index + 1, new Leaf(Row.keyAfter(last), capacity));
       } else if (found < 0 && leaf.rows() == Leaf.MAX_ROWS) {
         insert(index + 1, leaf.split(retention, scratch));
       } else if (leaf.hasRoomFor(size)) {

@@ -18,9 +18,6 @@ final class CopyLines {
   private static final String CONTROLS = "\b\f\n\r\t\u000B\\";
   private static final String CONTROL_LETTERS = "bfnrtv\\";
 
-  /** A DataRow's column count and first length. */
-  private static final int ROW_HEADER = 6;
-
   private CopyLines() {}
 
   static void emitHeader(CopyFormat format, List<String> names, Execution execution) {
@@ -75,7 +72,7 @@ final class CopyLines {
       out.int8(i == fields.size() - 1 ? '\n' : format.delimiter());
       Projection.checkSize(out);
     }
-    out.setInt32(2, out.size() - ROW_HEADER);
+    out.setInt32(2, out.size() - RowSink.COPY_LINE);
     execution.sink.row(out.array(), 0, out.size());
   }
 

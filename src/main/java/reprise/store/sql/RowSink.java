@@ -7,12 +7,15 @@ import reprise.runtime.Futures;
 
 /** Takes a statement's rows as they are made. */
 public interface RowSink {
+  /** Where the line of a row of COPY TO starts, after the column count and the length. */
+  int COPY_LINE = 6;
+
   /** Comes first, for a statement that returns rows. A shape passes the same list each time. */
   default void columns(List<ResultColumn> columns) {}
 
   /**
    * The body of a DataRow message, valid during the call. A row of COPY TO has one column, which
-   * starts at {@code offset + 6} and is the body of its CopyData message.
+   * starts at {@code offset + COPY_LINE} and is the body of its CopyData message.
    */
   void row(byte[] body, int offset, int length);
 

@@ -90,7 +90,8 @@ public final class TableView {
               if (rows.size() <= REMEMBERED_ROWS) {
                 rows.forEach(row -> remember(row.key(), row.value()));
               }
-              var page = new Page(rows, rows.size() < limit ? null : after(rows.getLast()));
+              var page =
+                  new Page(rows, rows.size() < limit ? null : Row.keyAfter(rows.getLast().key()));
               return changes.isEmpty() ? page : merge(page, from, to, limit);
             });
   }
@@ -162,7 +163,7 @@ public final class TableView {
     int at = 0;
     while (change != null || at < stored.rows().size()) {
       if (rows.size() == limit) {
-        return new Page(rows, after(rows.getLast()));
+        return new Page(rows, Row.keyAfter(rows.getLast().key()));
       }
       int order =
           change == null || at == stored.rows().size()
@@ -179,10 +180,6 @@ public final class TableView {
       change = pending.hasNext() ? pending.next() : null;
     }
     return new Page(rows, stored.next());
-  }
-
-  private static byte[] after(Row row) {
-    return Arrays.copyOf(row.key(), row.key().length + 1);
   }
 
   private static long weight(@Nullable Change change) {
