@@ -25,7 +25,7 @@ public final class Sessions {
     this.recordings = recordings;
   }
 
-  /** {@code id} is the session's ID in any capture. */
+  /** {@code id} is the session's ID in a capture, once that capture's seat has marked it. */
   public Session open(long id, Settings settings) {
     return new Session(this, id, settings);
   }

@@ -28,12 +28,10 @@ public interface StoreAdmin {
   /** Lets go of the window's base, and of its end if it is closed. */
   CompletableFuture<Done> unpin(String folder);
 
-  /** Removes every table, and ends any replay. The log before it is dropped. */
-  default CompletableFuture<Done> reset() {
-    return reset(Long.MAX_VALUE);
-  }
-
-  /** The same, but it fails if the store's run has a base that is later than this timestamp. */
+  /**
+   * Removes every table, and ends any replay. The log before it is dropped. It fails if the store's
+   * run has a base that is later than the timestamp {@code seen}.
+   */
   CompletableFuture<Done> reset(long seen);
 
   /** Writes rows in bulk after a reset, with no conflict check. */

@@ -82,7 +82,7 @@ class StoreBenchmark {
       }
       Env env = clients.getFirst().env();
       StoreClient store = clients.getFirst().store();
-      on(env, store::reset);
+      on(env, () -> store.reset(Long.MAX_VALUE));
       time("load", () -> on(env, () -> load(store)));
       Snapshot loaded = on(env, () -> store.snapshot(null));
       time("digests", () -> on(env, () -> store.digests(loaded)));

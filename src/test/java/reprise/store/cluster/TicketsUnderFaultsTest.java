@@ -81,7 +81,7 @@ class TicketsUnderFaultsTest {
 
   private long restoreAndBegin(StoreAdmin admin, String fault) {
     await(admin.load("left over", List.of(new Row(Model.key(1), Model.key(1)))));
-    await(admin.reset());
+    await(admin.reset(Long.MAX_VALUE));
     List<Row> rows =
         LongStream.range(0, KEYS).mapToObj(i -> new Row(Model.key(37 * i), Model.key(i))).toList();
     await(admin.load("orders", rows));

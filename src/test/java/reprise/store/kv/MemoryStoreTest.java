@@ -67,7 +67,7 @@ class MemoryStoreTest {
     Snapshot base = store.openWindow("w").join();
     assertThat(store.openWindow("w").join()).isEqualTo(base);
     assertFails(store.openWindow("other"), Failure.Kind.REFUSED, "another capture");
-    assertFails(store.reset(), Failure.Kind.REFUSED, "recording");
+    assertFails(store.reset(Long.MAX_VALUE), Failure.Kind.REFUSED, "recording");
     churn();
     assertThat(read(base, 1)).isEqualTo(text("base"));
     store.unpin("w").join();
@@ -98,7 +98,7 @@ class MemoryStoreTest {
     store.forgetBelow(second, 2).join();
     assertFails(store.snapshot(new Ticket(second, 1)), Failure.Kind.REFUSED, "forget");
     assertThat(store.endRun("run", second).join()).as("commits without a ticket").isEqualTo(3000);
-    store.reset().join();
+    store.reset(Long.MAX_VALUE).join();
     assertFails(store.beginAttempt("run", false, ""), Failure.Kind.REFUSED, "restored");
   }
 
@@ -125,7 +125,7 @@ class MemoryStoreTest {
     long created = commit(put(Storage.CATALOG, 1, "table")).timestamp();
     churn();
     assertThat(store.snapshot(null).join().schemaTimestamp()).isEqualTo(created);
-    store.reset().join();
+    store.reset(Long.MAX_VALUE).join();
     assertThat(store.snapshot(null).join().schemaTimestamp()).isGreaterThan(created);
   }
 
