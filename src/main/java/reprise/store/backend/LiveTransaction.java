@@ -5,11 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import reprise.model.Call;
 import reprise.model.Done;
-import reprise.model.Failure;
 import reprise.model.Outcome;
 import reprise.model.Request.Check;
 import reprise.model.Request.Kind;
@@ -17,10 +14,7 @@ import reprise.model.Statement;
 import reprise.model.Touch;
 import reprise.pgtypes.SqlError;
 import reprise.runtime.Futures;
-import reprise.store.kv.CommitResult;
-import reprise.store.kv.SentCommit;
 import reprise.store.kv.Snapshot;
-import reprise.store.kv.WriteSet;
 import reprise.store.sql.CopyIn;
 import reprise.store.sql.Description;
 import reprise.store.sql.Result;
@@ -32,9 +26,6 @@ import reprise.store.sql.RowSink;
  * in a capture. Its futures fail only with a {@link SqlError}, and it is aborted after that.
  */
 final class LiveTransaction {
-  private static final Logger LOG = LoggerFactory.getLogger(LiveTransaction.class);
-  private static final String UNKNOWN_OUTCOME = "40003";
-
   private final Sessions gateway;
   private final long session;
   private final OpenTransaction open;
@@ -133,98 +124,11 @@ final class LiveTransaction {
       }
       return Futures.done();
     }
-    long sent = gateway.clock.micros();
-    WriteSet writes = open.writeSet();
-    Recordings.Calls unsettled = gateway.recordings.callSent();
-    SentCommit commit = open.send(writes);
-    Runnable finish =
-        () -> {
-          open.end();
-          unsettled.settle();
-        };
-    return commit
-        .answer()
-        .handle(
-            (result, error) -> {
-              SqlError failure =
-                  error == null ? answered(result, writes, sent) : unanswered(error, sent);
-              if (failure != null && failure.sqlState.equals(UNKNOWN_OUTCOME)) {
-                settle(commit, writes, sent, finish);
-              } else {
-                finish.run();
-              }
-              if (failure != null) {
-                throw failure;
-              }
-              return Done.DONE;
-            });
-  }
-
-  /**
-   * The capture has the transaction as interrupted. If it did commit, its rows follow on their own.
-   * If that is never learnt, the capture's count of commits shows it.
-   */
-  private void settle(SentCommit commit, WriteSet writes, long sent, Runnable finish) {
-    commit
-        .settle()
-        .get()
-        .thenAccept(
-            result -> {
-              Recordings recordings = gateway.recordings;
-              Recording recording =
-                  result.committed() ? recordings.of(result.window(), result.timestamp()) : null;
-              if (recording != null) {
-                Outcome outcome = Outcomes.done(gateway.clock.micros() - sent);
-                recording.rowChanges(
-                    recordings.spareSession(),
-                    result.timestamp(),
-                    writes,
-                    open.writes(),
-                    sent,
-                    outcome);
-              }
-            })
-        .whenComplete(
-            (_, error) -> {
-              if (error != null) {
-                LOG.warn("a commit's outcome stays unknown: {}", Failure.describe(error));
-              }
-              finish.run();
-            });
+    return new LiveCommit(gateway, session, open, stamper).send();
   }
 
   private CompletableFuture<Snapshot> takeSnapshot() {
     return gateway.snapshot(recording -> snapshotsRecording = recording);
-  }
-
-  private @Nullable SqlError answered(CommitResult result, WriteSet writes, long sent) {
-    Outcome outcome = Outcomes.of(result, gateway.clock.micros() - sent);
-    Recording recording = gateway.recordings.of(result.window(), result.timestamp());
-    if (stamper != null && stamper.recording == recording) {
-      stamper.committed(result, open.writes(), Witness.of(writes), sent, outcome);
-    } else {
-      if (stamper != null) {
-        stamper.rollback();
-      }
-      if (recording != null && result.committed()) {
-        recording.rowChanges(session, result.timestamp(), writes, open.writes(), sent, outcome);
-      }
-    }
-    return result.committed() ? null : Outcomes.lostConflict();
-  }
-
-  private SqlError unanswered(Throwable error, long sent) {
-    SqlError failure = Outcomes.storeFailure(error);
-    if (!Failure.is(Failure.Kind.BAD_INPUT, error)) {
-      failure =
-          new SqlError(
-              UNKNOWN_OUTCOME,
-              "the commit may or may not have taken effect: " + Failure.describe(error));
-    }
-    if (stamper != null) {
-      stamper.commitInterrupted(sent, Outcomes.of(failure, gateway.clock.micros() - sent));
-    }
-    return failure;
   }
 
   private NotedInputs inputs(ZoneId zone) {

@@ -1,0 +1,126 @@
+package reprise.store.backend;
+
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.model.Outcome;
+import reprise.pgtypes.SqlError;
+import reprise.store.kv.CommitResult;
+import reprise.store.kv.SentCommit;
+import reprise.store.kv.WriteSet;
+
+/** A client's commit that writes, from its sending until its outcome is recorded. */
+final class LiveCommit {
+  private static final Logger LOG = LoggerFactory.getLogger(LiveCommit.class);
+  private static final String UNKNOWN_OUTCOME = "40003";
+
+  private final Sessions gateway;
+  private final long session;
+  private final OpenTransaction open;
+  private final @Nullable Stamper stamper;
+  private final long sent;
+  private final WriteSet writes;
+  private final Recordings.Calls unsettled;
+
+  /** {@code stamper} is null if no capture has the transaction's statements. */
+  LiveCommit(Sessions gateway, long session, OpenTransaction open, @Nullable Stamper stamper) {
+    this.gateway = gateway;
+    this.session = session;
+    this.open = open;
+    this.stamper = stamper;
+    sent = gateway.clock.micros();
+    writes = open.writeSet();
+    unsettled = gateway.recordings.callSent();
+  }
+
+  /** Call it once. It ends the transaction, and fails only with a {@link SqlError}. */
+  CompletableFuture<Done> send() {
+    SentCommit commit = open.send(writes);
+    return commit
+        .answer()
+        .handle(
+            (result, error) -> {
+              SqlError failure = error == null ? answered(result) : unanswered(error);
+              if (failure != null && failure.sqlState.equals(UNKNOWN_OUTCOME)) {
+                settle(commit);
+              } else {
+                finish();
+              }
+              if (failure != null) {
+                throw failure;
+              }
+              return Done.DONE;
+            });
+  }
+
+  private @Nullable SqlError answered(CommitResult result) {
+    Outcome outcome = Outcomes.of(result, micros());
+    Recording recording = gateway.recordings.of(result.window(), result.timestamp());
+    if (stamper != null && stamper.recording == recording) {
+      stamper.committed(result, open.writes(), Witness.of(writes), sent, outcome);
+    } else {
+      if (stamper != null) {
+        stamper.rollback();
+      }
+      if (recording != null && result.committed()) {
+        recording.rowChanges(session, result.timestamp(), writes, open.writes(), sent, outcome);
+      }
+    }
+    return result.committed() ? null : Outcomes.lostConflict();
+  }
+
+  private SqlError unanswered(Throwable error) {
+    SqlError failure = Outcomes.storeFailure(error);
+    if (!Failure.is(Failure.Kind.BAD_INPUT, error)) {
+      failure =
+          new SqlError(
+              UNKNOWN_OUTCOME,
+              "the commit may or may not have taken effect: " + Failure.describe(error));
+    }
+    if (stamper != null) {
+      stamper.commitInterrupted(sent, Outcomes.of(failure, micros()));
+    }
+    return failure;
+  }
+
+  /**
+   * The capture has the transaction as interrupted. If it did commit, its rows follow on their own.
+   * If that is never learnt, the capture's count of commits shows it.
+   */
+  private void settle(SentCommit commit) {
+    commit
+        .settle()
+        .get()
+        .thenAccept(this::settled)
+        .whenComplete(
+            (_, error) -> {
+              if (error != null) {
+                LOG.warn("a commit's outcome stays unknown: {}", Failure.describe(error));
+              }
+              finish();
+            });
+  }
+
+  private void settled(CommitResult result) {
+    Recordings recordings = gateway.recordings;
+    Recording recording =
+        result.committed() ? recordings.of(result.window(), result.timestamp()) : null;
+    if (recording != null) {
+      Outcome outcome = Outcomes.done(micros());
+      recording.rowChanges(
+          recordings.spareSession(), result.timestamp(), writes, open.writes(), sent, outcome);
+    }
+  }
+
+  private void finish() {
+    open.end();
+    unsettled.settle();
+  }
+
+  private long micros() {
+    return gateway.clock.micros() - sent;
+  }
+}
