@@ -120,7 +120,9 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <forkCount>0.2C</forkCount>
+          <forkCount>0.25C</forkCount>
+          <!-- Starts the longest classes, which are in reprise.postgres, early. -->
+          <runOrder>reversealphabetical</runOrder>
           <argLine>--enable-native-access=ALL-UNNAMED -Xmx4g</argLine>
           <systemPropertyVariables><archive>${project.build.directory}/reprise-${project.version}.tar.gz</archive></systemPropertyVariables>
           <classesDirectory>${project.build.outputDirectory}</classesDirectory>

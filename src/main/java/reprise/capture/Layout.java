@@ -32,7 +32,7 @@ final class Layout {
           "'"
               + name
               + "' cannot name a capture: use up to 64 letters, digits, '.', '_' and '-',"
-              + " and start with a letter or a digit");
+              + " and start with neither '.' nor '-'");
     }
     return ROOT + name + "/";
   }

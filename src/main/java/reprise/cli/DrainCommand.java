@@ -36,8 +36,9 @@ final class DrainCommand extends BaseCommand {
       throw Failure.badInput(name + " is not running");
     }
     CommandLoop.run(deployment, context -> drain(context, gateway));
-    DownCommand.stop(deployment.folder(), List.of(gateway));
-    return new Reply(0, new Drained(name), name + " is drained and stopped.");
+    boolean stopped = DownCommand.stop(deployment.folder(), List.of(gateway)).silent().isEmpty();
+    String end = stopped ? " and stopped." : ", but did not answer when it was told to stop.";
+    return new Reply(0, new Drained(name), name + " is drained" + end);
   }
 
   private CompletableFuture<Done> drain(Context context, Node gateway) {

@@ -69,6 +69,7 @@ public final class PostgresServer implements AutoCloseable {
     File[] versions = new File("/usr/lib/postgresql").listFiles();
     Stream<Path> debian =
         Stream.of(Objects.requireNonNullElse(versions, new File[0]))
+            .filter(version -> version.getName().matches("[0-9]{2}"))
             .sorted(Comparator.reverseOrder())
             .map(version -> version.toPath().resolve("bin"));
     Stream<Path> onPath =

@@ -53,6 +53,11 @@ public final class Failure extends RuntimeException {
     return unwrap(error) instanceof Failure failure && failure.kind == kind;
   }
 
+  /** Whether the work was turned down, so that trying it again cannot help. */
+  public static boolean isRejection(Throwable error) {
+    return is(Kind.REFUSED, error) || is(Kind.BAD_INPUT, error);
+  }
+
   /** One line for a user or a log. */
   public static String describe(Throwable error) {
     Throwable cause = unwrap(error);

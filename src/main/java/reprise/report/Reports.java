@@ -97,20 +97,21 @@ public final class Reports {
 
   /** Any request of the run's capture, a mismatch or not. */
   public CompletableFuture<Explanation> explain(String run, long request, boolean values) {
+    return runs.info(run).thenCompose(info -> explain(info, request, new Decoder(values)));
+  }
+
+  private CompletableFuture<Explanation> explain(RunInfo info, long request, Decoder decoder) {
+    String run = info.run();
+    long last = info.plan().requests();
+    if (request < 1 || request > last) {
+      throw Failure.badInput(
+          "run " + run + " has no request " + request + ": its IDs are 1 to " + last);
+    }
+    long[] ids = {request};
     var traces = new ArrayList<Trace>();
     var actual = new ArrayList<Outcome>();
-    return runs.info(run)
-        .thenCompose(
-            info -> {
-              long last = info.plan().requests();
-              if (request < 1 || request > last) {
-                throw Failure.badInput(
-                    "run " + run + " has no request " + request + ": its IDs are 1 to " + last);
-              }
-              long[] ids = {request};
-              return capture(info)
-                  .thenCompose(capture -> plans.trace(info.plan(), capture, ids, traces::add));
-            })
+    return capture(info)
+        .thenCompose(capture -> plans.trace(info.plan(), capture, ids, traces::add))
         .thenCompose(
             _ ->
                 runs.findings(
@@ -124,15 +125,15 @@ public final class Reports {
                     }))
         .thenCompose(
             _ -> {
-              var decoder = new Decoder(values);
               Trace trace = traces.getFirst();
-              return actual.isEmpty() && trace.request().check() != Request.Check.INTERRUPTED
-                  ? explainIfUndecidable(run, trace, decoder)
-                  : completedFuture(
-                      new Explanation(
-                          decoder.mismatch(
-                              trace, actual.isEmpty() ? null : actual.getFirst(), null),
-                          false));
+              if (!actual.isEmpty() || trace.request().check() == Request.Check.INTERRUPTED) {
+                Outcome found = actual.isEmpty() ? null : actual.getFirst();
+                return completedFuture(
+                    new Explanation(decoder.mismatch(trace, found, null), false));
+              }
+              return info.unordered()
+                  ? completedFuture(new Explanation(decoder.mismatch(trace, null, null), null))
+                  : explainIfUndecidable(run, trace, decoder);
             });
   }
 

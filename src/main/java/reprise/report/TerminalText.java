@@ -156,7 +156,8 @@ public final class TerminalText {
   private static String judgement(Explanation explanation) {
     Boolean undecidable = explanation.undecidable();
     if (undecidable == null) {
-      return "no mismatch was found. It may have been undecidable: the run did not keep them all";
+      return "not known. It may have been undecidable, or a mismatch if the run was unordered:"
+          + " the run did not keep them all";
     }
     return undecidable
         ? "undecidable, since its result may differ from production's without a regression"

@@ -185,7 +185,9 @@ public final class LiveLoad {
       }
       latency.record(microsSince(sent));
       conflicts.increment();
-      connection.rollback();
+      if (!connection.getAutoCommit()) {
+        connection.rollback();
+      }
       client.ended(false);
     }
     return due;

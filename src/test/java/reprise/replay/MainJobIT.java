@@ -56,6 +56,8 @@ class MainJobIT {
       JsonNode unordered =
           cluster.run("replay", "peak", "--speed", "max", "--unordered", "--json").expect(4).json();
       assertThat(unordered.get("mismatches").asLong()).isGreaterThan(1000);
+      assertThat(cluster.run("explain", unordered.get("run").asString(), "1").expect(0).out())
+          .contains("not known");
     }
   }
 }

@@ -114,6 +114,8 @@ public final class Import {
       return sorting.remove().thenApply(_ -> true);
     }
     return env.offload(pieces::next)
+        .exceptionallyCompose(
+            error -> Futures.forEach(sorting, 1, run -> run).thenCompose(_ -> failedFuture(error)))
         .thenCompose(
             piece -> {
               progress.update("reading", pieces.readBytes(), size, "");

@@ -8,6 +8,8 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import reprise.model.Failure;
@@ -24,6 +26,7 @@ public record PostgresUrl(
           "postgres(?:ql)?://(?:(?<user>[^:/@]*)(?::(?<password>[^/]*))?@)?"
               + "(?<server>(?:[\\w.-]+|\\[[\\p{XDigit}:.]+])(?::\\d{1,5})?)"
               + "(?:/(?<database>[^?@]*))?(?:\\?(?<query>.*))?");
+  private static final Pattern STRAY_PERCENT = Pattern.compile("%(?!\\p{XDigit}{2})");
   private static final String PASSWORD_PARAMETER = "password=";
 
   /** {@code what} names the URL in a complaint, which never repeats it: it may hold a password. */
@@ -35,25 +38,36 @@ public record PostgresUrl(
               + " must look like postgresql://USER@HOST:PORT/DATABASE, with any other @ as %40 and"
               + " / as %2F");
     }
-    try {
-      String password = part(parts, "password");
-      var parameters = new ArrayList<String>();
-      for (String parameter : part(parts, "query").split("&", -1)) {
-        if (parameter.startsWith(PASSWORD_PARAMETER)) {
-          password = parameter.substring(PASSWORD_PARAMETER.length());
-        } else {
-          parameters.add(parameter);
-        }
-      }
-      return new PostgresUrl(
-          decode(part(parts, "user")),
-          decode(password),
-          part(parts, "server"),
-          decode(part(parts, "database")),
-          String.join("&", parameters));
-    } catch (IllegalArgumentException _) {
+    if (STRAY_PERCENT.matcher(url).find()) {
       throw Failure.badInput(what + " has a % that is not followed by two hex digits");
     }
+    String password = part(parts, "password");
+    var parameters = new ArrayList<String>();
+    for (String parameter : part(parts, "query").split("&", -1)) {
+      if (parameter.startsWith(PASSWORD_PARAMETER)) {
+        password = parameter.substring(PASSWORD_PARAMETER.length());
+      } else {
+        parameters.add(parameter);
+      }
+    }
+    return new PostgresUrl(
+        decode(part(parts, "user")),
+        decode(password),
+        part(parts, "server"),
+        decode(part(parts, "database")),
+        String.join("&", parameters));
+  }
+
+  /** The query's parameters, decoded. */
+  public Map<String, String> parameters() {
+    var parameters = new LinkedHashMap<String, String>();
+    for (String pair : query.split("&", -1)) {
+      String[] parts = pair.split("=", 2);
+      if (!pair.isEmpty()) {
+        parameters.put(parts[0], parts.length > 1 ? decode(parts[1]) : "");
+      }
+    }
+    return parameters;
   }
 
   public PostgresUrl withPassword(String other) {

@@ -139,7 +139,7 @@ final class Build {
    * intermediates. Any other would only recur, so the build is deleted.
    */
   private CompletableFuture<Plan> afterFailure(Throwable error) {
-    if (!Failure.is(Failure.Kind.REFUSED, error) && !Failure.is(Failure.Kind.BAD_INPUT, error)) {
+    if (!Failure.isRejection(error)) {
       return failedFuture(error);
     }
     return folders

@@ -219,7 +219,7 @@ final class Dispatcher {
   }
 
   private void failed(Assignment assignment, Worker worker, Throwable error) {
-    if (Failure.is(Failure.Kind.REFUSED, error) || Failure.is(Failure.Kind.BAD_INPUT, error)) {
+    if (Failure.isRejection(error)) {
       close(error);
       return;
     }

@@ -1,10 +1,6 @@
 package reprise.postgres.server;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.net.URLDecoder;
 import java.security.cert.CertificateException;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
@@ -49,16 +45,14 @@ public record ServerUrl(
 
   public static ServerUrl parse(String text) {
     PostgresUrl url = PostgresUrl.parse(text, "a server's URL");
-    var options = new HashMap<String, String>();
-    for (String pair : url.query().split("&", -1)) {
-      String[] parts = pair.split("=", 2);
-      if (!pair.isEmpty() && !parts[0].matches("user|sslmode|sslrootcert")) {
+    Map<String, String> options = url.parameters();
+    for (String name : options.keySet()) {
+      if (!name.matches("user|sslmode|sslrootcert")) {
         throw Failure.badInput(
             "a URL that has the parameter "
-                + parts[0]
+                + name
                 + ": Reprise knows user, password, sslmode and sslrootcert");
       }
-      options.put(parts[0], parts.length > 1 ? URLDecoder.decode(parts[1], UTF_8) : "");
     }
     int colon = url.server().endsWith("]") ? -1 : url.server().lastIndexOf(':');
     String host =

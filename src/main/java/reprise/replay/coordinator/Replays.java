@@ -209,7 +209,7 @@ public final class Replays {
         .thenCompose(_ -> Coordinator.beginAttempt(job, true))
         .exceptionallyCompose(
             error ->
-                Failure.is(Failure.Kind.REFUSED, error) || Failure.is(Failure.Kind.BAD_INPUT, error)
+                Failure.isRejection(error)
                     ? job.log()
                         .checkCurrent()
                         .thenCompose(_ -> runs.delete(job.info().run()))

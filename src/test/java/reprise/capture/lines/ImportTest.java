@@ -210,6 +210,13 @@ class ImportTest {
     };
   }
 
+  @Test
+  void anOverlongLineIsNotReportedAheadOfAnEarlierBadOne() {
+    String good = "{\"ts\": 1, \"session\": 1, \"type\": \"read\", \"objects\": []}\n";
+    String text = good + "bad\n" + "x".repeat(80 << 20);
+    assertThatThrownBy(() -> load(text, 8 << 20)).hasMessageContaining("line 2:");
+  }
+
   private Manifest load(String text, int pieceBytes) {
     var pieces = new Pieces(new ByteArrayInputStream(text.getBytes(UTF_8)), pieceBytes);
     return sim.await(Import.run(env, vault, "c" + ++imports, pieces, 0, Progress.NONE));
