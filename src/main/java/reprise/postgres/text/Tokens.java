@@ -17,6 +17,10 @@ public record Tokens(List<Token> list) {
 
   private static final int MAX_NAME = 63;
 
+  /** The keywords that can go on from an AS, as in PREPARE and CREATE TABLE. */
+  private static final Set<String> FOLLOW_AS =
+      words("select insert update delete merge with values table execute on not");
+
   /** Empty statements at the start are left out, as the server does. */
   public static Tokens of(String sql) {
     var tokens = new Tokens(Lexer.tokens(sql));
@@ -100,6 +104,9 @@ public record Tokens(List<Token> list) {
   public int find(int from, Set<String> words) {
     int depth = 0;
     for (int i = from; i < size(); i++) {
+      if (isLabel(i)) {
+        continue;
+      }
       if (depth == 0 && isAny(i, words)) {
         return i;
       }
@@ -111,6 +118,15 @@ public record Tokens(List<Token> list) {
       }
     }
     return size();
+  }
+
+  /** Whether a word is a name even if it is reserved, as in {@code t.order} and {@code AS end}. */
+  private boolean isLabel(int index) {
+    if (index < 1 || get(index).kind() != Token.Kind.WORD) {
+      return false;
+    }
+    Token before = get(index - 1);
+    return before.is(".") ? !is(index - 2, ".") : before.is("as") && !isAny(index, FOLLOW_AS);
   }
 
   /** The index of the word that introduces a name, past its schema and ONLY. */
