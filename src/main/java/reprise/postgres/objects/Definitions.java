@@ -1,6 +1,7 @@
 package reprise.postgres.objects;
 
 import java.util.Set;
+import java.util.stream.IntStream;
 import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
 
@@ -13,6 +14,8 @@ final class Definitions {
   private static final Set<String> KEEPS_ROWS =
       Tokens.words("lock vacuum analyze analyse cluster reindex comment refresh");
   private static final Set<String> TEMPORARY = Tokens.words("temp temporary");
+  private static final Set<String> BEFORE_TEMPORARY =
+      Tokens.words("create replace local global into");
   private static final Set<String> BEFORE_NEW_TABLE =
       Tokens.words("table exists into temp temporary unlogged");
 
@@ -31,7 +34,7 @@ final class Definitions {
   }
 
   void of(Tokens sql) {
-    effects.exclusive = !sql.hasAny(TEMPORARY);
+    effects.exclusive = IntStream.range(0, sql.size()).noneMatch(i -> makesTemporary(sql, i));
     if (effects.verb == Verb.SCHEMA && !sql.is(0, "truncate")) {
       schema.catalog().eventTriggers().forEach(name -> analysis.routine(name, null));
     }
@@ -77,6 +80,11 @@ final class Definitions {
     if (effects.doubts.contains(Doubt.VOLATILE)) {
       effects.doubts.add(Doubt.SCHEMA_CHANGE);
     }
+  }
+
+  /** Elsewhere the word is a name, as of a column. */
+  private static boolean makesTemporary(Tokens sql, int index) {
+    return sql.isAny(index, TEMPORARY) && sql.isAny(index - 1, BEFORE_TEMPORARY);
   }
 
   /** The view's query has no stand-in for the clock. */
