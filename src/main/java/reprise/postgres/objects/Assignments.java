@@ -21,6 +21,14 @@ record Assignments(Tokens clauses) {
     return list().has("default");
   }
 
+  /** The columns that it may set to their defaults. */
+  long defaulted(Table table) {
+    return items().stream()
+        .filter(item -> item.has("default"))
+        .mapToLong(item -> table.mentioned(left(item)))
+        .reduce(0, (a, b) -> a | b);
+  }
+
   /** The columns that may get another value in each row. */
   List<String> computed() {
     return items().stream()

@@ -52,7 +52,7 @@ final class Writes {
           && (!target.mayOmit(column)
               || target.givesSometimes(column)
               || (assigned & table.mask(List.of(column.name()))) != 0)) {
-        effects.given.add(new Effects.Generated(table, column.name(), sequenceOf(column.fill())));
+        effects.given.add(generated(table, column));
       }
     }
     if (skips || table.all(Catalog.Relation::triggers).stream().anyMatch(this::maySkipRow)) {
@@ -72,7 +72,26 @@ final class Writes {
       repeats.write(new Assignments(set.from(3)).commute());
       long changed = set.size() == 0 ? Table.ALL : table.mentioned(set);
       update(table, table.uniqueMask() == 0 ? rows : Rows.ANY, Table.ALL, 0, changed, false);
+      fillOnConflict(table, target.rest());
     }
+  }
+
+  /** Nothing shows which of the values that a default makes up went to an upsert's updates. */
+  private void fillOnConflict(Table table, Tokens clauses) {
+    long defaulted =
+        new Assignments(clauses.from(clauses.find(0, Set.of("do")) + 3)).defaulted(table);
+    for (Catalog.Column column : table.all(Catalog.Relation::columns)) {
+      if (!column.fill().isEmpty() && (defaulted & table.mask(List.of(column.name()))) != 0) {
+        analysis.fill(table, column);
+        if (effects.generated.contains(generated(table, column))) {
+          effects.doubts.add(Doubt.GENERATED);
+        }
+      }
+    }
+  }
+
+  private static Effects.Generated generated(Table table, Catalog.Column column) {
+    return new Effects.Generated(table, column.name(), sequenceOf(column.fill()));
   }
 
   void update(Table table, Rows rows, long uses, long exposed, long assigned, boolean own) {
