@@ -141,7 +141,7 @@ final class Doubts {
     Doubt cause = doubts.iterator().next();
     boolean skipsChange =
         action.verb == Verb.UNREPLAYED
-            ? statement.text().matches("copy.*|.* (index|unique)")
+            ? statement.text().matches("copy.*|.* (index|unique|table)")
             : action.isSkipped() && action.verb == Verb.SCHEMA;
     if (doubts.contains(Doubt.SCHEMA_CHANGE) || skipsChange) {
       taint(Touch.wholeTable(Touch.Mode.WRITE, Touch.EVERY_TABLE), Table.ALL, cause, statement);
