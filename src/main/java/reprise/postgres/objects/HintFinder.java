@@ -1,0 +1,156 @@
+package reprise.postgres.objects;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import reprise.postgres.raw.Hints;
+import reprise.postgres.server.Database;
+import reprise.postgres.text.OrderBy;
+import reprise.postgres.text.Tokens;
+
+/** Works out the {@link Hints} that tell a gateway which probes a statement needs. */
+final class HintFinder {
+  private static final Pattern READ_SETTING =
+      Pattern.compile("(?i)current_setting\\s*\\(\\s*'(\\w+\\.[\\w.]+)'");
+
+  private final Schema schema;
+  private final Catalog catalog;
+
+  HintFinder(Schema schema) {
+    this.schema = schema;
+    catalog = schema.catalog();
+  }
+
+  Hints hints() {
+    var drawn = new TreeMap<String, List<Long>>();
+    var peeking = new TreeSet<String>();
+    var outgoing = new TreeSet<String>();
+    BiConsumer<String, String> notePeeks =
+        (name, sql) -> {
+          if (schema.effects(sql).peeksAtSequences) {
+            peeking.add(name);
+          }
+        };
+    BiConsumer<String, String> noteDraws =
+        (name, sql) ->
+            drawn.merge(
+                name,
+                schema.effects(sql).generated.stream()
+                    .flatMap(value -> schema.sequences(value.sequence()).stream())
+                    .filter(sequence -> !sequence.cached())
+                    .map(Catalog.Sequence::oid)
+                    .toList(),
+                (first, more) -> Stream.concat(first.stream(), more.stream()).distinct().toList());
+    BiConsumer<String, String> note = noteDraws.andThen(notePeeks);
+    for (String name : schema.tables.keySet()) {
+      note.accept(name, "MERGE INTO " + Database.quote(name));
+    }
+    for (String name : schema.routines.keySet()) {
+      String call = "SELECT " + Database.quote(name) + "()";
+      note.accept(name, call);
+      if (schema.effects(call).doubts.contains(Doubt.UNREPLAYED)) {
+        outgoing.add(name);
+      }
+    }
+    for (String name : schema.sequences.keySet()) {
+      note.accept(name, "SELECT nextval(" + Database.literal(Database.quote(name)) + ")");
+    }
+    drawn.values().removeIf(List::isEmpty);
+    peeking.addAll(schema.sequences.keySet());
+    boolean plainText =
+        schema.tables.values().stream()
+            .allMatch(
+                table ->
+                    table.maskWhere(c -> !c.deterministic() && KeyValues.Family.TEXT.has(c.type()))
+                        == 0);
+    return new Hints(
+        drawn,
+        settingsRead(),
+        peeking,
+        atomicRoutines(),
+        outgoing,
+        sortedSources(),
+        plainText,
+        plainKeys(),
+        catalog.routines().stream()
+            .filter(routine -> routine.volatility().equals("v"))
+            .map(Catalog.Routine::name)
+            .collect(Collectors.toSet()),
+        deallocatingRoutines());
+  }
+
+  private Set<String> deallocatingRoutines() {
+    var found = new TreeSet<String>();
+    while (found.addAll(
+        catalog.routines().stream()
+            .filter(routine -> Hints.mayDeallocate(routine.body(), found))
+            .map(Catalog.Routine::name)
+            .toList())) {
+      // Each may be called by another.
+    }
+    return found;
+  }
+
+  private Map<String, List<List<String>>> plainKeys() {
+    var keys = new TreeMap<String, List<List<String>>>();
+    for (Table table : new LinkedHashSet<>(schema.tables.values())) {
+      if (table.parts.stream()
+          .allMatch(part -> part.kind().matches("[rp]") && part.onAccess().isEmpty())) {
+        keys.put(table.name, table.uniqueKeys());
+      }
+    }
+    return keys;
+  }
+
+  private Set<String> sortedSources() {
+    var code = new ArrayList<Map.Entry<String, String>>();
+    catalog.relations().forEach(view -> code.add(Map.entry(view.name(), view.onAccess())));
+    catalog.routines().forEach(routine -> code.add(Map.entry(routine.name(), routine.body())));
+    var sorted = new TreeSet<String>();
+    while (sorted.addAll(
+        code.stream()
+            .filter(it -> returnsSorted(it.getValue(), sorted))
+            .map(Map.Entry::getKey)
+            .toList())) {
+      // Each may be the source of another.
+    }
+    return sorted;
+  }
+
+  private static boolean returnsSorted(String text, Set<String> sorted) {
+    Tokens code = Tokens.of(text);
+    return IntStream.range(0, code.size())
+        .filter(i -> i == 0 ? !code.has("begin") : code.is(i - 2, "return", "query"))
+        .anyMatch(i -> OrderBy.isSorted(code.from(i), sorted));
+  }
+
+  private Set<String> atomicRoutines() {
+    var atomic = new TreeSet<>(schema.routines.keySet());
+    Predicate<Catalog.Routine> commits =
+        routine -> Hints.mayCommit(Tokens.of(routine.body()), atomic);
+    while (atomic.removeIf(name -> schema.routines(name).stream().anyMatch(commits))) {
+      // A routine that calls one which was just removed goes in the next round.
+    }
+    return atomic;
+  }
+
+  private List<String> settingsRead() {
+    return Stream.of(
+            catalog.routines().stream().map(Catalog.Routine::body),
+            catalog.relations().stream().map(Catalog.Relation::onAccess))
+        .flatMap(code -> code)
+        .flatMap(code -> READ_SETTING.matcher(code).results().map(match -> match.group(1)))
+        .distinct()
+        .toList();
+  }
+}
