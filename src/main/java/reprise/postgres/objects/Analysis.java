@@ -95,7 +95,7 @@ final class Analysis {
     effects.opaqueByQueries = dynamicQueries && !effects.opaque;
     effects.opaque |= dynamicQueries;
     effects.indirect |=
-        !(sql.isAny(0, TableNames.CHANGES) || sql.is(0, "select"))
+        !(sql.isAny(0, Verb.CHANGES) || sql.is(0, "select"))
             || sql.is(0, "merge")
             || effects.opaque;
     effects.readsClock |= effects.opaque;

@@ -151,8 +151,7 @@ final class Computations {
               !sql.isAny(index - 1, Set.of("select", "returning", ",", "."))
                   && !sql.is(index + 1, "from");
           case "::" -> !sql.isAny(index + 1, SAFE_CASTS);
-          case "||" ->
-              !columnsAt(column).stream().allMatch(it -> KeyValues.Family.of(it).isPresent());
+          case "||" -> !columnsAt(column).stream().allMatch(KeyValues::canPlace);
           case "->", "->>" -> has(column, JSON);
           case "@>", "<@", "&&" -> has(column, INT_ARRAY);
           default -> !COMPARISONS.contains(symbol);

@@ -160,6 +160,11 @@ public final class Effects {
     return accesses.stream().anyMatch(access -> access.changes != 0);
   }
 
+  /** Whether its text alone leaves open what it writes. */
+  boolean isObscure() {
+    return opaque || command.is(0, "execute");
+  }
+
   Effects early() {
     Effects known = early;
     if (known == null) {

@@ -145,8 +145,7 @@ public final class Footprint {
     }
     return call.outcome.rowCount() == 0
         && !effects.indirect
-        && !effects.advisoryLocks
-        && !effects.advisoryUnlocks
+        && !effects.usesAdvisoryLocks()
         && effects.accesses.stream().anyMatch(Effects.Access::own);
   }
 
@@ -238,7 +237,7 @@ public final class Footprint {
     return effects.opaqueByQueries && call.xid == 0 && !call.outcome.failed();
   }
 
-  /** A restore has no publications, and its stand-in for {@code nextval} checks no rights. */
+  /** A restore has no publications, and a denied right may be one to draw from a sequence. */
   private void noteError() {
     String state = call.outcome.sqlState();
     if (state.equals(NOT_IN_STATE) && effects.changesRows()) {

@@ -77,8 +77,7 @@ public final class Survivors {
   List<String> byKey(Table table, String column, List<Touch> rows, boolean keysRecur) {
     long mask = table.mask(List.of(column)) | table.keyMask() | (keysRecur ? Table.EXISTENCE : 0);
     // Other keys can share a position, which shows only if no row is missing.
-    boolean distinct =
-        table.key().size() == 1 && KeyValues.Family.of(table.key().getFirst()).isPresent();
+    boolean distinct = table.key().size() == 1 && KeyValues.canPlace(table.key().getFirst());
     if (rows.getFirst().isWholeTable()
         || (writtenBefore.isPresent() && !distinct)
         || (overwritten(table) & mask) != 0) {
@@ -195,7 +194,7 @@ public final class Survivors {
   }
 
   private void note(Effects effects, Map<String, Long> changes) {
-    if (effects.opaque || effects.command.is(0, "execute")) {
+    if (effects.isObscure()) {
       changes.put(Touch.EVERY_TABLE, Table.ALL);
     }
     for (Effects.Access access : effects.accesses) {

@@ -3,10 +3,10 @@ package reprise.postgres.objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import reprise.postgres.text.Tokens;
+import reprise.postgres.text.Verb;
 
 /** Tells from the words around a name whether it stands for a table. */
 record TableNames(Schema schema) {
-  static final Set<String> CHANGES = Tokens.words("insert update delete merge");
   private static final Set<String> BEFORE_TABLE = Tokens.words("from join into update table copy");
   private static final Set<String> BEFORE_KNOWN_TABLE = Tokens.words(", ( using");
   private static final Set<String> BEFORE_SOURCES = Tokens.words("from join using table");
@@ -18,7 +18,7 @@ record TableNames(Schema schema) {
           || (sql.is(lead - 1, "then") && !sql.is(index, "set"));
     }
     if (sql.is(lead, "into")) {
-      return sql.isAny(lead - 1, CHANGES);
+      return sql.isAny(lead - 1, Verb.CHANGES);
     }
     return (sql.isAny(lead, BEFORE_TABLE) && !sql.is(index, "stdin"))
         || (sql.isAny(lead, BEFORE_KNOWN_TABLE)

@@ -32,7 +32,7 @@ public final class Writer {
   List<String> drawn(Table table, Effects.Generated value, Exchange.Draw draw) {
     boolean updates =
         statements.stream()
-            .anyMatch(it -> isObscure(it) || it.count(table, Effects.Mode.UPDATE) > 0);
+            .anyMatch(it -> it.isObscure() || it.count(table, Effects.Mode.UPDATE) > 0);
     return committed && !updates ? survivors.drawn(table, value.column(), xid, draw) : List.of();
   }
 
@@ -65,13 +65,9 @@ public final class Writer {
         !value.sequence().isEmpty()
             && effects.generated.stream()
                 .anyMatch(it -> it.sequence().equals(value.sequence()) && !it.equals(value));
-    return !isObscure(effects)
+    return !effects.isObscure()
         && !sharesSequence
         && (effects.count(table, Effects.Mode.INSERT) == 0
             || (!effects.mayDropRows.contains(table) && !effects.given.contains(value)));
-  }
-
-  private static boolean isObscure(Effects effects) {
-    return effects.opaque || effects.command.is(0, "execute");
   }
 }

@@ -27,7 +27,9 @@ public enum Verb {
   ROLLBACK_TO,
   TWO_PHASE;
 
-  private static final Set<String> CHANGES = Tokens.words("insert update delete merge");
+  /** The commands that change rows. */
+  public static final Set<String> CHANGES = Tokens.words("insert update delete merge");
+
   private static final Set<String> SERVER_OBJECTS =
       Tokens.words("database tablespace role user group system subscription server");
 
