@@ -190,6 +190,56 @@ class ScriptsIT extends ScriptRuns {
   }
 
   @Test
+  void aReplayLeavesWhatTheServersDatabasesShareAsItIs() throws Exception {
+    for (var server : List.of(rig.production, rig.test)) {
+      try (Connection admin = server.connect()) {
+        Rig.execute(admin, "CREATE ROLE giver; CREATE ROLE taker; CREATE ROLE leaver");
+        Rig.execute(admin, "CREATE DATABASE beside OWNER giver");
+        Rig.execute(admin, "GRANT CREATE ON DATABASE beside TO leaver");
+      }
+    }
+    rig.reset("CREATE TABLE t (v int); ALTER TABLE t OWNER TO leaver");
+    String commands =
+        """
+        GRANT SET ON PARAMETER log_statement TO taker;
+        COMMENT ON ROLE taker IS 'noted';
+        COMMENT ON DATABASE beside IS 'noted';
+        DO 'BEGIN COMMENT ON TABLESPACE pg_default IS ''noted''; END';
+        DO 'BEGIN GRANT giver TO taker; END';
+        DO 'BEGIN ALTER DATABASE beside SET work_mem = 999; END';
+        CREATE SCHEMA granting GRANT CREATE ON TABLESPACE pg_default TO taker;
+        UPDATE pg_catalog.pg_database SET datconnlimit = 7 WHERE datname = 'beside';
+        REASSIGN OWNED BY giver TO taker;
+        DROP OWNED BY leaver;
+        """;
+    String capture =
+        rig.capture(
+            () -> {
+              try (Connection client = rig.connect()) {
+                for (String command : commands.lines().toList()) {
+                  Rig.execute(client, command);
+                }
+              }
+            });
+    String shared =
+        """
+        SELECT concat_ws(' ', datdba::regrole, datacl, datconnlimit,
+          (SELECT array_agg(paracl::text) FROM pg_parameter_acl),
+          (SELECT array_agg(spcacl::text) FROM pg_tablespace),
+          (SELECT count(*) FROM pg_shdescription WHERE description = 'noted'),
+          (SELECT count(*) FROM pg_db_role_setting WHERE setdatabase = d.oid),
+          pg_has_role('taker', 'giver', 'member'))
+        FROM pg_database d WHERE datname = 'beside'
+        """;
+    try (Connection admin = rig.test.connect()) {
+      var before = Rig.run(admin, shared);
+      Ran replay = rig.replay(capture);
+      assertThat(Rig.run(admin, shared)).isEqualTo(before);
+      assertThat(replay.expect(4).json().get("mismatches").asLong()).isZero();
+    }
+  }
+
+  @Test
   void passwordsInStatementsPreparedBeforeTheStartAreNotRecorded() throws Exception {
     rig.reset("CREATE EXTENSION dblink");
     String secret = rig.production.password();

@@ -198,7 +198,7 @@ final class Analysis {
       if (sql.has("execute")) {
         execute(sql, body, scope);
       }
-      effects.opaque |= sql.has("lock") || changesSchema;
+      effects.opaque |= sql.has("lock") || changesSchema || Outside.hasServerCommand(sql);
       if (changesSchema && sql.hasAny(DEFAULTS)) {
         effects.doubts.add(Doubt.UNREADABLE);
       }

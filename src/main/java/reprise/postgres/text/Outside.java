@@ -27,7 +27,16 @@ public final class Outside {
               + "|logical_(slot_.*|emit_message)|log_(backend_memory_contexts|standby_snapshot)"
               + "|stat_(statements_)?reset.*|file_(write|sync|rename|unlink))");
   private static final Set<String> CHANGES = Tokens.words("create alter drop");
-  private static final Set<String> SERVER_OBJECTS = Tokens.words("role user subscription server");
+  private static final Set<String> SERVER_OBJECTS =
+      Tokens.words("database tablespace role user group system subscription server");
+  private static final Set<String> SHARED_TARGETS =
+      Tokens.words("database tablespace role parameter subscription");
+  private static final Set<String> AFTER_TARGET = Tokens.words("to from , .");
+  private static final Set<String> SHARED_CATALOGS =
+      Tokens.words(
+          "pg_database pg_tablespace pg_authid pg_auth_members pg_db_role_setting pg_parameter_acl"
+              + " pg_shdepend pg_shdescription pg_shseclabel pg_subscription"
+              + " pg_replication_origin");
   private static final Set<String> STREAMS = Tokens.words("stdin stdout");
 
   private Outside() {}
@@ -83,19 +92,65 @@ public final class Outside {
     return out.toString();
   }
 
-  private static boolean actsAt(Tokens sql, int index) {
-    String name = sql.name(index);
-    if (sql.is(index + 1, "(") && !name.equals("copy")) {
-      return !sql.isAny(index - 1, Set.of("into", "table", "references"))
-          && (SERVER_ROUTINES.matcher(name).matches() || REMOTE_ROUTINES.matcher(name).matches());
-    }
-    boolean startsCommand = index == 0 || sql.isAny(index - 1, Tokens.BEFORE_COMMAND);
-    if (startsCommand && sql.isAny(index, CHANGES)) {
+  /** Whether any command in the code acts on the server's files, or on what its databases share. */
+  public static boolean hasServerCommand(Tokens code) {
+    return IntStream.range(0, code.size()).anyMatch(i -> commandsServerAt(code, i));
+  }
+
+  /** Whether the command that starts at the index acts on the server, and not on rows or tables. */
+  static boolean isServerCommand(Tokens sql, int index) {
+    if (sql.isAny(index, CHANGES)) {
       return sql.isAny(index + 1, SERVER_OBJECTS);
     }
-    if (startsCommand && sql.is(index, "copy")) {
+    if (sql.is(index, "copy")) {
       int direction = sql.find(index, Set.of("to", "from", ";"));
       return sql.isAny(direction, Set.of("to", "from")) && !sql.isAny(direction + 1, STREAMS);
+    }
+    if (sql.is(index, "grant") || sql.is(index, "revoke")) {
+      // Without an ON, it is about roles. Dynamic SQL may go on in another string.
+      Token word = sql.get(index);
+      return hasSharedTarget(sql, index)
+          || sql.isAny(sql.find(index, Set.of("on", "to", "from", ";")), Set.of("to", "from"))
+          || (sql.size() == index + 1 && word.end() < word.sql().length());
+    }
+    return (sql.is(index, "comment", "on") || sql.is(index, "security", "label"))
+        && hasSharedTarget(sql, index);
+  }
+
+  /** A table may be called database or parameter. */
+  private static boolean hasSharedTarget(Tokens sql, int command) {
+    int on = sql.find(command, Set.of("on", ";"));
+    return sql.is(on, "on")
+        && sql.isAny(on + 1, SHARED_TARGETS)
+        && !sql.isAny(on + 2, AFTER_TARGET);
+  }
+
+  /**
+   * A role's objects include databases and tablespaces, and its rights those on them. A GRANT may
+   * be a part of CREATE SCHEMA.
+   */
+  private static boolean commandsServerAt(Tokens sql, int index) {
+    boolean startsCommand = index == 0 || sql.isAny(index - 1, Tokens.BEFORE_COMMAND);
+    return startsCommand
+        ? isServerCommand(sql, index)
+            || sql.is(index, "drop", "owned")
+            || sql.is(index, "reassign", "owned")
+        : sql.is(index, "grant") && sql.has("create", "schema") && hasSharedTarget(sql, index);
+  }
+
+  private static boolean isWritten(Tokens sql, int table) {
+    int lead = sql.lead(table);
+    return sql.is(lead, "update") || sql.is(lead, "into") || sql.is(lead - 1, "delete", "from");
+  }
+
+  private static boolean actsAt(Tokens sql, int index) {
+    String name = sql.name(index);
+    if (commandsServerAt(sql, index) || (SHARED_CATALOGS.contains(name) && isWritten(sql, index))) {
+      return true;
+    }
+    if (sql.is(index + 1, "(")) {
+      return !sql.isAny(index - 1, Set.of("into", "table", "references"))
+          && (SERVER_ROUTINES.matcher(name).matches() || REMOTE_ROUTINES.matcher(name).matches());
     }
     boolean namesLanguage = sql.is(index, "language") && runsCode(sql);
     return namesLanguage

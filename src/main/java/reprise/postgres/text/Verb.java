@@ -30,12 +30,12 @@ public enum Verb {
   /** The commands that change rows. */
   public static final Set<String> CHANGES = Tokens.words("insert update delete merge");
 
-  private static final Set<String> SERVER_OBJECTS =
-      Tokens.words("database tablespace role user group system subscription server");
-
   public static Verb of(Tokens sql) {
     if (sql.size() == 0) {
       return BEGIN;
+    }
+    if (Outside.isServerCommand(sql, 0)) {
+      return UNREPLAYED;
     }
     return switch (sql.is(0, "(") ? "select" : sql.name(0)) {
       case "select", "values", "table", "with" ->
@@ -58,12 +58,7 @@ public enum Verb {
       case "checkpoint" -> UNREPLAYED;
       case "vacuum", "analyze", "analyse", "cluster" -> MAINTENANCE;
       case "reindex" -> sql.has("concurrently") ? UNREPLAYED : MAINTENANCE;
-      case "create", "alter", "drop" ->
-          sql.isAny(1, SERVER_OBJECTS) || sql.has("concurrently") ? UNREPLAYED : SCHEMA;
-      case "grant", "revoke" ->
-          !sql.has("on") || sql.has("on", "database") || sql.has("on", "tablespace")
-              ? UNREPLAYED
-              : SCHEMA;
+      case "create", "alter", "drop" -> sql.has("concurrently") ? UNREPLAYED : SCHEMA;
       default -> SCHEMA;
     };
   }
