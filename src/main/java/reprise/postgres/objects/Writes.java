@@ -4,10 +4,14 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import reprise.postgres.text.Tokens;
 
 /** Follows a write to a table into its defaults, checks, triggers and foreign keys. */
 final class Writes {
+  private static final Pattern NEW_IDENTIFIER =
+      Pattern.compile("\\b(nextval|gen_random_uuid|uuid_generate_v\\w+|uuidv\\d)\\(");
+
   private final Analysis analysis;
   private final Effects effects;
   private final Schema schema;
@@ -227,6 +231,21 @@ final class Writes {
       repeats.manyRows(table, false);
       update(table, Rows.ANY, Table.EXISTENCE | key, 0, key, false);
       delete(table, Rows.ANY, Table.EXISTENCE, 0, false);
+      setDefaults(table, child.key());
+    }
+  }
+
+  /**
+   * The catalog does not say whether a key's action is SET DEFAULT. It is taken not to be where the
+   * default is a new identifier, which no parent has.
+   */
+  private void setDefaults(Table table, Catalog.ForeignKey key) {
+    for (Catalog.Column column : table.all(Catalog.Relation::columns)) {
+      if (key.columns().contains(column.name())
+          && !column.fill().isEmpty()
+          && !NEW_IDENTIFIER.matcher(column.fill()).find()) {
+        analysis.code("default " + column.fill(), "SELECT " + column.fill(), null);
+      }
     }
   }
 
