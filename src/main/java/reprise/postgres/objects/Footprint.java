@@ -237,7 +237,10 @@ public final class Footprint {
     return effects.opaqueByQueries && call.xid == 0 && !call.outcome.failed();
   }
 
-  /** A restore has no publications, and a denied right may be one to draw from a sequence. */
+  /**
+   * A restore has no publications. A policy may have turned away a value from a sequence, for which
+   * a replay has only a spare one.
+   */
   private void noteError() {
     String state = call.outcome.sqlState();
     if (state.equals(NOT_IN_STATE) && effects.changesRows()) {
