@@ -35,6 +35,7 @@ class FootprintIT {
               + """
               CREATE TABLE t (id int PRIMARY KEY, v int, f float8);
               CREATE TABLE priced (id numeric PRIMARY KEY);
+              CREATE TABLE index (v int);
               CREATE VIEW simple AS SELECT * FROM t;
               CREATE FUNCTION dynamic(q text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE q; END';
               CREATE FUNCTION size(name text, OUT n int) LANGUAGE plpgsql
@@ -78,6 +79,9 @@ class FootprintIT {
           DO $$ BEGIN EXECUTE format('DELETE FROM %2$I WHERE v %% 2 = %1$L', x, 't'); END $$ | t | t
           DO $$ BEGIN EXECUTE format('DELETE FROM t WHERE %s', x); END $$ | * | *
           DO $$ BEGIN EXECUTE format('SET ROLE %I', x); PERFORM FROM t; END $$ | t |
+          DELETE FROM ONLY (t) WHERE id = 5                     | t/5 | t/5
+          UPDATE t * SET v = 1 WHERE id = 5                     | t/5 | t/5
+          TRUNCATE index                                        | * index | * index
           SELECT size('t')                                      | * |
           SELECT dynamic('x')                                   | * | *
           """)
@@ -144,6 +148,19 @@ class FootprintIT {
           INSERT INTO U&"\\00E9" DEFAULT VALUES            | UNREADABLE
           SELECT pg_reload_conf()                         | UNREPLAYED SERVER_STATE
           DO 'BEGIN COPY t TO PROGRAM ''cat''; END'       | UNREPLAYED
+          SECURITY LABEL FOR p ON ROLE r IS 'x'           | UNREPLAYED
+          DO 'BEGIN REVOKE r FROM u; END'                 | UNREPLAYED
+          DO $$ BEGIN EXECUTE concat('GRANT ', r); END $$ | UNREPLAYED UNREADABLE
+          DO $$ BEGIN EXECUTE q USING 'grant'; END $$     | UNREADABLE
+          DO 'BEGIN GRANT ALL ON t TO u WITH GRANT OPTION; END' |
+          GRANT SELECT ON parameter TO u                  |
+          REVOKE SELECT ON database, t FROM u             |
+          COMMENT ON COLUMN role.name IS 'x'              |
+          SELECT CASE WHEN v > 0 THEN revoke END FROM t   |
+          SELECT a.v AS grant FROM t a JOIN t b ON role = 1 |
+          SELECT max(a) FROM priced x (a)                 | ARBITRARY
+          SELECT sum(c)::text FROM t x (a, b, c)          | ARBITRARY
+          SELECT CASE WHEN v > 0 THEN 1 END, 2 end, f FROM t ORDER BY id LIMIT 3 |
           CREATE VIEW other AS SELECT 1                   | SCHEMA_CHANGE
           """)
   void doubts(String sql, String doubts) {

@@ -118,8 +118,7 @@ final class Builtins {
     effects.sums |= sums;
     if (sums
         && (sql.hasAny(MAKE_FLOATS)
-            || tables.stream()
-                .anyMatch(m -> (m.table.mentioned(sql) & m.table.floatMask()) != 0))) {
+            || tables.stream().anyMatch(m -> (m.columnsIn(sql) & m.table.floatMask()) != 0))) {
       effects.doubts.add(Doubt.ARBITRARY);
     }
   }

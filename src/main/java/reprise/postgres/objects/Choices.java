@@ -98,9 +98,7 @@ final class Choices {
         boolean loose =
             tables.stream()
                 .anyMatch(
-                    it ->
-                        merged.stream()
-                            .anyMatch(item -> it.table.isLoose(it.table.mentioned(item))));
+                    it -> merged.stream().anyMatch(item -> it.table.isLoose(it.columnsIn(item))));
         openUnless(!loose || (!extreme && query.tellsApart(merged)));
       }
     }

@@ -41,7 +41,8 @@ final class Definitions {
     if (sql.is(0, "refresh")) {
       refresh(schema.table(sql.name(sql.find(0, Set.of("with", ";")) - 1)));
     }
-    if (sql.isAny(0, KEEPS_ROWS) || sql.is(1, "index")) {
+    if (sql.isAny(0, KEEPS_ROWS)
+        || (sql.is(1, "index") && !sql.is(0, "truncate") && !sql.is(0, "select"))) {
       return;
     }
     if (sql.hasAny(CODE) && !sql.is(0, "truncate") && !sql.is(0, "drop")) {

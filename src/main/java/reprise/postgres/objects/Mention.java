@@ -3,6 +3,7 @@ package reprise.postgres.objects;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.text.Tokens;
@@ -20,6 +21,8 @@ final class Mention {
               + " values select default overriding returning union intersect except offset fetch"
               + " having window from to tablesample into loop with");
   private static final Set<String> BEFORE_STAR = Tokens.words("select distinct all returning , .");
+  private static final Set<String> AFTER_STAR = Tokens.words("from into ,");
+  private static final Set<String> STARTS_QUERY = Tokens.words("select insert update delete merge");
 
   final Table table;
   private final Tokens sql;
@@ -40,10 +43,12 @@ final class Mention {
     this.at = at;
     this.nested = nested;
     this.triggeredBy = triggeredBy;
-    int next = sql.is(at + 1, "as") ? at + 2 : at + 1;
+    boolean bracketed = sql.is(at + 1, ")") && sql.is(sql.lead(at) + 1, "only", "(");
+    int afterName = bracketed || sql.is(at + 1, "*") ? at + 2 : at + 1;
+    int next = sql.is(afterName, "as") ? afterName + 1 : afterName;
     boolean aliased = !sql.name(next).isEmpty() && !sql.isAny(next, NOT_ALIAS);
     alias = aliased ? sql.name(next) : sql.name(at);
-    afterAlias = aliased ? next + 1 : at + 1;
+    afterAlias = aliased ? next + 1 : afterName;
     key = sql.name(at).equals(table.name) ? table.key() : List.of();
   }
 
@@ -63,23 +68,53 @@ final class Mention {
   /** The columns that the statement reads anywhere. */
   long columnsUsed() {
     for (int i = 0; i < sql.size(); i++) {
-      boolean star = sql.is(i, "*") && (sql.isAny(i - 1, BEFORE_STAR) || sql.is(i + 1, "from"));
-      boolean wholeRow =
-          (i < at || i >= afterAlias)
-              && sql.name(i).equals(alias)
-              && !sql.is(i + 1, ".")
-              && !sql.is(i - 1, "of");
+      boolean star =
+          sql.is(i, "*") && (sql.isAny(i - 1, BEFORE_STAR) || sql.isAny(i + 1, AFTER_STAR));
+      boolean wholeRow = (i < at || i >= afterAlias) && isWholeRow(sql, i);
       if (star || wholeRow || sql.is(i, "natural") || sql.is(i, "table") || sql.is(i, "copy")) {
         return Table.ALL;
       }
     }
-    return table.mentioned(sql) | Table.EXISTENCE;
+    return columnsIn(sql) | Table.EXISTENCE;
+  }
+
+  /** The columns that a part of the statement may name, by their own names or by others. */
+  long columnsIn(Tokens part) {
+    boolean renamed = hasColumnList() && !sql.isAny(sql.lead(at), Set.of("into", "copy"));
+    return renamed || isInNamedJoin() ? Table.ALL : table.mentioned(part);
   }
 
   /** The columns of a RETURNING clause. */
   long columnsReturned() {
     Tokens returned = sql.from(sql.find(afterAlias, Set.of("returning")));
-    return returned.has("*") ? Table.ALL : table.mentioned(returned);
+    return returned.has("*")
+            || IntStream.range(0, returned.size()).anyMatch(i -> isWholeRow(returned, i))
+        ? Table.ALL
+        : table.mentioned(returned);
+  }
+
+  /** A function of a row can be called as if it were a column. */
+  private boolean isWholeRow(Tokens part, int index) {
+    return part.name(index).equals(alias)
+        && !part.is(index - 1, "of")
+        && !(part.is(index + 1, ".") && table.hasColumn(part.name(index + 2)));
+  }
+
+  /**
+   * As in {@code (t JOIN u ON true) j}, whose name stands for whole rows and may rename columns.
+   */
+  private boolean isInNamedJoin() {
+    for (int i = at - 1, depth = 0; i >= 0 && !(depth == 0 && sql.isAny(i, STARTS_QUERY)); i--) {
+      if (depth == 0 && sql.is(i, "(")) {
+        int next = sql.find(i + 1, Set.of()) + 1;
+        if (sql.inside(i).has("join") && !sql.name(next).isEmpty() && !sql.isAny(next, NOT_ALIAS)) {
+          return true;
+        }
+      } else {
+        depth += sql.is(i, ")") ? 1 : sql.is(i, "(") ? -1 : 0;
+      }
+    }
+    return false;
   }
 
   /** What an UPDATE sets. */

@@ -43,7 +43,9 @@ final class Query {
   /** The SELECT whose clauses hold the token at the index. */
   static Query around(Schema schema, Tokens sql, int index) {
     int start = index;
-    for (int depth = 0; start >= 0 && !(depth == 0 && sql.is(start, "select")); start--) {
+    for (int depth = 0;
+        start >= 0 && !(depth == 0 && sql.is(start, "select") && !sql.isLabel(start));
+        start--) {
       depth += sql.is(start, ")") && start < index ? 1 : 0;
       depth -= sql.is(start, "(") && depth > 0 ? 1 : 0;
     }
@@ -245,7 +247,7 @@ final class Query {
 
   private Tokens clause(String word) {
     int start = sql.find(0, Set.of(word));
-    while (sql.is(start - 1, "distinct", "from") || sql.is(start - 1, "within", "group")) {
+    while (sql.isComparison(start) || sql.is(start - 1, "within", "group")) {
       start = sql.find(start + 1, Set.of(word));
     }
     return sql.slice(start + 1, sql.find(start + 1, AFTER_CLAUSE));

@@ -123,7 +123,7 @@ public record OrderBy(List<Integer> shown, boolean hides) {
 
   private static int endOfSelectList(Tokens query) {
     int end = query.find(0, Set.of("from", "order"));
-    while (query.is(end - 1, "distinct", "from")) {
+    while (query.isComparison(end)) {
       end = query.find(end + 1, Set.of("from", "order"));
     }
     return end;

@@ -21,6 +21,12 @@ public record Tokens(List<Token> list) {
   private static final Set<String> FOLLOW_AS =
       words("select insert update delete merge with values table execute on not");
 
+  /** What can follow an item of a select list. None of it can be a label without an AS. */
+  private static final Set<String> AFTER_ITEM =
+      words(
+          ", ) ; from into where group having window order limit offset fetch for union intersect"
+              + " except on returning");
+
   /** Empty statements at the start are left out, as the server does. */
   public static Tokens of(String sql) {
     var tokens = new Tokens(Lexer.tokens(sql));
@@ -120,13 +126,51 @@ public record Tokens(List<Token> list) {
     return size();
   }
 
-  /** Whether a word is a name even if it is reserved, as in {@code t.order} and {@code AS end}. */
-  private boolean isLabel(int index) {
-    if (index < 1 || get(index).kind() != Token.Kind.WORD) {
+  /**
+   * Whether a word is a name even if it is reserved, as in {@code t.order}, {@code AS end} and
+   * {@code SELECT 1 end}.
+   */
+  public boolean isLabel(int index) {
+    if (index < 1 || !is(index, Token.Kind.WORD)) {
       return false;
     }
-    Token before = get(index - 1);
-    return before.is(".") ? !is(index - 2, ".") : before.is("as") && !isAny(index, FOLLOW_AS);
+    return isNamed(index)
+        || (get(index).is("case") && endsItem(index))
+        || (get(index).is("end") && endsItem(index) && !endsCase(index));
+  }
+
+  private boolean isNamed(int index) {
+    if (is(index - 1, ".")) {
+      return !is(index - 2, ".");
+    }
+    return is(index - 1, "as")
+        && (!isAny(index, FOLLOW_AS) || (endsItem(index) && slice(0, index).has("select")));
+  }
+
+  private boolean endsItem(int index) {
+    return index == size() - 1 || isAny(index + 1, AFTER_ITEM);
+  }
+
+  /** Whether an END has a CASE in its own item of a list, or follows PL/pgSQL's statements. */
+  private boolean endsCase(int end) {
+    for (int i = end - 1, depth = 0, open = 1; i >= 0; i--) {
+      depth += is(i, ")") || is(i, "]") ? 1 : is(i, "(") || is(i, "[") ? -1 : 0;
+      if (depth < 0 || (depth == 0 && is(i, ","))) {
+        return false;
+      }
+      if (depth == 0 && !isNamed(i)) {
+        open += is(i, "end") ? 1 : is(i, "case") ? -1 : 0;
+        if (open == 0 || is(i, "select") || is(i, ";")) {
+          return open == 0 || is(end - 1, ";");
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Whether the word is the FROM of IS DISTINCT FROM, which starts no clause. */
+  public boolean isComparison(int from) {
+    return is(from - 2, "is", "distinct", "from") || is(from - 2, "not", "distinct", "from");
   }
 
   /** The index of the word that introduces a name, past its schema and ONLY. */
@@ -135,7 +179,7 @@ public record Tokens(List<Token> list) {
     while (is(lead, ".")) {
       lead -= 2;
     }
-    return is(lead, "only") ? lead - 1 : lead;
+    return is(lead, "only") ? lead - 1 : is(lead - 1, "only", "(") ? lead - 2 : lead;
   }
 
   /** What the bracket at the index encloses. */
