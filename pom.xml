@@ -190,6 +190,19 @@
             <goals><goal>exec</goal></goals>
             <configuration><executable>${project.basedir}/tools/format</executable><commandlineArgs>--check</commandlineArgs></configuration>
           </execution>
+          <!-- As the launcher does. The tests start thousands of commands. -->
+          <execution>
+            <id>class-cache</id>
+            <phase>pre-integration-test</phase>
+            <goals><goal>exec</goal></goals>
+            <configuration>
+              <skip>false</skip>
+              <executable>java</executable>
+              <workingDirectory>${project.build.directory}</workingDirectory>
+              <outputFile>${project.build.directory}/reprise.aot.log</outputFile>
+              <commandlineArgs>-XX:+UseSerialGC -XX:+UseCompactObjectHeaders --enable-native-access=ALL-UNNAMED -XX:AOTCacheOutput=reprise.aot -cp "${project.build.directory}/reprise.jar" reprise.cli.Rehearsal</commandlineArgs>
+            </configuration>
+          </execution>
         </executions>
       </plugin>
     </plugins>

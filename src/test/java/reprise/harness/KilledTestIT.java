@@ -16,6 +16,7 @@ class KilledTestIT {
   @Test
   void itsNodesAndServersAndTheirFoldersGoWithIt() {
     List<String> command = Running.reprise();
+    command.set(command.indexOf("-cp") + 1, System.getProperty("java.class.path"));
     command.set(command.indexOf(Main.class.getName()), KilledTestIT.class.getName());
     List<String> words;
     try (var test = new Running(command, Path.of("."), Map.of())) {

@@ -47,16 +47,19 @@ public final class Running implements AutoCloseable {
             copy(process.getInputStream(), out), copy(process.getErrorStream(), err), exited);
   }
 
-  /** The command line that runs the classes under test as {@code reprise}. */
+  /** The command line that runs the jar under test as {@code reprise}. */
   public static List<String> reprise(String... arguments) {
     var command =
         new ArrayList<>(
             List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-XX:+UseSerialGC",
+                "-XX:+UseCompactObjectHeaders",
                 "--enable-native-access=ALL-UNNAMED",
+                "-XX:AOTCache=" + Path.of("target", "reprise.aot").toAbsolutePath(),
+                "-Xlog:aot*=off",
                 "-cp",
-                System.getProperty("java.class.path"),
+                Path.of("target", "reprise.jar").toAbsolutePath().toString(),
                 Main.class.getName()));
     command.addAll(List.of(arguments));
     return command;
