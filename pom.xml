@@ -113,6 +113,7 @@
         <version>3.6.1</version>
         <configuration>
           <forkCount>0.25C</forkCount>
+          <excludes><exclude>**/*IT.java</exclude></excludes>
           <argLine>--enable-native-access=ALL-UNNAMED -Xmx4g -XX:+UseParallelGC -XX:ParallelGCThreads=4 -Dorg.slf4j.simpleLogger.defaultLogLevel=error</argLine>
         </configuration>
       </plugin>
