@@ -112,7 +112,7 @@ We expected tidying. They found little to tidy, and these faults. All but the la
 |---|---|
 | A replay changed another database's owner, rights and settings on the test server, through `REASSIGN OWNED`, `GRANT … ON PARAMETER`, a `DO` block or `UPDATE pg_database`. Two lists of the server's commands had drifted apart. | There is one list, and none of them is run. |
 | A keyword as a name (`AS end`, `t.order`, `SELECT 1 end`) ended the search for clauses, so a reversed `ORDER BY` was a silent match. | Such words are known as labels. |
-| False mismatches from `SET DEFAULT` in an upsert or a foreign key, a column named `temp` in DDL, `DETACH PARTITION CONCURRENTLY`, `ONLY (t)`, and aliases that hid a tainted column. | Exact or undecidable. |
+| False mismatches from `SET DEFAULT` in an upsert or a foreign key, a column named `temp` in DDL, `DETACH PARTITION CONCURRENTLY`, `ONLY (t)`, and aliases that hid a tainted column. A subquery's label, or 18's `RETURNING old`, hid a column from the doubts on `sum`, `max` and `DISTINCT`. | Exact or undecidable. |
 | A password stayed in the base if its routine held the whole text of another that had been blanked first. | Each is searched for in the original. |
 | The store kept `SET transaction_read_only` for the session. | It ends with the transaction. |
 | `explain` denied the mismatches of an unordered run, `load` counted an unknown commit as a conflict, `import` could name a later bad line, and a `+` in a URL became a space. An oversized first message stalled a connection. | Fixed. |
@@ -123,8 +123,8 @@ has found legal syntax that fools it. More is likely. A real parser's tree would
 
 ## Left open
 
-- From reading only: a foreign key's `SET DEFAULT` to a serial or random value is not followed; a float that a subquery renames escapes the doubts on `sum` and `max`; a bare `select` as a label and 18's whole-row
-  `RETURNING old` are not understood; a resumed run can lose one second of its timeline; a log layout that the decoder cannot read may fail the stop, where a doubt is meant; the store's command tags for a resumed portal may differ from PostgreSQL's.
+- From reading only: a foreign key's `SET DEFAULT` to a serial or random value is not followed; a subquery's label that is also a column's name escapes the doubt on `max` of equal values that look different; a bare `select` as a label
+  is not understood; a resumed run can lose one second of its timeline; a log layout that the decoder cannot read may fail the stop, where a doubt is meant; the store's command tags for a resumed portal may differ from PostgreSQL's.
 - One lock timeout in about 600 random rounds is not explained ([postgres-races.md](postgres-races.md#table-locks)). It makes a run `inconclusive`.
 - A jump ahead of a command's own clock during its login to PostgreSQL can fail the command, which may be run again.
 - From reading only: a gateway has no timeout for a server's answer to its request for TLS; `certs` replaces a key and its certificate in two steps; a crash just after a recorder's failed commit

@@ -158,6 +158,12 @@ class FootprintIT {
           COMMENT ON COLUMN role.name IS 'x'              |
           SELECT CASE WHEN v > 0 THEN revoke END FROM t   |
           SELECT a.v AS grant FROM t a JOIN t b ON role = 1 |
+          SELECT max(a) FROM (SELECT id AS a FROM priced) s | ARBITRARY
+          WITH c (a) AS (TABLE priced) SELECT DISTINCT a FROM c | ARBITRARY
+          SELECT sum(c)::text FROM (SELECT * FROM t) s (a, b, c) | ARBITRARY
+          WITH d AS (DELETE FROM priced RETURNING old o) SELECT o FROM d UNION SELECT o FROM d | ARBITRARY
+          SELECT sum(v) FROM (SELECT * FROM t) s          |
+          SELECT max(v) FROM t, (SELECT id AS a FROM priced) s |
           SELECT max(a) FROM priced x (a)                 | ARBITRARY
           SELECT sum(c)::text FROM t x (a, b, c)          | ARBITRARY
           SELECT CASE WHEN v > 0 THEN 1 END, 2 end, f FROM t ORDER BY id LIMIT 3 |

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import reprise.postgres.raw.Hints;
 import reprise.postgres.text.Repeatable;
 import reprise.postgres.text.Tokens;
@@ -112,14 +111,20 @@ final class Builtins {
 
   /** A sum of floating-point numbers depends on the order of its rows. */
   void sums(Tokens sql, List<Mention> tables) {
-    boolean sums =
-        IntStream.range(0, sql.size())
-            .anyMatch(i -> sql.is(i + 1, "(") && SUMS.matcher(sql.name(i)).matches());
-    effects.sums |= sums;
-    if (sums
-        && (sql.hasAny(MAKE_FLOATS)
-            || tables.stream().anyMatch(m -> (m.columnsIn(sql) & m.table.floatMask()) != 0))) {
-      effects.doubts.add(Doubt.ARBITRARY);
+    var labels = new Labels(sql, tables);
+    for (int i = 0; i < sql.size(); i++) {
+      if (sql.is(i + 1, "(") && SUMS.matcher(sql.name(i)).matches()) {
+        effects.sums = true;
+        Tokens summed = sql.inside(i + 1);
+        if (sql.hasAny(MAKE_FLOATS)
+            || tables.stream()
+                .anyMatch(
+                    m ->
+                        ((m.columnsIn(sql) | labels.columnsBehind(summed, m)) & m.table.floatMask())
+                            != 0)) {
+          effects.doubts.add(Doubt.ARBITRARY);
+        }
+      }
     }
   }
 

@@ -85,6 +85,7 @@ final class Choices {
 
   /** Of values that are equal and look different, merging keeps whichever comes first or last. */
   void merges(Tokens sql, List<Mention> tables) {
+    var labels = new Labels(sql, tables);
     for (int i = 0; i < sql.size(); i++) {
       boolean extreme = sql.isAny(i, Set.of("min", "max")) && sql.is(i + 1, "(");
       boolean groups = sql.is(i, "group", "by");
@@ -98,7 +99,9 @@ final class Choices {
         boolean loose =
             tables.stream()
                 .anyMatch(
-                    it -> merged.stream().anyMatch(item -> it.table.isLoose(it.columnsIn(item))));
+                    it ->
+                        merged.stream()
+                            .anyMatch(item -> it.table.isLoose(labels.columnsBehind(item, it))));
         openUnless(!loose || (!extreme && query.tellsApart(merged)));
       }
     }

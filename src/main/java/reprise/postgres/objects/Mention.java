@@ -22,6 +22,7 @@ final class Mention {
               + " having window from to tablesample into loop with");
   private static final Set<String> BEFORE_STAR = Tokens.words("select distinct all returning , .");
   private static final Set<String> AFTER_STAR = Tokens.words("from into ,");
+  private static final Set<String> ROW_VERSIONS = Tokens.words("old new");
   private static final Set<String> STARTS_QUERY = Tokens.words("select insert update delete merge");
 
   final Table table;
@@ -95,6 +96,9 @@ final class Mention {
 
   /** A function of a row can be called as if it were a column. */
   private boolean isWholeRow(Tokens part, int index) {
+    if (part.isAny(index, ROW_VERSIONS) && !part.is(index + 1, ".") && sql.has("returning")) {
+      return true;
+    }
     return part.name(index).equals(alias)
         && !part.is(index - 1, "of")
         && !(part.is(index + 1, ".") && table.hasColumn(part.name(index + 2)));
