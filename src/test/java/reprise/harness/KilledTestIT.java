@@ -15,8 +15,7 @@ import reprise.host.PostgresServer;
 class KilledTestIT {
   @Test
   void itsNodesAndServersAndTheirFoldersGoWithIt() {
-    List<String> command = Running.reprise();
-    command.set(command.indexOf("-cp") + 1, System.getProperty("java.class.path"));
+    List<String> command = Running.repriseWithTestClasses();
     command.set(command.indexOf(Main.class.getName()), KilledTestIT.class.getName());
     List<String> words;
     try (var test = new Running(command, Path.of("."), Map.of())) {

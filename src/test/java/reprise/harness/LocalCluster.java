@@ -80,7 +80,9 @@ public final class LocalCluster implements AutoCloseable {
     run(concat(shaped, "up", "--base-port", "" + basePort())).expect(0);
   }
 
-  /** Adds a JVM flag to every node that starts from now on. */
+  /**
+   * Adds a JVM flag, which may name a class of the tests, to every node that starts from now on.
+   */
   public void addNodeJavaOption(String flag) {
     nodeJavaOptions.add(flag);
   }
@@ -111,7 +113,10 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts a {@code reprise} command, which ends with the cluster at the latest. */
   public Running start(String... arguments) {
-    return startProgram(Running.reprise(arguments));
+    return startProgram(
+        nodeJavaOptions.isEmpty()
+            ? Running.reprise(arguments)
+            : Running.repriseWithTestClasses(arguments));
   }
 
   public Ran run(String... arguments) {

@@ -47,20 +47,31 @@ public final class Running implements AutoCloseable {
             copy(process.getInputStream(), out), copy(process.getErrorStream(), err), exited);
   }
 
-  /** The command line that runs the jar under test as {@code reprise}. */
+  /** The command line that runs the jar under test as {@code reprise}, set for a quick start. */
   public static List<String> reprise(String... arguments) {
-    var command =
-        new ArrayList<>(
-            List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-XX:+UseSerialGC",
-                "-XX:+UseCompactObjectHeaders",
-                "--enable-native-access=ALL-UNNAMED",
-                "-XX:AOTCache=" + Path.of("target", "reprise.aot").toAbsolutePath(),
-                "-Xlog:aot*=off",
-                "-cp",
-                Path.of("target", "reprise.jar").toAbsolutePath().toString(),
-                Main.class.getName()));
+    Path target = Path.of("target").toAbsolutePath();
+    return java(
+        List.of(
+            "-XX:+UseCompactObjectHeaders",
+            "-XX:TieredStopAtLevel=1",
+            "-XX:AOTCache=" + target.resolve("reprise.aot"),
+            "-Xlog:aot*=off",
+            "-cp",
+            target.resolve("reprise.jar").toString()),
+        arguments);
+  }
+
+  /** The same, for a command or nodes that load classes of the tests. */
+  public static List<String> repriseWithTestClasses(String... arguments) {
+    return java(List.of("-cp", System.getProperty("java.class.path")), arguments);
+  }
+
+  private static List<String> java(List<String> flags, String... arguments) {
+    var command = new ArrayList<String>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(List.of("-XX:+UseSerialGC", "--enable-native-access=ALL-UNNAMED"));
+    command.addAll(flags);
+    command.add(Main.class.getName());
     command.addAll(List.of(arguments));
     return command;
   }

@@ -27,7 +27,7 @@ final class Commands implements AutoCloseable {
   }
 
   void start(List<String> arguments) {
-    List<String> command = Running.reprise(arguments.toArray(String[]::new));
+    List<String> command = Running.repriseWithTestClasses(arguments.toArray(String[]::new));
     command.add("--json");
     latest = new Running(command, cluster, Map.of("REPRISE_CLUSTER", cluster.toString()));
     PrivateFiles.write(pidFile, latest.pid() + "\n");
