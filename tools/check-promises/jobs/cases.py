@@ -6,6 +6,7 @@ import hashlib
 import json
 import os
 import random
+import shutil
 import signal
 import tempfile
 import time
@@ -14,6 +15,7 @@ import urllib.request
 from pathlib import Path
 
 import clock
+from faults import disks
 from jobs import two_rows
 from jobs.lists import beside
 from jobs.staged import PATIENCE, Staged
@@ -26,6 +28,20 @@ CAUSES_OF_GAPS = {
                   "COMMIT PREPARED 'a'"],
     "inner-commit": ["DO $$ BEGIN UPDATE counters SET n = n + 1 WHERE id = 0; COMMIT; END $$"],
 }
+BEYOND_THE_DATABASE = {
+    "parameter": "GRANT SET ON PARAMETER work_mem TO visitor",
+    "role": "COMMENT ON ROLE visitor IS 'changed'",
+    "database": "COMMENT ON DATABASE other IS 'changed'",
+    "catalog": "UPDATE pg_database SET datconnlimit = 7 WHERE datname = 'other'",
+    "reassign": "REASSIGN OWNED BY visitor TO postgres",
+    "drop": "DROP OWNED BY visitor",
+    "block": "DO $$ BEGIN GRANT CREATE ON TABLESPACE pg_default TO visitor; END $$",
+    "dynamic": "DO $$ BEGIN EXECUTE format('COMMENT ON ROLE %I IS %L', 'visitor', 'changed'); END $$",
+    "routine": "SELECT admit()",
+}
+SHARED_STATE = """SELECT (datdba, datconnlimit, datacl)::text FROM pg_database WHERE datname = 'other'
+    UNION SELECT (parname, paracl)::text FROM pg_parameter_acl UNION SELECT (spcname, spcacl)::text FROM pg_tablespace
+    UNION SELECT description FROM pg_shdescription WHERE description = 'changed' ORDER BY 1"""
 # The planted trigger makes two writers of different rows wait for each other.
 SHARED_LOCK = ["CREATE FUNCTION queue() RETURNS trigger LANGUAGE plpgsql AS"
                " $$ BEGIN PERFORM pg_advisory_xact_lock(1); RETURN NEW; END $$",
@@ -44,11 +60,13 @@ class Cases(Staged):
 
     def cases(self):
         works = [self.drain, self.down, self.racing_stops, self.in_the_way, self.round_trip, self.long_transactions]
-        works += [self.outside] if self.postgres else [self.generate]
+        works += [self.outside] if self.postgres else [self.generate, self.replaced_gateway]
         for work in works + [self.privacy]:
             yield work.__name__, work
         for name, texts in CAUSES_OF_GAPS.items() if self.postgres else ():
             yield name, functools.partial(self.make_gap, texts)
+        for name, text in BEYOND_THE_DATABASE.items() if self.postgres else ():
+            yield f"beyond-{name}", functools.partial(self.reach_beyond, text)
         for name, case in two_rows.CASES.items() if self.postgres else ():
             yield f"two-rows-{name}", functools.partial(self.two_rows, case)
         if self.postgres:
@@ -78,6 +96,20 @@ class Cases(Staged):
         self.await_timers()
         self.insist("up")
         self.replay_whole()
+
+    def replaced_gateway(self):
+        """Each life has an empty disk and one session. With 256 drawn IDs, two of 40 would very likely be the same."""
+        lives, name = 40, "production-gateway-1"
+        with self.traffic.load(self.gateways[1:], clients=1, rest=0.05), self.capturing():
+            for life in range(lives):
+                with connect(self.gateways[0]) as connection:
+                    self.traffic.send(connection, life % 8, writes=True)
+                self.insist("drain", name)
+                shutil.rmtree(disks.folder_of(self.cluster, self.nodes[name]))
+                self.insist("up")
+        self.replay_whole()
+        sessions = {json.loads(it)["session"] for it in self.insist("capture", "export", self.case).splitlines()}
+        self.observe("same", outputs=[str(len(sessions)), str(lives + 1)])
 
     def down(self):
         self.start_capture()
@@ -173,6 +205,29 @@ class Cases(Staged):
             self.observe("not run", run=self.replay("--speed", "max"), ran=len(files) == 2,
                          ran_again=any(Path(folder).iterdir()))
         self.sql("DROP FUNCTION export")
+
+    def reach_beyond(self, text):
+        """Both servers have the role and the database, so the statement would work on either."""
+        servers = self.gateways[0], self.test_server()
+
+        def states():
+            return [self.sql(SHARED_STATE, url=it) for it in servers]
+
+        for server in servers:
+            self.sql("CREATE ROLE visitor", "CREATE DATABASE other OWNER visitor",
+                     "GRANT ALTER SYSTEM ON PARAMETER work_mem TO visitor", url=server)
+        self.sql("CREATE FUNCTION admit() RETURNS void LANGUAGE sql AS 'GRANT CREATE ON DATABASE other TO PUBLIC'")
+        try:
+            before = states()
+            with self.capturing():
+                self.sql(text, COUNTERS)
+            run = self.replay("--speed", "max")
+            ran, ran_again = (old != new for old, new in zip(before, states()))
+            self.observe("not run", run=run, ran=ran, ran_again=ran_again)
+        finally:
+            self.sql("DROP FUNCTION admit")
+            for server in servers:
+                self.sql("DROP DATABASE other", "DROP OWNED BY visitor", "DROP ROLE visitor", url=server)
 
     def privacy(self):
         self.sql(f"UPDATE counters SET note = '{SECRET}'")
