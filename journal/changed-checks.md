@@ -117,3 +117,22 @@ Three checks are weaker than the promise of 86825e6:
 - So could the outside check's case `slow-moment`. It also does not demand that a process was stopped.
 
 After that review, the latency test runs beside the others again, a cancel on the test server has a test, and the paused gateway's test demands `consistent`.
+
+## The review of 86825e6 to 776fc70
+
+A model that wrote none of these changes read those to the harness, the build, the mutant and the tests below. No assertion in them became less strict.
+
+| Change | As strict? |
+|---|---|
+| The tests' commands run the jar, with the class cache and compact headers | Yes. It is nearer to what the launcher runs. |
+| They use only the quick compiler | The assertions are the same, but the commands of most `*IT` tests no longer run fully optimised code, so a race that needs it shows less often. Nodes do not inherit the flag, and the fault tests start their commands as before. |
+| Failsafe has one execution, more forks and another order | Yes. No test has the tag `alone` any more, and `verify` follows the one execution. The latency test has the same limits, on a busier machine. |
+| Surefire leaves out `*IT.java` | Yes. Only `TestServerClockIT` matched both patterns, and Failsafe runs it. |
+| `roster.patch` | Yes. It still leaves every gateway but the first off the roster. Seed 10 fails with it, for a gap where there should be none, and passes without it. Its seats come from a hash, so two could collide, about once in 65,536 pairs. |
+| `FrontDoorTest` covers every seat, in place of 256 lives of each gateway | Yes. `WindowTest` and `StoreScenariosTest` now hold that lives get different seats. `ProxyTest` still checks `Incarnation.gatewayOf`. |
+| `SetbacksIT` | Stricter. The paused gateway's run must be `consistent`, and a cancel has a test. |
+
+The harness now needs `target/reprise.jar`, which only `package` makes. `mvn verify` does. But `StoreBenchmark` starts a cluster too, and its documented command, `mvn -Pquick test -Dtest=StoreBenchmark`,
+stops before `package`. By the code it then finds no jar, or measures an old one. That was not run.
+
+The outside check's `slow-moment` still accepts `inconclusive`. It was `consistent`.

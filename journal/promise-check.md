@@ -40,10 +40,11 @@ These come from the project's brief, the README and docs/.
 | A jump of the test server's clock costs only time | It is set back in a lock wait that a regression makes, and 50 times a second during tries. Each run must end within 60 s, with the right verdict. Forward jumps past a client's own timeouts make no mismatch, nor does a server's process that stands still for as long. |
 | Two rows with one key make no false mismatch | 16 ways to see a key twice, each replayed unchanged and then under three other plans. A control with no such key stays `consistent`. |
 | `drain`, `down` and racing stops lose nothing | The capture's count lies between the requests that were surely and possibly in the window, and it replays as `consistent`. All stops print one verdict. |
+| A replaced store gateway repeats no session ID | It is drained, emptied and started 40 times in one capture, with one session in each life. The export must have them all, and replay as `consistent`. |
 | What is in the way is refused | A second capture, a taken name, a second replay, a `restore` or `delete` during one, and `--no-restore` on a used database give their exit codes. Two-phase commit and a `DO` that commits make a gap. |
 | The same input gives the same output | A shuffled export imports to the same graph, `generate` repeats itself, and `stale-read` and `phantom` give the same mismatches paced and flat out. |
 | `capture start` holds clients for at most a second | The longest statement while a transaction of 1.7 s is always open |
-| What reaches outside is not run again | Files that a `COPY` and a routine's `COPY … TO PROGRAM` wrote do not come back. |
+| What reaches outside is not run again | Files that a `COPY` and a routine's `COPY … TO PROGRAM` wrote do not come back. Nine statements that change what production's databases share must leave the test server's as it was. |
 | Values and passwords stay private | A marked value is in `mismatches`, and not in logs, metrics, arguments, `junit.xml`, `replay`'s output or anything made with `--no-values`. Nor is a secret. The cluster folder's entries are private, and a client of another machine is refused without TLS. |
 | The release's data opens whole, and its docs' commands work | See [The release](#the-release). |
 
@@ -54,6 +55,7 @@ Not checked:
 - the scenes and the staged jobs on several machines, and first causes on PostgreSQL;
 - *which* PostgreSQL requests are undecidable, since the check uses only their number; what reaches outside the database by other ways than `COPY`; passwords in SQL; roles, policies, extensions, large
   objects and lasting schema changes;
+- keywords as names, column aliases, `SET DEFAULT` and `DETACH PARTITION`; `SET transaction_read_only`, a `+` in a URL, `load`'s exit code, a message of over 256 MiB, and a cancel on the test server;
 - PostgreSQL 13, 14, 16 and 17, a partition of more than 12 s, and the brief's size: a capture here has under 100,000 requests, and there are three agents.
 
 The order check is weaker on the store. No log there is independent of the product, so an early read shows only as a mismatch, and an early
@@ -140,6 +142,7 @@ the job `lists` on all four set-ups, `sql` on both of PostgreSQL's, and `scenes`
 | 8a2c0d8 | 16 | 1,070, 1,572, 173 | 672, 98 | 564,216 | 2,664,298 | 1,194,690 | 23 | 121 | 101 | 9,543 | 1, by finding 11 |
 | 2947e1e | 16 | 978, 1,566, 179 | 664, 104 | 519,456 | 2,467,530 | 1,203,119 | 17 | 115 | 99 | 9,786 | 2, by finding 17 |
 | 86825e6 | 16 | 995, 1,548, 183 | 654, 106 | 572,256 | 2,710,075 | 1,230,072 | 24 | 128 | 105 | 10,753 | none |
+| 776fc70 | 16 | 949, 1,564, 182 | 664, 106 | 431,033 | 2,136,988 | 894,388 | 25 | 115 | 98 | 4,992 | none, but see the staged case below |
 
 Commits, values and matched requests are those of `lists` and `scenes`. About 2,000 bytes a round also flipped on recorders. Two replays at 2947e1e had
 false mismatches, and no other in these rounds. A lost agent stalled one for 1.26 s at 162bc8a, for 1.21 s at 2947e1e, and otherwise for at most 0.3 s.
@@ -169,14 +172,25 @@ Four runs of 200 s, which are not in the table, replayed the other three and `ti
   The seed was then run again in full, and only that run is counted.
 - Of 191 plants, `stall` was missed on seed 8068. That run's first replay lasted into the storm, where the stall limit does not apply, so the run says nothing of stalls. It reported 0.23 s.
 
-| Staged jobs | 8a2c0d8 | 2947e1e | 86825e6 |
-|---|---|---|---|
-| Captures with jumps at chosen places | 42 of 42 held | 42 of 42 | 42 of 42 |
-| Replays of two rows with one key | 33 of 36 had false mismatches | none of 64 | none of 64 |
-| Runs that were killed at their start | 3 of 29 on PostgreSQL could not be resumed | all 51 resumed, on both back ends | all 55 resumed |
-| Replays with the clock set back in lock waits | 3 of 3 hung | 3 of 3 ended rightly, the slowest in 8 s | 3 of 3, the slowest in 9 s |
-| A test server that stands still past a client's timeout | not yet staged | 10 false mismatches in 61 reads | `consistent`, with a stall of 0.8 s |
-| All other cases | held | held | held |
+The round at 776fc70 was a full wave on the launcher's build, with seeds from 9101. A fifth model ran it with the check unchanged, except that a killed server's lock file was removed after a power loss.
+Of its 98 clean replays, 94 were `consistent` and 4 with a risk `inconclusive`. The 16 runs replayed 25 risks. Two runs of 200 s, which are not in the table, replayed the other two and broke no rule, with 4 of their
+8 clean replays `inconclusive`. No capture without a risk had an undecidable request, and none of the 3,508 mismatches planted in `sql` was hidden as undecidable. The round had a quarter fewer commits than the one
+before, 41% fewer replayed requests and half the planted mismatches. The cause is not known: the machines' speed varies, and the check measures none.
+
+- **The case `in_the_way` failed on PostgreSQL**, with seed 9145, and was not run again. `capture delete` exited 0 where it expects 3, so the next command found no capture. The case does not hold the replay open. The two refusals
+  before it took 9 s of the replay's 12, and `delete` was started 1.0 s before `replay` exited. The run's last record is 0.18 s older than the first deletion, and its verdict was `consistent`. So this wave says nothing of
+  that refusal or of `--no-restore`'s on PostgreSQL. On the store both held, with 0.3 s to spare. The case should pause the replay first.
+- With seed 9143 every capture but the first had a gap, each with a cause, so no bug was planted. `check plant` broke off there. Tried one by one, 14 plants were caught, and five found nothing to spoil.
+- Ten cases were added for new promises, and run apart from the wave. All held. On 86825e6's classes, all nine statements changed the test server, and the replaced gateway's capture had 38 session IDs for 41 sessions.
+
+| Staged jobs | 8a2c0d8 | 2947e1e | 86825e6 | 776fc70 |
+|---|---|---|---|---|
+| Captures with jumps at chosen places | 42 of 42 held | 42 of 42 | 42 of 42 | 42 of 42 |
+| Replays of two rows with one key | 33 of 36 had false mismatches | none of 64 | none of 64 | none of 64 |
+| Runs that were killed at their start | 3 of 29 on PostgreSQL could not be resumed | all 51 resumed, on both back ends | all 55 resumed | all 45 resumed |
+| Replays with the clock set back in lock waits | 3 of 3 hung | 3 of 3 ended rightly, the slowest in 8 s | 3 of 3, the slowest in 9 s | 3 of 3, the slowest in 9 s |
+| A test server that stands still past a client's timeout | not yet staged | 10 false mismatches in 61 reads | `consistent`, with a stall of 0.8 s | the same |
+| All other cases | held | held | held | held, but for `in_the_way` |
 
 Between the first two of these waves, the job `cases` on f3f4a29 made findings 14 and 16, and two `sql` runs of 300 s on 3cb2c5a made finding 15.
 
