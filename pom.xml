@@ -125,7 +125,10 @@
           <!-- Starts the longest classes, which are in reprise.postgres, early. -->
           <runOrder>reversealphabetical</runOrder>
           <argLine>--enable-native-access=ALL-UNNAMED -Xmx4g</argLine>
-          <systemPropertyVariables><archive>${project.build.directory}/reprise-${project.version}.tar.gz</archive></systemPropertyVariables>
+          <systemPropertyVariables>
+            <archive>${project.build.directory}/reprise-${project.version}.tar.gz</archive>
+            <packaged>${project.build.directory}</packaged>
+          </systemPropertyVariables>
           <classesDirectory>${project.build.outputDirectory}</classesDirectory>
         </configuration>
         <executions><execution><goals><goal>integration-test</goal><goal>verify</goal></goals></execution></executions>

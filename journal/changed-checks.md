@@ -133,6 +133,6 @@ A model that wrote none of these changes read those to the harness, the build, t
 | `SetbacksIT` | Stricter. The paused gateway's run must be `consistent`, and a cancel has a test. |
 
 The harness now needs `target/reprise.jar`, which only `package` makes. `mvn verify` does. But `StoreBenchmark` starts a cluster too, and its documented command, `mvn -Pquick test -Dtest=StoreBenchmark`,
-stops before `package`. By the code it then finds no jar, or measures an old one. That was not run.
+stops before `package`. By the code it then finds no jar, or measures an old one. That was not run. The harness now uses the jar only when Failsafe names it.
 
 The outside check's `slow-moment` still accepts `inconclusive`. It was `consistent`.

@@ -143,7 +143,8 @@ class Cases(Staged):
             self.refuse(2, "capture", "delete", self.case)
             time.sleep(7)
         self.refuse(2, "capture", "start", self.case)
-        self.later(0, lambda: self.observe("consistent", run=self.replay()))
+        # Slow, so that it outlasts the three refusals.
+        self.later(0, lambda: self.observe("consistent", run=self.replay("--speed", 0.1)))
         for _ in self.attempts("see the replay"):
             if self.ask("status")["replay"]:
                 break

@@ -47,9 +47,16 @@ public final class Running implements AutoCloseable {
             copy(process.getInputStream(), out), copy(process.getErrorStream(), err), exited);
   }
 
-  /** The command line that runs the jar under test as {@code reprise}, set for a quick start. */
+  /**
+   * The command line that runs the code under test as {@code reprise}. The integration tests' build
+   * names the folder of a fresh jar and class cache, which make for a quick start.
+   */
   public static List<String> reprise(String... arguments) {
-    Path target = Path.of("target").toAbsolutePath();
+    String packaged = System.getProperty("packaged");
+    if (packaged == null) {
+      return repriseWithTestClasses(arguments);
+    }
+    Path target = Path.of(packaged);
     return java(
         List.of(
             "-XX:+UseCompactObjectHeaders",
