@@ -136,3 +136,22 @@ The harness now needs `target/reprise.jar`, which only `package` makes. `mvn ver
 stops before `package`. By the code it then finds no jar, or measures an old one. That was not run. The harness now uses the jar only when Failsafe names it.
 
 The outside check's `slow-moment` still accepts `inconclusive`. It was `consistent`.
+
+## The review of `in_the_way` at c90999a
+
+A model that did not write the change read it, and the records of the wave at 776fc70. It did not run the changed case.
+
+**The old case was wrong, not Reprise.** With seed 9145, `capture delete` was started at 14:15:26.47. The agents had let go of the run's last lanes by 26.89, `replay` exited
+as `consistent` at 27.47, and `delete` at 27.65. The same command had taken 1.26 s just to be refused earlier in the case, so it very likely asked the gateways after the run's end.
+No log has the moment at which it asked. The second broken rule, for `--no-restore`, follows from the deletion.
+
+**The replacement is as strict, but cannot pass.** It changes no rule: each refusal must still exit 3, and the replay must be `consistent`. At `--speed 0.1` the three refusals, which
+end about 16 s after the replay's start, would meet a running replay. But `Staged.do` kills a command after 60 s, and the case gives no other patience.
+
+| Back end | The wave's replay at speed 1 | Expected at 0.1 |
+|---|---|---|
+| PostgreSQL | 12.1 s | about 110 s |
+| The store | 11.7 s | about 110 s |
+
+The case captures under load for at least 7 s, so no machine can replay it in under 70 s. The replay would end with code -9, which breaks the rule `consistent` on both back ends, and the last refusal
+would follow a killed run instead of a finished one. The call needs more patience, such as `self.replay("--speed", 0.1, patience=300)`. That has not been run either.
