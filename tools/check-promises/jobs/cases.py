@@ -144,7 +144,7 @@ class Cases(Staged):
             time.sleep(7)
         self.refuse(2, "capture", "start", self.case)
         # Slow, so that it outlasts the three refusals.
-        self.later(0, lambda: self.observe("consistent", run=self.replay("--speed", 0.1)))
+        self.later(0, lambda: self.observe("consistent", run=self.replay("--speed", 0.1, patience=300)))
         for _ in self.attempts("see the replay"):
             if self.ask("status")["replay"]:
                 break
