@@ -154,4 +154,4 @@ end about 16 s after the replay's start, would meet a running replay. But `Stage
 | The store | 11.7 s | about 110 s |
 
 The case captures under load for at least 7 s, so no machine can replay it in under 70 s. The replay would end with code -9, which breaks the rule `consistent` on both back ends, and the last refusal
-would follow a killed run instead of a finished one. The call needs more patience, such as `self.replay("--speed", 0.1, patience=300)`. That has not been run either.
+would follow a killed run instead of a finished one. The call needs more patience, such as `self.replay("--speed", 0.1, patience=300)`. That change was then made, and the case held on both back ends.

@@ -95,3 +95,7 @@ It changes the page format, and makes latencies in a flat-out replay depend on a
 
 At 2947e1e the full hot-row took 479 s and hot-write 816 s, against 403 and 586 s at a96d4ec. Generating them, whose code had not changed, took 10 and 12 minutes in place of 7, though partly beside tests. On another
 machine, a96d4ec and fdf1c28 took three turns at hot-write with 2.5 million requests: 84, 115 and 114 thousand requests a second against 115, 116 and 115. So we put the difference down to the machine. That was not shown at full size.
+
+At 776fc70 hot-table planned in 67 s and replayed in 944 s, twice its times at a96d4ec. Its generation was as slow, at 16 minutes. Half an hour later the same build generated hot-row in 10 minutes, and replayed it in 470 s.
+Meanwhile the two commits took three turns on another machine, at hot-row with 10 million requests: 228, 240 and 253 thousand requests a second for a96d4ec, and 248, 230 and 270 for 776fc70. So the code is no slower
+there, and the planner's goal of a minute does not hold on a host at half its speed.

@@ -181,7 +181,7 @@ before, 41% fewer replayed requests and half the planted mismatches. The cause i
   before it took 9 s of the replay's 12, and `delete` was started 1.0 s before `replay` exited. The run's last record is 0.18 s older than the first deletion, and its verdict was `consistent`. So this wave says nothing of
   that refusal or of `--no-restore`'s on PostgreSQL. On the store both held, with 0.3 s to spare. The case should pause the replay first.
   c90999a slows the replay to `--speed 0.1` instead. [A review](changed-checks.md#the-review-of-in_the_way-at-c90999a) agrees that the case was at fault, but finds that the slowed replay outlasts the check's
-  patience of 60 s. The changed case has not been run, so both refusals are still unchecked on PostgreSQL.
+  patience of 60 s. With the review's patience of 300 s, its author ran it once on each back end, on PostgreSQL with seed 9145. Every refusal held.
 - With seed 9143 every capture but the first had a gap, each with a cause, so no bug was planted. `check plant` broke off there. Tried one by one, 14 plants were caught, and five found nothing to spoil.
 - Ten cases were added for new promises, and run apart from the wave. All held. On 86825e6's classes, all nine statements changed the test server, and the replaced gateway's capture had 38 session IDs for 41 sessions.
 
