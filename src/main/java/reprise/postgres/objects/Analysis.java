@@ -99,6 +99,12 @@ final class Analysis {
             || sql.is(0, "merge")
             || effects.opaque;
     effects.readsClock |= effects.opaque;
+    effects.orderOpen =
+        !sql.has("order", "by")
+            && effects.verb != Verb.SESSION
+            && !effects.opaque
+            && visited.isEmpty()
+            && !effects.accesses.isEmpty();
     repeats.judge();
     effects.badRows.judge(effects.accesses.size());
     choices.openUnless(!effects.anyRows || !(effects.changesRows() || effects.changesSession));

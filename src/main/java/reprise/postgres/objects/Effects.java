@@ -145,6 +145,8 @@ public final class Effects {
    */
   boolean leavesNoChoice;
 
+  boolean orderOpen;
+
   /** How many rows its own INSERT lists. */
   int listedRows;
 
@@ -236,6 +238,11 @@ public final class Effects {
 
   public boolean takesAdvisoryLocks() {
     return advisoryLocks;
+  }
+
+  /** Whether it is proved that the statement, and all that it calls, promises no order of rows. */
+  public boolean leavesOrderOpen() {
+    return orderOpen;
   }
 
   /** Whether it is a query with an ORDER BY, and not the EXECUTE of one. */
