@@ -27,8 +27,15 @@ final class Answer implements Pipe.Listener {
   private final Pipe.Listener next;
   private @Nullable Outcome error;
 
-  Answer(List<Integer> sortColumns, boolean listsRows, Pipe.Listener next) {
-    digest = new ResultDigest(sortColumns, listsRows);
+  /** For a captured statement. */
+  Answer(Directions directions) {
+    digest = new ResultDigest(directions.sortColumns, directions.rowOrder.length > 0);
+    next = Pipe.UNHEARD;
+  }
+
+  /** For one of the replay's own, whose replies {@code next} gets too. */
+  Answer(Pipe.Listener next) {
+    digest = new ResultDigest(List.of(), false);
     this.next = next;
   }
 

@@ -4,27 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import reprise.model.Call;
 import reprise.model.Failure;
 import reprise.model.Outcome;
 import reprise.model.OutcomeBuilder;
-import reprise.model.Statement;
 import reprise.plan.format.Step;
-import reprise.postgres.objects.Effects;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.server.Pipe;
-import reprise.postgres.text.OrderBy;
 import reprise.postgres.text.PreparedTexts;
-import reprise.postgres.text.Tokens;
 import reprise.replay.ReplayBackend;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
@@ -32,7 +24,6 @@ import reprise.runtime.Futures;
 /** Runs one captured session's steps on its own connection, each in at most one round trip. */
 final class ReplaySession implements ReplayBackend.Session {
   private static final Duration CONNECT_PATIENCE = Duration.ofSeconds(30);
-  private static final Pipe.Listener UNHEARD = _ -> {};
 
   private final Attempt attempt;
   private final Env env;
@@ -83,7 +74,7 @@ final class ReplaySession implements ReplayBackend.Session {
     Shape shape = attempt.shapeOf(work.call().statement());
     boolean alone = keptBack || shape.sampling.nextGoesAlone();
     keptBack = false;
-    Answer answer = answerFor(directions);
+    Answer answer = new Answer(directions);
     followable = alone || needsAnswer(directions, shape) ? null : answer;
     return send(link, position, work, directions, shape, answer);
   }
@@ -107,7 +98,7 @@ final class ReplaySession implements ReplayBackend.Session {
       return false;
     }
     followable.alone = false;
-    followable = answerFor(directions);
+    followable = new Answer(directions);
     followable.alone = false;
     return sentAhead.add(send(link, position, work, directions, shape, followable));
   }
@@ -115,12 +106,8 @@ final class ReplaySession implements ReplayBackend.Session {
   private static boolean needsAnswer(Directions directions, Shape shape) {
     return switch (directions.action) {
       case TRY, LAST_TRY, CONNECT, DISCONNECT -> true;
-      default -> shape.needsAnswer || directions.rowOrder.length > 0;
+      default -> shape.needsAnswer || Judge.mayAskAgain(directions);
     };
-  }
-
-  private static Answer answerFor(Directions directions) {
-    return new Answer(directions.sortColumns, directions.rowOrder.length > 0, UNHEARD);
   }
 
   private CompletableFuture<Outcome> send(
@@ -138,6 +125,7 @@ final class ReplaySession implements ReplayBackend.Session {
       return CompletableFuture.failedFuture(lostWrite);
     }
     Batch batch = new Sender(attempt, link, directions).send(work, shape, answer, matched != null);
+    var judge = new Judge(attempt, link, position, work, directions, answer, text);
     return batch
         .answered
         .thenApply(
@@ -145,40 +133,9 @@ final class ReplaySession implements ReplayBackend.Session {
         .thenCompose(outcome -> Timeouts.judge(batch, outcome))
         .thenApply(
             outcome -> shape.maintains ? Timeouts.ofMaintenance(outcome, link.isIdle()) : outcome)
-        .thenCompose(outcome -> judgeError(position, work, directions, outcome, answer, text))
-        .thenApply(
-            outcome -> answer.description.judge(work, directions, outcome, attempt.ticket.types()))
-        .thenCompose(outcome -> judgeOrder(link, work, directions, outcome, answer))
+        .thenCompose(judge::compare)
         .thenCompose(outcome -> conclude(link, directions, work.expected(), outcome, answer))
-        .thenCompose(outcome -> attempt.judgeRace(directions.race, work.expected(), outcome));
-  }
-
-  /** A capture from an earlier release has not marked all that may meet a bad row. */
-  private CompletableFuture<Outcome> judgeError(
-      long position,
-      Step.Work work,
-      Directions directions,
-      Outcome outcome,
-      Answer answer,
-      String text) {
-    Set<String> changed = attempt.ticket.changedCode();
-    if (!RowErrors.mayExplain(work, outcome, answer, changed)) {
-      return CompletableFuture.completedFuture(outcome);
-    }
-    boolean stoodAlone = answer.alone && Objects.requireNonNull(connection).isIdle();
-    return attempt
-        .production()
-        .thenApply(
-            schema -> {
-              Effects effects = schema.effects(text);
-              if (stoodAlone && !effects.mayWrite()) {
-                directions.flags.add(Directions.Flag.LONE_READ);
-              }
-              return directions.is(Directions.Flag.MAY_MEET_BAD_ROW)
-                      || effects.badRows.mayDecide(work.call().statement(), work.expected())
-                  ? RowErrors.excuse(position, work, directions, outcome, changed)
-                  : outcome;
-            });
+        .thenCompose(judge::excuse);
   }
 
   @Override
@@ -216,7 +173,7 @@ final class ReplaySession implements ReplayBackend.Session {
     if (statements.isEmpty()) {
       return CompletableFuture.completedFuture(Exchange.NOTHING);
     }
-    var answer = new Answer(List.of(), false, UNHEARD);
+    var answer = new Answer(Pipe.UNHEARD);
     statements.forEach(text -> link.send(text, List.of(), answer::noteError));
     return link.finish(answer::noteError)
         .answered
@@ -230,38 +187,6 @@ final class ReplaySession implements ReplayBackend.Session {
               }
               return Exchange.NOTHING;
             });
-  }
-
-  /** The step is not over yet, so a second query sees the rows that the first saw. */
-  private CompletableFuture<Outcome> judgeOrder(
-      Connection link, Step.Work work, Directions directions, Outcome outcome, Answer answer) {
-    byte[] order = answer.digest.rowOrder();
-    if (Arrays.equals(order, directions.rowOrder) || !outcome.sameResultAs(work.expected())) {
-      return CompletableFuture.completedFuture(outcome);
-    }
-    Statement sorted = work.call().statement();
-    Optional<String> query = OrderBy.tieQuery(Tokens.of(sorted.text()), answer.description.columns);
-    if (query.isEmpty() || !directions.is(Directions.Flag.REPEATABLE)) {
-      return CompletableFuture.completedFuture(outcome.undecided());
-    }
-    var counting =
-        new Statement(
-            query.get(),
-            sorted.inline(),
-            sorted.parameterTypes(),
-            sorted.parameterFormats(),
-            List.of(),
-            List.of());
-    var call = new Call(counting, work.call().arguments(), work.call().context());
-    var ties = new Ties(directions.rowOrder, order, outcome);
-    var counted = new Answer(List.of(), false, ties);
-    var sender = new Sender(attempt, link, directions);
-    if (link.isIdle()) {
-      sender.run(call, counted);
-    } else {
-      sender.runAndUndo(call, counted);
-    }
-    return link.finish(UNHEARD).answered.thenApply(_ -> ties.verdict());
   }
 
   private CompletableFuture<Outcome> conclude(
