@@ -14,7 +14,7 @@ import reprise.vault.Vault;
  */
 public record Beginning(int version, Moment moment, Shell shell, List<String> roster) {
   public static final String BACKEND = "postgres";
-  public static final int VERSION = 3;
+  public static final int VERSION = 4;
   public static final Codec<Beginning> CODEC = Codec.json(Beginning.class);
 
   /** Whether its requests that reach outside the database are marked as such. */

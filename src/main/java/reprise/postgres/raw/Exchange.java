@@ -22,9 +22,12 @@ public final class Exchange {
   /** The outcome of what returns no rows and takes no time. */
   public static final Outcome NOTHING = new Outcome("", 0, 0, new byte[0], 0);
 
-  /** A result column's index. */
-  public static final Codec<Integer> COLUMN =
-      new Codec<>((index, out) -> out.varint(index), ByteReader::smallVarint);
+  /** Set in the first byte since format 4: the optional fields come before the COPY data. */
+  private static final int HAS_OPTIONAL = 0x80;
+
+  private static final Codec<Set<Flag>> FLAGS = Codecs.setOf(Flag.class);
+  private static final OptionalFields<Exchange> OPTIONAL =
+      new OptionalFields<>(new Exchange(Type.STATEMENT, 0));
 
   /** What a record stands for. */
   public enum Type {
@@ -36,7 +39,7 @@ public final class Exchange {
     GOODBYE
   }
 
-  /** Facts about a statement. */
+  /** Facts about a statement. They are stored by their places, so new ones go last. */
   public enum Flag {
     /** Its text is not UTF-8. */
     FOREIGN_TEXT,
@@ -163,12 +166,8 @@ public final class Exchange {
 
   /** Raw streams share the capture's block format, with the record's place as its key. */
   public Request toRequest(long place) {
-    var out = new ByteWriter().int8(type.ordinal());
-    int bits = 0;
-    for (Flag flag : flags) {
-      bits |= 1 << flag.ordinal();
-    }
-    out.varint(bits).varint(number).signed(end - start).signed(closing == 0 ? 0 : closing - start);
+    var out = new ByteWriter().int8(type.ordinal() | HAS_OPTIONAL).value(flags, FLAGS);
+    out.varint(number).signed(end - start).signed(closing == 0 ? 0 : closing - start);
     out.signed(horizon - start).varint(xid).varint(now);
     for (Snapshot snapshot : Arrays.asList(before, after)) {
       out.bool(snapshot != null);
@@ -179,7 +178,8 @@ public final class Exchange {
     if (is(Flag.DESCRIBED)) {
       out.int32(columnNames);
     }
-    out.list(sortColumns, COLUMN).list(origins, Origin.CODEC).list(draws, Draw.CODEC);
+    out.list(sortColumns, Codecs.NATURAL).list(origins, Origin.CODEC).list(draws, Draw.CODEC);
+    OPTIONAL.write(this, out);
     var call = new Call(statement, arguments, out.bytes(copyData).raw(rowOrder).toArray());
     return new Request(
         new OrderKey(place, 0),
@@ -197,11 +197,9 @@ public final class Exchange {
 
   public static Exchange of(Request request) {
     var in = new ByteReader(request.call().context());
-    var exchange = new Exchange(Type.values()[in.int8()], request.session());
-    long bits = in.varint();
-    for (Flag flag : Flag.values()) {
-      exchange.set(flag, (bits >> flag.ordinal() & 1) != 0);
-    }
+    int first = in.int8();
+    var exchange = new Exchange(Type.values()[first & ~HAS_OPTIONAL], request.session());
+    exchange.flags.addAll(in.value(FLAGS));
     long start = request.startMicros();
     exchange.statement = request.call().statement();
     exchange.arguments = request.call().arguments();
@@ -216,9 +214,12 @@ public final class Exchange {
     exchange.before = in.bool() ? Snapshot.read(in, start) : null;
     exchange.after = in.bool() ? Snapshot.read(in, start) : null;
     exchange.columnNames = exchange.is(Flag.DESCRIBED) ? in.int32() : 0;
-    exchange.sortColumns = in.list(COLUMN);
+    exchange.sortColumns = in.list(Codecs.NATURAL);
     exchange.origins = in.list(Origin.CODEC);
     exchange.draws = in.list(Draw.CODEC);
+    if ((first & HAS_OPTIONAL) != 0) {
+      OPTIONAL.read(exchange, in);
+    }
     exchange.copyData = in.bytes();
     exchange.rowOrder = in.raw(in.remaining());
     return exchange;

@@ -5,12 +5,18 @@ import java.util.List;
 import java.util.Set;
 import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
+import reprise.model.Codec;
 import reprise.postgres.objects.Values;
+import reprise.postgres.raw.Codecs;
 import reprise.postgres.raw.Exchange;
+import reprise.postgres.raw.OptionalFields;
 import reprise.postgres.server.ResultColumns;
 import reprise.postgres.server.RowOrder;
 
-/** How to run one step: the context that the ordering pass gives each call. */
+/**
+ * How to run one step: the context that the ordering pass gives each call. Its enums and optional
+ * fields are stored by their places, so new ones go last.
+ */
 public final class Directions {
   /** What to do with the step's statement. */
   public enum Action {
@@ -52,12 +58,7 @@ public final class Directions {
     /** It had no effect and is undone, so that an error leaves its transaction whole. */
     UNDONE,
     /** It had no effect, and is all of its transaction. */
-    LONE_READ;
-
-    /** The action's bits lie between the eighth flag and the ninth. */
-    private int bit() {
-      return 1 << (ordinal() < 8 ? ordinal() : ordinal() + 4);
-    }
+    LONE_READ
   }
 
   /** What a step has to do with writes that raced with commits in production. */
@@ -76,13 +77,22 @@ public final class Directions {
 
   private static final Set<Flag> DESCRIPTIVE = EnumSet.of(Flag.FOREIGN_TEXT, Flag.REPEATABLE);
 
-  /** The first two bytes hold the action, the flags and {@link #HAS_COLUMNS}. */
-  private static final int ACTION_MASK = 0xF << 8;
+  /** The first byte, which no directions of formats 1 to 3 start with. */
+  private static final byte MARK = 0x0E;
 
-  private static final int HAS_COLUMNS = 1 << 15;
-
-  /** No action has this number. Two bytes with it, and a race in their low bits, may come first. */
-  private static final int RACE = ACTION_MASK;
+  private static final Codec<Action> ACTION = Codecs.oneOf(Action.class);
+  private static final Codec<Set<Flag>> FLAGS = Codecs.setOf(Flag.class);
+  private static final OptionalFields<Directions> OPTIONAL =
+      new OptionalFields<>(new Directions(Action.RUN))
+          .with(Codecs.HASH, d -> d.columnNames, (d, v) -> d.columnNames = v)
+          .with(Codec.LONG, d -> d.now, (d, v) -> d.now = v)
+          .with(Codecs.listOf(Values.Given.CODEC), d -> d.given, (d, v) -> d.given = v)
+          .with(Codecs.listOf(Codecs.NATURAL), d -> d.sortColumns, (d, v) -> d.sortColumns = v)
+          .with(Codec.BYTES, d -> d.rowOrder, (d, v) -> d.rowOrder = v)
+          .with(Codecs.oneOf(Race.class), d -> d.race, (d, v) -> d.race = v)
+          .with(Codec.STRING, d -> d.rollBackTo, (d, v) -> d.rollBackTo = v)
+          .with(Codecs.NATURAL, d -> d.rowLimit, (d, v) -> d.rowLimit = v)
+          .with(Codec.BYTES, d -> d.copyData, (d, v) -> d.copyData = v);
 
   public Action action;
   public Race race = Race.NONE;
@@ -145,41 +155,19 @@ public final class Directions {
   }
 
   public byte[] encode() {
-    int bits = action.ordinal() << 8 | flags.stream().mapToInt(Flag::bit).sum();
-    var out = new ByteWriter(32);
-    if (race != Race.NONE) {
-      out.int16(RACE | race.ordinal());
-    }
-    if (hasColumns()) {
-      out.int16(bits | HAS_COLUMNS).int32(columnNames);
-    } else {
-      out.int16(bits);
-    }
-    out.string(rollBackTo).varint(now).varint(rowLimit);
-    out.list(given, Values.Given.CODEC).list(sortColumns, Exchange.COLUMN);
-    return out.bytes(copyData).raw(rowOrder).toArray();
+    var out = new ByteWriter(32).int8(MARK).value(action, ACTION).value(flags, FLAGS);
+    OPTIONAL.write(this, out);
+    return out.toArray();
   }
 
   public static Directions decode(byte[] context) {
     var in = new ByteReader(context);
-    int first = in.int16();
-    boolean raced = (first & ACTION_MASK) == RACE;
-    int bits = raced ? in.int16() : first;
-    var directions = new Directions(Action.values()[(bits & ACTION_MASK) >> 8]);
-    directions.race = raced ? Race.values()[first & ~RACE] : Race.NONE;
-    directions.columnNames = (bits & HAS_COLUMNS) == 0 ? ResultColumns.UNKNOWN : in.int32();
-    for (Flag flag : Flag.values()) {
-      if ((bits & flag.bit()) != 0) {
-        directions.flags.add(flag);
-      }
+    if (in.int8() != MARK) {
+      return EarlierDirections.decode(context);
     }
-    directions.rollBackTo = in.string();
-    directions.now = in.varint();
-    directions.rowLimit = in.smallVarint();
-    directions.given = in.list(Values.Given.CODEC);
-    directions.sortColumns = in.list(Exchange.COLUMN);
-    directions.copyData = in.bytes();
-    directions.rowOrder = in.raw(in.remaining());
+    var directions = new Directions(in.value(ACTION));
+    directions.flags.addAll(in.value(FLAGS));
+    OPTIONAL.read(directions, in);
     return directions;
   }
 }

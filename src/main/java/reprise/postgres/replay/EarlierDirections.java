@@ -1,0 +1,46 @@
+package reprise.postgres.replay;
+
+import reprise.model.ByteReader;
+import reprise.postgres.objects.Values;
+import reprise.postgres.raw.Codecs;
+import reprise.postgres.replay.Directions.Action;
+import reprise.postgres.replay.Directions.Flag;
+import reprise.postgres.replay.Directions.Race;
+import reprise.postgres.server.ResultColumns;
+
+/** Reads the {@link Directions} of formats 1 to 3. */
+final class EarlierDirections {
+  /** The first two bytes hold eight flags, the action, three more flags and this bit. */
+  private static final int HAS_COLUMNS = 1 << 15;
+
+  private static final int FLAGS = 11;
+  private static final int ACTION_MASK = 0xF << 8;
+
+  /** No action has this number. Two bytes with it, and a race in their low bits, may come first. */
+  private static final int RACE = ACTION_MASK;
+
+  private EarlierDirections() {}
+
+  static Directions decode(byte[] context) {
+    var in = new ByteReader(context);
+    int first = in.int16();
+    boolean raced = (first & ACTION_MASK) == RACE;
+    int bits = raced ? in.int16() : first;
+    var directions = new Directions(Action.values()[(bits & ACTION_MASK) >> 8]);
+    directions.race = raced ? Race.values()[first & ~RACE] : Race.NONE;
+    directions.columnNames = (bits & HAS_COLUMNS) == 0 ? ResultColumns.UNKNOWN : in.int32();
+    for (int flag = 0; flag < FLAGS; flag++) {
+      if ((bits >> (flag < 8 ? flag : flag + 4) & 1) != 0) {
+        directions.flags.add(Flag.values()[flag]);
+      }
+    }
+    directions.rollBackTo = in.string();
+    directions.now = in.varint();
+    directions.rowLimit = in.smallVarint();
+    directions.given = in.list(Values.Given.CODEC);
+    directions.sortColumns = in.list(Codecs.NATURAL);
+    directions.copyData = in.bytes();
+    directions.rowOrder = in.raw(in.remaining());
+    return directions;
+  }
+}
