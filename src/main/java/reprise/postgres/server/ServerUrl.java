@@ -18,6 +18,7 @@ import reprise.runtime.Node;
  * @param sslMode as in libpq, but never {@code prefer}: by default TLS is off on loopback, and
  *     {@code verify-full} beyond it
  * @param rootCertificate the file that the {@code verify} modes trust, or empty for Java's roots
+ * @param application what its sessions call themselves on the server
  */
 public record ServerUrl(
     Address address,
@@ -25,8 +26,9 @@ public record ServerUrl(
     String password,
     String database,
     String sslMode,
-    String rootCertificate) {
-  /** What Reprise's own connections call themselves. */
+    String rootCertificate,
+    String application) {
+  /** How the name of each of Reprise's own sessions begins. */
   public static final String APPLICATION = "reprise";
 
   static final String WITHOUT_TLS =
@@ -76,7 +78,8 @@ public record ServerUrl(
         url.password(),
         url.database().isEmpty() ? user : url.database(),
         sslMode,
-        roots.equals("system") ? "" : roots);
+        roots.equals("system") ? "" : roots,
+        APPLICATION);
   }
 
   /** An error's own words, and what to put in the URL if TLS is its cause. */
@@ -95,7 +98,11 @@ public record ServerUrl(
   }
 
   public ServerUrl withDatabase(String name) {
-    return new ServerUrl(address, user, password, name, sslMode, rootCertificate);
+    return new ServerUrl(address, user, password, name, sslMode, rootCertificate, application);
+  }
+
+  public ServerUrl withApplication(String name) {
+    return new ServerUrl(address, user, password, database, sslMode, rootCertificate, name);
   }
 
   public boolean usesTls() {
@@ -111,7 +118,7 @@ public record ServerUrl(
     properties.put("user", user);
     properties.put("password", password);
     properties.put("sslmode", sslMode);
-    properties.put("ApplicationName", APPLICATION);
+    properties.put("ApplicationName", application);
     properties.put("tcpKeepAlive", "true");
     if (rootCertificate.isEmpty() && verifies()) {
       properties.put("sslfactory", DefaultJavaSSLFactory.class.getName());
@@ -132,7 +139,7 @@ public record ServerUrl(
         "PGSSLMODE", sslMode,
         "PGSSLROOTCERT",
             verifies() && rootCertificate.isEmpty() ? Roots.javaRootsFile() : rootCertificate,
-        "PGAPPNAME", APPLICATION);
+        "PGAPPNAME", application);
   }
 
   /** Leaves the password out. */
