@@ -1,5 +1,6 @@
 package reprise.replay;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import reprise.model.Outcome;
 import reprise.plan.format.Step;
@@ -12,6 +13,11 @@ public interface ReplayBackend {
   /** The sessions of one attempt. */
   interface Sessions {
     Session open(long session);
+
+    /** What the sessions cannot reach, and keep trying to, in words. */
+    default List<String> outOfReach() {
+      return List.of();
+    }
 
     /** Drops every session. No step may be started after it. */
     void close();

@@ -36,11 +36,13 @@ final class StrictDatabase implements TestDatabase {
   private final BitSet finished = new BitSet();
   private final BitSet startedInAttempt = new BitSet();
   int attempt;
+  boolean joined;
   private long forgottenBelow;
   private boolean overwritten;
   boolean overwriteAtFinish;
   long foreignWrites;
   CompletableFuture<Done> durable = Futures.done();
+  CompletableFuture<Done> reachable = Futures.done();
 
   StrictDatabase(Simulation sim, List<Request> history, boolean canRepeat) {
     this.sim = sim;
@@ -66,16 +68,23 @@ final class StrictDatabase implements TestDatabase {
   }
 
   ReplayBackend backend(Env env) {
-    return name ->
-        new ReplayBackend.Sessions() {
-          @Override
-          public ReplayBackend.Session open(long session) {
-            return new Session(env, Integer.parseInt(name));
-          }
+    return name -> {
+      joined = true;
+      return new ReplayBackend.Sessions() {
+        @Override
+        public ReplayBackend.Session open(long session) {
+          return new Session(env, Integer.parseInt(name));
+        }
 
-          @Override
-          public void close() {}
-        };
+        @Override
+        public List<String> outOfReach() {
+          return reachable.isDone() ? List.of() : List.of("the database");
+        }
+
+        @Override
+        public void close() {}
+      };
+    };
   }
 
   private final class Session implements ReplayBackend.Session {
@@ -96,7 +105,8 @@ final class StrictDatabase implements TestDatabase {
       assertThat(work.opens()).as("request %d opens a transaction", id).isNotEqualTo(inTransaction);
       inTransaction = !work.closes();
       checkStart((int) id);
-      return Futures.sleep(env, Duration.ofNanos(sim.random().nextInt(8_000_000)))
+      return reachable
+          .thenCompose(_ -> Futures.sleep(env, Duration.ofNanos(sim.random().nextInt(8_000_000))))
           .thenApply(
               _ -> {
                 finished.set((int) id);

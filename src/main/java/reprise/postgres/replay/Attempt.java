@@ -1,6 +1,5 @@
 package reprise.postgres.replay;
 
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,7 +27,6 @@ import reprise.postgres.server.ServerUrl;
 import reprise.replay.ReplayBackend;
 import reprise.run.Runs;
 import reprise.runtime.Env;
-import reprise.runtime.Futures;
 import reprise.runtime.Method;
 import reprise.vault.Vault;
 
@@ -38,7 +36,6 @@ public final class Attempt implements ReplayBackend.Sessions {
   public static final Method<Done, Long> CAPACITY =
       Method.of("postgres.capacity", Codec.DONE, Codec.LONG);
 
-  private static final Duration VAULT_PATIENCE = Duration.ofMinutes(5);
   private static final int MAX_SHAPES = 20_000;
 
   /**
@@ -97,6 +94,7 @@ public final class Attempt implements ReplayBackend.Sessions {
   private final Env env;
   private final Vault vault;
   private final Login login;
+  private final Outages outages;
   private final Races races;
   private final ClockWatch clockWatch;
   private final Set<ReplaySession> sessions = new LinkedHashSet<>();
@@ -108,6 +106,7 @@ public final class Attempt implements ReplayBackend.Sessions {
     this.env = env;
     this.login = login;
     this.ticket = ticket;
+    outages = new Outages(env);
     races = new Races(new Runs(env, vault), ticket.run);
     ServerUrl restored = url.withDatabase(ticket.database);
     clockWatch =
@@ -138,7 +137,13 @@ public final class Attempt implements ReplayBackend.Sessions {
   }
 
   @Override
+  public List<String> outOfReach() {
+    return outages.outOfReach();
+  }
+
+  @Override
   public void close() {
+    outages.close();
     clockWatch.close();
     List.copyOf(sessions).forEach(ReplaySession::close);
   }
@@ -148,20 +153,24 @@ public final class Attempt implements ReplayBackend.Sessions {
   }
 
   CompletableFuture<byte[]> copyPiece(String key) {
-    return Futures.retry(env, VAULT_PATIENCE, () -> vault.get(ticket.captureFolder, key))
+    return outages
+        .outlast(Outages.RECORDERS, () -> vault.get(ticket.captureFolder, key))
         .thenApply(blob -> blob.orElseThrow(() -> Failure.refused("no copy is left of " + key)))
         .thenCompose(blob -> env.offload(() -> CopyData.unpack(blob)));
   }
 
   CompletableFuture<Login.Opened> logIn(SessionState state) {
     return screen.thenCompose(
-        _ -> login.open(ticket.database, SessionSetup.startup(state, ticket)));
+        _ ->
+            outages.outlast(
+                Outages.SERVER,
+                () -> login.open(ticket.database, SessionSetup.startup(state, ticket))));
   }
 
   CompletableFuture<Outcome> judgeRace(Directions.Race race, Outcome expected, Outcome outcome) {
     return race == Directions.Race.NONE || ticket.racesSettled
         ? CompletableFuture.completedFuture(outcome)
-        : races.judge(race, expected, outcome);
+        : outages.outlast(Outages.RECORDERS, () -> races.judge(race, expected, outcome));
   }
 
   Optional<Screen> screen() {
@@ -172,12 +181,15 @@ public final class Attempt implements ReplayBackend.Sessions {
   CompletableFuture<Schema> production() {
     if (production == null) {
       production =
-          env.offload(
+          outages.outlast(
+              Outages.RECORDERS,
               () ->
-                  new Schema(
-                      Beginning.read(new OffLoop(env), vault, ticket.captureFolder)
-                          .moment()
-                          .catalog()));
+                  env.offload(
+                      () ->
+                          new Schema(
+                              Beginning.read(new OffLoop(env), vault, ticket.captureFolder)
+                                  .moment()
+                                  .catalog())));
     }
     return production;
   }

@@ -64,6 +64,9 @@ final class Races {
   }
 
   private CompletableFuture<Done> note(String note) {
-    return noted.computeIfAbsent(note, _ -> runs.note(run, note));
+    return noted.compute(
+        note,
+        (_, saving) ->
+            saving == null || saving.isCompletedExceptionally() ? runs.note(run, note) : saving);
   }
 }

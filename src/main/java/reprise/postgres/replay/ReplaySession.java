@@ -2,7 +2,6 @@ package reprise.postgres.replay;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
@@ -19,11 +18,9 @@ import reprise.postgres.server.Pipe;
 import reprise.postgres.text.PreparedTexts;
 import reprise.replay.ReplayBackend;
 import reprise.runtime.Env;
-import reprise.runtime.Futures;
 
 /** Runs one captured session's steps on its own connection, each in at most one round trip. */
 final class ReplaySession implements ReplayBackend.Session {
-  private static final Duration CONNECT_PATIENCE = Duration.ofSeconds(30);
 
   private final Attempt attempt;
   private final Env env;
@@ -155,10 +152,9 @@ final class ReplaySession implements ReplayBackend.Session {
     SessionState whole = captured.user().isEmpty() ? captured.as(attempt.ticket.user()) : captured;
     state = whole;
     prepared = new PreparedTexts(captured.prepared());
-    return Futures.retry(
-            env,
-            CONNECT_PATIENCE,
-            () -> attempt.logIn(captured).thenApply(opened -> new Connection(env, opened)))
+    return attempt
+        .logIn(captured)
+        .thenApply(opened -> new Connection(env, opened))
         .thenCompose(
             link -> {
               connection = link;

@@ -141,20 +141,19 @@ final class Attempt {
     link.report = report;
     link.misses = 0;
     link.refusals = 0;
-    ledger.tally.add(GateTimes.CODEC.decode(report.times()), ledger.elapsedMillis());
+    addTimes(report);
+    List<String> unreached =
+        Stream.concat(report.silentPeers().stream(), report.outOfReach().stream()).toList();
     Broken broken = report.broken();
     if (broken != null) {
       ended.complete(
           new Ending.Lost(
               link.gateway + ": " + broken.why(),
               broken.cutOff() ? List.of(link.gateway) : List.of()));
-    } else if (report.silentPeers().isEmpty()) {
+    } else if (unreached.isEmpty()) {
       link.healthyNanos = env.nanoTime();
     } else if (isOutOfPatience(link, SILENT_PATIENCE)) {
-      ended.complete(
-          new Ending.Lost(
-              link.gateway + " cannot reach " + String.join(", ", report.silentPeers()),
-              report.silentPeers()));
+      giveUp(link.gateway + " cannot reach " + String.join(", ", unreached), report.silentPeers());
     }
     Wish wish = report.wish();
     if (wish == Wish.CANCEL) {
@@ -174,9 +173,21 @@ final class Attempt {
       link.refusals = timedOut ? 0 : link.refusals + 1;
       if (++link.misses > 1
           && isOutOfPatience(link, link.refusals > 1 ? DEAD_PATIENCE : SILENT_PATIENCE)) {
-        ended.complete(new Ending.Lost(link.gateway + " does not answer", List.of(link.gateway)));
+        giveUp(link.gateway + " does not answer", List.of(link.gateway));
       }
     }
+  }
+
+  /** Silence does not show that sessions are lost, so those that cannot be made again are kept. */
+  private void giveUp(String why, List<String> suspects) {
+    ended.complete(
+        job.database().canRepeat()
+            ? new Ending.Lost(why, suspects)
+            : new Ending.Stopped(why, true));
+  }
+
+  private void addTimes(Report report) {
+    ledger.tally.add(GateTimes.CODEC.decode(report.times()), ledger.elapsedMillis());
   }
 
   private boolean isOutOfPatience(Heartbeat link, Duration ifRepeatable) {
@@ -237,7 +248,11 @@ final class Attempt {
     var last = new Beat(job.claim(), name, pacer.pace(), 0, List.of(), null);
     return Futures.all(
             links.stream()
-                .map(link -> job.gateways().call(link.gateway, GateControl.BEAT, last))
+                .map(
+                    link ->
+                        job.gateways()
+                            .call(link.gateway, GateControl.BEAT, last)
+                            .thenAccept(this::addTimes))
                 .toList())
         .handle((_, _) -> ending);
   }

@@ -126,8 +126,17 @@ final class Coordinator {
             (_, error) ->
                 error == null
                     ? beforeRequests.get().thenCompose(_ -> drive())
-                    : completedFuture((Ending) new Ending.Lost(Failure.describe(error), List.of())))
+                    : completedFuture(notJoined(Failure.describe(error))))
         .thenCompose(Function.identity());
+  }
+
+  /** A run whose only attempt has run nothing yet can be begun again. */
+  private Ending notJoined(String why) {
+    if (job.database().canRepeat()) {
+      return new Ending.Lost(why, List.of());
+    }
+    ledger.withdrawAttempt();
+    return new Ending.Stopped(why, true);
   }
 
   private Join invitation(String gateway) {

@@ -88,6 +88,12 @@ final class Ledger {
     attempts++;
   }
 
+  void withdrawAttempt() {
+    attempt = "";
+    gateways = List.of();
+    attempts--;
+  }
+
   void add(int lane, Poll.LaneNews news) {
     marks.set(lane, news.mark());
     counts = counts.plus(news.counts());

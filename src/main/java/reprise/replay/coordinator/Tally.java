@@ -86,8 +86,9 @@ final class Tally {
         _ -> new Timings.Shape(statement, Timings.histogram(), Timings.histogram()));
   }
 
+  /** The second in which a run was resumed gets two entries. */
   private void closeSecond() {
-    if (timeline.isEmpty() || timeline.getLast().second() < second) {
+    if (thisSecond.getTotalCount() > 0) {
       timeline.add(currentSecond());
     }
     thisSecond.reset();

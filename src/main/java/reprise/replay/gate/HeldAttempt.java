@@ -22,6 +22,7 @@ final class HeldAttempt {
   final String name;
   final Peers peers;
 
+  private final ReplayBackend.Sessions database;
   private final SessionProgress progress;
   private final Scheduler scheduler;
   private final Int2ObjectAVLTreeMap<HeldLane> lanes = new Int2ObjectAVLTreeMap<>();
@@ -29,6 +30,7 @@ final class HeldAttempt {
   HeldAttempt(
       Env env, Cluster cluster, ReplayBackend.Sessions database, Join join, Runnable onReplayed) {
     name = join.attempt();
+    this.database = database;
     progress = new SessionProgress(join.marks());
     peers = new Peers(env, cluster, join, progress);
     scheduler = new Scheduler(env, database, progress, peers, join.unordered(), onReplayed);
@@ -74,6 +76,7 @@ final class HeldAttempt {
         scheduler.running(),
         starved,
         peers.silent(),
+        database.outOfReach(),
         scheduler.broken(),
         wish,
         scheduler.takeTimes());

@@ -95,6 +95,7 @@ public final class GateControl {
    * @param nextDueMicros the earliest capture time among steps that wait for nothing else
    * @param starved true if a lane is waiting for its agent
    * @param silentPeers gateways that have not answered this one for some time
+   * @param outOfReach what else its sessions cannot reach, in words
    * @param times a {@link GateTimes} of the requests since the last beat
    */
   public record Report(
@@ -103,6 +104,7 @@ public final class GateControl {
       int running,
       boolean starved,
       List<String> silentPeers,
+      List<String> outOfReach,
       @Nullable Broken broken,
       @Nullable Wish wish,
       byte[] times) {}
