@@ -36,7 +36,7 @@ final class Action {
   private static final Set<String> KEEPS_CATALOG =
       Tokens.words("vacuum analyze analyse checkpoint");
   private static final Set<String> KEEPS_ROWS =
-      Tokens.words("create alter drop grant revoke comment security reindex cluster");
+      Tokens.words("create alter drop grant revoke comment security reindex cluster repack");
 
   private static final Set<String> HAVE_NO_FILE =
       Tokens.words("view function procedure aggregate type domain");

@@ -11,10 +11,10 @@ import reprise.runtime.Method;
 /** What the commands ask of a gateway. */
 public final class Control {
   /** How long a gateway holds new transactions back, at most, for one try at starting. */
-  public static final Duration HOLD_LIMIT = Duration.ofSeconds(1);
+  public static final Duration HOLD_LIMIT = Duration.ofMillis(900);
 
   /** The rest of a hold is kept for the snapshot, and for telling every gateway to record. */
-  public static final Duration DRAIN_LIMIT = HOLD_LIMIT.multipliedBy(3).dividedBy(4);
+  public static final Duration DRAIN_LIMIT = Duration.ofMillis(750);
 
   public static final String SET_BACK =
       "the server's clock was set back, which hides the order of requests";

@@ -169,7 +169,13 @@ final class Execution {
     }
     if (verb() == Verb.COPY) {
       pipe.flush();
-    } else if (probed) {
+      return;
+    }
+    if (piece.isOfAQuery()) {
+      // A finished portal keeps its snapshot, and a Query leaves none behind.
+      pipe.send(new Frontend.Close(true, portal), Pipe.UNHEARD);
+    }
+    if (probed) {
       probeAfter(piece, lastValues);
     }
   }

@@ -22,9 +22,10 @@ final class HeldSettings {
 
   /**
    * Takes a message that {@link ReportedSettings} has just observed. Returns whether it is held.
+   * PostgreSQL 13 reports each change at once.
    */
   boolean holds(Frame frame) {
-    if (!reported.reportsLate() || !(Backend.parse(frame) instanceof Backend.ParameterStatus now)) {
+    if (!reported.isAtLeast14() || !(Backend.parse(frame) instanceof Backend.ParameterStatus now)) {
       return false;
     }
     if (known.computeIfAbsent(now.name(), _ -> reported.replaced()).equals(now.value())) {

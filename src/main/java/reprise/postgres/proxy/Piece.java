@@ -52,6 +52,11 @@ record Piece(Frame frame, Audience audience, int offset, boolean last) {
     };
   }
 
+  /** Whether it is a part of a client's Query. */
+  boolean isOfAQuery() {
+    return audience == Audience.SIMPLE || audience == Audience.SIMPLE_MUTED;
+  }
+
   boolean mutesNotices() {
     return audience == Audience.SIMPLE_MUTED || audience == Audience.PROXY_MUTED;
   }

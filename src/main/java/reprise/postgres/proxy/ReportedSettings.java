@@ -39,8 +39,8 @@ final class ReportedSettings {
     return replaced;
   }
 
-  /** Whether settings are reported only at a query's end. Both this and the name came with 14. */
-  boolean reportsLate() {
+  /** Whether the server is PostgreSQL 14 or later, which added this setting. */
+  boolean isAtLeast14() {
     return reported.containsKey("in_hot_standby");
   }
 

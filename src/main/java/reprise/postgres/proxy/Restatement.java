@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import reprise.pgwire.Backend;
 import reprise.pgwire.Frame;
 import reprise.pgwire.Frontend;
 import reprise.postgres.server.Pipe;
@@ -19,8 +18,8 @@ import reprise.sqltext.Template;
  * their Bind and their Execute go as extended messages, and the others as Queries of their own.
  *
  * <p>The server parses all of a Query before it runs any of it, and puts its statements in an
- * implicit block. A syntax check stands in for the one, and a block of the proxy's own for the
- * other.
+ * implicit block. A {@link SyntaxCheck} stands in for the one, and a block of the proxy's own for
+ * the other.
  */
 final class Restatement {
   private static final Frame BIND =
@@ -36,11 +35,10 @@ final class Restatement {
   private final Pipe pipe;
   private final SimpleQuery query;
   private final ReportedSettings settings;
+  private final SyntaxCheck check;
   private @Nullable Prepared current;
-  private @Nullable Frame rejection;
   private int next;
   private int offset;
-  private boolean checked;
   private boolean failed;
   private boolean ownBlock;
 
@@ -52,7 +50,7 @@ final class Restatement {
     this.query = query;
     this.settings = settings;
     pipe = tap.pipe;
-    checked = query.isSingle() || tap.recording.shapes.isWellFormed(query.form(settings));
+    check = new SyntaxCheck(tap, query, settings);
   }
 
   /** The statement of the pieces that were last handed out. */
@@ -77,11 +75,16 @@ final class Restatement {
     if (failed || next == query.parts.size()) {
       return pipe.isSettled() ? own("COMMIT") : List.of(Tap.OWN_SYNC);
     }
+    Frame rejection = check.rejection();
     if (rejection != null) {
       return reject(rejection);
     }
-    if (!checked) {
-      return tap.diary.inBlock || pipe.isSettled() ? checkSyntax() : own("BEGIN");
+    if (check.isDue()) {
+      if (!tap.diary.inBlock && !pipe.isSettled()) {
+        return own("BEGIN");
+      }
+      check.send();
+      return List.of();
     }
     String text = query.parts.get(next);
     current = prepared(new Sql(text, query.whole.foreign()));
@@ -141,51 +144,12 @@ final class Restatement {
     return prepared;
   }
 
-  /**
-   * Parse checks the syntax of a whole text before it objects to there being several commands. A
-   * savepoint keeps that objection from failing the client's transaction.
-   */
-  private List<Piece> checkSyntax() {
-    checked = true;
-    Pipe.Listener listener =
-        Pipe.muted(
-            reply -> {
-              if (rejection == null
-                  && Backend.parse(reply) instanceof Backend.Report error
-                  && !(error.sqlState().equals("42601")
-                      && "exec_parse_message".equals(error.fields().get('R')))) {
-                rejection = reply.copy();
-              }
-            });
-    boolean guarded = tap.diary.inBlock && !tap.diary.transaction.isAborted();
-    if (guarded) {
-      pipe.send(new Frontend.Query("SAVEPOINT reprise_check"), listener);
-    }
-    long form = query.form(settings);
-    parseWhole(
-        listener,
-        _ -> {
-          if (rejection == null) {
-            tap.recording.shapes.noteWellFormed(form);
-          }
-        });
-    if (guarded) {
-      pipe.send(new Frontend.Query("ROLLBACK TO reprise_check; RELEASE reprise_check"), listener);
-    }
-    return List.of();
-  }
-
   /** Gives the client the check's error, and fails its transaction where that error would have. */
   private List<Piece> reject(Frame error) {
     tap.stray().fail(Tap.OWN_SYNC, error);
     if (pipe.status() == 'T') {
-      parseWhole(Pipe.UNHEARD, Pipe.UNHEARD);
+      check.repeatRejection();
     }
     return List.of(Tap.OWN_SYNC);
-  }
-
-  private void parseWhole(Pipe.Listener parsed, Pipe.Listener ready) {
-    pipe.send(query.whole.parse("", List.of()), parsed);
-    pipe.send(Frontend.Signal.SYNC, ready);
   }
 }

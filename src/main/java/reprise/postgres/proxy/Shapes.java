@@ -99,8 +99,13 @@ final class Shapes {
       return tokens.is(0, "vacuum")
           || tokens.is(0, "discard", "all")
           || (tokens.is(0, "reindex") && tokens.isAny(tokens.find(0, REINDEXED), MANY_TABLES))
-          || (tokens.is(0, "cluster")
-              && tokens.list().stream().skip(1).allMatch(it -> it.is("verbose") || it.is(";")));
+          || (tokens.isAny(0, Verb.REWRITES) && !namesATable());
+    }
+
+    private boolean namesATable() {
+      int next = tokens.is(1, "(") ? tokens.find(2, Set.of()) + 1 : 1;
+      next += tokens.is(next, "verbose") ? 1 : 0;
+      return !tokens.name(next).isEmpty() && !tokens.is(next, "using");
     }
 
     /** Whether it needs no probe, and one behind it is sure to be in the same transaction. */
@@ -118,7 +123,7 @@ final class Shapes {
     this.hints = hints;
   }
 
-  /** Whether the server has accepted the syntax of a query of this {@link SimpleQuery#form}. */
+  /** Whether the server has accepted the syntax of a query whose {@link Outline} has this hash. */
   boolean isWellFormed(long form) {
     return wellFormed.contains(form);
   }

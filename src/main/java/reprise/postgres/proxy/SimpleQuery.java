@@ -3,21 +3,15 @@ package reprise.postgres.proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
-import reprise.model.Hashes;
 import reprise.postgres.text.Sql;
 import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
 import reprise.sqltext.Lexer;
-import reprise.sqltext.Token;
 
 /** A Query message's text, cut where each statement begins. The parts add up to the whole. */
 final class SimpleQuery {
   private static final Set<String> READING_SETTINGS =
       Tokens.words("client_encoding names standard_conforming_strings");
-  private static final Pattern SMALL_INTEGER = Pattern.compile("\\d{1,9}");
-  private static final Pattern OTHER_NUMBER = Pattern.compile("\\d{11,}|\\d+\\.\\d+");
-  private static final Pattern CHECKED_ESCAPE = Pattern.compile("^[eE]'(?s:.*)\\\\[uUx0-7']");
 
   final Sql whole;
   final List<String> parts = new ArrayList<>(1);
@@ -66,30 +60,6 @@ final class SimpleQuery {
             sql -> Verb.of(sql) == Verb.TWO_PHASE || (delicate && changesReading(sql, settings)));
   }
 
-  /** A hash that queries share only if the server's parser accepts all of them or none. */
-  long form(ReportedSettings settings) {
-    Tokens sql = Tokens.of(whole.text());
-    boolean valuesMatter =
-        sql.has("uescape") || sql.has("float", "(") || !(isAscii() || settings.takesAsIs(whole));
-    long hash = Hashes.of(settings.reading() + (valuesMatter ? whole.text() : ""));
-    for (Token token : sql.list()) {
-      hash = Hashes.of(hash, Hashes.of(forParser(token)));
-    }
-    return hash;
-  }
-
-  private static String forParser(Token token) {
-    String text = token.text();
-    return switch (token.kind()) {
-      case NUMBER ->
-          SMALL_INTEGER.matcher(text).matches()
-              ? "0"
-              : OTHER_NUMBER.matcher(text).matches() ? "0.0" : text;
-      case STRING -> CHECKED_ESCAPE.matcher(text).find() ? text : "''";
-      default -> text;
-    };
-  }
-
   private static boolean changesReading(Tokens sql, ReportedSettings settings) {
     int last = sql.find(0, Set.of(";")) - 1;
     return sql.is(0, "set")
@@ -97,7 +67,7 @@ final class SimpleQuery {
         && !settings.readsWith(sql.name(last) + sql.string(last));
   }
 
-  private boolean isAscii() {
+  boolean isAscii() {
     return whole.text().chars().allMatch(c -> c < 0x80);
   }
 }

@@ -1,6 +1,7 @@
 package reprise.postgres.server;
 
 import java.security.GeneralSecurityException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -17,6 +18,9 @@ import reprise.runtime.Network;
 
 /** Opens connections to a server on the loop, as far as the start-up packet. */
 public final class Dialer {
+  /** For the server's answer and the handshake together. */
+  private static final Duration TLS_TIMEOUT = Duration.ofSeconds(10);
+
   private final Env env;
   private final ServerUrl url;
   private final @Nullable SSLContext tls;
@@ -41,6 +45,17 @@ public final class Dialer {
       ready.complete(wire);
       return ready;
     }
+    Env.Timer deadline =
+        env.schedule(
+            TLS_TIMEOUT,
+            () -> {
+              ready.completeExceptionally(
+                  Failure.unreachable(
+                      "the server did not answer the request for TLS within %d s"
+                          .formatted(TLS_TIMEOUT.toSeconds())));
+              wire.close();
+            });
+    ready.whenComplete((_, _) -> deadline.cancel());
     SSLEngine engine = tls.createSSLEngine(url.address().host(), url.address().port());
     engine.setUseClientMode(true);
     if (url.sslMode().equals("verify-full")) {

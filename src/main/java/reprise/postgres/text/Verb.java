@@ -30,6 +30,9 @@ public enum Verb {
   /** The commands that change rows. */
   public static final Set<String> CHANGES = Tokens.words("insert update delete merge");
 
+  /** The commands that write a table anew, or all tables if they name none. */
+  public static final Set<String> REWRITES = Tokens.words("cluster repack");
+
   public static Verb of(Tokens sql) {
     if (sql.size() == 0) {
       return BEGIN;
@@ -57,7 +60,7 @@ public enum Verb {
       case "lock" -> LOCK;
       case "checkpoint" -> UNREPLAYED;
       case "vacuum", "analyze", "analyse", "cluster" -> MAINTENANCE;
-      case "reindex" -> sql.has("concurrently") ? UNREPLAYED : MAINTENANCE;
+      case "reindex", "repack" -> sql.has("concurrently") ? UNREPLAYED : MAINTENANCE;
       case "create", "alter", "drop" -> sql.has("concurrently") ? UNREPLAYED : SCHEMA;
       default -> SCHEMA;
     };
