@@ -4,9 +4,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import reprise.model.Outcome;
 import reprise.model.Request;
+import reprise.model.Statement;
 import reprise.postgres.objects.Effects;
 import reprise.postgres.objects.Footprint;
 import reprise.postgres.objects.Schema;
@@ -14,7 +15,6 @@ import reprise.postgres.objects.Survivors;
 import reprise.postgres.objects.Writer;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.replay.Directions;
-import reprise.postgres.replay.SessionSetup;
 import reprise.postgres.server.RowOrder;
 import reprise.postgres.text.OrderBy;
 import reprise.postgres.text.Tokens;
@@ -22,13 +22,13 @@ import reprise.postgres.text.Verb;
 
 /** Gathers a session's raw records into a whole transaction, and works out what each touched. */
 final class Assembler {
-  /** A replay waits for other sessions, and has a lock timeout of its own. */
-  private static final Set<String> OWN_SETTINGS = Set.copyOf(SessionSetup.OWN_SETTINGS.keySet());
+  private static final Statement READ_ONLY = Statement.plain("SET TRANSACTION READ ONLY");
 
   private final Schema schema;
   private final Client client;
   private final Transaction transaction;
   private final Writer writer;
+  private final AccessModes modes;
   private final ArrayDeque<String> savepoints = new ArrayDeque<>();
   private final Touches deferred = new Touches();
   private boolean aborted;
@@ -38,6 +38,7 @@ final class Assembler {
     this.transaction = transaction;
     this.writer = writer;
     client = transaction.client;
+    modes = new AccessModes(transaction);
   }
 
   /**
@@ -82,7 +83,10 @@ final class Assembler {
     for (int i = index + 1; i < records.size() && first.is(Exchange.Flag.SUSPENDED); i++) {
       Exchange later = records.get(i);
       if (later.type == Exchange.Type.MORE_ROWS && later.number == first.number) {
-        first.outcome = later.outcome;
+        Outcome all = later.outcome;
+        long micros = first.outcome.micros() + all.micros();
+        first.outcome =
+            new Outcome(all.sqlState(), all.rowCount(), all.digest(), all.sample(), micros);
         first.rowOrder = later.rowOrder;
         first.set(Exchange.Flag.SUSPENDED, later.is(Exchange.Flag.SUSPENDED));
         more = true;
@@ -100,6 +104,9 @@ final class Assembler {
     boolean failed = call.outcome.failed();
     if (verb.endsTransaction() && (!failed || call.is(Exchange.Flag.ROLLS_BACK))) {
       transaction.end = call;
+      if (!failed) {
+        modes.end(effects.command(), aborted && savepoints.isEmpty());
+      }
       transaction.block = true;
       transaction.commitFailed = failed && verb == Verb.COMMIT;
       return;
@@ -147,6 +154,10 @@ final class Assembler {
   /** Notes what a successful command did to the session. Returns whether replay needs it. */
   private boolean keep(Exchange call, Verb verb, Tokens sql) {
     String name = sql.name(sql.size() - (sql.is(sql.size() - 1, ";") ? 2 : 1));
+    if (modes.turnsReadOnly(verb, sql, !savepoints.isEmpty())) {
+      call.statement = READ_ONLY;
+      return true;
+    }
     switch (verb) {
       case SAVEPOINT -> savepoints.push(name);
       case RELEASE, ROLLBACK_TO -> {
@@ -174,7 +185,7 @@ final class Assembler {
       call.statement = Step.NO_STATEMENT;
       return call.before != null;
     }
-    return !(sql.is(0, "set") && sql.hasAny(OWN_SETTINGS));
+    return true;
   }
 
   /** The arguments of EXECUTE may be any expressions, so its keys stay unknown. */

@@ -6,6 +6,7 @@ import java.util.List;
 import reprise.postgres.objects.CurrentValues;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.SessionState;
+import reprise.postgres.text.AccessMode;
 import reprise.postgres.text.PreparedTexts;
 
 /** A captured session, while its records are being put in order. */
@@ -24,6 +25,9 @@ final class Client {
   final ArrayDeque<Output.Place> places = new ArrayDeque<>(2);
 
   boolean advisoryLocks;
+
+  /** What AND CHAIN has handed on to its next transaction. */
+  AccessMode chainedMode = AccessMode.DEFAULT;
 
   /** Whether a replay may have given one of its settings another value. */
   boolean settingsInDoubt;

@@ -61,6 +61,7 @@ final class Step {
             transaction.oneSnapshot
                 ? Directions.Flag.BEGIN_REPEATABLE_READ
                 : Directions.Flag.BEGIN_READ_COMMITTED);
+        directions.accessMode = transaction.accessMode;
         if (transaction.doomed) {
           directions.flags.add(Directions.Flag.GUARD);
         }

@@ -7,6 +7,7 @@ import reprise.model.Touch;
 import reprise.postgres.objects.Footprint;
 import reprise.postgres.objects.UniqueKeys;
 import reprise.postgres.raw.Exchange;
+import reprise.postgres.text.AccessMode;
 
 /** A whole captured transaction, and how far the order has got with it. */
 final class Transaction {
@@ -19,6 +20,7 @@ final class Transaction {
   /** The last of its statements that counts as a request. */
   @Nullable Action lastRequest;
 
+  AccessMode accessMode = AccessMode.DEFAULT;
   long xid;
   long closing;
   boolean committed;

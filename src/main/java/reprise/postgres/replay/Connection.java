@@ -70,9 +70,13 @@ final class Connection implements Wire.Handler {
 
   /** Sends one of the replay's own statements. */
   void send(String text, List<String> arguments, Pipe.Listener listener) {
+    send(new Sql(text, false), arguments, listener);
+  }
+
+  void send(Sql sql, List<String> arguments, Pipe.Listener listener) {
     var values = new ArrayList<byte @Nullable []>();
     arguments.forEach(argument -> values.add(argument.getBytes(UTF_8)));
-    String name = parse(new Sql(text, false), List.of(), !arguments.isEmpty(), listener).name;
+    String name = parse(sql, List.of(), !arguments.isEmpty(), listener).name;
     pipe.send(new Frontend.Bind("", name, List.of(), values, List.of()), listener);
     pipe.send(EXECUTE, listener);
   }
@@ -113,7 +117,7 @@ final class Connection implements Wire.Handler {
     return pipe.status() == 'I';
   }
 
-  /** Follows a COPY FROM. A server that has refused the statement ignores its data. */
+  /** Follows a COPY. A server that has not asked for data ignores it. */
   void sendCopy(CopyData copy, Function<String, CompletableFuture<byte[]>> pieces) {
     for (int piece = 0; piece < copy.pieces(); piece++) {
       String key = CopyData.key(copy.name(), piece);

@@ -12,6 +12,7 @@ import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.OptionalFields;
 import reprise.postgres.server.ResultColumns;
 import reprise.postgres.server.RowOrder;
+import reprise.postgres.text.AccessMode;
 
 /**
  * How to run one step: the context that the ordering pass gives each call. Its enums and optional
@@ -23,11 +24,14 @@ public final class Directions {
     RUN,
     /** Run it, briefly if a lock is in the way, and undo it. Remember if it matched production. */
     TRY,
-    /** As {@link #TRY}, and answer with the try that matched, or else with this one. */
+    /**
+     * As {@link #TRY}, and answer with the try that matched, or else with this one. What it did
+     * stays if it succeeded as a query, or with production's result.
+     */
     LAST_TRY,
     /** Fail its transaction without running it. */
     FAIL,
-    /** Only what the other directions say. */
+    /** Only what the other directions say. A LOCK is checked and not held. */
     NOTHING,
     /** It cannot be run, so answer with what matches nothing. */
     SKIP,
@@ -55,7 +59,9 @@ public final class Directions {
     REPEATABLE,
     /** The plan and the order of rows may decide whether a row's values make it fail. */
     MAY_MEET_BAD_ROW,
-    /** It had no effect and is undone, so that an error leaves its transaction whole. */
+    /**
+     * It had no effect, and is undone if it fails, so that an error leaves its transaction whole.
+     */
     UNDONE,
     /** It had no effect, and is all of its transaction. */
     LONE_READ
@@ -92,11 +98,15 @@ public final class Directions {
           .with(Codecs.oneOf(Race.class), d -> d.race, (d, v) -> d.race = v)
           .with(Codec.STRING, d -> d.rollBackTo, (d, v) -> d.rollBackTo = v)
           .with(Codecs.NATURAL, d -> d.rowLimit, (d, v) -> d.rowLimit = v)
-          .with(Codec.BYTES, d -> d.copyData, (d, v) -> d.copyData = v);
+          .with(Codec.BYTES, d -> d.copyData, (d, v) -> d.copyData = v)
+          .with(Codecs.oneOf(AccessMode.class), d -> d.accessMode, (d, v) -> d.accessMode = v);
 
   public Action action;
   public Race race = Race.NONE;
   public final Set<Flag> flags = EnumSet.noneOf(Flag.class);
+
+  /** That of a transaction which begins here. Formats 1 to 3 did not record it. */
+  public AccessMode accessMode = AccessMode.READ_WRITE;
 
   /** A savepoint to roll back to afterwards, or empty. */
   public String rollBackTo = "";

@@ -26,6 +26,8 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
       FROM pg_catalog.to_regclass(pg_catalog.convert_from($1, 'UTF8')) AS relation
       WHERE relation IS NOT NULL
       """;
+  private static final String SAVEPOINT = "SAVEPOINT reprise_try";
+  private static final String RELEASE = "RELEASE reprise_try";
   private static final String FAIL = "SELECT 'this statement failed in production'::int";
 
   /**
@@ -38,7 +40,7 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
       return link.query(sql(shape, work.call()), answer);
     }
     open(answer);
-    act(work, answer, matched);
+    act(work, shape, answer, matched);
     if (!directions.rollBackTo.isEmpty()) {
       link.send("ROLLBACK TO " + Database.quote(directions.rollBackTo), List.of(), UNHEARD);
     }
@@ -51,6 +53,7 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
         && !work.expected().failed()
         && !shape.needsAnswer
         && !shape.setsByName
+        && !setsOwnSetting(shape)
         && (shape.inline || work.call().arguments().isEmpty())
         && !work.call().statement().resultFormats().contains(1);
   }
@@ -61,9 +64,9 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
 
   private void open(Answer answer) {
     if (directions.is(Directions.Flag.BEGIN_READ_COMMITTED)) {
-      link.send("BEGIN ISOLATION LEVEL READ COMMITTED, READ WRITE", List.of(), answer::noteError);
+      begin("READ COMMITTED", answer);
     } else if (directions.is(Directions.Flag.BEGIN_REPEATABLE_READ)) {
-      link.send("BEGIN ISOLATION LEVEL REPEATABLE READ, READ WRITE", List.of(), answer::noteError);
+      begin("REPEATABLE READ", answer);
     }
     if (directions.is(Directions.Flag.GUARD)) {
       link.send("SAVEPOINT " + Directions.GUARD, List.of(), answer::noteError);
@@ -73,20 +76,32 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
     }
   }
 
+  private void begin(String isolation, Answer answer) {
+    link.send(
+        "BEGIN ISOLATION LEVEL " + isolation + " " + directions.accessMode.sql,
+        List.of(),
+        answer::noteError);
+  }
+
   /**
    * What failed in production ends up failed here too, so that it holds no more locks than then.
    */
-  private void act(Step.Work work, Answer answer, boolean matched) {
+  private void act(Step.Work work, Shape shape, Answer answer, boolean matched) {
     switch (directions.action) {
       case RUN -> {
-        if (directions.is(Directions.Flag.UNDONE)) {
-          runAndUndo(work.call(), answer);
+        if (setsOwnSetting(shape) && !work.expected().failed()) {
+          String name = Objects.requireNonNull(shape.setting).name();
+          link.send("SET " + name + " TO DEFAULT", List.of(), answer);
+        } else if (directions.is(Directions.Flag.UNDONE)) {
+          runUnlessItFails(work.call(), answer);
         } else {
           run(work.call(), answer);
         }
       }
       case TRY, LAST_TRY -> {
-        if (!matched) {
+        if (mayStay(work) && shape.isQuery) {
+          runUnlessItFails(work.call(), answer);
+        } else if (!matched) {
           runAndUndo(work.call(), answer);
         }
       }
@@ -110,15 +125,51 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
     }
   }
 
+  private boolean setsOwnSetting(Shape shape) {
+    return shape.setting != null
+        && shape.setting.value().isPresent()
+        && attempt.ticket.settings().contains(shape.setting.name());
+  }
+
+  /** Undoing a statement that succeeded would hide what changed code has begun to write. */
+  private boolean mayStay(Step.Work work) {
+    return directions.action == Directions.Action.LAST_TRY && !work.expected().failed();
+  }
+
   void runAndUndo(Call call, Answer answer) {
-    link.send("SAVEPOINT reprise_try", List.of(), answer::noteError);
+    beginTry(answer);
+    run(call, answer);
+    link.sync(UNHEARD);
+    undoTry();
+  }
+
+  /** An error skips to the Sync. Without one, the savepoint that is rolled back is an empty one. */
+  private void runUnlessItFails(Call call, Answer answer) {
+    beginTry(answer);
+    run(call, answer);
+    keepTry();
+    link.send(SAVEPOINT, List.of(), UNHEARD);
+    link.sync(UNHEARD);
+    undoTry();
+  }
+
+  private void beginTry(Answer answer) {
+    link.send(SAVEPOINT, List.of(), answer::noteError);
     if (!directions.is(Directions.Flag.UNDONE)) {
       link.waitBriefly(answer::noteError);
     }
-    run(call, answer);
-    link.sync(UNHEARD);
+  }
+
+  private void keepTry() {
+    link.send(RELEASE, List.of(), UNHEARD);
+    if (!directions.is(Directions.Flag.UNDONE)) {
+      link.send("SET LOCAL lock_timeout TO DEFAULT", List.of(), UNHEARD);
+    }
+  }
+
+  private void undoTry() {
     link.send("ROLLBACK TO reprise_try", List.of(), UNHEARD);
-    link.send("RELEASE reprise_try", List.of(), UNHEARD);
+    link.send(RELEASE, List.of(), UNHEARD);
   }
 
   void run(Call call, Answer answer) {
@@ -136,7 +187,7 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
     Shape shape = attempt.shapeOf(call.statement());
     link.send(sql(shape, call), attempt.typesOf(call.statement()), call, directions, answer);
     answer.resetsUser = shape.resetsUser;
-    if (shape.copiesIn) {
+    if (shape.copies) {
       link.sendCopy(CopyData.decode(directions.copyData), attempt::copyPiece);
     }
     if (shape.setsByName && mentionsTimeout(call)) {

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import reprise.model.Statement;
 import reprise.postgres.text.PreparedTexts;
 import reprise.postgres.text.Repeatable;
+import reprise.postgres.text.SetCommand;
 import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
 import reprise.sqltext.Template;
@@ -18,13 +19,21 @@ final class Shape {
   /** Gives the text to send for an execution's arguments. */
   final Function<List<byte @Nullable []>, String> text;
 
-  final boolean copiesIn;
+  /** Whether it is a COPY. Only the server knows for sure if that takes data. */
+  final boolean copies;
+
+  final boolean isQuery;
   final boolean resetsUser;
 
   /** Whether it is a command such as VACUUM, which changes no row. */
   final boolean maintains;
 
-  /** Whether it may change a setting otherwise than by a SET that the capture leaves out. */
+  /** For a LOCK, the same command with NOWAIT. */
+  final @Nullable String lockCheck;
+
+  final @Nullable SetCommand setting;
+
+  /** Whether it may change a setting otherwise than by SET. */
   final boolean setsByName;
 
   /** Whether what the session sends next depends on its answer. */
@@ -40,14 +49,23 @@ final class Shape {
     String rewritten = Repeatable.rewrite(captured.text());
     inline = captured.inline();
     text = inline ? Template.splicer(rewritten) : _ -> rewritten;
-    copiesIn = sql.is(0, "copy") && sql.has("from", "stdin");
+    Verb verb = Verb.of(sql);
+    copies = verb == Verb.COPY;
+    isQuery = verb == Verb.QUERY;
+    lockCheck = verb == Verb.LOCK ? withoutWaiting(sql) : null;
+    setting = SetCommand.of(sql).orElse(null);
     resetsUser = SessionSetup.resetsUser(sql);
-    setsByName = sql.has("set_config") || sql.is(0, "do") || sql.has("statement_timeout");
-    maintains = Verb.of(sql) == Verb.MAINTENANCE;
+    setsByName = sql.has("set_config") || sql.is(0, "do");
+    maintains = verb == Verb.MAINTENANCE;
     needsAnswer =
-        maintains || copiesIn || resetsUser || sql.isAny(0, Set.of("deallocate", "discard"));
+        maintains || copies || resetsUser || sql.isAny(0, Set.of("deallocate", "discard"));
     prepares = sql.is(0, "prepare");
     executes = sql.is(0, "execute");
+  }
+
+  private static String withoutWaiting(Tokens lock) {
+    Tokens command = lock.slice(0, lock.find(0, Set.of(";")));
+    return command.text() + (command.is(command.size() - 1, "nowait") ? "" : " NOWAIT");
   }
 
   /** Takes each of a session's statements in turn, and gives an EXECUTE with what it runs. */

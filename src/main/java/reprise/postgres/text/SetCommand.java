@@ -1,0 +1,40 @@
+package reprise.postgres.text;
+
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import reprise.sqltext.Token;
+
+/**
+ * A SET or RESET of one setting.
+ *
+ * @param value in lower case and without quotes, or empty for the default
+ */
+public record SetCommand(String name, boolean local, Optional<String> value) {
+  public static Optional<SetCommand> of(Tokens sql) {
+    if (sql.is(0, "reset")) {
+      return Optional.of(new SetCommand(lower(sql.name(1)), false, Optional.empty()));
+    }
+    int name = sql.isAny(1, Set.of("local", "session")) ? 2 : 1;
+    if (!sql.is(0, "set") || !sql.isAny(name + 1, Set.of("=", "to"))) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new SetCommand(
+            lower(sql.name(name)),
+            sql.is(1, "local"),
+            valueAt(sql, sql.is(name + 2, "+") ? name + 3 : name + 2).map(SetCommand::lower)));
+  }
+
+  private static Optional<String> valueAt(Tokens sql, int index) {
+    if (index >= sql.size() || sql.is(index, "default")) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        sql.is(index, Token.Kind.STRING) ? sql.string(index) : sql.get(index).name());
+  }
+
+  private static String lower(String text) {
+    return text.toLowerCase(Locale.ROOT);
+  }
+}
