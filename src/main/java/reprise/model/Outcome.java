@@ -5,7 +5,8 @@ package reprise.model;
  *
  * @param sqlState the error's code, or empty on success
  * @param rowCount rows returned, or affected by a statement that returns none
- * @param digest of the returned rows as a multiset, and of their order as far as it is defined
+ * @param digest of the returned rows as a multiset, and of their order as far as it is defined. An
+ *     error has one only if its wording is compared.
  * @param sample for people only: an error's message, or the first rows, each as the body of a
  *     DataRow message. Plans leave it out.
  * @param micros how long the database took, timed in the gateway
@@ -19,6 +20,10 @@ public record Outcome(String sqlState, long rowCount, long digest, byte[] sample
 
   public void writeTo(ByteWriter out) {
     out.string(sqlState).varint(rowCount).int64(digest).bytes(sample).varint(micros);
+  }
+
+  public Outcome withDigest(long other) {
+    return new Outcome(sqlState, rowCount, other, sample, micros);
   }
 
   public boolean failed() {

@@ -11,13 +11,18 @@ public final class OutcomeBuilder {
   private long rowSum;
   private long order;
 
-  /** Adds a row, as the body of a DataRow message: a column count, then lengths and values. */
-  public void row(byte[] body, int offset, int length) {
-    rowSum += Hashes.of(body, offset, length);
+  /**
+   * Adds a row, as the body of a DataRow message: a column count, then lengths and values. Returns
+   * its hash.
+   */
+  public long row(byte[] body, int offset, int length) {
+    long hash = Hashes.of(body, offset, length);
+    rowSum += hash;
     sampleFull |= sample.size() + length > SAMPLE_BYTES;
     if (!sampleFull) {
       sample.raw(body, offset, length);
     }
+    return hash;
   }
 
   /** Adds a hash of the next row's ORDER BY values. Rows that tie may then come in any order. */

@@ -42,15 +42,15 @@ public record Request(
   public enum Check {
     EXACT,
     /**
-     * Which rows come back is the database's choice, as with LIMIT and no order. Another number of
-     * rows is a mismatch, and as many other rows are undecidable.
+     * Which rows come back may be the database's choice, as with LIMIT and no order. Another number
+     * of rows is a mismatch.
      */
     ROW_COUNT,
     /** It failed from outside the data, as by a cancel. Replay repeats the effect only. */
     INTERRUPTED,
     /**
-     * It may not be repeatable. It matches if it returns what it did in production. Any other
-     * result is undecidable, and never a regression.
+     * It may not be repeatable. It matches if it returns what it did in production. The back end
+     * marks another result as undecided if the request's doubts can explain it.
      */
     UNDECIDABLE
   }

@@ -118,7 +118,7 @@ public final class Runs {
                     : unlessOutdated(folder, key.get()));
   }
 
-  /** Whether a run of the capture has matched in everything. */
+  /** Whether a run on the capture's unchanged base has matched in everything. */
   public CompletableFuture<Boolean> anyConsistent(String captureFolder) {
     return any(
         captureFolder,
@@ -131,7 +131,10 @@ public final class Runs {
                             .isPresent()));
   }
 
-  /** Whether a run of the capture passes the test. */
+  /**
+   * Whether a run on the capture's unchanged base passes the test. What a run shows after a change
+   * may be due to that change.
+   */
   public CompletableFuture<Boolean> any(
       String captureFolder, Function<RunInfo, CompletableFuture<Boolean>> test) {
     return list()
@@ -140,6 +143,7 @@ public final class Runs {
                 Futures.all(
                     all.stream()
                         .filter(info -> info.plan().capture().equals(captureFolder))
+                        .filter(info -> info.restore() && info.fault().isEmpty())
                         .map(test)
                         .toList()))
         .thenApply(passed -> passed.contains(true));

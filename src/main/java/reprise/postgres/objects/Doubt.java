@@ -1,25 +1,40 @@
 package reprise.postgres.objects;
 
-/** Why a request may not be repeatable. */
+import static reprise.postgres.objects.Difference.COLUMNS;
+import static reprise.postgres.objects.Difference.LOOKUP_ERROR;
+import static reprise.postgres.objects.Difference.SCHEMA_ERROR;
+
+import java.util.EnumSet;
+import java.util.Set;
+
+/** Why a request may not be repeatable, and how its answer can differ for that. */
 public enum Doubt {
-  UNREPLAYED("reaches outside the database or waits for all sessions, and is not replayed"),
+  UNREPLAYED(
+      "reaches outside the database or waits for all sessions, and is not replayed",
+      Reach.ANYTHING),
   VOLATILE("calls a function whose result is not recorded, such as random() or clock_timestamp()"),
-  SERVER_STATE("reads the catalog, or the state of the server or of its session"),
+  SERVER_STATE("reads the catalog, or the state of the server or of its session", Reach.CATALOG),
   REMOTE(
       "uses a foreign table, an untrusted language or an unknown extension, which a restore cuts"
-          + " off"),
+          + " off",
+      Reach.CATALOG),
   UNREADABLE(
       "runs dynamic SQL or a rule, or has a name in another encoding, so its generated values are"
-          + " not recorded"),
+          + " not recorded",
+      Reach.CATALOG),
   MATERIALIZED("reads a materialized view, which a restore fills afresh"),
   ARBITRARY(
       "leaves the choice or order of rows to the database, as LIMIT with no total order does"),
-  ROW_ORDER("sorts on values that it does not show, and its ties cannot be found"),
+  ROW_ORDER(
+      "may return its rows in an order that cannot be checked, so only that order is in doubt",
+      Reach.NOTHING),
   BAD_ROW(
-      "computes on rows that the plan may skip, so only an error from a row's values is in doubt"),
+      "computes on rows that the plan may skip, so only an error from a row's values is in doubt",
+      Reach.MESSAGES),
   MAINTAINS(
       "is a command such as VACUUM, whose time is not known exactly, so only a lock timeout is in"
-          + " doubt"),
+          + " doubt",
+      Reach.NOTHING),
   SKIPS_LOCKED("skips or tests locks that other sessions hold"),
   GENERATED("stores a generated value that could not be recorded"),
   CURRENT_VALUE("asks for a sequence's current value, whose draw was not recorded"),
@@ -31,15 +46,55 @@ public enum Doubt {
   AFTER_RACE(
       "depends on a write that raced, and is in doubt only if that may have come out differently"),
   CURSOR("fetches from a cursor, or leaves a part of its work undone"),
-  HIDDEN_STATE("belongs to a session with a temporary table, cursor or lock from before the start"),
-  SCHEMA_CHANGE("creates code or a sequence, whose effects the catalog does not show"),
+  HIDDEN_STATE(
+      "belongs to a session with a temporary table, cursor or lock from before the start",
+      Reach.SCHEMA),
+  SCHEMA_CHANGE(
+      "creates code or a sequence, whose effects the catalog does not show", Reach.CATALOG),
   DEFERRED("failed at its commit, on a deferred constraint"),
-  INHERITED("depends on rows that an undecidable write may have changed");
+  INHERITED("depends on rows that an undecidable write may have changed"),
+  AFTER_UNREPLAYED("may need a role or an index that is not replayed", Reach.SERVER),
+  LOST_OBJECT("may need an object that an undecidable request made or dropped", Reach.SCHEMA);
+
+  /** What a cause can alter. */
+  private enum Reach {
+    /** Nothing that is not judged by a rule of its own. */
+    NOTHING,
+    MESSAGES,
+    ROWS,
+    /** Rows that name objects, and the columns of the server's own views. */
+    CATALOG,
+    /** Which roles, rights and indexes there are. */
+    SERVER,
+    /** Which objects there are, of any kind. */
+    SCHEMA,
+    ANYTHING
+  }
 
   /** Completes the sentence "Each ...". */
   public final String reason;
 
+  private final Reach reach;
+
   Doubt(String reason) {
+    this(reason, Reach.ROWS);
+  }
+
+  Doubt(String reason, Reach reach) {
     this.reason = reason;
+    this.reach = reach;
+  }
+
+  /** The differences that it excuses. */
+  public Set<Difference> causes() {
+    return switch (reach) {
+      case NOTHING -> Set.of();
+      case MESSAGES -> Difference.OF_MESSAGES;
+      case ROWS -> Difference.ofRowsAnd();
+      case CATALOG -> Difference.ofRowsAnd(COLUMNS, LOOKUP_ERROR);
+      case SERVER -> Difference.ofRowsAnd(LOOKUP_ERROR, SCHEMA_ERROR);
+      case SCHEMA -> EnumSet.complementOf(EnumSet.of(Difference.SYNTAX_ERROR));
+      case ANYTHING -> EnumSet.allOf(Difference.class);
+    };
   }
 }

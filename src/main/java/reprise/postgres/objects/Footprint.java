@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import reprise.model.Statement;
 import reprise.model.Touch;
 import reprise.postgres.raw.Exchange;
+import reprise.postgres.server.Raised;
 import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
 
@@ -86,7 +87,7 @@ public final class Footprint {
     effects.accesses.forEach(this::add);
     // Of several bad rows, the first decides the error.
     if (call.outcome.failed()
-        ? effects.manyRows && BAD_ROW.matcher(call.outcome.sqlState()).matches()
+        ? effects.manyRows && (wasRaised() || BAD_ROW.matcher(call.outcome.sqlState()).matches())
         : effects.orderMatters && call.outcome.rowCount() > 1) {
       doubts.add(Doubt.ARBITRARY);
     }
@@ -188,7 +189,21 @@ public final class Footprint {
   /** Whether another plan or order of rows may decide if it fails, or with which error. */
   public boolean mayMeetBadRow() {
     return effects.badRows.mayDecide(call.statement, call.outcome)
-        || (call.is(Exchange.Flag.SUSPENDED) && effects.badRows.mayFail());
+        || ((call.is(Exchange.Flag.SUSPENDED) || wasRaised()) && effects.badRows.mayFail());
+  }
+
+  /** How the messages that it raises may differ for the values that were not recorded. */
+  public Set<Difference> doubtsAboutMessages() {
+    if (effects.generated.isEmpty() || !(call.outcome.failed() || !values.unknown.isEmpty())) {
+      return effects.readsClock && call.now == 0 ? Difference.OF_MESSAGES : Set.of();
+    }
+    return effects.generated.stream().anyMatch(it -> it.sequence().isEmpty())
+        ? Difference.OF_MESSAGES
+        : Set.of(Difference.MESSAGE_NUMBERS);
+  }
+
+  private boolean wasRaised() {
+    return call.outcome.failed() && call.outcome.digest() != Raised.NONE;
   }
 
   /** Whether another user might get another answer. */

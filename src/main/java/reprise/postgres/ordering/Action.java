@@ -13,6 +13,7 @@ import reprise.postgres.objects.Doubt;
 import reprise.postgres.objects.Footprint;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.replay.Directions;
+import reprise.postgres.server.Raised;
 import reprise.postgres.server.RowOrder;
 import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
@@ -171,13 +172,14 @@ final class Action {
     return verb == Verb.UNREPLAYED || footprint.doubts.contains(Doubt.UNREPLAYED);
   }
 
-  /** Whether its rows might come in another order with no way to tell if ties explain that. */
+  /** Whether its rows might come in another order with no way to tell if that is allowed. */
   boolean hidesTies() {
     return call.rowOrder.length > 0
-        && (!footprint.changesNothing()
+        ? !footprint.changesNothing()
             || verb == Verb.COPY
             || !footprint.effects.sortsItself()
-            || call.outcome.rowCount() > RowOrder.MAX_LISTED);
+            || call.outcome.rowCount() > RowOrder.MAX_LISTED
+        : call.orderHash != 0 && !footprint.effects.leavesOrderOpen();
   }
 
   /** Why what it read may be otherwise in a replay, given that it raced or met a doubled key. */
@@ -247,11 +249,18 @@ final class Action {
     directions.sortColumns = call.sortColumns;
     directions.copyData = call.copyData;
     directions.rowOrder = call.rowOrder;
+    directions.orderHash = footprint.effects.leavesOrderOpen() ? 0 : call.orderHash;
+    directions.chosenRows = step.check == Request.Check.ROW_COUNT ? call.chosenRows : RowOrder.NONE;
+    directions.notices = call.notices;
+    if (call.notices != Raised.NONE || (failed && call.outcome.digest() != Raised.NONE)) {
+      directions.excuses.addAll(footprint.doubtsAboutMessages());
+    }
     directions.columnNames = call.columnNames;
     if (footprint.mayMeetBadRow()) {
       directions.flags.add(Directions.Flag.MAY_MEET_BAD_ROW);
     }
-    if (call.rowOrder.length > 0 && footprint.changesNothing()) {
+    if (directions.rowOrder.length + directions.chosenRows.length > 0
+        && footprint.changesNothing()) {
       directions.flags.add(Directions.Flag.REPEATABLE);
     }
     step.statement = call.statement;

@@ -15,8 +15,7 @@ import reprise.postgres.objects.Survivors;
 import reprise.postgres.objects.Writer;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.replay.Directions;
-import reprise.postgres.server.RowOrder;
-import reprise.postgres.text.OrderBy;
+import reprise.postgres.server.Raised;
 import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
 
@@ -55,6 +54,7 @@ final class Assembler {
     transaction.committed = last.is(Exchange.Flag.COMMITS);
 
     transaction.closing = transaction.committed ? last.closing : last.start;
+    transaction.commitNotices = last.commitNotices;
     transaction.block = records.size() > 1;
     var statements = new ArrayList<Effects>(records.size());
     for (Exchange record : records) {
@@ -88,6 +88,9 @@ final class Assembler {
         first.outcome =
             new Outcome(all.sqlState(), all.rowCount(), all.digest(), all.sample(), micros);
         first.rowOrder = later.rowOrder;
+        first.chosenRows = later.chosenRows;
+        first.orderHash = later.orderHash;
+        first.notices = Raised.both(first.notices, later.notices);
         first.set(Exchange.Flag.SUSPENDED, later.is(Exchange.Flag.SUSPENDED));
         more = true;
       }
@@ -115,7 +118,6 @@ final class Assembler {
     Tokens sql = effects.command();
     if (sql.is(0, "execute")) {
       effects = schema.effects(client.prepared.expand(call.statement.text()));
-      call.rowOrder = OrderBy.items(effects.command()).isEmpty() ? RowOrder.NONE : call.rowOrder;
       subject = withoutArguments(call);
     }
     if (!failed && !keep(call, verb, sql)) {

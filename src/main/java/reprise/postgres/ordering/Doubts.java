@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import reprise.capture.CaptureSource;
 import reprise.model.Request;
 import reprise.model.Statement;
@@ -28,6 +29,10 @@ final class Doubts {
   private static final Set<Doubt> UPSETTING =
       EnumSet.complementOf(EnumSet.of(Doubt.VOLATILE, Doubt.GENERATED, Doubt.SERVER_STATE));
 
+  /** With no doubts but these, a definition makes the same objects as in production. */
+  private static final Set<Doubt> REPEATED_DEFINITIONS =
+      EnumSet.of(Doubt.SCHEMA_CHANGE, Doubt.VOLATILE, Doubt.GENERATED);
+
   private static final class Tally {
     final String example;
     final Set<String> tables = new TreeSet<>();
@@ -44,6 +49,9 @@ final class Doubts {
 
   /** Whether a replay's sessions may hold other advisory locks than production's did. */
   private boolean advisoryLocksInDoubt;
+
+  /** Which objects a replay may lack. They widen what the doubts of later requests excuse. */
+  private final Set<Doubt> aboutObjects = EnumSet.noneOf(Doubt.class);
 
   Doubts(Schema schema) {
     taints = new Taints(schema);
@@ -85,13 +93,14 @@ final class Doubts {
     return doubts;
   }
 
-  /** Counts a request under the first of its doubts, and gives its check. */
-  Request.Check judge(Set<Doubt> doubts, Statement statement) {
-    if (doubts.isEmpty()) {
-      return Request.Check.EXACT;
+  /** Says what a step's doubts excuse, and counts it under the first. */
+  void judge(Step step, Set<Doubt> doubts, Statement statement) {
+    if (!doubts.isEmpty()) {
+      tally(doubts.iterator().next(), statement).requests++;
+      step.check = Request.Check.UNDECIDABLE;
+      Stream.concat(doubts.stream(), aboutObjects.stream())
+          .forEach(doubt -> step.directions.excuses.addAll(doubt.causes()));
     }
-    tally(doubts.iterator().next(), statement).requests++;
-    return Request.Check.UNDECIDABLE;
   }
 
   /**
@@ -110,6 +119,13 @@ final class Doubts {
     }
   }
 
+  /** For a commit whose deferred trigger may have seen other rows than it does in a replay. */
+  void noteRaceAtCommit(Transaction transaction, Step commit) {
+    aftermath.include(transaction);
+    commit.directions.race = Directions.Race.UNSEEN;
+    tally(Doubt.RACED_WRITE, commit.statement).requests++;
+  }
+
   /** Follows the consequences of a statement that replay runs for real. */
   void spread(Action action, Set<Doubt> doubts) {
     Footprint footprint = action.footprint;
@@ -126,6 +142,9 @@ final class Doubts {
     action.transaction.client.settingsInDoubt |=
         !doubts.isEmpty() && footprint.effects.changesSession();
     advisoryLocksInDoubt |= !doubts.isEmpty() && footprint.effects.usesAdvisoryLocks();
+    if (!doubts.isEmpty() && !action.failed()) {
+      noteLostObjects(action, doubts);
+    }
     if (!action.transaction.committed && !action.verb.commitsUnseen()) {
       boolean writes = !doubts.isEmpty() && !footprint.releases.isEmpty();
       action.transaction.doubtful |= writes || !footprint.values.unknown.isEmpty();
@@ -155,6 +174,17 @@ final class Doubts {
       for (Touch locked : action.transaction.held()) {
         taint(locked, Table.ALL, cause, statement);
       }
+    }
+  }
+
+  private void noteLostObjects(Action action, Set<Doubt> doubts) {
+    if (action.verb == Verb.UNREPLAYED) {
+      boolean block = action.call.statement.text().equals("do");
+      aboutObjects.add(block ? Doubt.LOST_OBJECT : Doubt.AFTER_UNREPLAYED);
+    } else if (!REPEATED_DEFINITIONS.containsAll(doubts)
+        && (action.verb == Verb.SCHEMA
+            || (action.transaction.mayDrop && !action.footprint.changesNothing()))) {
+      aboutObjects.add(Doubt.LOST_OBJECT);
     }
   }
 

@@ -46,7 +46,7 @@ final class LateCauses {
         if (it.judged.check == Request.Check.EXACT
             && it.action.transaction.client != transaction.client
             && Footprint.Cells.overlap(it.action.footprint.uses, transaction.changes)) {
-          it.judged.check = doubts.judge(EnumSet.of(Doubt.RACED), it.action.call.statement);
+          doubts.judge(it.judged, EnumSet.of(Doubt.RACED), it.action.call.statement);
         }
       }
     }

@@ -10,11 +10,13 @@ import reprise.model.Outcome;
 import reprise.model.Request;
 import reprise.model.Statement;
 import reprise.model.Touch;
+import reprise.postgres.objects.Difference;
 import reprise.postgres.objects.Doubt;
 import reprise.postgres.objects.Footprint;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.Snapshot;
 import reprise.postgres.replay.Directions;
+import reprise.postgres.server.Raised;
 import reprise.postgres.text.Verb;
 
 /**
@@ -36,6 +38,7 @@ final class Stamper {
 
   final Deferrals deferrals = new Deferrals(this::closeNow);
   private final LateCauses lateCauses;
+  private final DeferredCode deferredCode = new DeferredCode();
   private final DoubledKeys doubledKeys = new DoubledKeys();
 
   Stamper(Output output, Doubts doubts, Ledger ledger) {
@@ -121,6 +124,7 @@ final class Stamper {
       output.add(ending(transaction).touch(held).touch(transaction.deferred));
     }
     release(transaction, held, transaction.doomed ? List.of() : held, transaction.committed);
+    deferredCode.closed(transaction);
     ledger.account(transaction);
   }
 
@@ -166,6 +170,11 @@ final class Stamper {
 
   private boolean isLockedByOthers(Transaction transaction, List<Touch> needs) {
     return open.values().stream().anyMatch(other -> other != transaction && other.holds(needs));
+  }
+
+  private boolean deferredCodeRaced(Transaction transaction) {
+    return deferredCode.wasOvertaken(transaction)
+        || (deferredCode.isIn(transaction) && isLockedByOthers(transaction, transaction.deferred));
   }
 
   private static boolean freesLocks(Action action) {
@@ -239,7 +248,7 @@ final class Stamper {
     if (early || action.metDoubledKey || !lostOneRow(action)) {
       reasons.add(Doubt.RACED);
     }
-    last.check = doubts.judge(reasons, action.call.statement);
+    doubts.judge(last, reasons, action.call.statement);
     doubts.relateToRaces(last, action, Directions.Race.NONE);
     opening(action, first);
     lateCauses.watch(action, last, () -> start.fill(first));
@@ -277,8 +286,9 @@ final class Stamper {
         reasons.add(action.raceDoubt());
       }
     }
-    if (footprint.effects.defersCode() && reasons.isEmpty() && !action.hadNoEffect) {
-      // No probe shows what its trigger saw at the commit.
+    deferredCode.ran(action, !reasons.isEmpty() || !footprint.doubtsAboutMessages().isEmpty());
+    boolean runsDeferredCode = footprint.effects.command().is(0, "set", "constraints");
+    if (runsDeferredCode && deferredCodeRaced(action.transaction)) {
       race = Directions.Race.UNSEEN;
     }
     boolean undone = !reasons.isEmpty() && action.mayBeTried() && action.transaction.block;
@@ -290,10 +300,13 @@ final class Stamper {
             : undone ? Directions.Action.LAST_TRY : Directions.Action.RUN;
     Step step = counted(action, action.step(action.isSkipped() ? Directions.Action.SKIP : how));
     if (step.kind != Request.Kind.AUXILIARY) {
-      step.check = doubts.judge(reasons, action.call.statement);
+      doubts.judge(step, reasons, action.call.statement);
     }
-    if (step.check == Request.Check.EXACT && footprint.takesAnyRows()) {
+    if (step.check == Request.Check.EXACT && footprint.takesAnyRows() && !action.failed()) {
       step.check = Request.Check.ROW_COUNT;
+    }
+    if (runsDeferredCode && deferredCode.isInDoubt(action.transaction)) {
+      step.directions.excuses.addAll(Difference.OF_MESSAGES);
     }
     doubts.relateToRaces(step, action, race);
     if (!undone) {
@@ -345,7 +358,9 @@ final class Stamper {
   private Step ending(Transaction transaction) {
     Exchange end = transaction.end;
     Outcome outcome = end == null ? Exchange.NOTHING : end.outcome;
-    boolean checks = outcome.sqlState().startsWith("23") || outcome.sqlState().startsWith("P0");
+    boolean checks =
+        outcome.sqlState().matches("(23|P0).*")
+            || (outcome.failed() && outcome.digest() != Raised.NONE);
     Directions.Action how =
         !transaction.block
             ? Directions.Action.NOTHING
@@ -356,6 +371,10 @@ final class Stamper {
     boolean commit = transaction.committed || transaction.commitFailed;
     step.statement = commit ? Statement.COMMIT : Statement.ROLLBACK;
     step.outcome = outcome;
+    step.directions.notices = end != null ? end.notices : transaction.commitNotices;
+    if (deferredCode.isInDoubt(transaction)) {
+      step.directions.excuses.addAll(Difference.OF_MESSAGES);
+    }
     if (!transaction.endCounts) {
       return step;
     }
@@ -364,9 +383,11 @@ final class Stamper {
     if (outcome.failed() && !checks) {
       step.check = Request.Check.INTERRUPTED;
     } else if (outcome.failed() && !transaction.deferred.isEmpty()) {
-      step.check = doubts.judge(EnumSet.of(Doubt.DEFERRED), step.statement);
+      doubts.judge(step, EnumSet.of(Doubt.DEFERRED), step.statement);
     } else if (commit && transaction.doubtful) {
-      step.check = doubts.judge(EnumSet.of(Doubt.INHERITED), step.statement);
+      doubts.judge(step, EnumSet.of(Doubt.INHERITED), step.statement);
+    } else if (transaction.committed && deferredCodeRaced(transaction)) {
+      doubts.noteRaceAtCommit(transaction, step);
     } else if (transaction.committed
         && !transaction.deferred.isEmpty()
         && isLockedByOthers(transaction, transaction.deferred)) {

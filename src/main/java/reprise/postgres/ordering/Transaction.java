@@ -21,6 +21,10 @@ final class Transaction {
   @Nullable Action lastRequest;
 
   AccessMode accessMode = AccessMode.DEFAULT;
+
+  /** What its commit raised, if the client sent none. */
+  long commitNotices;
+
   long xid;
   long closing;
   boolean committed;

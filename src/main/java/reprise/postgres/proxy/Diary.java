@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import reprise.model.Statement;
 import reprise.pgwire.Frame;
 import reprise.postgres.raw.Exchange;
+import reprise.postgres.server.Raised;
 import reprise.postgres.server.ResultDigest;
 import reprise.postgres.text.Verb;
 
@@ -26,6 +27,9 @@ final class Diary {
   private long statements;
   private long busySince = Long.MAX_VALUE;
   private long syncedAt;
+
+  /** Those that have come since the last statement ended. */
+  private long notices = Raised.NONE;
 
   Diary(Recording recording, long session) {
     this.recording = recording;
@@ -85,8 +89,14 @@ final class Diary {
     }
   }
 
+  void noticed(Frame notice) {
+    notices = Raised.both(notices, Raised.of(notice));
+  }
+
   void finished(Exchange exchange) {
     appendLast();
+    exchange.notices = notices;
+    notices = Raised.NONE;
     if (exchange.type == Exchange.Type.STATEMENT) {
       exchange.number = ++statements;
     }
@@ -119,6 +129,8 @@ final class Diary {
   void ready(char status) {
     inBlock = status != 'I';
     pipelined = false;
+    long atSync = notices;
+    notices = Raised.NONE;
     if (inBlock) {
       transaction.setAborted(status == 'E');
       appendLast();
@@ -128,6 +140,7 @@ final class Diary {
       boolean failed = last.outcome.failed();
       last.set(failed ? Exchange.Flag.ROLLS_BACK : Exchange.Flag.COMMITS, true);
       last.closing = Math.max(last.end, syncedAt);
+      last.commitNotices = atSync;
     }
     endTransaction();
     busySince = Long.MAX_VALUE;

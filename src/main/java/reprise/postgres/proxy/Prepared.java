@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import reprise.pgwire.Backend;
 import reprise.pgwire.Frame;
 import reprise.postgres.raw.Hints;
+import reprise.postgres.text.Limit;
 import reprise.postgres.text.OrderBy;
 import reprise.postgres.text.Sql;
 import reprise.postgres.text.Tokens;
@@ -29,6 +30,7 @@ final class Prepared {
   @Nullable Template template;
 
   private @Nullable OrderBy orderBy;
+  private @Nullable Boolean limited;
 
   Prepared(Sql sql, List<Integer> parameterTypes, boolean named) {
     this.sql = sql;
@@ -54,9 +56,16 @@ final class Prepared {
     return columns == null ? List.of() : columns;
   }
 
+  boolean hasLimit(Tokens tokens) {
+    if (limited == null) {
+      limited = Limit.isIn(tokens);
+    }
+    return limited;
+  }
+
   OrderBy orderBy(Tokens tokens, Hints hints) {
     if (orderBy == null) {
-      orderBy = OrderBy.of(tokens, columnsOrNone(), hints.plainText(), hints.sorted());
+      orderBy = OrderBy.of(tokens, columnsOrNone(), hints.plainText());
     }
     return orderBy;
   }

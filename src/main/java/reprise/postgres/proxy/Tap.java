@@ -104,6 +104,9 @@ final class Tap {
 
   /** Takes a message that no request waits for. Returns false if it goes to the client. */
   boolean claims(Frame reply) {
+    if (reply.type() == 'N') {
+      diary.noticed(reply);
+    }
     return copySyncs.claims(reply)
         || (restatement != null && reply.type() == 'S' && settings.holds(reply));
   }

@@ -12,6 +12,7 @@ import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.Hints;
 import reprise.postgres.server.ResultColumns;
 import reprise.postgres.server.ResultDigest;
+import reprise.postgres.server.RowOrder;
 import reprise.postgres.text.OrderBy;
 import reprise.postgres.text.Outside;
 import reprise.postgres.text.Verb;
@@ -102,8 +103,11 @@ final class Transcript {
         !columns.isEmpty() && !(prepared.named && shape.tokens().is(0, "execute")));
     exchange.columnNames = ResultColumns.hashOfNames(columns);
     exchange.sortColumns = orderBy().shown();
-    if (digest != null && !outcome.failed() && !exchange.is(Exchange.Flag.SUSPENDED)) {
-      exchange.rowOrder = digest.rowOrder();
+    if (digest != null && !outcome.failed()) {
+      byte[] listed = digest.rowOrder();
+      exchange.rowOrder = orderBy().hides() && outcome.rowCount() > 1 ? listed : RowOrder.NONE;
+      exchange.chosenRows = prepared.hasLimit(shape.tokens()) ? listed : RowOrder.NONE;
+      exchange.orderHash = orderBy().isAbsent() ? digest.orderHash() : 0;
     }
     if (shape.verb() == Verb.DATA) {
       exchange.origins =
@@ -117,7 +121,9 @@ final class Transcript {
 
   private ResultDigest digest() {
     if (digest == null) {
-      digest = new ResultDigest(orderBy().shown(), orderBy().hides());
+      digest =
+          new ResultDigest(
+              orderBy().shown(), orderBy().hides() || prepared.hasLimit(shape.tokens()));
     }
     return digest;
   }

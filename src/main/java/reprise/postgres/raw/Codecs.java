@@ -15,6 +15,9 @@ public final class Codecs {
   public static final Codec<Integer> HASH =
       new Codec<>((value, out) -> out.int32(value), ByteReader::int32);
 
+  public static final Codec<Long> DIGEST =
+      new Codec<>((value, out) -> out.int64(value), ByteReader::int64);
+
   private Codecs() {}
 
   public static <T> Codec<List<T>> listOf(Codec<T> item) {

@@ -13,6 +13,8 @@ import reprise.model.OrderKey;
 import reprise.model.Outcome;
 import reprise.model.Request;
 import reprise.model.Statement;
+import reprise.postgres.server.Raised;
+import reprise.postgres.server.RowOrder;
 
 /**
  * One record of a gateway's raw stream: mostly a statement, with what probes found around it. The
@@ -27,7 +29,11 @@ public final class Exchange {
 
   private static final Codec<Set<Flag>> FLAGS = Codecs.setOf(Flag.class);
   private static final OptionalFields<Exchange> OPTIONAL =
-      new OptionalFields<>(new Exchange(Type.STATEMENT, 0));
+      new OptionalFields<>(new Exchange(Type.STATEMENT, 0))
+          .with(Codecs.DIGEST, e -> e.orderHash, (e, v) -> e.orderHash = v)
+          .with(Codec.BYTES, e -> e.chosenRows, (e, v) -> e.chosenRows = v)
+          .with(Codecs.DIGEST, e -> e.notices, (e, v) -> e.notices = v)
+          .with(Codecs.DIGEST, e -> e.commitNotices, (e, v) -> e.commitNotices = v);
 
   /** What a record stands for. */
   public enum Type {
@@ -133,7 +139,21 @@ public final class Exchange {
   public List<Origin> origins = List.of();
   public List<Draw> draws = List.of();
   public byte[] copyData = NOTHING.sample();
-  public byte[] rowOrder = NOTHING.sample();
+
+  /** Its rows as a {@link RowOrder}, if it has an ORDER BY whose values they do not show. */
+  public byte[] rowOrder = RowOrder.NONE;
+
+  /** The same, if it has a LIMIT. */
+  public byte[] chosenRows = RowOrder.NONE;
+
+  /** A hash of the order of its rows, if it has no ORDER BY. */
+  public long orderHash;
+
+  /** What it {@link Raised} short of an error. */
+  public long notices;
+
+  /** What the commit raised, if its transaction ended with it and no COMMIT. */
+  public long commitNotices;
 
   public Exchange(Type type, long session) {
     this.type = type;
@@ -219,6 +239,9 @@ public final class Exchange {
     exchange.draws = in.list(Draw.CODEC);
     if ((first & HAS_OPTIONAL) != 0) {
       OPTIONAL.read(exchange, in);
+    } else {
+      exchange.notices = Raised.UNKNOWN;
+      exchange.commitNotices = Raised.UNKNOWN;
     }
     exchange.copyData = in.bytes();
     exchange.rowOrder = in.raw(in.remaining());

@@ -1,9 +1,11 @@
 package reprise.postgres.replay;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Outcome;
 import reprise.model.OutcomeBuilder;
+import reprise.pgwire.Backend;
 import reprise.pgwire.Fields;
 import reprise.pgwire.Frame;
 import reprise.postgres.server.Pipe;
@@ -26,6 +28,7 @@ final class Answer implements Pipe.Listener {
 
   private final Pipe.Listener next;
   private @Nullable Outcome error;
+  private Map<Character, String> errorFields = Map.of();
 
   /** For a captured statement. */
   Answer(Directions directions) {
@@ -56,6 +59,7 @@ final class Answer implements Pipe.Listener {
   void noteError(Frame frame) {
     if (frame.type() == 'E' && error == null) {
       error = ResultDigest.failure(frame, 0);
+      errorFields = ((Backend.Report) Backend.parse(frame)).fields();
     }
   }
 
@@ -66,9 +70,14 @@ final class Answer implements Pipe.Listener {
     }
   }
 
+  /** Those of its error's message, if the server sent one. */
+  Map<Character, String> errorFields() {
+    return errorFields;
+  }
+
   Outcome outcome(Outcome captured, long micros) {
     return error == null
         ? digest.outcomeBeside(captured, micros)
-        : new Outcome(error.sqlState(), 0, 0, error.sample(), micros);
+        : new Outcome(error.sqlState(), 0, error.digest(), error.sample(), micros);
   }
 }

@@ -9,6 +9,8 @@ final class Batch {
   /** With the microseconds that it took. */
   final CompletableFuture<Long> answered = new CompletableFuture<>();
 
+  final Notices notices = new Notices();
+
   /** Whether it waits for locks only briefly. */
   final boolean brief;
 

@@ -209,6 +209,9 @@ final class Connection implements Wire.Handler {
   @Override
   public void message(Frame frame) {
     noteFatal(frame);
+    if (frame.type() == 'N' && !unanswered.isEmpty()) {
+      unanswered.element().notices.add(frame);
+    }
     pipe.received(frame);
   }
 

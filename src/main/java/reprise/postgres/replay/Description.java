@@ -2,6 +2,7 @@ package reprise.postgres.replay;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import reprise.model.Outcome;
 import reprise.model.OutcomeBuilder;
@@ -29,17 +30,14 @@ final class Description {
   }
 
   /**
-   * Turns production's rows under other names or types into an error.
+   * Gives an error if a result that is no error has other names or types than production's.
    *
    * @param types the test database's OIDs for production's own types, or 0 where it has none
    */
-  Outcome judge(
+  Optional<Outcome> judge(
       Step.Work work, Directions directions, Outcome outcome, Map<Integer, Integer> types) {
-    if (!directions.hasColumns()
-        || columns.isEmpty()
-        || outcome.failed()
-        || !outcome.sameResultAs(work.expected())) {
-      return outcome;
+    if (!directions.hasColumns() || columns.isEmpty()) {
+      return Optional.empty();
     }
     List<Integer> captured = work.call().statement().columnTypes();
     if (names != directions.columnNames || captured.size() != columns.size()) {
@@ -63,7 +61,7 @@ final class Description {
             outcome);
       }
     }
-    return outcome;
+    return Optional.empty();
   }
 
   /**
@@ -81,7 +79,8 @@ final class Description {
     return Integer.compareUnsigned(oid, FIRST_UNSTABLE_OID) < 0;
   }
 
-  private static Outcome differs(String how, Outcome outcome) {
-    return OutcomeBuilder.failed(OTHER_COLUMNS, "the rows match, but " + how, outcome.micros());
+  private static Optional<Outcome> differs(String how, Outcome outcome) {
+    return Optional.of(
+        OutcomeBuilder.failed(OTHER_COLUMNS, "the rows match, but " + how, outcome.micros()));
   }
 }

@@ -6,10 +6,12 @@ import java.util.Set;
 import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
 import reprise.model.Codec;
+import reprise.postgres.objects.Difference;
 import reprise.postgres.objects.Values;
 import reprise.postgres.raw.Codecs;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.OptionalFields;
+import reprise.postgres.server.Raised;
 import reprise.postgres.server.ResultColumns;
 import reprise.postgres.server.RowOrder;
 import reprise.postgres.text.AccessMode;
@@ -55,7 +57,7 @@ public final class Directions {
     PREPARED,
     /** An earlier statement with its text may have had other columns, and is not used again. */
     NEWLY_PREPARED,
-    /** It changes nothing, so it may be run again to find which of its rows tie. */
+    /** It changes nothing, so it may be run again to find which rows tie, or could be chosen. */
     REPEATABLE,
     /** The plan and the order of rows may decide whether a row's values make it fail. */
     MAY_MEET_BAD_ROW,
@@ -99,7 +101,11 @@ public final class Directions {
           .with(Codec.STRING, d -> d.rollBackTo, (d, v) -> d.rollBackTo = v)
           .with(Codecs.NATURAL, d -> d.rowLimit, (d, v) -> d.rowLimit = v)
           .with(Codec.BYTES, d -> d.copyData, (d, v) -> d.copyData = v)
-          .with(Codecs.oneOf(AccessMode.class), d -> d.accessMode, (d, v) -> d.accessMode = v);
+          .with(Codecs.oneOf(AccessMode.class), d -> d.accessMode, (d, v) -> d.accessMode = v)
+          .with(Codecs.setOf(Difference.class), d -> d.excuses, (d, v) -> d.excuses.addAll(v))
+          .with(Codecs.DIGEST, d -> d.orderHash, (d, v) -> d.orderHash = v)
+          .with(Codec.BYTES, d -> d.chosenRows, (d, v) -> d.chosenRows = v)
+          .with(Codecs.DIGEST, d -> d.notices, (d, v) -> d.notices = v);
 
   public Action action;
   public Race race = Race.NONE;
@@ -126,6 +132,18 @@ public final class Directions {
 
   /** Production's {@link RowOrder}, if the sort columns do not show all of it. */
   public byte[] rowOrder = RowOrder.NONE;
+
+  /** A hash of production's order of rows, if the query may promise one and has no ORDER BY. */
+  public long orderHash;
+
+  /** Production's rows as a {@link RowOrder}, if a LIMIT may have left their choice open. */
+  public byte[] chosenRows = RowOrder.NONE;
+
+  /** What it {@link Raised} in production, short of an error. */
+  public long notices = Raised.NONE;
+
+  /** What its doubts can cause. */
+  public final Set<Difference> excuses = EnumSet.noneOf(Difference.class);
 
   public Directions(Action action) {
     this.action = action;

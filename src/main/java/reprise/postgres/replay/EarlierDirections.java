@@ -6,6 +6,7 @@ import reprise.postgres.raw.Codecs;
 import reprise.postgres.replay.Directions.Action;
 import reprise.postgres.replay.Directions.Flag;
 import reprise.postgres.replay.Directions.Race;
+import reprise.postgres.server.Raised;
 import reprise.postgres.server.ResultColumns;
 
 /** Reads the {@link Directions} of formats 1 to 3. */
@@ -41,6 +42,7 @@ final class EarlierDirections {
     directions.sortColumns = in.list(Codecs.NATURAL);
     directions.copyData = in.bytes();
     directions.rowOrder = in.raw(in.remaining());
+    directions.notices = Raised.UNKNOWN;
     return directions;
   }
 }

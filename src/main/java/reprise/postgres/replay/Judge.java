@@ -1,54 +1,166 @@
 package reprise.postgres.replay;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import reprise.model.Call;
 import reprise.model.Outcome;
+import reprise.model.OutcomeBuilder;
+import reprise.model.Request;
 import reprise.model.Statement;
 import reprise.plan.format.Step;
+import reprise.postgres.objects.ChangedCode;
+import reprise.postgres.objects.Difference;
+import reprise.postgres.objects.Doubt;
 import reprise.postgres.objects.Effects;
 import reprise.postgres.server.Pipe;
+import reprise.postgres.server.Raised;
+import reprise.postgres.text.Limit;
 import reprise.postgres.text.OrderBy;
 import reprise.postgres.text.Tokens;
 
 /**
- * Compares one step's answer with production's.
- *
- * @param text as {@link Shape#meaning} gives it
+ * Compares one step's answer with production's. Whatever differs is a mismatch, unless the cause of
+ * one of the step's doubts can bring about that very {@link Difference}.
  */
-record Judge(
-    Attempt attempt,
-    Connection link,
-    long position,
-    Step.Work work,
-    Directions directions,
-    Answer answer,
-    String text) {
+final class Judge {
+  /** Stands for notices that differ. It is the code of a warning, which no real error has. */
+  private static final String OTHER_NOTICES = "01000";
+
+  private final Attempt attempt;
+  private final Connection link;
+  private final long position;
+  private final Step.Work work;
+  private final Directions directions;
+  private final Answer answer;
+  private final String text;
+  private final Set<Difference> found = EnumSet.noneOf(Difference.class);
+
+  /** {@code text} is as {@link Shape#meaning} gives it. */
+  Judge(
+      Attempt attempt,
+      Connection link,
+      long position,
+      Step.Work work,
+      Directions directions,
+      Answer answer,
+      String text) {
+    this.attempt = attempt;
+    this.link = link;
+    this.position = position;
+    this.work = work;
+    this.directions = directions;
+    this.answer = answer;
+    this.text = text;
+  }
+
   /** Whether it may have to send a query of its own before the session's next step. */
   static boolean mayAskAgain(Directions directions) {
-    return directions.rowOrder.length > 0;
+    return directions.is(Directions.Flag.REPEATABLE);
   }
 
   /** Gives an outcome that differs from production's if anything in the answer does. */
-  CompletableFuture<Outcome> compare(Outcome outcome) {
-    return judgeError(outcome)
-        .thenApply(it -> answer.description.judge(work, directions, it, attempt.ticket.types()))
-        .thenCompose(this::judgeOrder);
+  CompletableFuture<Outcome> compare(Outcome outcome, Notices notices) {
+    Outcome expected = work.expected();
+    if (outcome.isUndecided()) {
+      return completedFuture(outcome);
+    }
+    if (!outcome.sqlState().equals(expected.sqlState())) {
+      if (expected.failed()) {
+        found.add(Errors.ofProduction(expected));
+      }
+      if (outcome.failed()) {
+        found.add(Errors.ofReplay(outcome, answer.errorFields()));
+      }
+      return judgeBadRow(outcome);
+    }
+    if (outcome.failed()) {
+      // Captures before format 4 have no digest of an error, and one of the server's has none.
+      boolean worded =
+          expected.digest() != Raised.NONE && compareRaised(expected.digest(), outcome.digest());
+      return completedFuture(
+          worded ? outcome : compareNotices(outcome.withDigest(expected.digest()), notices));
+    }
+    Optional<Outcome> otherColumns =
+        answer.description.judge(work, directions, outcome, attempt.ticket.types());
+    otherColumns.ifPresent(_ -> found.add(Difference.COLUMNS));
+    if (!outcome.sameResultAs(expected)) {
+      found.add(
+          outcome.rowCount() == expected.rowCount() ? Difference.VALUES : Difference.ROW_COUNT);
+      return work.check() == Request.Check.ROW_COUNT && found.equals(Set.of(Difference.VALUES))
+          ? judgeChoice(outcome)
+          : completedFuture(outcome);
+    }
+    Outcome noted = otherColumns.orElseGet(() -> compareNotices(outcome, notices));
+    return found.isEmpty() && !hasProductionsOrder() ? judgeOrder(outcome) : completedFuture(noted);
   }
 
-  /** Marks the step's last outcome as undecided if a doubt explains how it differs. */
+  /** Marks the step's last outcome as undecided if its doubts explain how that differs. */
   CompletableFuture<Outcome> excuse(Outcome outcome) {
-    return attempt.judgeRace(directions.race, work.expected(), outcome);
+    boolean differs = !outcome.sameResultAs(work.expected());
+    Outcome judged = differs && areCausedBy(excuses()) ? outcome.undecided() : outcome;
+    if (directions.race == Directions.Race.NONE) {
+      return completedFuture(judged);
+    }
+    return attempt
+        .judgeRace(directions.race, work.expected(), outcome)
+        .thenApply(
+            raced ->
+                raced.isUndecided() && areCausedBy(Doubt.RACED_WRITE.causes()) ? raced : judged);
+  }
+
+  private Set<Difference> excuses() {
+    if (work.check() == Request.Check.UNDECIDABLE && directions.excuses.isEmpty()) {
+      // Captures before format 4 do not say what their doubts can cause.
+      return EnumSet.allOf(Difference.class);
+    }
+    Set<Difference> excuses = EnumSet.noneOf(Difference.class);
+    excuses.addAll(directions.excuses);
+    if (directions.is(Directions.Flag.MAY_MEET_BAD_ROW) && !usesChangedCode()) {
+      excuses.addAll(Doubt.BAD_ROW.causes());
+    }
+    return excuses;
+  }
+
+  private boolean areCausedBy(Set<Difference> causes) {
+    return !found.isEmpty() && causes.containsAll(found);
+  }
+
+  private boolean usesChangedCode() {
+    return ChangedCode.isUsedBy(Tokens.of(text), attempt.ticket.changedCode());
+  }
+
+  /** Returns whether they differ. */
+  private boolean compareRaised(long expected, long actual) {
+    if (expected != actual) {
+      found.add(
+          Raised.haveSameWords(expected, actual)
+              ? Difference.MESSAGE_NUMBERS
+              : Difference.MESSAGE_WORDS);
+    }
+    return expected != actual;
+  }
+
+  private Outcome compareNotices(Outcome outcome, Notices notices) {
+    return directions.notices != Raised.UNKNOWN
+            && compareRaised(directions.notices, notices.digest())
+        ? OutcomeBuilder.failed(
+            OTHER_NOTICES,
+            "the result matches, but " + notices.contrast(directions.notices),
+            outcome.micros())
+        : outcome;
   }
 
   /** A capture from an earlier release has not marked all that may meet a bad row. */
-  private CompletableFuture<Outcome> judgeError(Outcome outcome) {
+  private CompletableFuture<Outcome> judgeBadRow(Outcome outcome) {
     Set<String> changed = attempt.ticket.changedCode();
     if (!RowErrors.mayExplain(work, outcome, answer, changed)) {
-      return CompletableFuture.completedFuture(outcome);
+      return completedFuture(outcome);
     }
     boolean stoodAlone = answer.alone && link.isIdle();
     return attempt
@@ -66,34 +178,68 @@ record Judge(
             });
   }
 
-  /** The step is not over yet, so a second query sees the rows that the first saw. */
+  private boolean hasProductionsOrder() {
+    return directions.rowOrder.length > 0
+        ? Arrays.equals(answer.digest.rowOrder(), directions.rowOrder)
+        : directions.orderHash == 0 || directions.orderHash == answer.digest.orderHash();
+  }
+
+  /** For production's rows in another order. */
   private CompletableFuture<Outcome> judgeOrder(Outcome outcome) {
-    byte[] order = answer.digest.rowOrder();
-    if (Arrays.equals(order, directions.rowOrder) || !outcome.sameResultAs(work.expected())) {
-      return CompletableFuture.completedFuture(outcome);
+    Tokens sql = Tokens.of(work.call().statement().text());
+    Optional<String> query = OrderBy.tieQuery(sql, answer.description.columns);
+    if (query.isEmpty() || directions.rowOrder.length == 0 || !mayAskAgain(directions)) {
+      return completedFuture(outcome.undecided());
     }
-    Statement sorted = work.call().statement();
-    Optional<String> query = OrderBy.tieQuery(Tokens.of(sorted.text()), answer.description.columns);
-    if (query.isEmpty() || !directions.is(Directions.Flag.REPEATABLE)) {
-      return CompletableFuture.completedFuture(outcome.undecided());
+    var ties = new Ties(directions.rowOrder, answer.digest.rowOrder(), outcome);
+    return ask(query.get(), List.of(), ties)
+        .thenApply(
+            _ -> {
+              Outcome verdict = ties.verdict();
+              if (verdict.sameResultAs(outcome)) {
+                return hasProductionsSortKeys(sql) ? outcome : outcome.undecided();
+              }
+              found.add(Difference.VALUES);
+              return verdict;
+            });
+  }
+
+  /** If not, rows may tie on the test server only. A function can change in many unseen ways. */
+  private boolean hasProductionsSortKeys(Tokens sql) {
+    return !(usesChangedCode() || OrderBy.sortsOnCalls(sql));
+  }
+
+  /** For as many other rows under a LIMIT that may leave a choice. */
+  private CompletableFuture<Outcome> judgeChoice(Outcome outcome) {
+    Statement statement = work.call().statement();
+    Optional<String> query = Limit.candidateQuery(Tokens.of(statement.text()), Candidates.MOST);
+    if (query.isEmpty() || directions.chosenRows.length == 0 || !mayAskAgain(directions)) {
+      return completedFuture(outcome.undecided());
     }
-    var counting =
+    var candidates = new Candidates(directions.chosenRows, outcome.rowCount());
+    return ask(query.get(), statement.resultFormats(), candidates)
+        .thenApply(_ -> candidates.lackOneOfProductions() ? outcome : outcome.undecided());
+  }
+
+  /** The step is not over yet, so a second query sees the rows that the first saw. */
+  private CompletableFuture<Long> ask(String query, List<Integer> formats, Pipe.Listener rows) {
+    Statement first = work.call().statement();
+    var second =
         new Statement(
-            query.get(),
-            sorted.inline(),
-            sorted.parameterTypes(),
-            sorted.parameterFormats(),
-            List.of(),
+            query,
+            first.inline(),
+            first.parameterTypes(),
+            first.parameterFormats(),
+            formats,
             List.of());
-    var call = new Call(counting, work.call().arguments(), work.call().context());
-    var ties = new Ties(directions.rowOrder, order, outcome);
-    var counted = new Answer(ties);
+    var call = new Call(second, work.call().arguments(), work.call().context());
+    directions.rowLimit = 0;
     var sender = new Sender(attempt, link, directions);
     if (link.isIdle()) {
-      sender.run(call, counted);
+      sender.run(call, new Answer(rows));
     } else {
-      sender.runAndUndo(call, counted);
+      sender.runAndUndo(call, new Answer(rows));
     }
-    return link.finish(Pipe.UNHEARD).answered.thenApply(_ -> ties.verdict());
+    return link.finish(Pipe.UNHEARD).answered;
   }
 }

@@ -130,7 +130,7 @@ final class ReplaySession implements ReplayBackend.Session {
         .thenCompose(outcome -> Timeouts.judge(batch, outcome))
         .thenApply(
             outcome -> shape.maintains ? Timeouts.ofMaintenance(outcome, link.isIdle()) : outcome)
-        .thenCompose(judge::compare)
+        .thenCompose(outcome -> judge.compare(outcome, batch.notices))
         .thenCompose(outcome -> conclude(link, directions, work.expected(), outcome, answer))
         .thenCompose(judge::excuse);
   }

@@ -21,8 +21,9 @@ public final class ResultDigest {
   private boolean binaryCopy;
   private long header;
   private long rowCount;
+  private long orderHash;
 
-  /** {@code listsRows} is true if the sort columns alone do not show the order. */
+  /** {@code listsRows} is true if a {@link RowOrder} is wanted. */
   public ResultDigest(List<Integer> sortColumns, boolean listsRows) {
     this.sortColumns = sortColumns;
     order = listsRows ? new RowOrder() : null;
@@ -31,15 +32,15 @@ public final class ResultDigest {
   /** The outcome that an ErrorResponse stands for. */
   public static Outcome failure(Frame error, long micros) {
     var report = (Backend.Report) Backend.parse(error);
-    return OutcomeBuilder.failed(report.sqlState(), report.message(), micros);
+    return OutcomeBuilder.failed(report.sqlState(), report.message(), micros)
+        .withDigest(Raised.of(report));
   }
 
   /** Takes a row, a line of COPY TO or the command's tag, and ignores other messages. */
   public void add(Frame frame) {
     switch (frame.type()) {
       case 'D' -> {
-        count(frame.bytes(), frame.bodyOffset(), frame.bodyLength());
-        rows.row(frame.bytes(), frame.bodyOffset(), frame.bodyLength());
+        count(rows.row(frame.bytes(), frame.bodyOffset(), frame.bodyLength()));
         if (!sortColumns.isEmpty()) {
           rows.sortKey(sortKey(frame));
         }
@@ -53,8 +54,7 @@ public final class ResultDigest {
           header = Hashes.of(row.array(), 0, row.size()) - Hashes.of(bare.array(), 0, bare.size());
           row = bare;
         }
-        count(row.array(), 0, row.size());
-        rows.row(row.array(), 0, row.size());
+        count(rows.row(row.array(), 0, row.size()));
       }
       case 'C' -> {
         String tag = Fields.string(frame.body());
@@ -75,7 +75,7 @@ public final class ResultDigest {
   public Outcome outcomeBeside(Outcome captured, long micros) {
     Outcome outcome = outcome(micros);
     return outcome.digest() + header == captured.digest() && header != 0
-        ? new Outcome("", rowCount, captured.digest(), outcome.sample(), micros)
+        ? outcome.withDigest(captured.digest())
         : outcome;
   }
 
@@ -92,10 +92,16 @@ public final class ResultDigest {
     return order == null ? RowOrder.NONE : order.toArray();
   }
 
-  private void count(byte[] row, int offset, int length) {
+  /** A hash of the rows so far that depends on their order, or 0 if they have only one. */
+  public long orderHash() {
+    return rowCount < 2 ? 0 : orderHash;
+  }
+
+  private void count(long hash) {
     rowCount++;
+    orderHash = Hashes.of(orderHash, hash);
     if (order != null) {
-      order.add(Hashes.of(row, offset, length));
+      order.add(hash);
     }
   }
 

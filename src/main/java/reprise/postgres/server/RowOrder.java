@@ -5,8 +5,8 @@ import reprise.model.ByteWriter;
 import reprise.model.Hashes;
 
 /**
- * The order of a result's rows, where the result does not show what it is sorted by: four bytes of
- * each row's hash, up to a limit, and then one hash of all the rest.
+ * A result's rows in their order: four bytes of each row's hash, up to a limit, and then one hash
+ * of all the rest.
  */
 public final class RowOrder {
   public static final int MAX_LISTED = 1 << 16;
@@ -25,11 +25,9 @@ public final class RowOrder {
   }
 
   byte[] toArray() {
-    return rows < 2
-        ? NONE
-        : rows <= MAX_LISTED
-            ? listed.toArray()
-            : new ByteWriter().raw(listed.toArray()).int64(rest).toArray();
+    return rows <= MAX_LISTED
+        ? listed.toArray()
+        : new ByteWriter().raw(listed.toArray()).int64(rest).toArray();
   }
 
   /** A hash of some rows that ignores their order, if they are all listed. */

@@ -26,12 +26,14 @@ public record OrderBy(List<Integer> shown, boolean hides) {
   private static final Set<Integer> TEXT_TYPES = Set.of(25, 1043);
   private static final int NUMERIC = 1700;
 
-  /**
-   * @param plainText false if a collation may count different strings as equal
-   * @param sorted the views and routines that sort their rows
-   */
-  public static OrderBy of(
-      Tokens sql, List<Backend.Column> columns, boolean plainText, Set<String> sorted) {
+  /** Calls that give other values only for other rows. */
+  private static final Set<String> FIXED_CALLS =
+      Tokens.words(
+          "count sum min max avg coalesce nullif greatest least cast row in and or not when then"
+              + " else");
+
+  /** {@code plainText} is false if a collation may count different strings as equal. */
+  public static OrderBy of(Tokens sql, List<Backend.Column> columns, boolean plainText) {
     Tokens query = query(sql);
     List<Tokens> items = items(query);
     var shown = new ArrayList<Integer>();
@@ -42,8 +44,38 @@ public record OrderBy(List<Integer> shown, boolean hides) {
       }
       shown.add(index);
     }
-    boolean inherits = items.isEmpty() && (sql.is(0, "execute") || isSorted(query, sorted));
-    return new OrderBy(shown, shown.size() < items.size() || inherits);
+    return new OrderBy(shown, shown.size() < items.size());
+  }
+
+  /** Whether the statement has no ORDER BY of its own, so that its order may come from anywhere. */
+  public boolean isAbsent() {
+    return shown.isEmpty() && !hides;
+  }
+
+  /** Whether an item calls a function, itself or through the result's column that it names. */
+  public static boolean sortsOnCalls(Tokens sql) {
+    Tokens query = query(sql);
+    List<Tokens> items = items(query);
+    return items.stream().anyMatch(OrderBy::calls)
+        || query.slice(1, endOfSelectList(query)).split(",").stream()
+            .filter(OrderBy::calls)
+            .anyMatch(column -> items.stream().anyMatch(item -> mayName(item, column)));
+  }
+
+  private static boolean calls(Tokens expression) {
+    return IntStream.range(0, expression.size())
+        .anyMatch(
+            i ->
+                expression.is(i + 1, "(")
+                    && !expression.name(i).isEmpty()
+                    && !expression.isAny(i, FIXED_CALLS));
+  }
+
+  private static boolean mayName(Tokens item, Tokens column) {
+    return item.size() == 1
+        && (item.name(0).isEmpty()
+            || column.list().stream()
+                .anyMatch(token -> token.isName() && token.name().equals(item.name(0))));
   }
 
   /** Whether a query sorts its rows, or only passes on those of something that does. */
@@ -104,7 +136,7 @@ public record OrderBy(List<Integer> shown, boolean hides) {
   }
 
   /** The query without the COPY or the brackets around it. */
-  private static Tokens query(Tokens sql) {
+  static Tokens query(Tokens sql) {
     return sql.is(0, "copy", "(")
         ? sql.inside(1).unwrapped()
         : sql.slice(0, sql.find(0, Set.of(";"))).unwrapped();

@@ -112,7 +112,7 @@ final class LaneJudge {
     long shape = shapes.hashOf(work.call().statement().text());
     latencies.int64(shape).varint(expected.micros()).varint(actual.micros());
     boolean matches = actual.sameResultAs(expected);
-    if (!matches && (actual.isUndecided() || mayDiffer(work.check(), expected, actual))) {
+    if (!matches && actual.isUndecided()) {
       counts = counts.plus(new Counts(1, read, 0, 0, 0, 1, 0));
       if (keepFindings) {
         undecided.add(new Poll.Undecided(shape, finding(step, actual.answered())));
@@ -130,11 +130,5 @@ final class LaneJudge {
   private Finding finding(Step step, Outcome actual) {
     findingBytes += actual.sample().length;
     return new Finding(step.position(), step.session(), actual);
-  }
-
-  private static boolean mayDiffer(Request.Check check, Outcome expected, Outcome actual) {
-    return check == Request.Check.ROW_COUNT
-        ? actual.rowCount() == expected.rowCount() && actual.sqlState().equals(expected.sqlState())
-        : check == Request.Check.UNDECIDABLE;
   }
 }

@@ -159,7 +159,8 @@ public final class Replays {
   }
 
   /**
-   * Once a run has matched in everything, no write that the capture may lack makes a difference.
+   * Once a run on the unchanged base has matched in everything, no write that the capture may lack
+   * makes a difference.
    */
   private CompletableFuture<String> doubt(Manifest capture) {
     String doubt = Objects.requireNonNull(capture.closing()).doubt();
@@ -171,8 +172,7 @@ public final class Replays {
             settled ->
                 settled
                     ? ""
-                    : doubt
-                        + ". A consistent replay, as on an unchanged server, would settle that");
+                    : doubt + ". A consistent replay without --no-restore would settle that");
   }
 
   private CompletableFuture<Job> claim(Manifest capture, RunInfo info, long until) {

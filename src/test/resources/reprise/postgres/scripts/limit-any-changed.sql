@@ -5,4 +5,5 @@ CREATE FUNCTION price(int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT $1 * 2'
 SELECT price(v) FROM t WHERE email = 'a' LIMIT 1
 \test
 CREATE OR REPLACE FUNCTION price(int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT $1 * 3'
-\expect inconclusive
+\expect regressions
+\counts mismatches=1

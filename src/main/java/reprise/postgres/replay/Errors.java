@@ -1,0 +1,54 @@
+package reprise.postgres.replay;
+
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import reprise.model.Outcome;
+import reprise.postgres.objects.Difference;
+import reprise.postgres.server.Raised;
+
+/** Sorts errors by what can cause them. */
+final class Errors {
+  /** Values, constraints, locks, and what an earlier failure in the session leaves undone. */
+  private static final Pattern OF_DATA =
+      Pattern.compile("(02|09|0Z|2[0-467F]|3[489B]|4[04]|5[45]|P0).*|25P02|42P0[35]");
+
+  /** A function can fail so on a value that names something, or that it parses. */
+  private static final Pattern OF_LOOKUP =
+      Pattern.compile("(0A|3D|3F|58|XX).*|42(501|60[12]|710|809|P0[17])");
+
+  private static final Set<String> OF_NAMES = Set.of("42703", "42883");
+  private static final String NOT_ALLOWED = "42501";
+  private static final String SYNTAX = "42601";
+
+  /** The server's function that checks a new row against policies. */
+  private static final String POLICY_CHECK = "ExecWithCheckOptions";
+
+  private Errors() {}
+
+  /** A capture keeps no more than the code, so production's error gets the benefit of the doubt. */
+  static Difference ofProduction(Outcome error) {
+    return error.sqlState().equals(NOT_ALLOWED) ? Difference.DATA_ERROR : ofReplay(error, Map.of());
+  }
+
+  /** {@code fields} are those of its ErrorResponse. */
+  static Difference ofReplay(Outcome error, Map<Character, String> fields) {
+    String state = error.sqlState();
+    Difference other = OF_NAMES.contains(state) ? Difference.NAME_ERROR : Difference.SCHEMA_ERROR;
+    if (isInText(fields)) {
+      return state.equals(SYNTAX) ? Difference.SYNTAX_ERROR : other;
+    }
+    if (error.digest() != Raised.NONE
+        || OF_DATA.matcher(state).matches()
+        || POLICY_CHECK.equals(fields.get('R'))) {
+      return Difference.DATA_ERROR;
+    }
+    boolean inRoutinesText = fields.containsKey('p');
+    return OF_LOOKUP.matcher(state).matches() && !inRoutinesText ? Difference.LOOKUP_ERROR : other;
+  }
+
+  /** Whether it points into the client's own text, and so came before any row was read. */
+  static boolean isInText(Map<Character, String> fields) {
+    return fields.containsKey('P') && !OF_DATA.matcher(fields.getOrDefault('C', "")).matches();
+  }
+}
