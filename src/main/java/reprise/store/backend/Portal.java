@@ -43,6 +43,8 @@ final class Portal implements RowSink {
   private long heldBytes;
   private long heldElsewhere;
   private long wanted;
+  private long sent;
+  private boolean begun;
   private Rest rest = Rest.WAITS;
   private @Nullable CompletableFuture<Result> running;
   private CompletableFuture<Optional<Result>> fetched = completedFuture(Optional.empty());
@@ -92,8 +94,21 @@ final class Portal implements RowSink {
     return description(described == null ? List.of() : described, statement.resultFormats());
   }
 
-  /** Sends up to {@code maxRows} rows, or all for 0. The result is empty if more are left. */
+  /** Call it before each run. Only a portal that returns rows, or is empty, may run again. */
+  void begin(String name) {
+    if (begun && parsed.kind() != Parsed.Kind.EMPTY) {
+      if (session.status() == 'E') {
+        throw Outcomes.aborted();
+      } else if (!returnsRows()) {
+        throw new SqlError("55000", "portal \"" + name + "\" cannot be run");
+      }
+    }
+    begun = true;
+  }
+
+  /** Sends up to {@code maxRows} rows, or all for 0. The result is empty if it sent that many. */
   CompletableFuture<Optional<Result>> fetch(int maxRows) {
+    sent = 0;
     wanted = maxRows > 0 && parsed.kind() != Parsed.Kind.COPY_OUT ? maxRows : Long.MAX_VALUE;
     while (wanted > 0 && !held.isEmpty()) {
       byte[] row = held.remove();
@@ -104,7 +119,7 @@ final class Portal implements RowSink {
       return completedFuture(Optional.empty());
     }
     if (running != null && running.isDone()) {
-      return running.thenApply(Optional::of);
+      return running.thenApply(this::endOfFetch);
     }
     var answer = new CompletableFuture<Optional<Result>>();
     fetched = answer;
@@ -137,7 +152,19 @@ final class Portal implements RowSink {
     if (parsed.kind() == Parsed.Kind.COPY_OUT) {
       wire.send(Backend.Signal.COPY_DONE);
     }
-    fetched.complete(held.isEmpty() ? Optional.of(result) : Optional.empty());
+    fetched.complete(endOfFetch(result));
+  }
+
+  /** As in PostgreSQL, a tag counts the rows of the last fetch alone, and only a short one has it. */
+  private Optional<Result> endOfFetch(Result whole) {
+    if (wanted == 0) {
+      return Optional.empty();
+    }
+    return Optional.of(returnsRows() ? new Result(whole.command(), whole.counted(), sent) : whole);
+  }
+
+  private boolean returnsRows() {
+    return described != null && !described.isEmpty();
   }
 
   @Override
@@ -160,6 +187,7 @@ final class Portal implements RowSink {
       wire.send('d', body, offset + COPY_LINE, length - COPY_LINE);
     } else {
       wanted--;
+      sent++;
       wire.send('D', body, offset, length);
     }
   }

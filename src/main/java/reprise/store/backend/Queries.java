@@ -51,7 +51,7 @@ final class Queries {
       case Frontend.Parse parse -> finishLatest(true).thenCompose(_ -> parse(parse));
       case Frontend.Bind bind -> bind(bind);
       case Frontend.Describe describe -> describe(describe);
-      case Frontend.Execute execute -> run(portal(execute.portal()), execute.maxRows(), false);
+      case Frontend.Execute execute -> execute(execute);
       case Frontend.Close close -> close(close);
       case Frontend.Signal.SYNC -> sync();
       // Output is flushed anyway, and the rest of a COPY that has failed is dropped.
@@ -147,6 +147,12 @@ final class Queries {
       wire.send(Portal.description(prepared.description.columns(), List.of()));
     }
     return Futures.done();
+  }
+
+  private CompletableFuture<?> execute(Frontend.Execute execute) {
+    Portal portal = portal(execute.portal());
+    portal.begin(execute.portal());
+    return run(portal, execute.maxRows(), false);
   }
 
   private CompletableFuture<?> close(Frontend.Close close) {
