@@ -67,6 +67,13 @@ public final class RpcClient {
     return connection == null || connection.link == null || connection.link.writable();
   }
 
+  /** Whether the peer has lately answered on the current connection, in time or not. */
+  public boolean isInTouch() {
+    return connection != null
+        && connection.answered
+        && env.nanoTime() - connection.lastHeard <= SILENCE_NANOS;
+  }
+
   /** Fails the calls under way. A later call connects again. */
   public void close() {
     if (connection != null) {
@@ -89,6 +96,7 @@ public final class RpcClient {
     private @Nullable Link link;
     private @Nullable Frames frames;
     private long lastHeard;
+    private boolean answered;
     private boolean sweeping;
     private boolean dropped;
 
@@ -139,6 +147,7 @@ public final class RpcClient {
 
     private void received(ByteReader in) {
       lastHeard = env.nanoTime();
+      answered = true;
       Pending<?> waiting = pending.remove(in.varint());
       int status = in.int8();
       if (waiting == null) {

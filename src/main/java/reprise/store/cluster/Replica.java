@@ -55,7 +55,7 @@ final class Replica implements Voter.Listener {
   CompletableFuture<Done> start() {
     server.on(SequencerCalls.SNAPSHOT, begin -> serving().snapshot(begin));
     server.on(SequencerCalls.COMMIT, commit -> serving().commit(commit));
-    server.answer(SequencerCalls.HOLD, hold -> serving().hold(hold));
+    server.answer(SequencerCalls.HOLD, this::hold);
     ask(SequencerCalls.NEXT_VALUES, (it, next) -> it.nextValues(next.sequence(), next.count()));
     server.on(SequencerCalls.SETTLE, lost -> serving().settle(lost));
     ask(SequencerCalls.SEQUENCES, (it, _) -> it.sequences());
@@ -91,6 +91,13 @@ final class Replica implements Voter.Listener {
           decision.accept(it, request);
           return Done.DONE;
         });
+  }
+
+  private long hold(SequencerCalls.Hold hold) {
+    if (hold.gatewayInTouch()) {
+      voter.clientInTouch();
+    }
+    return sequencer == null || !sequencer.serves() ? 0 : sequencer.hold(hold);
   }
 
   private Sequencer serving() {

@@ -56,13 +56,13 @@ final class SequencerCalls {
   static final Method<Settle, CommitResult> SETTLE =
       Method.of("store.settle", Codec.json(Settle.class), RESULT);
 
-  /** Answered with the last confirmed timestamp. */
+  /** To every voter. The sequencer answers with the last confirmed timestamp, and others with 0. */
   static final Method<Hold, Long> HOLD =
       Method.of(
           "store.hold",
           new Codec<>(
-              (it, out) -> out.int64(it.client).varint(it.oldest),
-              in -> new Hold(in.int64(), in.varint())),
+              (it, out) -> out.int64(it.client).varint(it.oldest).bool(it.gatewayInTouch),
+              in -> new Hold(in.int64(), in.varint(), in.bool())),
           Codec.LONG);
 
   static final Method<Reserve, Long> NEXT_VALUES =
@@ -139,8 +139,11 @@ final class SequencerCalls {
       @Nullable Ticket ticket,
       WriteSet writes) {}
 
-  /** The client has no snapshot older than {@code oldest}, and will get none. */
-  record Hold(long client, long oldest) {
+  /**
+   * @param oldest the client has no older snapshot, and will get none
+   * @param gatewayInTouch whether the client is a gateway, and has lately heard from this voter
+   */
+  record Hold(long client, long oldest, boolean gatewayInTouch) {
     /** From a client that has never asked for a snapshot. */
     static final long NOTHING = Long.MAX_VALUE;
   }

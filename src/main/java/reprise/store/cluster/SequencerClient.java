@@ -21,7 +21,8 @@ import reprise.store.kv.WriteSet;
 
 /**
  * Calls whichever voter is the sequencer. It reports its oldest snapshot to all three a few times a
- * second. The one that accepts is the sequencer, so calls need no short timeout to find it.
+ * second. The one that accepts is the sequencer, so calls need no short timeout to find it. A
+ * gateway reports even while idle, which tells the voters who could serve it.
  */
 final class SequencerClient {
   private static final Duration REPORT_PAUSE = Duration.ofMillis(100);
@@ -48,6 +49,9 @@ final class SequencerClient {
     this.voters = layout.voters().stream().map(address -> new RpcClient(env, address)).toList();
     this.id = env.random().nextLong();
     this.lastRequest = env.random().nextLong();
+    if (isGateway()) {
+      env.execute(this::keepReporting);
+    }
   }
 
   /** Tells the repeats of one request from all other requests. */
@@ -113,24 +117,33 @@ final class SequencerClient {
   }
 
   private <Q, R> CompletableFuture<R> callOnce(Method<Q, R> method, Q request) {
+    keepReporting();
+    return voters.get(sequencer).call(method, request, CALL_TIMEOUT);
+  }
+
+  private boolean isGateway() {
+    return !incarnation.isEmpty();
+  }
+
+  private void keepReporting() {
     if (!reporting) {
       reporting = true;
       for (int voter = 0; voter < voters.size(); voter++) {
         report(voter);
       }
     }
-    return voters.get(sequencer).call(method, request, CALL_TIMEOUT);
   }
 
   private void report(int voter) {
-    var hold = new Hold(id, takesSnapshots ? open.oldest(confirmed) : Hold.NOTHING);
+    long oldest = takesSnapshots ? open.oldest(confirmed) : Hold.NOTHING;
+    var hold = new Hold(id, oldest, isGateway() && voters.get(voter).isInTouch());
     voters
         .get(voter)
         .call(SequencerCalls.HOLD, hold, REPORT_TIMEOUT)
         .whenComplete(
             (timestamp, error) -> {
               env.schedule(REPORT_PAUSE, () -> report(voter));
-              if (error == null) {
+              if (error == null && timestamp > 0) {
                 confirmed = timestamp;
                 follow(voter);
               }

@@ -41,6 +41,7 @@ public final class Leader {
     final RpcClient control;
     final Feed feed;
     boolean awaited;
+    boolean couldServe;
 
     Follower(RpcClient control, Address address) {
       this.control = control;
@@ -60,11 +61,12 @@ public final class Leader {
               .handle(
                   (theirs, error) -> {
                     awaited = false;
-                    if (error == null && theirs == term) {
+                    couldServe = error == null && theirs.couldServe();
+                    if (error == null && theirs.term() == term) {
                       silentTicks = 0;
                       leaseEnd += Math.max(0, sent + LEASE.toNanos() - leaseEnd);
                     } else if (error == null) {
-                      onTerm.accept(theirs);
+                      onTerm.accept(theirs.term());
                     }
                     return true;
                   }));
@@ -127,6 +129,10 @@ public final class Leader {
       readers.forEach(Feed::probe);
     }
     return ++silentTicks < SILENT_TICKS_TO_RESIGN;
+  }
+
+  boolean followerCouldServe() {
+    return followers.stream().anyMatch(follower -> follower.couldServe);
   }
 
   void heard(long theirTerm) {

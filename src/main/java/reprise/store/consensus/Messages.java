@@ -30,8 +30,14 @@ public final class Messages {
               (it, out) -> out.varint(it.term).bool(it.accepted).varint(it.index),
               in -> new Ack(in.varint(), in.bool(), in.varint())));
 
-  /** Carries the leader's term, and is answered with the follower's, never waiting for a disk. */
-  static final Method<Long, Long> HEARTBEAT = Method.of("store.heartbeat", Codec.LONG, Codec.LONG);
+  /** Carries the leader's term. Its answer never waits for a disk. */
+  static final Method<Long, Pulse> HEARTBEAT =
+      Method.of(
+          "store.heartbeat",
+          Codec.LONG,
+          new Codec<>(
+              (it, out) -> out.varint(it.term).bool(it.couldServe),
+              in -> new Pulse(in.varint(), in.bool())));
 
   static final Method<Candidacy, Ballot> VOTE =
       Method.of(
@@ -67,6 +73,9 @@ public final class Messages {
 
   /** {@code index} is how far the receiver holds the log, or if not accepted, may hold it. */
   public record Ack(long term, boolean accepted, long index) {}
+
+  /** {@code couldServe} says that the follower has caught up, and is in touch with a client. */
+  record Pulse(long term, boolean couldServe) {}
 
   /** A trial changes nothing: it asks whether a real one would win. */
   record Candidacy(boolean trial, long term, long lastTerm, long lastIndex) {}

@@ -1,5 +1,6 @@
 package reprise.store.consensus;
 
+import reprise.store.consensus.Messages.Pulse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
@@ -44,6 +45,8 @@ public final class Voter {
   private static final Duration TICK = Duration.ofMillis(50);
   private static final int TICKS_TO_SUSPECT = 19;
   private static final int TICKS_OF_SPREAD = 6;
+  private static final int TICKS_IN_TOUCH = 10;
+  private static final int TICKS_TO_GIVE_WAY = 40;
   private static final Duration VOTE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(1);
   private static final int ENTRIES_TO_STEP_BACK = 64;
@@ -65,6 +68,11 @@ public final class Voter {
   private long promiseEnd;
   private int ticksToCampaign;
   private long patientTicks;
+  private long inTouchTicks;
+
+  /** For how long a follower could have served clients, and this leader could not. */
+  private int strandedTicks;
+
   private @Nullable Election election;
   private @Nullable Leader leader;
 
@@ -92,7 +100,7 @@ public final class Voter {
   public CompletableFuture<Done> start(RpcServer server) {
     server.on(Messages.APPEND, this::append);
     server.on(Messages.VOTE, this::vote);
-    server.answer(Messages.HEARTBEAT, this::heartbeat);
+    server.answer(Messages.HEARTBEAT, it -> new Pulse(heartbeat(it), trusted && inTouchTicks > 0));
     env.metrics().gauge("store_term", "The latest term of the store's log.", () -> term);
     env.metrics().gauge("store_trusted", "1 once this voter has caught up.", () -> trusted ? 1 : 0);
     env.metrics().gauge("store_log_index", "The last entry of the log.", log::lastIndex);
@@ -157,11 +165,22 @@ public final class Voter {
     patientTicks = Math.max(patientTicks, stall.dividedBy(TICK));
   }
 
+  /** A client and this node hear each other. A leader that has none gives way to one that has. */
+  public void clientInTouch() {
+    inTouchTicks = TICKS_IN_TOUCH;
+  }
+
   private void tick() {
     boolean patient = patientTicks-- > 0;
+    boolean inTouch = inTouchTicks-- > 0;
+    strandedTicks =
+        leader != null && !inTouch && !patient && leader.followerCouldServe() ? strandedTicks + 1 : 0;
     if (leader != null) {
       if (!leader.tick() && !patient) {
         resign("no follower answers");
+      } else if (strandedTicks > TICKS_TO_GIVE_WAY) {
+        resign("the gateways reach another voter, and not this one");
+        campaignAfter(3 * TICKS_TO_SUSPECT);
       }
     } else if (uninformedBy == 0 && --ticksToCampaign <= 0 && !promised() && !patient) {
       campaignAfter(3);
