@@ -6,6 +6,7 @@ import java.util.function.Supplier;
 import reprise.capture.Manifest;
 import reprise.model.Done;
 import reprise.model.TableDigests;
+import reprise.runtime.Futures;
 import reprise.runtime.Progress;
 
 /** The test database, as the coordinator sees it. */
@@ -44,6 +45,14 @@ public interface TestDatabase {
    * over.
    */
   CompletableFuture<Done> forgetBelow(String attempt, long position);
+
+  /**
+   * Tells up to which positions results are saved and judged. A database that keeps old rows for
+   * later attempts runs no further ahead of them than it has room for.
+   */
+  default CompletableFuture<Done> reportProgress(String attempt, long saved, long judged) {
+    return Futures.done();
+  }
 
   /** Ends the run. It may be repeated. */
   CompletableFuture<FinalState> finish(Manifest capture, String run, String attempt);

@@ -36,6 +36,11 @@ public interface Env extends Executor {
 
   Metrics metrics();
 
+  /** The most that the node's heap can hold. */
+  default long heapBytes() {
+    return Runtime.getRuntime().maxMemory();
+  }
+
   /** Another loop of the same node. Loops share nothing but the disk, and talk by sockets. */
   Env fork(String name);
 

@@ -11,13 +11,20 @@ final class Frames implements Link.Receiver {
   private static final int KEPT_BUFFER_BYTES = 4 << 20;
 
   private final Link link;
+  private final boolean answers;
   private final Consumer<ByteReader> onFrame;
   private final Runnable onClosed;
   private ByteWriter partial = new ByteWriter(0);
   private ByteWriter outgoing = new ByteWriter();
   private boolean broken;
+  private boolean heldBack;
 
-  Frames(Link link, Consumer<ByteReader> onFrame, Runnable onClosed) {
+  /**
+   * An end that {@code answers} takes no message while its peer is behind in reading. Otherwise the
+   * answers to a paused peer would pile up.
+   */
+  Frames(Link link, boolean answers, Consumer<ByteReader> onFrame, Runnable onClosed) {
+    this.answers = answers;
     this.link = link;
     this.onFrame = onFrame;
     this.onClosed = onClosed;
@@ -54,6 +61,19 @@ final class Frames implements Link.Receiver {
       return;
     }
     partial.raw(bytes, offset, length);
+    deliverBuffered();
+  }
+
+  @Override
+  public void drained() {
+    if (heldBack) {
+      heldBack = false;
+      deliverBuffered();
+      link.reading(!heldBack);
+    }
+  }
+
+  private void deliverBuffered() {
     byte[] buffered = partial.array();
     int used = deliver(buffered, 0, partial.size());
     if (used > 0) {
@@ -66,7 +86,7 @@ final class Frames implements Link.Receiver {
     }
   }
 
-  /** Hands over every whole frame, and returns the bytes used. */
+  /** Hands over whole frames, and returns the bytes used. */
   private int deliver(byte[] bytes, int offset, int length) {
     var in = new ByteReader(bytes, offset, length);
     int used = 0;
@@ -76,6 +96,10 @@ final class Frames implements Link.Receiver {
         broken = true;
         link.close();
       } else if (size > in.remaining()) {
+        break;
+      } else if (answers && !link.writable()) {
+        heldBack = true;
+        link.reading(false);
         break;
       } else {
         onFrame.accept(new ByteReader(bytes, in.skip(size), size));

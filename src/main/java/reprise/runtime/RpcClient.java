@@ -116,7 +116,8 @@ public final class RpcClient {
     }
 
     private void start(Link opened) {
-      var started = new Frames(opened, this::received, () -> drop("the connection was lost"));
+      var started =
+          new Frames(opened, false, this::received, () -> drop("the connection was lost"));
       link = opened;
       lastHeard = env.nanoTime();
       frames = started;

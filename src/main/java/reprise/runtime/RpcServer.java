@@ -55,7 +55,7 @@ public final class RpcServer {
     private final Frames frames;
 
     Caller(Link link) {
-      frames = new Frames(link, this::dispatch, () -> {});
+      frames = new Frames(link, true, this::dispatch, () -> {});
       link.receive(frames);
     }
 

@@ -25,6 +25,7 @@ import reprise.runtime.Node;
 public final class ListClient {
   public static final String SCHEMA = "create table lists (k bigint primary key, v text)";
   public static final String ALL_ROWS = "select k, v from lists order by k";
+  public static final String TOO_OLD = "72000";
 
   private static final String APPEND =
       "insert into lists values ($1, $2) on conflict (k) do update set v = lists.v || excluded.v"
@@ -38,7 +39,7 @@ public final class ListClient {
   private static final int KEYS_PER_SLOT = 100;
 
   private static final int LONG_LIST = 12;
-  private static final Set<String> NO_EFFECT = Set.of("57014", "58000", "40P01");
+  private static final Set<String> NO_EFFECT = Set.of("57014", "58000", "40P01", TOO_OLD);
 
   private final Env env;
   private final String name;

@@ -15,6 +15,7 @@ public final class Machine {
   SimProcess process;
   boolean powered = true;
   long clockOffsetMicros;
+  long heapBytes = 8L << 30;
   private boolean ready;
 
   Machine(Simulation sim, String host, Function<Env, CompletableFuture<?>> boot) {
@@ -122,6 +123,11 @@ public final class Machine {
     disk.setDelay(Duration.ZERO);
     resume();
     start();
+  }
+
+  /** Sets the heap that its processes size themselves by, from the next boot on. */
+  public void setHeap(long bytes) {
+    heapBytes = bytes;
   }
 
   /** Moves the wall clock, forward or back. */

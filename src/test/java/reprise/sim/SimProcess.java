@@ -86,9 +86,13 @@ final class SimProcess implements Env, Network, Metrics {
   }
 
   long metric(String name) {
-    return Objects.requireNonNull(metrics.get(name), () -> "no metric named " + name).stream()
-        .mapToLong(LongSupplier::getAsLong)
-        .sum();
+    Objects.requireNonNull(metrics.get(name), () -> "no metric named " + name);
+    return sum(name);
+  }
+
+  /** Zero for a metric that it does not have. */
+  long sum(String name) {
+    return metrics.getOrDefault(name, List.of()).stream().mapToLong(LongSupplier::getAsLong).sum();
   }
 
   @Override
@@ -142,6 +146,11 @@ final class SimProcess implements Env, Network, Metrics {
   @Override
   public Metrics metrics() {
     return this;
+  }
+
+  @Override
+  public long heapBytes() {
+    return machine.heapBytes;
   }
 
   @Override

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
@@ -44,10 +45,12 @@ final class Attempt {
   private final Pacer pacer;
   private final Watch watch;
   private final String name;
+  private final long comparedAtStart;
   private final List<Heartbeat> links;
   private final AgentPool agents;
   private final CompletableFuture<Ending> ended = new CompletableFuture<>();
   private long agentsSeenNanos;
+  private long forgotten;
 
   /** The heartbeat with one gateway. */
   private static final class Heartbeat {
@@ -73,6 +76,7 @@ final class Attempt {
     this.watch = watch;
     env = job.env();
     name = ledger.standing().attempt();
+    comparedAtStart = ledger.saved().compared();
     agentsSeenNanos = env.nanoTime();
     links =
         ledger.standing().gateways().stream()
@@ -90,7 +94,7 @@ final class Attempt {
     links.forEach(link -> keepUp(() -> ledger.pause(BEAT_INTERVAL), () -> beat(link)));
     keepUp(() -> ledger.pause(BEAT_INTERVAL), this::supervise);
     keepUp(() -> CHECKPOINT_INTERVAL, ledger::save);
-    keepUp(() -> CHECKPOINT_INTERVAL, this::forgetSettled);
+    keepUp(() -> ledger.pause(BEAT_INTERVAL), this::tellDatabase);
     return ended.whenComplete((_, _) -> agents.close()).thenCompose(this::holdIfStopped);
   }
 
@@ -227,16 +231,28 @@ final class Attempt {
    * Only a checkpoint that every gateway took from this coordinator counts: a successor fences the
    * gateways before it reads the checkpoints, so it has seen that one.
    */
-  private CompletableFuture<Done> forgetSettled() {
-    long settled =
-        links.stream()
-            .mapToLong(link -> link.told == null ? 0 : link.told.settled())
-            .min()
-            .orElseThrow();
-    return settled == 0 || settled == Mark.END.settled()
-        ? Futures.done()
+  private CompletableFuture<Done> tellDatabase() {
+    long saved = Math.max(comparedAtStart, leastTold(Checkpoint::compared));
+    return forget(leastTold(Checkpoint::settled))
+        .thenCompose(_ -> job.database().reportProgress(name, saved, ledger.compared()))
         // A failure that matters also breaks the gateways' sessions, and they report it.
-        : job.database().forgetBelow(name, settled + 1).exceptionally(_ -> Done.DONE);
+        .exceptionally(_ -> Done.DONE);
+  }
+
+  private long leastTold(ToLongFunction<Checkpoint> position) {
+    return links.stream()
+        .mapToLong(link -> link.told == null ? 0 : position.applyAsLong(link.told))
+        .min()
+        .orElseThrow();
+  }
+
+  private CompletableFuture<Done> forget(long settled) {
+    if (settled <= forgotten || settled == Mark.END.settled()) {
+      return Futures.done();
+    }
+    return job.database()
+        .forgetBelow(name, settled + 1)
+        .whenComplete((_, error) -> forgotten = error == null ? settled : forgotten);
   }
 
   /** Tells the gateways to start nothing more, and that nobody drives the run. */

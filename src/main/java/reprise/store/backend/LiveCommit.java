@@ -10,6 +10,7 @@ import reprise.model.Outcome;
 import reprise.pgtypes.SqlError;
 import reprise.store.kv.CommitResult;
 import reprise.store.kv.SentCommit;
+import reprise.store.kv.SnapshotTooOld;
 import reprise.store.kv.WriteSet;
 
 /** A client's commit that writes, from its sending until its outcome is recorded. */
@@ -74,7 +75,7 @@ final class LiveCommit {
 
   private SqlError unanswered(Throwable error) {
     SqlError failure = Outcomes.storeFailure(error);
-    if (!Failure.is(Failure.Kind.BAD_INPUT, error)) {
+    if (!Failure.is(Failure.Kind.BAD_INPUT, error) && !SnapshotTooOld.is(error)) {
       failure =
           new SqlError(
               UNKNOWN_OUTCOME,

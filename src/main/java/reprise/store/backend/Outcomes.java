@@ -8,6 +8,7 @@ import reprise.model.Outcome;
 import reprise.model.OutcomeBuilder;
 import reprise.pgtypes.SqlError;
 import reprise.store.kv.CommitResult;
+import reprise.store.kv.SnapshotTooOld;
 
 /** How the ends of requests become outcomes, in production and in a replay alike. */
 final class Outcomes {
@@ -58,6 +59,8 @@ final class Outcomes {
       return outOfMemory;
     } else if (Failure.unwrap(error) instanceof OutOfMemoryError) {
       return new SqlError(SqlError.OUT_OF_MEMORY, "out of memory");
+    } else if (SnapshotTooOld.is(error)) {
+      return new SqlError("72000", Failure.describe(error));
     }
     return Failure.is(Failure.Kind.BAD_INPUT, error)
         ? new SqlError(SqlError.LIMIT_EXCEEDED, Failure.describe(error))

@@ -155,7 +155,9 @@ final class Portal implements RowSink {
     fetched.complete(endOfFetch(result));
   }
 
-  /** As in PostgreSQL, a tag counts the rows of the last fetch alone, and only a short one has it. */
+  /**
+   * As in PostgreSQL, a tag counts the rows of the last fetch alone, and only a short one has it.
+   */
   private Optional<Result> endOfFetch(Result whole) {
     if (wanted == 0) {
       return Optional.empty();

@@ -21,6 +21,7 @@ import reprise.pgtypes.SqlError;
 import reprise.plan.format.Step;
 import reprise.replay.ReplayBackend;
 import reprise.store.kv.Codecs;
+import reprise.store.kv.SnapshotTooOld;
 import reprise.store.kv.Storage;
 import reprise.store.kv.Ticket;
 import reprise.store.kv.WriteSet;
@@ -50,10 +51,12 @@ public final class StoreReplay implements ReplayBackend {
 
   private final class Attempt implements ReplayBackend.Sessions {
     private final long number;
+    private final Admission admission;
     private final Set<Replayed> sessions = new LinkedHashSet<>();
 
     Attempt(long number) {
       this.number = number;
+      this.admission = new Admission(storage, number);
     }
 
     @Override
@@ -65,6 +68,7 @@ public final class StoreReplay implements ReplayBackend {
 
     @Override
     public void close() {
+      admission.close();
       List.copyOf(sessions).forEach(Replayed::close);
     }
   }
@@ -79,12 +83,23 @@ public final class StoreReplay implements ReplayBackend {
     /** Whether a statement of the transaction has written more rows than it did in production. */
     private boolean wroteMore;
 
+    /** Why a write of the transaction could not be repeated. */
+    private @Nullable Throwable writeLost;
+
     Replayed(Attempt attempt) {
       this.attempt = attempt;
     }
 
     @Override
     public CompletableFuture<Outcome> execute(long position, Step.Work work) {
+      // An open transaction's statements go on, so that its snapshot does not grow old.
+      return attempt.admission.admits(position)
+              || !(work.opens() || work.kind() == Request.Kind.COMMIT)
+          ? run(position, work)
+          : attempt.admission.await(position).thenCompose(_ -> run(position, work));
+    }
+
+    private CompletableFuture<Outcome> run(long position, Step.Work work) {
       Context context;
       try {
         context = Context.decode(work.call().context());
@@ -104,8 +119,13 @@ public final class StoreReplay implements ReplayBackend {
         open.abort();
         return completedFuture(ended(work, work.expected()));
       }
+      if (writeLost != null && work.kind() != Request.Kind.ROLLBACK) {
+        return skipIfSaved(position, work, writeLost);
+      }
       return switch (work.kind()) {
-        case READ, WRITE, AUXILIARY -> statement(open, work, context);
+        case READ, WRITE, AUXILIARY ->
+            statement(open, work, context)
+                .exceptionallyCompose(error -> skipIfSaved(position, work, error));
         case ROLLBACK -> completedFuture(ended(work, Outcomes.done(0)));
         case COMMIT -> {
           if (open.aborted()) {
@@ -171,6 +191,20 @@ public final class StoreReplay implements ReplayBackend {
     }
 
     /**
+     * A transaction that production left idle may have lost its snapshot. It then got no further in
+     * production either, so its requests with saved results need not be repeated.
+     */
+    private CompletableFuture<Outcome> skipIfSaved(long position, Step.Work work, Throwable error) {
+      if (!SnapshotTooOld.is(error) || !attempt.admission.isSaved(position)) {
+        return failedFuture(error);
+      }
+      if (work.kind() != Request.Kind.READ) {
+        writeLost = error;
+      }
+      return completedFuture(ended(work, work.expected()));
+    }
+
+    /**
      * The snapshot is taken with the last piece, which alone is ordered against other commits.
      * Nothing is read under it, so only the commit needs a ticket.
      */
@@ -198,6 +232,7 @@ public final class StoreReplay implements ReplayBackend {
     private OpenTransaction begin(@Nullable Ticket snapshotTicket) {
       endTransaction();
       wroteMore = false;
+      writeLost = null;
       transaction = new OpenTransaction(storage, engine, () -> storage.snapshot(snapshotTicket));
       return transaction;
     }

@@ -4,11 +4,15 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import reprise.capture.CaptureSource;
+import reprise.capture.Gap;
 import reprise.model.Codec;
 import reprise.model.Done;
 import reprise.model.Failure;
@@ -17,6 +21,7 @@ import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Progress;
 import reprise.store.kv.Snapshot;
+import reprise.store.kv.SnapshotTooOld;
 import reprise.store.kv.Storage;
 import reprise.store.kv.StoreAdmin;
 import reprise.vault.Agreement;
@@ -33,6 +38,14 @@ public final class StoreSource implements CaptureSource {
   private static final String CLOSING_KEY = "source/closing";
 
   private static final Codec<Closing> CLOSING = Codec.json(Closing.class);
+
+  private static final String BASE_LOST =
+      "the capture gave way: production changed more rows during the copy of its base than the"
+          + " store can keep. Start it again, or raise heap_mib on the store's nodes";
+
+  private static final String END_LOST =
+      "the stop was held up, and production changed more rows meanwhile than the store can keep,"
+          + " so the final state is unknown";
 
   /** The gateways in front of the store. */
   public interface Gateways {
@@ -116,18 +129,42 @@ public final class StoreSource implements CaptureSource {
                         last -> new BaseExport(env, storage, base, vault, folder).run(tables, last))
                     .thenApply(
                         parts -> new Opening(BACKEND, identity, opened, parts, rowData(tables))))
+        .exceptionallyCompose(
+            error -> whyCopyFailed(base, error).thenCompose(CompletableFuture::failedFuture))
         .thenCompose(opening -> admin.unpin(folder).thenApply(_ -> opening));
+  }
+
+  /** A command that wakes from a pause first finds its calls timed out, which is not the reason. */
+  private CompletableFuture<Throwable> whyCopyFailed(Snapshot base, Throwable error) {
+    return storage
+        .scan(base, Storage.CATALOG, new byte[0], null, 1)
+        .handle(
+            (_, now) ->
+                SnapshotTooOld.is(error) || (now != null && SnapshotTooOld.is(now))
+                    ? Failure.failed(BASE_LOST)
+                    : error);
   }
 
   private CompletableFuture<Closing> close(String folder, StoreAdmin.ClosedWindow window) {
     long closed = clock.wallMicros();
+    var gaps = new ArrayList<Gap>();
     return gateways
         .seal(folder, window.roster())
         .thenCombine(
-            admin.digests(window.end()),
+            admin
+                .digests(window.end())
+                .exceptionallyCompose(
+                    error -> {
+                      if (!SnapshotTooOld.is(error)) {
+                        return failedFuture(error);
+                      }
+                      Instant end = Instant.EPOCH.plus(closed, ChronoUnit.MICROS);
+                      gaps.add(new Gap(end, end, END_LOST));
+                      return completedFuture(new TableDigests(new TreeMap<>()));
+                    }),
             (streams, tables) ->
                 new Closing(
-                    streams, closed, rowData(tables), List.of(), List.of(), window.commits(), null))
+                    streams, closed, rowData(tables), gaps, List.of(), window.commits(), null))
         .thenCompose(
             closing -> Agreement.decide(env, vault, folder, CLOSING_KEY, CLOSING.encode(closing)))
         .thenApply(CLOSING::decode);

@@ -113,6 +113,11 @@ public final class TestStore implements TestDatabase {
     return admin.forgetBelow(Long.parseLong(attempt), position);
   }
 
+  @Override
+  public CompletableFuture<Done> reportProgress(String attempt, long saved, long judged) {
+    return admin.reportProgress(Long.parseLong(attempt), saved, judged);
+  }
+
   /** Foreign writes are counted last, so that any that the digests include is counted. */
   @Override
   public CompletableFuture<FinalState> finish(Manifest capture, String run, String attempt) {

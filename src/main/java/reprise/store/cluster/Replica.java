@@ -33,7 +33,7 @@ final class Replica implements Voter.Listener {
   private final Voter voter;
   private final ShardClient shards;
 
-  private Ledger ledger = new Ledger(this::decided);
+  private Ledger ledger;
   private WindowClock windowClock;
   private long appliedIndex;
   private long appliedTerm;
@@ -46,6 +46,7 @@ final class Replica implements Voter.Listener {
     this.layout = layout;
     this.tuning = tuning;
     this.server = server;
+    this.ledger = new Ledger(this::decided, tuning.keyBytes());
     this.windowClock = new WindowClock(env);
     this.shards = new ShardClient(env, layout);
     List<Address> others = layout.voters().stream().filter(it -> !it.equals(self)).toList();
@@ -69,6 +70,13 @@ final class Replica implements Voter.Listener {
     tell(SequencerCalls.RESET, (it, reset) -> it.reset(reset.request(), reset.seen()));
     tell(SequencerCalls.LOAD, Ledger::load);
     tell(SequencerCalls.FORGET_BELOW, (it, low) -> it.forgetBelow(low.attempt(), low.position()));
+    server.on(SequencerCalls.ALLOWANCE, it -> serving().runAhead(it.attempt()).next(it.known()));
+    server.answer(
+        SequencerCalls.PROGRESS,
+        it -> {
+          serving().runAhead(it.attempt()).advance(it.saved(), it.judged());
+          return Done.DONE;
+        });
     server.answer(
         SequencerCalls.EXPECT_STALL,
         millis -> {
@@ -149,7 +157,7 @@ final class Replica implements Voter.Listener {
     if (appliedIndex > log.lastIndex()
         || (appliedIndex >= log.firstIndex() && log.termAt(appliedIndex) != appliedTerm)) {
       // The ledger holds decisions that a later leader has dropped, so it is built again.
-      ledger = new Ledger(this::decided);
+      ledger = new Ledger(this::decided, tuning.keyBytes());
       windowClock = new WindowClock(env);
       appliedIndex = 0;
     }

@@ -61,6 +61,7 @@ final class Sequencer {
   /** The last timestamp that is on two disks. Zero until this term has committed an entry. */
   private long confirmed;
 
+  private RunAhead runAhead;
   private long lastOrigin;
   private long ticksToCheckpoint;
   private boolean checkpointing;
@@ -85,6 +86,7 @@ final class Sequencer {
     this.log = log;
     this.shards = shards;
     this.tuning = tuning;
+    this.runAhead = new RunAhead(0, tuning.runAheadBytes());
     this.batchTimestamp = ledger.timestamp();
     long ticksToExpire = tuning.clientTimeout().dividedBy(TICK);
     this.holds = new Holds(ticksToExpire);
@@ -101,6 +103,7 @@ final class Sequencer {
   void stop() {
     flush();
     stopped = true;
+    runAhead.announce();
     Failure deposed = Failure.unreachable("the store's sequencer changed");
     unconfirmed.forEach(entry -> entry.confirmed().completeExceptionally(deposed));
   }
@@ -154,6 +157,9 @@ final class Sequencer {
           CommitResult result =
               ledger.commit(
                   commit.snapshot(), commit.writes(), commit.transaction(), commit.ticket());
+          if (ticket != null && ticket.attempt() == runAhead.attempt) {
+            runAhead.committed(ticket.position(), commit.writes());
+          }
           return told(commit.incarnation(), result);
         });
   }
@@ -186,6 +192,16 @@ final class Sequencer {
       holds.set(hold.client(), hold.oldest());
     }
     return confirmed;
+  }
+
+  /** Refused if the attempt is over. */
+  RunAhead runAhead(long attempt) {
+    ledger.requireLive(attempt);
+    if (runAhead.attempt != attempt) {
+      runAhead.announce();
+      runAhead = new RunAhead(attempt, tuning.runAheadBytes());
+    }
+    return runAhead;
   }
 
   /** Decides now, and answers or refuses once all that the decision rests on is confirmed. */
@@ -267,8 +283,10 @@ final class Sequencer {
       return;
     }
     env.schedule(TICK, this::tick);
+    runAhead.announce();
     if (serves()) {
       ledger.collect(Math.min(confirmed, holds.tick()));
+      shards.askHorizons(this::giveUpBelow);
       if (!checkpointing
           && --ticksToCheckpoint <= 0
           && log.bytes() > tuning.spareLogBytes() + ledger.bulkBytes() * 3 / 2) {
@@ -277,6 +295,12 @@ final class Sequencer {
       ledger.logWindowAge(windowClock::ageMicros);
     }
     flush();
+  }
+
+  private void giveUpBelow(long horizon) {
+    if (!stopped) {
+      ledger.giveUpBelow(Math.min(confirmed, horizon));
+    }
   }
 
   /** Writes the state into the log again, rows from the shards, so that all before it can go. */
@@ -295,7 +319,7 @@ final class Sequencer {
             ledger.timestamp(),
             tuning.imageBytes(),
             1,
-            pages -> continuing(origin, () -> ledger.addImage(pages)));
+            image -> continuing(origin, () -> ledger.addImage(image)));
     Futures.detach(
         env,
         copied

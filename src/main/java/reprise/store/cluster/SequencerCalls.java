@@ -7,6 +7,7 @@ import reprise.model.ByteWriter;
 import reprise.model.Codec;
 import reprise.model.Done;
 import reprise.runtime.Method;
+import reprise.store.kv.Allowance;
 import reprise.store.kv.Codecs;
 import reprise.store.kv.CommitResult;
 import reprise.store.kv.PlantedFault;
@@ -26,6 +27,11 @@ final class SequencerCalls {
       new Codec<>(
           (it, out) -> writeWindow(it.window(), out.bool(it.committed()).varint(it.timestamp())),
           in -> new CommitResult(in.bool(), in.varint(), readWindow(in)));
+
+  private static final Codec<Allowance> ALLOWANCE_CODEC =
+      new Codec<>(
+          (it, out) -> out.varint(it.saved()).varint(it.limit()),
+          in -> new Allowance(in.varint(), in.varint()));
 
   static final Method<Begin, Snapshot> SNAPSHOT =
       Method.of(
@@ -114,6 +120,19 @@ final class SequencerCalls {
           new Codec<>(
               (it, out) -> out.varint(it.attempt()).varint(it.position()),
               in -> new Ticket(in.varint(), in.varint())));
+  static final Method<Await, Allowance> ALLOWANCE =
+      Method.of(
+          "store.allowance",
+          new Codec<>(
+              (it, out) -> out.varint(it.attempt).value(it.known, ALLOWANCE_CODEC),
+              in -> new Await(in.varint(), in.value(ALLOWANCE_CODEC))),
+          ALLOWANCE_CODEC);
+  static final Method<Progress, Done> PROGRESS =
+      Method.of(
+          "store.progress",
+          new Codec<>(
+              (it, out) -> out.varint(it.attempt).varint(it.saved).varint(it.judged),
+              in -> new Progress(in.varint(), in.varint(), in.varint())));
   static final Method<End, Long> END_RUN =
       Method.of(
           "store.endRun",
@@ -147,6 +166,10 @@ final class SequencerCalls {
     /** From a client that has never asked for a snapshot. */
     static final long NOTHING = Long.MAX_VALUE;
   }
+
+  record Await(long attempt, Allowance known) {}
+
+  record Progress(long attempt, long saved, long judged) {}
 
   record End(String run, long attempt) {}
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -14,6 +15,7 @@ import org.slf4j.LoggerFactory;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.runtime.Env;
+import reprise.runtime.Futures;
 import reprise.runtime.RpcServer;
 import reprise.store.consensus.Entry;
 import reprise.store.consensus.Messages;
@@ -30,31 +32,43 @@ final class Shard {
   private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
   private static final int SCAN_BYTES = 1 << 20;
   private static final int MAX_WAITING = 100_000;
+  private static final long UNKNOWN = Long.MAX_VALUE;
+  private static final Duration MEASURE_PAUSE = Duration.ofMillis(250);
 
+  /** A read that waited longer has most likely been repeated, and its rows would only pile up. */
+  private static final Duration LONGEST_WAIT = Duration.ofMillis(200);
+
+  private final Env env;
   private final Layout layout;
   private final int node;
+  private final long historyBytes;
   private final Int2ObjectMap<VersionedRows> partitions = new Int2ObjectArrayMap<>();
 
   /** The reads that are ahead of the log, by timestamp. */
   private final TreeMap<Long, List<CompletableFuture<Done>>> waiting = new TreeMap<>();
 
-  /** While restoring, the records since the origin wait here for its images to be complete. */
-  private final List<LogRecord> deferred = new ArrayList<>();
+  /** The entries of the origin that the rows were built from, and of its last image. */
+  private long originIndex;
 
+  private long imagesEnd = UNKNOWN;
   private int waitingReads;
-  private boolean restoring = true;
   private long appliedIndex;
   private long timestamp;
   private long reads;
+  private long rowBytes;
 
-  Shard(Layout layout, int node) {
+  Shard(Env env, Layout layout, int node, long historyBytes) {
+    this.env = env;
+    this.historyBytes = historyBytes;
     this.layout = layout;
     this.node = node;
   }
 
-  CompletableFuture<Done> listen(Env env) {
+  CompletableFuture<Done> listen() {
     env.metrics().counter("store_reads", "Reads that this shard has taken.", () -> reads);
     env.metrics().gauge("store_shard_timestamp", "The last commit applied here.", () -> timestamp);
+    env.metrics().gauge("store_row_bytes", "Row versions in memory.", () -> rowBytes);
+    Futures.every(env, MEASURE_PAUSE, this::measure);
     return new RpcServer(env)
         .answer(Messages.APPEND, this::append)
         .on(
@@ -92,20 +106,34 @@ final class Shard {
                     it.timestamp(),
                     () -> rows(it.partition()).image(it.timestamp(), it.from(), it.budget())))
         .on(ShardCalls.REACHED, wanted -> once(wanted, () -> timestamp))
+        .answer(
+            ShardCalls.HORIZON,
+            _ -> partitions.values().stream().mapToLong(VersionedRows::horizon).max().orElse(0))
         .listen(layout.shards().get(node));
   }
 
   private <T> CompletableFuture<T> once(long reached, Supplier<T> read) {
     reads++;
-    if (!restoring && reached <= timestamp) {
+    if (hasRows() && reached <= timestamp) {
       return completedFuture(read.get());
     } else if (waitingReads >= MAX_WAITING) {
-      throw Failure.unreachable("the shard is catching up");
+      throw catchingUp();
     }
     var ready = new CompletableFuture<Done>();
     waiting.computeIfAbsent(reached, _ -> new ArrayList<>()).add(ready);
     waitingReads++;
-    return ready.thenApply(_ -> read.get());
+    long asked = env.nanoTime();
+    return ready.thenApply(
+        _ -> {
+          if (env.nanoTime() - asked > LONGEST_WAIT.toNanos()) {
+            throw catchingUp();
+          }
+          return read.get();
+        });
+  }
+
+  private static Failure catchingUp() {
+    return Failure.unreachable("the shard is catching up");
   }
 
   private VersionedRows rows(int partition) {
@@ -121,20 +149,30 @@ final class Shard {
       if (!append.beginsLog()) {
         return new Ack(0, false, appliedIndex);
       }
-      restoring = true;
+      imagesEnd = UNKNOWN;
+      appliedIndex = append.previousIndex();
     }
     for (Entry entry : append.entries()) {
-      if (entry.index() > appliedIndex) {
+      if (entry.index() == appliedIndex + 1) {
         appliedIndex = entry.index();
-        Records.forEach(entry, this::take);
+        Records.forEach(entry, imagesEnd == UNKNOWN ? this::restore : this::apply);
       }
     }
-    while (!restoring && !waiting.isEmpty() && waiting.firstKey() <= timestamp) {
+    while (hasRows() && !waiting.isEmpty() && waiting.firstKey() <= timestamp) {
       List<CompletableFuture<Done>> ready = waiting.pollFirstEntry().getValue();
       waitingReads -= ready.size();
       ready.forEach(read -> read.complete(Done.DONE));
     }
-    return new Ack(0, true, append.endIndex());
+    return appliedIndex < append.endIndex()
+        ? new Ack(0, false, appliedIndex)
+        : new Ack(0, true, append.endIndex());
+  }
+
+  /**
+   * Images lack versions that were let go while they were taken. The log says which by their end.
+   */
+  private boolean hasRows() {
+    return appliedIndex >= imagesEnd;
   }
 
   private void apply(LogRecord record) {
@@ -146,16 +184,17 @@ final class Shard {
     }
   }
 
-  private void take(LogRecord record) {
-    if (!restoring) {
-      apply(record);
-      return;
-    }
+  /**
+   * Takes an origin and its images, and then goes back for the commits between them: there may be
+   * too many of those to keep in memory. An origin is alone in its entry, and the end of its images
+   * is last in one.
+   */
+  private void restore(LogRecord record) {
     switch (record) {
       case LogRecord.Origin origin -> {
         emptyPartitions();
-        deferred.clear();
-        deferred.add(origin);
+        apply(origin);
+        originIndex = appliedIndex;
         if (origin.empty()) {
           finishRestoring();
         }
@@ -163,8 +202,7 @@ final class Shard {
       case LogRecord.Image image ->
           partitions.values().forEach(rows -> image.pages().forEach(rows::restore));
       case LogRecord.ImagesComplete _ -> finishRestoring();
-      case LogRecord.TicketSnapshot _ -> {}
-      default -> deferred.add(record);
+      default -> {}
     }
   }
 
@@ -173,15 +211,19 @@ final class Shard {
       if (layout.holder(partition, 0) == node || layout.holder(partition, 1) == node) {
         partitions.put(
             partition,
-            new VersionedRows((table, key) -> layout.partitionOf(table, key) == partition));
+            new VersionedRows(
+                (table, key) -> layout.partitionOf(table, key) == partition, historyBytes));
       }
     }
   }
 
   private void finishRestoring() {
-    deferred.forEach(this::apply);
-    deferred.clear();
-    restoring = false;
+    imagesEnd = appliedIndex;
+    appliedIndex = originIndex;
     LOG.info("the shard has its rows as of timestamp {}", timestamp);
+  }
+
+  private void measure() {
+    rowBytes = partitions.values().stream().mapToLong(VersionedRows::bytes).sum();
   }
 }

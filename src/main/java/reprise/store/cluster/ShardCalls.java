@@ -8,12 +8,13 @@ import org.jspecify.annotations.Nullable;
 import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
 import reprise.model.Codec;
+import reprise.model.Done;
 import reprise.model.TableDigests.Digest;
 import reprise.runtime.Method;
 import reprise.store.kv.Codecs;
-import reprise.store.kv.RowPage;
 import reprise.store.kv.Snapshot;
 import reprise.store.kv.VersionedRows.Cursor;
+import reprise.store.kv.VersionedRows.Image;
 import reprise.store.kv.VersionedRows.Scanned;
 import reprise.store.kv.VersionedRows.Step;
 
@@ -66,16 +67,20 @@ final class ShardCalls {
           WALK,
           step(new Codec<>(ShardCalls::writeDigests, ShardCalls::readDigests)));
 
-  static final Method<Walk, Step<List<RowPage>>> IMAGE =
+  static final Method<Walk, Step<Image>> IMAGE =
       Method.of(
           "store.image",
           WALK,
           step(
-              new Codec<List<RowPage>>(
-                  (pages, out) -> out.list(pages, Codecs.PAGE), in -> in.list(Codecs.PAGE))));
+              new Codec<Image>(
+                  (it, out) -> out.list(it.pages(), Codecs.PAGE).varint(it.horizon()),
+                  in -> new Image(in.list(Codecs.PAGE), in.varint()))));
 
   /** Answered once the shard could serve a snapshot at this timestamp. */
   static final Method<Long, Long> REACHED = Method.of("store.reached", Codec.LONG, Codec.LONG);
+
+  /** Answered at once, with the oldest snapshot that both of the shard's partitions can serve. */
+  static final Method<Done, Long> HORIZON = Method.of("store.horizon", Codec.DONE, Codec.LONG);
 
   private ShardCalls() {}
 

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
 import reprise.model.Failure;
@@ -36,6 +37,7 @@ final class ShardClient {
   private static final Duration FIRST_TIMEOUT = Duration.ofMillis(100);
   private static final int MAX_DOUBLINGS = 6;
   private static final Duration RETRY_PAUSE = Duration.ofMillis(20);
+  private static final Duration HORIZON_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration PROBE_PAUSE = Duration.ofMillis(250);
 
   /** Keys that share a partition come in runs, so each partition is asked for some extra rows. */
@@ -150,6 +152,18 @@ final class ShardClient {
                             return use.apply(step.found()).thenApply(_ -> next != null);
                           }));
         });
+  }
+
+  /** Hands over the horizon of each shard that answers. */
+  void askHorizons(LongConsumer use) {
+    for (RpcClient shard : shards) {
+      Futures.detach(
+          env,
+          shard
+              .call(ShardCalls.HORIZON, Done.DONE, HORIZON_TIMEOUT)
+              .exceptionally(_ -> 0L)
+              .thenAccept(use::accept));
+    }
   }
 
   private <Q, R> CompletableFuture<R> read(

@@ -13,6 +13,7 @@ import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Node;
+import reprise.store.kv.Allowance;
 import reprise.store.kv.CommitResult;
 import reprise.store.kv.Row;
 import reprise.store.kv.RowPage;
@@ -91,13 +92,7 @@ public final class StoreClient implements Storage, StoreAdmin {
 
   private CompletableFuture<CommitResult> commit(
       long transaction, Snapshot snapshot, WriteSet writes, @Nullable Ticket ticket) {
-    long bytes = 0;
-    for (WriteSet.TableWrites table : writes.tables()) {
-      for (WriteSet.Change change : table.changes()) {
-        byte[] value = change.value();
-        bytes += LENGTH_BYTES_PER_ROW + change.key().length + (value == null ? 0 : value.length);
-      }
-    }
+    long bytes = writes.bytes(LENGTH_BYTES_PER_ROW);
     if (bytes > MAX_WRITE_BYTES) {
       return tooLarge();
     } else if (bytes > STALLING_BYTES) {
@@ -180,6 +175,17 @@ public final class StoreClient implements Storage, StoreAdmin {
   @Override
   public CompletableFuture<Done> forgetBelow(long attempt, long position) {
     return sequencer.call(SequencerCalls.FORGET_BELOW, new Ticket(attempt, position));
+  }
+
+  @Override
+  public CompletableFuture<Allowance> allowance(long attempt, Allowance known) {
+    return sequencer.call(SequencerCalls.ALLOWANCE, new SequencerCalls.Await(attempt, known));
+  }
+
+  @Override
+  public CompletableFuture<Done> reportProgress(long attempt, long saved, long judged) {
+    var progress = new SequencerCalls.Progress(attempt, saved, judged);
+    return sequencer.call(SequencerCalls.PROGRESS, progress);
   }
 
   @Override

@@ -16,7 +16,8 @@ public final class StoreNode {
   /** Adds its handlers to {@code control}, and completes once the node may listen. */
   public static CompletableFuture<Done> start(
       Env env, Cluster cluster, Node node, RpcServer control) {
-    return start(env, cluster, node, control, Tuning.DEFAULT);
+    return start(
+        env, cluster, node, control, Tuning.of(env.heapBytes(), node.side() == Node.Side.TEST));
   }
 
   static CompletableFuture<Done> start(
@@ -25,7 +26,8 @@ public final class StoreNode {
     int number = layout.nodes().indexOf(node);
     Env shardLoop = env.fork("shard");
     return Futures.done()
-        .thenComposeAsync(_ -> new Shard(layout, number).listen(shardLoop), shardLoop)
+        .thenComposeAsync(
+            _ -> new Shard(shardLoop, layout, number, tuning.historyBytes()).listen(), shardLoop)
         .whenCompleteAsync((_, _) -> {}, env)
         .thenCompose(
             _ ->

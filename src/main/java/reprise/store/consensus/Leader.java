@@ -17,7 +17,6 @@ public final class Leader {
   private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(1);
   private static final int TICKS_PER_HEARTBEAT = 2;
   private static final int SILENT_TICKS_TO_RESIGN = 30;
-  private static final long MAX_UNSYNCED_BYTES = 384 << 20;
 
   final long term;
 
@@ -118,7 +117,7 @@ public final class Leader {
 
   /** True while this node's disk is too far behind to take more. */
   public boolean congested() {
-    return log.cachedBytes() > MAX_UNSYNCED_BYTES;
+    return log.congested();
   }
 
   /** Returns false once no follower has answered for too long. */

@@ -50,8 +50,12 @@ public final class Log {
   private @Nullable CompletableFuture<Done> nextSync;
   private CompletableFuture<Done> trashEmptied = Futures.done();
 
-  /** When a new file begins, and how much of the synced tail stays in memory. */
-  public record Sizes(int segmentBytes, int cacheBytes) {}
+  /**
+   * @param segmentBytes when a new file begins
+   * @param cacheBytes how much of the synced tail stays in memory
+   * @param congestedBytes how much may be in memory, with what is not synced yet
+   */
+  public record Sizes(int segmentBytes, int cacheBytes, long congestedBytes) {}
 
   /** {@code onDamage} gets the index of an entry that no longer matches its checksum. */
   Log(Env env, Sizes sizes, LongConsumer onDamage) {
@@ -132,6 +136,10 @@ public final class Log {
 
   long cachedBytes() {
     return cachedBytes;
+  }
+
+  boolean congested() {
+    return cachedBytes > sizes.congestedBytes();
   }
 
   long lastTerm() {

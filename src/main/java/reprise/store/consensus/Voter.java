@@ -1,6 +1,5 @@
 package reprise.store.consensus;
 
-import reprise.store.consensus.Messages.Pulse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
@@ -21,6 +20,7 @@ import reprise.store.consensus.Messages.Ack;
 import reprise.store.consensus.Messages.Append;
 import reprise.store.consensus.Messages.Ballot;
 import reprise.store.consensus.Messages.Candidacy;
+import reprise.store.consensus.Messages.Pulse;
 
 /**
  * One of the three nodes that hold the log. It follows Raft, with pre-votes and leases, except that
@@ -105,6 +105,7 @@ public final class Voter {
     env.metrics().gauge("store_trusted", "1 once this voter has caught up.", () -> trusted ? 1 : 0);
     env.metrics().gauge("store_log_index", "The last entry of the log.", log::lastIndex);
     env.metrics().gauge("store_log_start", "The first entry of the log.", log::firstIndex);
+    env.metrics().gauge("store_log_cached_bytes", "The log's tail in memory.", log::cachedBytes);
     return log.open()
         .thenCompose(_ -> termFile.load())
         .thenApply(
@@ -174,7 +175,9 @@ public final class Voter {
     boolean patient = patientTicks-- > 0;
     boolean inTouch = inTouchTicks-- > 0;
     strandedTicks =
-        leader != null && !inTouch && !patient && leader.followerCouldServe() ? strandedTicks + 1 : 0;
+        leader != null && !inTouch && !patient && leader.followerCouldServe()
+            ? strandedTicks + 1
+            : 0;
     if (leader != null) {
       if (!leader.tick() && !patient) {
         resign("no follower answers");

@@ -26,6 +26,10 @@ final class Conflicts {
   private static final int FORGOTTEN_PER_WRITE = 2;
   private static final int FORGOTTEN_PER_STRIPE = 32;
 
+  // About what an entry takes in memory, beside its key.
+  private static final int ENTRY_BYTES = 80;
+  private static final int BULK_ENTRY_BYTES = 24;
+
   /** Hashing more rows than this at once would stall the sequencer until it is deposed. */
   static final int BULK_ROWS = 32_768;
 
@@ -117,7 +121,9 @@ final class Conflicts {
     return transactions.get(transaction);
   }
 
-  void add(LogRecord.Committed commit) {
+  /** Returns about how many bytes it takes to remember the commit. */
+  long add(LogRecord.Committed commit) {
+    long bytes = ENTRY_BYTES;
     if (commit.position() == LogRecord.NO_TICKET) {
       transactions.put(commit.transaction(), commit.timestamp());
     }
@@ -128,7 +134,11 @@ final class Conflicts {
       }
       Table table = table(writes.table());
       table.lastWrite = commit.timestamp();
-      if (writes.changes().size() > BULK_ROWS) {
+      boolean bulk = writes.changes().size() > BULK_ROWS;
+      for (Change change : writes.changes()) {
+        bytes += change.key().length + (bulk ? BULK_ENTRY_BYTES : ENTRY_BYTES);
+      }
+      if (bulk) {
         table.bulks.add(Bulk.of(commit.timestamp(), writes.changes()));
         continue;
       }
@@ -138,6 +148,7 @@ final class Conflicts {
         forgetOldest(stripe(row), FORGOTTEN_PER_WRITE);
       }
     }
+    return bytes;
   }
 
   void fence(long transaction, long now) {

@@ -133,6 +133,11 @@ final class Leaf {
     return Hashes.of(data, version + KEY_LENGTH, size(version) - KEY_LENGTH);
   }
 
+  /** The size of the version that a put at what {@link #find} returned would replace. */
+  int replacedBytes(int found) {
+    return found < 0 ? 0 : size(newest[found]);
+  }
+
   /** Adds a row's newest version at what {@link #find} returned. There must be room. */
   void put(int found, byte[] key, long timestamp, byte @Nullable [] value) {
     int slot = found < 0 ? ~found : found;
@@ -179,38 +184,66 @@ final class Leaf {
 
   /** Copies this leaf's live versions, which lie in {@code source}'s array, to its own. */
   private boolean pack(Leaf source, Retention retention, int extra, byte[] scratch) {
-    byte[] packed = source.used <= scratch.length ? scratch : new byte[source.used];
+    boolean large = source.used > scratch.length;
+    byte[] packed = large ? new byte[withSlack(keptBytes(source, retention) + extra)] : scratch;
     int size = 0;
     int keptRows = 0;
     boolean collectable = false;
     for (int slot = 0; slot < rows; slot++) {
       int version = newest[slot];
-      boolean deleted = !source.exists(version);
-      if (deleted && source.timestamp(version) <= retention.horizon() && !retention.oneMore()) {
+      int kept = source.versionsToKeep(version, retention);
+      if (kept == 0) {
         continue;
       }
-      collectable |= deleted;
+      collectable |=
+          source.timestamp(version) > retention.horizon() && (kept > 1 || !source.exists(version));
       heads[keptRows] = heads[slot];
       newest[keptRows++] = size;
-      int oldToKeep = retention.oneMore() ? 2 : 1;
-      while (version != NONE) {
+      for (; kept > 0; kept--, version = source.previous(version)) {
         int length = source.size(version);
         System.arraycopy(source.data, version, packed, size, length);
-        boolean last = source.timestamp(version) <= retention.horizon() && --oldToKeep == 0;
-        version = last ? NONE : source.previous(version);
-        INT.set(packed, size + PREVIOUS, version == NONE ? NONE : size + length);
-        collectable |= version != NONE;
+        INT.set(packed, size + PREVIOUS, kept == 1 ? NONE : size + length);
         size += length;
       }
     }
     int needed = Math.addExact(size, extra);
-    if (data.length < needed + needed / 8 || data.length / 2 > needed) {
-      data = new byte[withSlack(needed)];
+    if (large) {
+      data = packed;
+    } else {
+      if (data.length < needed + needed / 8 || data.length / 2 > needed) {
+        data = new byte[withSlack(needed)];
+      }
+      System.arraycopy(packed, 0, data, 0, size);
     }
-    System.arraycopy(packed, 0, data, 0, size);
     rows = keptRows;
     used = size;
     return collectable;
+  }
+
+  private int keptBytes(Leaf source, Retention retention) {
+    int bytes = 0;
+    for (int slot = 0; slot < rows; slot++) {
+      int version = newest[slot];
+      for (int left = source.versionsToKeep(version, retention); left > 0; left--) {
+        bytes += source.size(version);
+        version = source.previous(version);
+      }
+    }
+    return bytes;
+  }
+
+  /** How many of a row's versions, from its newest on, a snapshot may still read. */
+  private int versionsToKeep(int version, Retention retention) {
+    if (!exists(version) && timestamp(version) <= retention.horizon() && !retention.oneMore()) {
+      return 0;
+    }
+    int kept = 0;
+    int oldToKeep = retention.oneMore() ? 2 : 1;
+    for (int at = version; at != NONE && oldToKeep > 0; at = previous(at)) {
+      kept++;
+      oldToKeep -= timestamp(at) <= retention.horizon() ? 1 : 0;
+    }
+    return kept;
   }
 
   static int withSlack(int bytes) {

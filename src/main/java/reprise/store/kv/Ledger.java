@@ -1,6 +1,5 @@
 package reprise.store.kv;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -11,7 +10,6 @@ import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
-import reprise.model.Codec;
 import reprise.model.Failure;
 import reprise.store.kv.StoreAdmin.ClosedWindow;
 
@@ -24,6 +22,7 @@ import reprise.store.kv.StoreAdmin.ClosedWindow;
  */
 public final class Ledger {
   private final Consumer<LogRecord> log;
+  private final RecentBytes keptKeys;
 
   private String identity = "";
   private long timestamp;
@@ -36,11 +35,13 @@ public final class Ledger {
   private @Nullable Run run;
   private Conflicts conflicts = new Conflicts();
   private Windows windows = new Windows();
-  private final LongArrayList schemaChanges = new LongArrayList();
+  private SchemaChanges schemaChanges = new SchemaChanges(List.of());
   private final SortedMap<String, Long> sequences = new TreeMap<>();
 
-  public Ledger(Consumer<LogRecord> log) {
+  /** A snapshot can no longer commit once the keys written since take over {@code keyBytes}. */
+  public Ledger(Consumer<LogRecord> log, long keyBytes) {
     this.log = log;
+    this.keptKeys = new RecentBytes(keyBytes);
   }
 
   /** The last timestamp handed out. */
@@ -128,7 +129,7 @@ public final class Ledger {
 
   private void requireWriter(long snapshot) {
     if (snapshot < oldestWriter) {
-      throw VersionedRows.tooOld();
+      throw SnapshotTooOld.failure();
     }
   }
 
@@ -215,8 +216,7 @@ public final class Ledger {
     conflicts = new Conflicts();
     windows = new Windows();
     sequences.clear();
-    schemaChanges.clear();
-    schemaChanges.add(timestamp);
+    schemaChanges = new SchemaChanges(List.of(timestamp));
     log.accept(origin(true));
   }
 
@@ -241,6 +241,11 @@ public final class Ledger {
     return attempt;
   }
 
+  /** Refused if the attempt is over. */
+  public void requireLive(long ofAttempt) {
+    liveRun(ofAttempt);
+  }
+
   public void forgetBelow(long ofAttempt, long position) {
     if (position > liveRun(ofAttempt).forgottenBelow) {
       decide(new LogRecord.TicketsForgotten(position));
@@ -260,7 +265,11 @@ public final class Ledger {
   public void collect(long oldestOpen) {
     long needed = Math.min(oldestOpen, run == null ? timestamp : run.oldestSnapshot());
     long writer = Math.clamp(needed, oldestWriter, timestamp);
-    long horizon = Math.max(retention.horizon(), Math.min(writer, windows.oldestPin()));
+    advance(writer, Math.min(writer, windows.oldestPin()));
+  }
+
+  private void advance(long writer, long reader) {
+    long horizon = Math.max(retention.horizon(), reader);
     if (writer > oldestWriter || horizon > retention.horizon()) {
       decide(
           new LogRecord.Horizon(writer, new Retention(horizon, run != null && run.readsStale())));
@@ -278,8 +287,14 @@ public final class Ledger {
     return true;
   }
 
-  public void addImage(List<RowPage> pages) {
-    decide(new LogRecord.Image(pages));
+  /** Gives up, for the whole store, the snapshots that one shard has given up. */
+  public void giveUpBelow(long horizon) {
+    advance(Math.max(oldestWriter, horizon), horizon);
+  }
+
+  public void addImage(VersionedRows.Image image) {
+    giveUpBelow(image.horizon());
+    decide(new LogRecord.Image(image.pages()));
   }
 
   public void completeCheckpoint() {
@@ -298,8 +313,11 @@ public final class Ledger {
       case LogRecord.ImagesComplete _, LogRecord.WindowAged _ -> {}
       case LogRecord.Elected _ -> attemptLive = false;
       case LogRecord.Committed commit -> {
-        conflicts.add(commit);
-        commit.writes().tables().forEach(writes -> noteWrite(writes.table(), commit.timestamp()));
+        keptKeys.add(commit.timestamp(), conflicts.add(commit));
+        forgetConflictsUpTo(keptKeys.since());
+        for (WriteSet.TableWrites writes : commit.writes().tables()) {
+          schemaChanges.noteWrite(writes.table(), commit.timestamp());
+        }
         if (run != null) {
           run.apply(commit);
         }
@@ -307,7 +325,7 @@ public final class Ledger {
       case LogRecord.Fenced fenced -> conflicts.fence(fenced.transaction(), timestamp);
       case LogRecord.Loaded load -> {
         conflicts.addExclusive(load.rows().table(), load.timestamp());
-        noteWrite(load.rows().table(), load.timestamp());
+        schemaChanges.noteWrite(load.rows().table(), load.timestamp());
         bulkBytes += load.rows().packed().length;
       }
       case LogRecord.TicketLost lost -> run().apply(lost);
@@ -335,10 +353,9 @@ public final class Ledger {
       case LogRecord.SequenceAdvanced moved ->
           sequences.merge(moved.sequence(), moved.last(), Math::max);
       case LogRecord.Horizon horizon -> {
-        oldestWriter = horizon.oldestWriter();
         retention = horizon.retention();
-        conflicts.forgetUpTo(oldestWriter);
-        schemaChanges.removeElements(0, schemaIndex(retention.horizon()));
+        forgetConflictsUpTo(horizon.oldestWriter());
+        schemaChanges.forgetBefore(retention.horizon());
       }
     }
     if (record instanceof LogRecord.Timed timed) {
@@ -351,23 +368,16 @@ public final class Ledger {
     log.accept(record);
   }
 
-  private void noteWrite(String table, long at) {
-    if (table.equals(Storage.CATALOG)) {
-      schemaChanges.add(at);
+  private void forgetConflictsUpTo(long snapshot) {
+    if (snapshot > oldestWriter) {
+      oldestWriter = snapshot;
+      conflicts.forgetUpTo(snapshot);
     }
   }
 
   private long schemaAt(long at) {
     // A snapshot below the horizon cannot be read, and must not find a cached schema either.
-    return at < retention.horizon() ? -at : schemaChanges.getLong(schemaIndex(at));
-  }
-
-  private int schemaIndex(long at) {
-    int index = schemaChanges.size() - 1;
-    while (schemaChanges.getLong(index) > at) {
-      index--;
-    }
-    return index;
+    return at < retention.horizon() ? -at : schemaChanges.lastSeenBy(at);
   }
 
   private @Nullable Window windowAt(long at) {
@@ -403,7 +413,7 @@ public final class Ledger {
     }
     conflicts.write(out);
     windows.write(out);
-    out.list(schemaChanges, Codec.LONG);
+    schemaChanges.write(out);
     out.value(sequences, Codecs.SEQUENCES);
     return new LogRecord.Origin(timestamp, empty, retention, out.toArray());
   }
@@ -420,8 +430,7 @@ public final class Ledger {
     run = in.bool() ? Run.read(in) : null;
     conflicts = Conflicts.read(in);
     windows = Windows.read(in);
-    schemaChanges.clear();
-    schemaChanges.addAll(in.list(Codec.LONG));
+    schemaChanges = SchemaChanges.read(in);
     sequences.clear();
     sequences.putAll(in.value(Codecs.SEQUENCES));
   }

@@ -17,8 +17,8 @@ import reprise.model.TableDigests;
 public final class MemoryStore implements Storage, StoreAdmin {
   private static final int COMMITS_PER_COLLECTION = 1024;
 
-  private final VersionedRows rows = new VersionedRows((_, _) -> true);
-  private final Ledger ledger = new Ledger(rows::apply);
+  private final VersionedRows rows = new VersionedRows((_, _) -> true, Long.MAX_VALUE);
+  private final Ledger ledger = new Ledger(rows::apply, Long.MAX_VALUE);
   private final OpenSnapshots open = new OpenSnapshots();
   private long requests;
 
@@ -136,6 +136,11 @@ public final class MemoryStore implements Storage, StoreAdmin {
   @Override
   public CompletableFuture<Done> forgetBelow(long attempt, long position) {
     return perform(() -> ledger.forgetBelow(attempt, position));
+  }
+
+  @Override
+  public CompletableFuture<Done> reportProgress(long attempt, long saved, long judged) {
+    return perform(() -> ledger.requireLive(attempt));
   }
 
   @Override

@@ -14,9 +14,19 @@ final class RowTree {
   private final List<Leaf> leaves = new ArrayList<>(List.of(new Leaf(new byte[0], 0)));
   private final LongArrayList lowHeads = LongArrayList.of(Long.MIN_VALUE);
 
+  private long bytes;
+
+  /** The leaf that took a version, and the size of the version that it replaced. */
+  record Put(Leaf leaf, int replacedBytes) {}
+
   /** Takes rows in key order, until it returns false. */
   interface Visitor {
     boolean visit(Leaf leaf, int slot);
+  }
+
+  /** The size of all versions in it. */
+  long bytes() {
+    return bytes;
   }
 
   Leaf leafFor(byte[] key, long head) {
@@ -39,8 +49,8 @@ final class RowTree {
     return true;
   }
 
-  /** Adds a row's newest version, and returns the leaf that took it. */
-  Leaf put(
+  /** Adds a row's newest version. */
+  Put put(
       byte[] key, long timestamp, byte @Nullable [] value, Retention retention, byte[] scratch) {
     long head = Leaf.head(key);
     int size = Leaf.sizeOf(key, value);
@@ -54,17 +64,35 @@ final class RowTree {
         int capacity = Leaf.withSlack(Math.min(leaf.bytes(), LEAF_BYTES));
         insert(index + 1, new Leaf(Row.keyAfter(last), capacity));
       } else if (found < 0 && leaf.rows() == Leaf.MAX_ROWS) {
-        insert(index + 1, leaf.split(retention, scratch));
+        split(index, retention, scratch);
       } else if (leaf.hasRoomFor(size)) {
+        var put = new Put(leaf, leaf.replacedBytes(found));
         leaf.put(found, key, timestamp, value);
-        return leaf;
+        bytes += size;
+        return put;
       } else {
-        leaf.collect(retention, size, scratch);
+        collect(leaf, retention, size, scratch);
         if (leaf.bytes() > LEAF_BYTES && leaf.rows() > 1) {
-          insert(index + 1, leaf.split(retention, scratch));
+          split(index, retention, scratch);
         }
       }
     }
+  }
+
+  /** See {@link Leaf#collect}. */
+  boolean collect(Leaf leaf, Retention retention, int extra, byte[] scratch) {
+    bytes -= leaf.bytes();
+    boolean collectable = leaf.collect(retention, extra, scratch);
+    bytes += leaf.bytes();
+    return collectable;
+  }
+
+  private void split(int index, Retention retention, byte[] scratch) {
+    Leaf lower = leaves.get(index);
+    bytes -= lower.bytes();
+    Leaf upper = lower.split(retention, scratch);
+    bytes += lower.bytes() + upper.bytes();
+    insert(index + 1, upper);
   }
 
   void removeIfEmpty(Leaf leaf) {

@@ -126,6 +126,13 @@ final class Run {
   void forgetBelow(long position) {
     forgottenBelow = position;
     pages.keySet().removeIf((long page) -> page < position / PAGE);
+    Page first = pages.get(position / PAGE);
+    if (first != null) {
+      first.oldestSnapshot = Long.MAX_VALUE;
+      for (long kept = position; kept / PAGE == position / PAGE; kept++) {
+        remember(kept, answer(kept));
+      }
+    }
   }
 
   /** No ticket that may be repeated has an older snapshot. */

@@ -37,6 +37,11 @@ public interface Storage {
   /** A {@link #commit} with no ticket, which can be settled if its answer is lost. */
   SentCommit send(Snapshot snapshot, WriteSet writes);
 
+  /** Completes once an attempt's allowance is not the known one, or after a short while. */
+  default CompletableFuture<Allowance> allowance(long attempt, Allowance known) {
+    return CompletableFuture.completedFuture(Allowance.ALL);
+  }
+
   /** Reserves {@code count} values of a sequence that starts at 1, and returns the first. */
   CompletableFuture<Long> nextValues(String sequence, int count);
 }

@@ -18,11 +18,12 @@ public interface StoreAdmin {
   CompletableFuture<TableDigests> digests(Snapshot snapshot);
 
   /**
-   * Opens a window, or is refused while another is open. The base stays readable until unpinned.
+   * Opens a window, or is refused while another is open. The base is pinned: it stays readable
+   * until unpinned, or until it is {@link SnapshotTooOld}.
    */
   CompletableFuture<Snapshot> openWindow(String folder);
 
-  /** Closes the window. Its end stays readable until unpinned. */
+  /** Closes the window. Its end is pinned too. */
   CompletableFuture<ClosedWindow> closeWindow(String folder);
 
   /** Lets go of the window's base, and of its end if it is closed. */
@@ -53,6 +54,9 @@ public interface StoreAdmin {
 
   /** Promises that no ticket below this position will be repeated, so its versions can go. */
   CompletableFuture<Done> forgetBelow(long attempt, long position);
+
+  /** Tells up to which positions results are saved and judged, which moves the allowance on. */
+  CompletableFuture<Done> reportProgress(long attempt, long saved, long judged);
 
   /** Stops the run's planted fault, and counts the commits since it began that had no ticket. */
   CompletableFuture<Long> endRun(String run, long attempt);

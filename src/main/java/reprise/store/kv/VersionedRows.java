@@ -14,18 +14,20 @@ import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import reprise.model.ByteWriter;
-import reprise.model.Failure;
 import reprise.model.TableDigests.Digest;
 
 /**
  * One partition of the rows, with every version that a snapshot may still read. It applies the log
  * in order. A leaf drops its old versions when it runs out of room, so most writes leave no work.
+ *
+ * <p>Whatever the log says to keep, it gives up the oldest snapshots rather than outgrow its limit.
  */
 public final class VersionedRows {
   private static final byte[] FIRST_KEY = {};
   private static final int SWEEPS_PER_HORIZON = 2048;
 
   private final BiPredicate<String, byte[]> holds;
+  private final HistoryLimit limit;
 
   /** Each table's trees, by the timestamp of the clearing that began them. */
   private final Map<String, NavigableMap<Long, RowTree>> tables = new HashMap<>();
@@ -36,6 +38,10 @@ public final class VersionedRows {
   private final byte[] scratch = new byte[2 * RowTree.LEAF_BYTES];
   private Retention retention = Retention.EVERYTHING;
   private long timestamp;
+
+  // What the record that is being applied has written here, and replaced.
+  private long writtenBytes;
+  private long replacedBytes;
 
   /** A leaf that may never fill up again, and has garbage once the horizon reaches {@code due}. */
   private record Sweep(RowTree tree, Leaf leaf, long due) {}
@@ -53,9 +59,32 @@ public final class VersionedRows {
   /** {@code cut} tells that a limit ended the scan, so that more rows may follow. */
   public record Scanned(List<Row> rows, boolean cut) {}
 
-  /** {@code holds} says which tables' keys belong to this partition. */
-  public VersionedRows(BiPredicate<String, byte[]> holds) {
+  /** Versions for a checkpoint. They lack some that snapshots below the horizon saw. */
+  public record Image(List<RowPage> pages, long horizon) {}
+
+  /**
+   * @param holds says which tables' keys belong to this partition
+   * @param historyBytes how much it may keep for old snapshots
+   */
+  public VersionedRows(BiPredicate<String, byte[]> holds, long historyBytes) {
     this.holds = holds;
+    this.limit = new HistoryLimit(historyBytes);
+  }
+
+  /** The oldest snapshot that it can serve. */
+  public long horizon() {
+    return retention.horizon();
+  }
+
+  /** The size of all versions that it holds. */
+  public long bytes() {
+    long bytes = 0;
+    for (NavigableMap<Long, RowTree> trees : tables.values()) {
+      for (RowTree tree : trees.values()) {
+        bytes += tree.bytes();
+      }
+    }
+    return bytes;
   }
 
   /** That of the last commit applied. */
@@ -79,20 +108,30 @@ public final class VersionedRows {
           sweeps.clear();
           clearings.clear();
         }
-        retain(origin.retention());
+        retain(origin.retention(), SWEEPS_PER_HORIZON);
       }
-      case LogRecord.Horizon horizon -> retain(horizon.retention());
+      case LogRecord.Horizon horizon -> retain(horizon.retention(), SWEEPS_PER_HORIZON);
       default -> {}
     }
     if (record instanceof LogRecord.Timed timed) {
       timestamp = timed.timestamp();
+      keepWithinLimit(timestamp);
     }
   }
 
-  /** Adds versions that {@link #image} gave. They must all come before any later commit. */
+  /** Adds versions that {@link #image} gave: after their origin, and before any later commit. */
   public void restore(RowPage page) {
     RowTree tree = treeSince(page.table(), page.clearedAt());
-    page.forEach((key, written, value) -> put(page.table(), tree, key, written, value));
+    keepWithinLimit(page.clearedAt());
+    Long cleared = trees(page.table()).higherKey(page.clearedAt());
+    page.forEach(
+        (key, written, value) -> {
+          put(page.table(), tree, key, written, value);
+          if (cleared != null) {
+            limit.add(cleared, 0, writtenBytes);
+          }
+          keepWithinLimit(written);
+        });
   }
 
   public List<byte @Nullable []> get(Snapshot snapshot, String table, List<byte[]> keys) {
@@ -167,8 +206,9 @@ public final class VersionedRows {
   }
 
   /** About {@code maxBytes} of the kept versions up to a timestamp, for a checkpoint. */
-  public Step<List<RowPage>> image(long upTo, Cursor from, int maxBytes) {
+  public Step<Image> image(long upTo, Cursor from, int maxBytes) {
     var pages = new ArrayList<RowPage>();
+    var image = new Image(pages, retention.horizon());
     int room = maxBytes;
     for (String table : names.tailSet(from.table(), true)) {
       long since = table.equals(from.table()) ? from.clearedAt() : 0;
@@ -179,20 +219,16 @@ public final class VersionedRows {
         pages.add(new RowPage(table, tree.getKey(), imager.out.toArray()));
         room -= imager.out.size();
         if (imager.stoppedAt != null) {
-          return new Step<>(pages, new Cursor(table, tree.getKey(), imager.stoppedAt));
+          return new Step<>(image, new Cursor(table, tree.getKey(), imager.stoppedAt));
         }
       }
     }
-    return new Step<>(pages, null);
-  }
-
-  static Failure tooOld() {
-    return Failure.failed("snapshot too old: the store no longer keeps the rows that it saw");
+    return new Step<>(image, null);
   }
 
   private void checkNotTooOld(long snapshot) {
     if (snapshot < retention.horizon()) {
-      throw tooOld();
+      throw SnapshotTooOld.failure();
     }
   }
 
@@ -231,7 +267,10 @@ public final class VersionedRows {
 
   private void put(String table, RowTree tree, byte[] key, long at, byte @Nullable [] value) {
     if (holds.test(table, key)) {
-      Leaf leaf = tree.put(key, at, value, retention, scratch);
+      RowTree.Put put = tree.put(key, at, value, retention, scratch);
+      writtenBytes += Leaf.sizeOf(key, value);
+      replacedBytes += put.replacedBytes();
+      Leaf leaf = put.leaf();
       if (!leaf.queued && (value == null || leaf.bytes() > RowTree.LEAF_BYTES)) {
         leaf.queued = true;
         sweeps.add(new Sweep(tree, leaf, at));
@@ -254,21 +293,33 @@ public final class VersionedRows {
         clearedAt,
         _ -> {
           clearings.add(new Clearing(trees, clearedAt));
+          Map.Entry<Long, RowTree> before = trees.lowerEntry(clearedAt);
+          replacedBytes += before == null ? 0 : before.getValue().bytes();
           return new RowTree();
         });
   }
 
-  private void retain(Retention next) {
+  private void keepWithinLimit(long at) {
+    limit.add(at, writtenBytes, replacedBytes);
+    writtenBytes = 0;
+    replacedBytes = 0;
+    if (limit.horizon() > retention.horizon()) {
+      retain(new Retention(limit.horizon(), retention.oneMore()), Integer.MAX_VALUE);
+    }
+  }
+
+  private void retain(Retention wanted, int mostSweeps) {
+    var next = new Retention(Math.max(retention.horizon(), wanted.horizon()), wanted.oneMore());
     retention = next;
     while (!clearings.isEmpty() && clearings.getFirst().timestamp() <= next.horizon()) {
       Clearing clearing = clearings.remove();
       clearing.trees().headMap(clearing.timestamp()).clear();
     }
-    int budget = Math.min(SWEEPS_PER_HORIZON, sweeps.size());
+    int budget = Math.min(mostSweeps, sweeps.size());
     while (budget-- > 0 && sweeps.getFirst().due() <= next.horizon()) {
       Sweep sweep = sweeps.remove();
       Leaf leaf = sweep.leaf();
-      leaf.queued = leaf.collect(next, 0, scratch) && !next.oneMore();
+      leaf.queued = sweep.tree().collect(leaf, next, 0, scratch);
       if (leaf.queued) {
         sweeps.add(new Sweep(sweep.tree(), leaf, timestamp));
       } else {

@@ -5,6 +5,17 @@ import org.jspecify.annotations.Nullable;
 
 /** A transaction's changes, with each table and key at most once. */
 public record WriteSet(List<TableWrites> tables) {
+  /** The size of its keys and values, plus {@code perRow} for each row. */
+  public long bytes(int perRow) {
+    long bytes = 0;
+    for (TableWrites table : tables) {
+      for (Change change : table.changes) {
+        bytes += perRow + change.key.length + (change.value == null ? 0 : change.value.length);
+      }
+    }
+    return bytes;
+  }
+
   /** What happens to a table as a whole, before its row changes. */
   public enum Scope {
     ROWS,

@@ -53,6 +53,7 @@ final class Capturing {
   private final Machine loneRecorder;
   private final Duration length;
   private int transactionsLeft = MOST_TRANSACTIONS;
+  private boolean stopped;
 
   Capturing(World world, Mayhem mayhem, Operator operator, String name, Scope scope) {
     this.world = world;
@@ -67,6 +68,9 @@ final class Capturing {
   Manifest run() {
     world.tell("capturing for " + length + " with faults in " + scope);
     CompletableFuture<?> clients = startClients();
+    if (world.smallHeaps) {
+      new BigRows(world, world.sim.client("big-rows-" + name)).run(() -> !stopped);
+    }
     world.sim.runFor(length.dividedBy(8));
     mayhem.spread(1, Duration.ofMillis(50), this::targets);
     long startCalled = world.now();
@@ -94,6 +98,7 @@ final class Capturing {
     new Survivors(world, mayhem.recorders).checkHold(capture);
     mayhem.cease();
     transactionsLeft = 0;
+    stopped = true;
     noise.kill();
     world.sim.await(clients);
     world.tell(capture);
@@ -109,7 +114,20 @@ final class Capturing {
     assertThat(world.history.all(Fact.Transaction.class))
         .flatMap(Fact.Transaction::statements)
         .as("%s: statements with faults in one recorder", world.sim)
-        .allMatch(it -> it.sqlState().isEmpty() && it.answered() - it.sent() < 200_000);
+        .allMatch(it -> it.answered() - it.sent() < 200_000);
+    for (Fact.Transaction transaction : world.history.all(Fact.Transaction.class)) {
+      long began = transaction.statements().getFirst().sent();
+      assertThat(transaction.statements())
+          .as("%s: statements with faults in one recorder", world.sim)
+          .allMatch(it -> it.sqlState().isEmpty() || gaveWay(it, began));
+    }
+  }
+
+  /** {@link BigRows} takes at least this long to write what a small heap keeps for a snapshot. */
+  private boolean gaveWay(Fact.Statement statement, long began) {
+    return world.smallHeaps
+        && statement.sqlState().equals(ListClient.TOO_OLD)
+        && statement.answered() - began > 250_000;
   }
 
   private List<Machine> targets() {

@@ -30,6 +30,8 @@ final class Mayhem {
     OLD_DISK,
     EMPTY_DISK,
     CLOCK_JUMP,
+    /** Cuts the victim off from the gateways alone. */
+    NO_GATEWAYS,
     /** Splits the targets in two. */
     SPLIT,
     /** Every target loses power at once. */
@@ -151,6 +153,7 @@ final class Mayhem {
       case SLOW_DISK -> victim.disk().setDelay(world.millisBetween(1, 1000));
       case FLIPPED_BYTE, OLD_DISK, EMPTY_DISK -> spoilDisk(fault, victim);
       case CLOCK_JUMP -> victim.jumpClock(jump());
+      case NO_GATEWAYS -> cutFromGateways(victim);
       case SPLIT -> split(targets, length);
       case BLACKOUT -> targets.forEach(machine -> blackOut(machine, length));
     }
@@ -178,6 +181,14 @@ final class Mayhem {
     List<Machine> side = targets.stream().filter(_ -> world.oneIn(2)).toList();
     sim.network().partition(side, targets.stream().filter(it -> !side.contains(it)).toList());
     side.forEach(machine -> mendAfter(length, machine));
+  }
+
+  private void cutFromGateways(Machine victim) {
+    for (Side side : Side.values()) {
+      var gateways = new ArrayList<>(world.machines(Role.GATEWAY, side));
+      gateways.remove(victim);
+      sim.network().partition(List.of(victim), gateways);
+    }
   }
 
   private void cutOneWay(Machine victim) {

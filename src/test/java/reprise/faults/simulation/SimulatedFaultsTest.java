@@ -19,6 +19,8 @@ class SimulatedFaultsTest {
             "agents taken over",
             "further attempts",
             "resumes",
+            "seeds with a checkpoint",
+            "statements with too old a snapshot",
             "mismatches")) {
       assertThat(sweep.reached.get(branch)).as(branch).isPositive();
     }

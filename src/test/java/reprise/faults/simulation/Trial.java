@@ -47,6 +47,9 @@ final class Trial {
     world.tell(world.shape);
     mayhem.settle();
     look(witness -> witness.query(Side.PRODUCTION, ListClient.SCHEMA + "; " + RandomClient.SCHEMA));
+    if (world.smallHeaps) {
+      look(witness -> witness.query(Side.PRODUCTION, BigRows.SCHEMA));
+    }
     Manifest capture = capture("a", world.pick(List.of(0, 1, 1, 2, 2)));
     if (capture.state() == Manifest.State.GAP) {
       capture = capture("b", world.random.nextInt(2));
@@ -173,6 +176,17 @@ final class Trial {
     world.count(
         "commits captured as changed rows",
         captured.stream().filter(it -> it.opens() && it.kind().equals("commit")).count());
+    world.count(
+        "statements with too old a snapshot",
+        world.history.all(Fact.Transaction.class).stream()
+            .flatMap(it -> it.statements().stream())
+            .filter(it -> it.sqlState().equals(ListClient.TOO_OLD))
+            .count());
+    world.count(
+        "seeds with a checkpoint",
+        world.machines(Role.STORE, Side.PRODUCTION).getFirst().metric("store_log_start") > 1
+            ? 1
+            : 0);
     world.count("requests replayed", world.history.all(Fact.Started.class).size());
     world.count("simulated seconds", world.sim.elapsed().toSeconds());
   }

@@ -16,16 +16,23 @@ import reprise.runtime.Cluster;
 import reprise.runtime.Node;
 import reprise.runtime.RpcServer;
 import reprise.runtime.Shape;
+import reprise.sim.HeapWatch;
 import reprise.sim.Machine;
 import reprise.sim.SimCluster;
 import reprise.sim.Simulation;
 
 /** One seed's cluster, and what has been seen of it. */
 final class World {
+  static final int SMALL_HEAP_BYTES = 2 << 20;
+
   final Simulation sim;
   final RandomGenerator random;
   final Shape shape;
   final Cluster cluster;
+
+  /** Whether the store nodes have so little memory that {@link BigRows} could fill it. */
+  final boolean smallHeaps;
+
   final History history = new History();
   final Observer observer = new Observer(this::now, this::record);
   final Map<String, Long> reached = new TreeMap<>();
@@ -36,6 +43,11 @@ final class World {
   private final boolean narrate = Boolean.getBoolean("faults.narrate");
 
   World(long seed) {
+    this(seed, seed % 3 == 0);
+  }
+
+  World(long seed, boolean smallHeaps) {
+    this.smallHeaps = smallHeaps;
     sim = new Simulation(seed);
     random = sim.random();
     shape =
@@ -49,6 +61,11 @@ final class World {
       sim.machine(
           node.host(),
           env -> WatchedBackend.startNode(env, cluster, node, new RpcServer(env), observer));
+    }
+    if (smallHeaps) {
+      for (Node.Side side : Node.Side.values()) {
+        HeapWatch.limit(sim, machines(Node.Role.STORE, side), SMALL_HEAP_BYTES);
+      }
     }
     sim.runUntil(() -> sim.machines().stream().allMatch(Machine::isReady), Duration.ofMinutes(1));
   }

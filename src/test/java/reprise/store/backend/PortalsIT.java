@@ -34,7 +34,12 @@ class PortalsIT {
           "");
   private static final int ABORT = -1;
   private static final List<List<Integer>> FETCHES =
-      List.of(List.of(0, 0), List.of(1, 1, 0, 1), List.of(2, 2, 2), List.of(3, 3), List.of(1, ABORT, 1));
+      List.of(
+          List.of(0, 0),
+          List.of(1, 1, 0, 1),
+          List.of(2, 2, 2),
+          List.of(3, 3),
+          List.of(1, ABORT, 1));
 
   @Test
   void rowsTagsAndErrorsAreTheSame(@TempDir Path folder) throws Exception {
@@ -68,7 +73,9 @@ class PortalsIT {
                       ? WireClient.extended("selec")
                       : List.of(new Frontend.Execute("p", rows)));
           answers.add(
-              "" + List.of(sql, fetches, reply.types(), reply.rows(), reply.tags(), reply.sqlState()));
+              ""
+                  + List.of(
+                      sql, fetches, reply.types(), reply.rows(), reply.tags(), reply.sqlState()));
         }
         server.apply(WireClient.extended("rollback"));
       }

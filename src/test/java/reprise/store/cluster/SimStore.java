@@ -3,6 +3,7 @@ package reprise.store.cluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
@@ -19,14 +20,26 @@ import reprise.store.consensus.Voter;
 final class SimStore {
   static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(4);
   private static final Tuning TINY =
-      new Tuning(new Log.Sizes(16 << 10, 4 << 10), 20 << 10, 2 << 10, CLIENT_TIMEOUT);
+      new Tuning(
+          new Log.Sizes(16 << 10, 4 << 10, 384 << 20),
+          20 << 10,
+          2 << 10,
+          CLIENT_TIMEOUT,
+          64 << 20,
+          32 << 20);
 
   final Simulation sim;
   final List<Machine> machines;
   final List<Machine> voters;
   private final Cluster cluster;
+  private final Function<Env, Tuning> tuning;
 
   SimStore(long seed) {
+    this(seed, _ -> TINY);
+  }
+
+  SimStore(long seed, Function<Env, Tuning> tuning) {
+    this.tuning = tuning;
     sim = new Simulation(seed);
     cluster = new SimCluster(sim, new Shape(1, 3 + (int) (seed % 4 / 3 * 2), 1, 1)).cluster();
     machines =
@@ -63,7 +76,7 @@ final class SimStore {
 
   private CompletableFuture<?> boot(Env env, Node node) {
     var control = new RpcServer(env);
-    return StoreNode.start(env, cluster, node, control, TINY)
+    return StoreNode.start(env, cluster, node, control, tuning.apply(env))
         .thenCompose(_ -> control.listen(node.control()));
   }
 }

@@ -101,6 +101,8 @@ class StrandedSequencerTest {
   }
 
   private CompletableFuture<CommitResult> write() {
-    return client.snapshot(null).thenCompose(it -> client.commit(it, put("t", ++lastKey, ""), null));
+    return client
+        .snapshot(null)
+        .thenCompose(it -> client.commit(it, put("t", ++lastKey, ""), null));
   }
 }

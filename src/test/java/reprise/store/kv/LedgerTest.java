@@ -11,7 +11,7 @@ class LedgerTest {
   private static final WriteSet WRITES = new WriteSet(List.of());
 
   private final List<LogRecord> log = new ArrayList<>();
-  private final Ledger ledger = new Ledger(log::add);
+  private final Ledger ledger = new Ledger(log::add, Long.MAX_VALUE);
 
   @Test
   void aCommitThatWasSettledAsLostNeverTakesEffect() {
@@ -23,10 +23,10 @@ class LedgerTest {
     long latest = ledger.timestamp();
     assertThat(ledger.settle(latest, 3).committed()).isFalse();
 
-    var follower = new Ledger(_ -> {});
+    var follower = new Ledger(_ -> {}, Long.MAX_VALUE);
     log.forEach(follower::apply);
     ledger.beginCheckpoint(Integer.MAX_VALUE);
-    var restored = new Ledger(_ -> {});
+    var restored = new Ledger(_ -> {}, Long.MAX_VALUE);
     restored.apply(log.getLast());
     for (Ledger next : List.of(ledger, follower, restored)) {
       assertThat(next.commit(snapshot, WRITES, 2, null).committed()).isFalse();

@@ -1,0 +1,171 @@
+package reprise.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+import reprise.capture.Captures;
+import reprise.capture.Gap;
+import reprise.capture.Manifest;
+import reprise.faults.SqlConnection;
+import reprise.faults.WireConnection;
+import reprise.node.Roles;
+import reprise.plan.build.Planning;
+import reprise.plan.format.Plan;
+import reprise.replay.coordinator.Replays;
+import reprise.run.RunInfo;
+import reprise.run.RunResult;
+import reprise.run.Runs;
+import reprise.runtime.Env;
+import reprise.runtime.Node.Role;
+import reprise.runtime.Node.Side;
+import reprise.runtime.Progress;
+import reprise.sim.Machine;
+import reprise.sim.Simulation;
+import reprise.vault.Vault;
+import reprise.vault.Vaults;
+
+/** Commands and clients that stand still, while more is written than a store node can hold. */
+@ParameterizedClass
+@ValueSource(longs = {1, 2})
+class SmallHeapsTest {
+  private static final int WRITES = 600;
+
+  private final World world;
+  private final Simulation sim;
+  private final Env env;
+  private final Machine command;
+  private final Vault vault;
+  private final Captures captures;
+  private final SqlConnection writer;
+
+  SmallHeapsTest(long seed) {
+    world = new World(seed, true);
+    sim = world.sim;
+    env = sim.client("command");
+    command = sim.machine("command");
+    vault = Vaults.connect(env, world.cluster);
+    captures = new Captures(env, vault);
+    sim.client("clients");
+    writer = connect();
+    run(writer, BigRows.SCHEMA + "; create table small (k int primary key)");
+    sim.runFor(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void aPausedStartGivesWayAndTheNextOneWorks() {
+    CompletableFuture<Manifest> started = start();
+    pauseCommandOnce(timestampMoves(Side.PRODUCTION, 1));
+    rewrite();
+    sim.runFor(Duration.ofSeconds(40));
+    command.resume();
+    assertThatThrownBy(() -> sim.await(started)).hasMessageContaining("the capture gave way");
+    sim.await(start());
+    assertThat(sim.await(stop()).state()).isEqualTo(Manifest.State.COMPLETE);
+  }
+
+  @Test
+  void aPausedStopEndsInAGap() {
+    sim.await(start());
+    sim.runFor(Duration.ofSeconds(1));
+    CompletableFuture<Manifest> stopped = stop();
+    pauseCommandOnce(timestampMoves(Side.PRODUCTION, 1));
+    rewrite();
+    command.resume();
+    assertThat(sim.await(stopped).gaps())
+        .map(Gap::cause)
+        .singleElement()
+        .asString()
+        .contains("the stop was held up");
+  }
+
+  @Test
+  void aPausedReplayWaitsAndCanStillRepeatItsRequests() {
+    sim.await(start());
+    run(writer, "select count(*) from small");
+    rewrite();
+    run(connect(), "select count(*) from small");
+    CompletableFuture<RunResult> result = replay(sim.await(stop()));
+    pauseCommandOnce(timestampMoves(Side.TEST, 100));
+    sim.runFor(Duration.ofSeconds(40));
+    world.machines(Role.GATEWAY, Side.TEST).forEach(Machine::restart);
+    command.resume();
+    assertConsistentAfterRepeats(result);
+  }
+
+  @Test
+  void idleTransactionsGiveWayAndTheirReplaySurvivesALostGateway() {
+    sim.await(start());
+    SqlConnection reading = connect();
+    SqlConnection writing = connect();
+    SqlConnection late = connect();
+    run(reading, "begin; select n from big");
+    run(writing, "begin; insert into small values (1)");
+    run(late, "begin; select n from big");
+    rewrite();
+    run(reading, "commit");
+    assertThat(sim.await(writing.query("commit")).sqlState()).isEqualTo("72000");
+    assertThat(sim.await(late.query("select n from big")).sqlState()).isEqualTo("72000");
+    CompletableFuture<RunResult> result = replay(sim.await(stop()));
+    sim.runUntil(timestampMoves(Side.TEST, WRITES / 2), Duration.ofMinutes(5));
+    world.machines(Role.GATEWAY, Side.TEST).forEach(Machine::restart);
+    assertConsistentAfterRepeats(result);
+  }
+
+  private void assertConsistentAfterRepeats(CompletableFuture<RunResult> replay) {
+    RunResult result = sim.await(replay);
+    assertThat(result.verdict()).as(result.reason()).isEqualTo(RunResult.Verdict.CONSISTENT);
+    assertThat(result.attempts()).isGreaterThan(1);
+  }
+
+  private BooleanSupplier timestampMoves(Side side, int by) {
+    Machine node = world.machines(Role.STORE, side).getFirst();
+    long from = node.metric("store_shard_timestamp");
+    return () -> node.metric("store_shard_timestamp") >= from + by;
+  }
+
+  private void pauseCommandOnce(BooleanSupplier condition) {
+    sim.runUntil(condition, Duration.ofMinutes(5));
+    command.pause();
+  }
+
+  private void rewrite() {
+    for (int i = 0; i < WRITES; i++) {
+      run(writer, BigRows.update(i));
+      sim.runFor(Duration.ofMillis(5));
+    }
+  }
+
+  private CompletableFuture<Manifest> start() {
+    return captures.start("c", Roles.captureSource(env, world.cluster));
+  }
+
+  private CompletableFuture<Manifest> stop() {
+    return captures.stop("c", Roles.captureSource(env, world.cluster), Progress.NONE);
+  }
+
+  private CompletableFuture<RunResult> replay(Manifest capture) {
+    Plan plan = sim.await(Planning.findOrBuild(env, world.cluster, vault, capture, Progress.NONE));
+    String name = new Runs(env, vault).newName(Instant.EPOCH);
+    var info = new RunInfo(name, "c", plan, Instant.EPOCH, true, 0, false, false, "", 0);
+    return new Replays(
+            env, world.cluster, vault, Roles.testDatabase(env, world.cluster), Progress.NONE)
+        .start(capture, info, Long.MAX_VALUE);
+  }
+
+  private SqlConnection connect() {
+    return sim.await(
+        WireConnection.dialer(sim.machine("clients").env(), world.cluster.password())
+            .dial(world.cluster.nodes(Role.GATEWAY, Side.PRODUCTION).getFirst()));
+  }
+
+  private void run(SqlConnection connection, String sql) {
+    assertThat(sim.await(connection.query(sql)).sqlState()).isEmpty();
+  }
+}

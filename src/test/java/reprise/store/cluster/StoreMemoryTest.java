@@ -1,0 +1,170 @@
+package reprise.store.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static reprise.store.kv.Model.key;
+import static reprise.store.kv.Model.put;
+import static reprise.store.kv.Model.text;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import reprise.sim.HeapWatch;
+import reprise.sim.Machine;
+import reprise.sim.Simulation;
+import reprise.store.kv.Snapshot;
+import reprise.store.kv.SnapshotTooOld;
+import reprise.store.kv.WriteSet;
+import reprise.store.kv.WriteSet.Change;
+import reprise.store.kv.WriteSet.Scope;
+import reprise.store.kv.WriteSet.TableWrites;
+
+/** Nothing that holds old rows can fill a store node's heap. */
+class StoreMemoryTest {
+  private static final int HEAP_BYTES = 4 << 20;
+  private static final int ROW_BYTES = 10_000;
+  private static final int WRITES = 3 * HEAP_BYTES / ROW_BYTES;
+
+  private final SimStore store = new SimStore(1, env -> Tuning.of(env.heapBytes(), false));
+  private final Simulation sim = store.sim;
+  private final StoreClient client = store.client(sim.client("gateway"), "gateway");
+
+  @Test
+  void aCapturesBaseGivesWay() {
+    restartWithSmallHeaps();
+    Snapshot base = sim.await(client.openWindow("paused"));
+    commitEach(WRITES, StoreMemoryTest::update);
+    assertTooOld(client.digests(base));
+    assertLastUpdateIsRead();
+  }
+
+  @Test
+  void anOpenSnapshotGivesWayToUpdates() {
+    assertSnapshotGivesWay(WRITES, StoreMemoryTest::update);
+  }
+
+  @Test
+  void anOpenSnapshotGivesWayToAQueueOfRows() {
+    assertSnapshotGivesWay(
+        WRITES,
+        i ->
+            rows(
+                Scope.ROWS,
+                List.of(new Change(key(i), null), new Change(key(i + 1), text(row(i))))));
+  }
+
+  @Test
+  void anOpenSnapshotGivesWayToTruncations() {
+    assertSnapshotGivesWay(
+        WRITES, i -> rows(Scope.CLEAR, List.of(new Change(key(0), text(row(i))))));
+  }
+
+  @Test
+  void anOpenSnapshotGivesWayToTheKeysThatItMayConflictWith() {
+    assertSnapshotGivesWay(
+        100,
+        i ->
+            rows(
+                Scope.ROWS,
+                IntStream.range(0, 100)
+                    .mapToObj(j -> new Change(key(100L * i + j), null))
+                    .toList()));
+  }
+
+  @Test
+  void insertsAloneAndOneLargeCommitEndNoSnapshot() {
+    restartWithSmallHeaps();
+    Snapshot empty = sim.await(client.snapshot(null));
+    commitEach(60, i -> put("t", i, row(i)));
+    Snapshot filled = sim.await(client.snapshot(null));
+    List<Change> all =
+        IntStream.range(0, 60).mapToObj(i -> new Change(key(i), text(row(0)))).toList();
+    commitEach(1, _ -> rows(Scope.ROWS, all));
+    sim.runFor(Duration.ofSeconds(1));
+    assertThat(sim.await(client.scan(empty, "t", key(0), null, 100))).isEmpty();
+    assertThat(sim.await(client.get(filled, "t", List.of(key(7))))).containsExactly(text(row(7)));
+    assertThat(sim.await(client.commit(empty, put("u", 1, "x"), null)).committed()).isTrue();
+  }
+
+  @Test
+  void anElectionFillsNoHeap() {
+    restartWithSmallHeaps();
+    store.sequencer().restart();
+    commitEach(WRITES, StoreMemoryTest::update);
+    assertLastUpdateIsRead();
+  }
+
+  @Test
+  void nodesStartFromALogThatPinsMoreThanTheirHeaps() {
+    Snapshot base = sim.await(client.openWindow("paused"));
+    commitEach(WRITES, StoreMemoryTest::update);
+    restartWithSmallHeaps();
+    assertLastUpdateIsRead();
+    assertTooOld(client.digests(base));
+  }
+
+  @Test
+  void nodesStartFromACheckpointThatHoldsMoreThanTheirHeaps() {
+    store.machines.forEach(machine -> machine.setHeap(32 * HEAP_BYTES));
+    store.machines.forEach(Machine::restart);
+    IntFunction<WriteSet> churn = _ -> put("churn", 0, "x".repeat(200_000));
+    commitEach(700, churn);
+    Snapshot base = sim.await(client.openWindow("paused"));
+    commitEach(600, i -> update(WRITES - 600 + i));
+    sim.runUntil(() -> store.sequencer().metric("store_log_start") > 700, Duration.ofMinutes(1));
+    assertThat(sim.await(client.get(base, "t", List.of(key(0))))).containsOnlyNulls();
+    restartWithSmallHeaps();
+    assertLastUpdateIsRead();
+    assertTooOld(client.digests(base));
+  }
+
+  private void assertSnapshotGivesWay(int commits, IntFunction<WriteSet> writes) {
+    restartWithSmallHeaps();
+    Snapshot open = sim.await(client.snapshot(null));
+    commitEach(commits, writes);
+    sim.runFor(Duration.ofSeconds(1));
+    assertTooOld(client.get(open, "other", List.of(key(0))));
+    assertTooOld(client.commit(open, put("other", 0, "x"), null));
+  }
+
+  private void restartWithSmallHeaps() {
+    store.machines.forEach(Machine::restart);
+    HeapWatch.limit(sim, store.machines, HEAP_BYTES);
+    store.awaitHealthy();
+  }
+
+  private void commitEach(int commits, IntFunction<WriteSet> writes) {
+    for (int i = 0; i < commits; i++) {
+      Snapshot snapshot = sim.await(client.snapshot(null));
+      assertThat(sim.await(client.commit(snapshot, writes.apply(i), null)).committed()).isTrue();
+      client.release(snapshot);
+      sim.runFor(Duration.ofMillis(2));
+    }
+  }
+
+  private void assertLastUpdateIsRead() {
+    sim.runFor(Duration.ofSeconds(1));
+    Snapshot now = sim.await(client.snapshot(null));
+    assertThat(sim.await(client.get(now, "t", List.of(key((WRITES - 1) % 4)))))
+        .containsExactly(text(row(WRITES - 1)));
+  }
+
+  private void assertTooOld(CompletableFuture<?> call) {
+    assertThatThrownBy(() -> sim.await(call)).matches(SnapshotTooOld::is);
+  }
+
+  private static WriteSet update(int number) {
+    return put("t", number % 4, row(number));
+  }
+
+  private static WriteSet rows(Scope scope, List<Change> changes) {
+    return new WriteSet(List.of(new TableWrites("t", scope, changes)));
+  }
+
+  private static String row(int number) {
+    return number + "x".repeat(ROW_BYTES);
+  }
+}
