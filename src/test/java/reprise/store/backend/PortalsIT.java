@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import reprise.host.PostgresServer;
@@ -41,6 +40,10 @@ class PortalsIT {
           List.of(3, 3),
           List.of(1, ABORT, 1));
 
+  private interface Server {
+    WireClient.Reply send(List<Frontend> messages);
+  }
+
   @Test
   void rowsTagsAndErrorsAreTheSame(@TempDir Path folder) throws Exception {
     var production = new Production(1, 10);
@@ -58,17 +61,17 @@ class PortalsIT {
     }
   }
 
-  private static List<String> answers(Function<List<Frontend>, WireClient.Reply> server) {
+  private static List<String> answers(Server server) {
     var answers = new ArrayList<String>();
-    server.apply(WireClient.extended("create table t (k int primary key)"));
-    server.apply(WireClient.extended("insert into t values (1), (2), (3), (4)"));
+    server.send(WireClient.extended("create table t (k int primary key)"));
+    server.send(WireClient.extended("insert into t values (1), (2), (3), (4)"));
     for (String sql : STATEMENTS) {
       for (List<Integer> fetches : FETCHES) {
-        server.apply(WireClient.extended("begin"));
-        server.apply(List.of(new Frontend.Parse("", sql, List.of()), bind("p", "")));
+        server.send(WireClient.extended("begin"));
+        server.send(List.of(new Frontend.Parse("", sql, List.of()), bind("p", "")));
         for (int rows : fetches) {
           WireClient.Reply reply =
-              server.apply(
+              server.send(
                   rows == ABORT
                       ? WireClient.extended("selec")
                       : List.of(new Frontend.Execute("p", rows)));
@@ -77,7 +80,7 @@ class PortalsIT {
                   + List.of(
                       sql, fetches, reply.types(), reply.rows(), reply.tags(), reply.sqlState()));
         }
-        server.apply(WireClient.extended("rollback"));
+        server.send(WireClient.extended("rollback"));
       }
     }
     return answers;
