@@ -12,12 +12,20 @@ import reprise.runtime.Progress;
 public interface CaptureSource {
   int PATIENCE_SECONDS = 60;
 
+  /** A start gave way to production, and wants another try in a new folder. */
+  final class TryAgain extends RuntimeException {
+    public TryAgain() {
+      super("the start gave way to production", null, false, false);
+    }
+  }
+
   /** Limits a start's wait for long transactions to end, if this source must wait for them. */
   default void waitAtMost(Duration time) {}
 
   /**
    * Starts recording into a vault folder, and saves the exact starting state there as blobs {@code
-   * base/0}, {@code base/1} and so on. If it fails, nothing is left recording.
+   * base/0}, {@code base/1} and so on. If it fails, nothing is left recording. It may fail with
+   * {@link TryAgain}.
    */
   CompletableFuture<Opening> start(String folder);
 

@@ -63,13 +63,19 @@ public final class Captures {
 
   /** Completes once the source is recording. */
   public CompletableFuture<Manifest> start(String name, CaptureSource source) {
-    return catalog.claim(
-        name,
-        source,
-        folder ->
-            discardIfFails(folder, source, () -> source.start(folder.path))
-                .thenCompose(opening -> open(folder, source, opening))
-                .thenCompose(opening -> proof(folder, opening).soFar()));
+    return catalog
+        .claim(
+            name,
+            source,
+            folder ->
+                discardIfFails(folder, source, () -> source.start(folder.path))
+                    .thenCompose(opening -> open(folder, source, opening))
+                    .thenCompose(opening -> proof(folder, opening).soFar()))
+        .exceptionallyCompose(
+            error ->
+                Failure.unwrap(error) instanceof CaptureSource.TryAgain
+                    ? start(name, source)
+                    : failedFuture(error));
   }
 
   /** False once the capture in this folder has been stopped or deleted. */

@@ -207,7 +207,7 @@ class FootprintIT {
     Template template = Template.of(sql);
     call.statement = template.statement();
     call.arguments = template.arguments();
-    var writer = new Writer(new Survivors(schema, null, 0, Set::of), 0, false, List.of());
+    var writer = new Writer(new Survivors(schema, _ -> List.of(), Set::of), 0, false, List.of());
     return new Footprint(schema, schema.effects(call.statement.text()), call, writer);
   }
 

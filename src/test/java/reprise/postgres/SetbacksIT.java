@@ -38,9 +38,10 @@ class SetbacksIT {
 
   private static final String WAITERS = "SELECT 1 FROM pg_locks WHERE NOT granted";
 
-  private static final String READ_THE_CATALOG =
-      "SELECT pid FROM pg_stat_activity WHERE query LIKE '%catalog as one JSON value%' AND pid <>"
-          + " pg_backend_pid() ORDER BY query_start DESC";
+  /** Of a start's two reading sessions, the later one takes the snapshot. */
+  private static final String TAKES_THE_SNAPSHOT =
+      "SELECT pid FROM pg_stat_activity WHERE application_name LIKE 'reprise % reads %'"
+          + " ORDER BY backend_start DESC";
 
   private static Rig rig;
   private static LocalCluster cluster;
@@ -155,14 +156,15 @@ class SetbacksIT {
             Rig.run(connection, "SELECT token FROM tokens WHERE id = ?", number);
           }
         });
-    try (Connection direct = rig.production.connect();
-        Running stop = cluster.start("capture", "stop", name)) {
-      // The ordering pass looks up the tokens when it comes to the first INSERT.
-      awaitRow(direct, "SELECT 1 FROM pg_stat_activity WHERE query LIKE 'SELECT xmin, cmin%'");
+    try (Running stop = cluster.start("capture", "stop", name)) {
+      // The gateways record until the stop has saved what it read under its snapshot.
+      LocalCluster.awaitUntil(
+          "the stop has its last snapshot",
+          () -> cluster.metric(Rig.GATEWAY, "reprise_gateway_recording").orElseThrow() == 0);
       assertThat(stop.isAlive()).isTrue();
     }
     try (Connection later = rig.connect()) {
-      Rig.execute(later, "UPDATE t SET v = 7; INSERT INTO tokens (id) VALUES (100)");
+      Rig.execute(later, "UPDATE t SET v = 7; UPDATE tokens SET token = DEFAULT");
     }
     assertThat(cluster.json("capture", "stop", name).get("requests").asLong())
         .isGreaterThanOrEqualTo(8 * 2001);
@@ -185,7 +187,7 @@ class SetbacksIT {
             () -> start.errSoFar().matches("(?s).*waiting.*server process " + blocker + " .*"));
         assertThat(start.errSoFar()).as("nobody was held back").doesNotContain("trying again");
         // The start's own server process stands still, and so does not give it a snapshot.
-        var own = (Integer) Rig.run(direct, READ_THE_CATALOG).getFirst();
+        var own = (Integer) Rig.run(direct, TAKES_THE_SNAPSHOT).getFirst();
         Running.signal(own, "STOP");
         try {
           Rig.execute(slow, "COMMIT");

@@ -1,11 +1,11 @@
 package reprise.postgres.base;
 
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import reprise.model.Failure;
-import reprise.model.TableDigests;
+import java.util.stream.Stream;
 import reprise.model.TableDigests.Digest;
 import reprise.postgres.objects.Table;
 import reprise.postgres.server.Database;
@@ -18,7 +18,7 @@ public final class Digests {
   /** What comes before the name of a sequence, whose digest is its increment. */
   public static final String SEQUENCE = "sequence ";
 
-  /** Of a relation that was rewritten after the snapshot, as by TRUNCATE or REFRESH. */
+  /** Of a relation that was truncated or altered between the snapshot and its digest. */
   public static final Digest UNKNOWN = new Digest(-1, 0);
 
   private static final String USERS_OWN =
@@ -38,39 +38,34 @@ public final class Digests {
        TABLE piece)
       """;
 
+  /** As the transaction's snapshot has it, whatever the relation is called by now. */
+  private static final String NAME =
+      "CASE nspname WHEN 'pg_catalog' THEN '' ELSE quote_ident(nspname) || '.' END"
+          + " || quote_ident(relname)";
+
+  /**
+   * Something that has a digest of its rows.
+   *
+   * @param from what a query reads them from
+   * @param oid the relation's, or 0 for large objects
+   */
+  public record Source(String name, String from, long oid) {}
+
   private Digests() {}
 
-  public static TableDigests of(Database database) {
-    SortedMap<String, Digest> all = ofTables(database);
-    all.putAll(ofOthers(database));
-    rewritten(database).forEach(name -> all.replace(name, UNKNOWN));
-    return new TableDigests(all);
+  /** Everything whose rows are digested. A partitioned table counts as one. */
+  public static List<Source> sources(Database database) {
+    return Stream.concat(tableSources(database).stream(), otherSources(database).stream()).toList();
   }
 
-  /** Fails if the dump, which read the same snapshot, may have missed a table's rows. */
-  public static TableDigests ofBase(Database database) {
-    TableDigests digests = of(database);
-    digests
-        .tables()
-        .forEach(
-            (name, digest) -> {
-              if (digest.equals(UNKNOWN) && !name.startsWith(VIEW)) {
-                throw Failure.failed(
-                    name
-                        + " was truncated or rewritten while the base was copied: start the capture"
-                        + " again");
-              }
-            });
-    return digests;
+  public static List<Source> tableSources(Database database) {
+    return tables(database).stream()
+        .map(row -> new Source(row.get(0), row.get(1) + row.get(0), Long.parseLong(row.get(2))))
+        .toList();
   }
 
-  /** A partitioned table counts as one. */
-  private static SortedMap<String, Digest> ofTables(Database database) {
-    var digests = new TreeMap<String, Digest>();
-    for (List<String> table : tables(database)) {
-      digests.put(table.get(0), digest(database, table.get(1) + table.get(0)));
-    }
-    return digests;
+  public static Digest of(Database database, Source source) {
+    return digest(database, source.from);
   }
 
   /** As if the table or view had just these columns, in this order. */
@@ -81,38 +76,30 @@ public final class Digests {
 
   /** Materialized views, sequences, large objects, and the users' rows in extensions' tables. */
   public static SortedMap<String, Digest> ofOthers(Database database) {
+    SortedMap<String, Digest> digests = ofSequences(database);
+    otherSources(database).forEach(source -> digests.put(source.name, of(database, source)));
+    return digests;
+  }
+
+  public static SortedMap<String, Digest> ofSequences(Database database) {
     var digests = new TreeMap<String, Digest>();
-    digests.put("large objects", digest(database, LARGE_OBJECTS));
-    String sources =
-        """
-        SELECT ? || c.oid::regclass::text,
-          CASE WHEN relispopulated THEN c.oid::regclass::text ELSE '(SELECT)' END
-        FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-        WHERE relkind = 'm' AND has_table_privilege(c.oid, 'SELECT') AND %s
-        UNION ALL
-        SELECT c.oid::regclass::text, format('(SELECT * FROM ONLY %%s %%s)', c.oid::regclass, filter)
-        FROM pg_extension, unnest(extconfig, extcondition) AS dumped (oid, filter)
-          JOIN pg_class c USING (oid)
-        WHERE relkind = 'r'
-        """
-            .formatted(USERS_OWN);
-    for (List<String> source : database.rows(sources, VIEW)) {
-      digests.put(source.get(0), digest(database, source.get(1)));
-    }
     String sequences =
-        "SELECT seqrelid::regclass, seqincrement FROM pg_sequence JOIN pg_class c ON c.oid ="
-            + " seqrelid JOIN pg_namespace n ON n.oid = relnamespace WHERE ";
-    for (List<String> sequence : database.rows(sequences + USERS_OWN)) {
+        """
+        SELECT %s, seqincrement FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid
+          JOIN pg_namespace n ON n.oid = relnamespace WHERE %s
+        """
+            .formatted(NAME, USERS_OWN);
+    for (List<String> sequence : database.rows(sequences)) {
       digests.put(SEQUENCE + sequence.get(0), new Digest(0, Long.parseLong(sequence.get(1))));
     }
     return digests;
   }
 
-  /** Each table's name, and what goes before it so that no row is read twice. */
+  /** Each table's name, what goes before it so that no row is read twice, and its OID. */
   public static List<List<String>> tables(Database database) {
     return database.rows(
         """
-        SELECT format('%I.%I', nspname, relname), CASE WHEN relkind = 'r' THEN 'ONLY ' END
+        SELECT format('%I.%I', nspname, relname), CASE WHEN relkind = 'r' THEN 'ONLY ' END, c.oid
         FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
         WHERE relkind IN ('r', 'p') AND NOT relispartition AND
         """
@@ -126,14 +113,23 @@ public final class Digests {
     return new Digest(Long.parseLong(row.get(0)), new BigInteger(row.get(1)).longValue());
   }
 
-  /** The snapshot's {@code pg_class} names the file that a relation had then. */
-  private static List<String> rewritten(Database database) {
-    return database.column(
+  private static List<Source> otherSources(Database database) {
+    String query =
         """
-        SELECT CASE WHEN relkind = 'm' THEN ? ELSE '' END
-          || coalesce(pg_partition_root(oid), oid::regclass)::text
-        FROM pg_class WHERE relkind IN ('r', 'm') AND relfilenode <> pg_relation_filenode(oid)
-        """,
-        VIEW);
+        SELECT ? || %1$s, CASE WHEN relispopulated THEN %1$s ELSE '(SELECT)' END, c.oid
+        FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+        WHERE relkind = 'm' AND has_table_privilege(c.oid, 'SELECT') IS NOT FALSE AND %2$s
+        UNION ALL
+        SELECT %1$s, format('(SELECT * FROM ONLY %%s %%s)', %1$s, filter), c.oid
+        FROM pg_extension, unnest(extconfig, extcondition) AS dumped (oid, filter)
+          JOIN pg_class c USING (oid) JOIN pg_namespace n ON n.oid = relnamespace
+        WHERE relkind = 'r'
+        """
+            .formatted(NAME, USERS_OWN);
+    var sources = new ArrayList<>(List.of(new Source("large objects", LARGE_OBJECTS, 0)));
+    for (List<String> row : database.rows(query, VIEW)) {
+      sources.add(new Source(row.get(0), row.get(1), Long.parseLong(row.get(2))));
+    }
+    return sources;
   }
 }

@@ -4,21 +4,20 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Touch;
 import reprise.postgres.raw.Exchange;
-import reprise.postgres.server.Database;
 
 /**
  * The rows that a capture wrote and that are still there at its end. They hold generated values
- * which neither a probe nor a RETURNING showed. A table is read only once a statement needs it.
+ * which neither a probe nor a RETURNING showed. A table is loaded only once a statement needs it.
  */
 public final class Survivors {
-  private static final int MAX_ROWS = 2_000_000;
   private static final Row AMBIGUOUS = new Row("", Map.of());
 
   /** {@code command} tells apart the statements of the transaction that wrote it. */
@@ -26,37 +25,43 @@ public final class Survivors {
 
   private record Stored(Map<Long, List<Row>> byXid, Map<Long, Row> byKey) {}
 
+  /**
+   * What to read of a table that has generated values.
+   *
+   * @param serials those of the columns that draw from a sequence
+   */
+  public record Wanted(
+      String qualified, List<String> columns, List<String> serials, boolean hasHeirs) {}
+
   private final Schema schema;
-  private final @Nullable Database last;
-  private final long lowestXid;
+  private final Function<Wanted, List<List<String>>> written;
   private final Supplier<Set<String>> statements;
   private final Map<String, Stored> tables = new HashMap<>();
-
-  /** Set if {@link #last} is later than the capture: only older writers' rows are as they were. */
-  private OptionalLong writtenBefore = OptionalLong.empty();
 
   /** By table, the columns that some statement set itself, and whether any deleted rows. */
   private @Nullable Map<String, Long> overwritten;
 
   /**
-   * @param last sees the capture's last snapshot. Without it, no row is found.
+   * @param written gives a table's rows in the order of their commands and serials, each as its
+   *     {@code xmin}, its {@code cmin} and the wanted columns. It gives all or none.
    * @param statements gives the text of every statement in the capture
    */
   public Survivors(
-      Schema schema, @Nullable Database last, long lowestXid, Supplier<Set<String>> statements) {
+      Schema schema,
+      Function<Wanted, List<List<String>>> written,
+      Supplier<Set<String>> statements) {
     this.schema = schema;
-    this.last = last;
-    this.lowestXid = lowestXid;
+    this.written = written;
     this.statements = statements;
   }
 
-  /**
-   * Reads from a later snapshot, where rows that have changed since the capture's end are missing.
-   * All transactions below {@code xid} had ended by then.
-   */
-  public Survivors onlyWrittenBefore(long xid) {
-    writtenBefore = OptionalLong.of(xid);
-    return this;
+  /** By qualified name, each table whose rows may be asked for. */
+  public static Map<String, Wanted> wanted(Schema schema) {
+    var all = new HashMap<String, Wanted>();
+    schema.tables.values().stream()
+        .distinct()
+        .forEach(table -> wanted(schema, table).ifPresent(it -> all.put(it.qualified, it)));
+    return all;
   }
 
   /** A sequence's values in a transaction's rows, between a draw's bounds, in their order. */
@@ -76,11 +81,7 @@ public final class Survivors {
   /** A column's values in the rows with these keys. Only keys that may recur need rows to stay. */
   List<String> byKey(Table table, String column, List<Touch> rows, boolean keysRecur) {
     long mask = table.mask(List.of(column)) | table.keyMask() | (keysRecur ? Table.EXISTENCE : 0);
-    // Other keys can share a position, which shows only if no row is missing.
-    boolean distinct = table.key().size() == 1 && KeyValues.canPlace(table.key().getFirst());
-    if (rows.getFirst().isWholeTable()
-        || (writtenBefore.isPresent() && !distinct)
-        || (overwritten(table) & mask) != 0) {
+    if (rows.getFirst().isWholeTable() || (overwritten(table) & mask) != 0) {
       return List.of();
     }
     return complete(
@@ -91,8 +92,7 @@ public final class Survivors {
   /** A column's values in all that a transaction added to a table which is only added to. */
   List<String> byTransaction(Table table, String column, long xid) {
     if ((overwritten(table) & (table.mask(List.of(column)) | Table.EXISTENCE)) != 0
-        || isUpdated(table)
-        || writtenBefore.isPresent()) {
+        || isUpdated(table)) {
       return List.of();
     }
     List<Row> rows = stored(table).byXid.getOrDefault(xid & 0xFFFFFFFFL, List.of());
@@ -113,34 +113,12 @@ public final class Survivors {
 
   private Stored read(Table table) {
     var stored = new Stored(new HashMap<>(), new HashMap<>());
-    Catalog.Relation root = table.root().orElse(null);
-    if (last == null
-        || root == null
-        || last.text("SELECT to_regclass(?)", root.qualified()).isEmpty()) {
+    Wanted wanted = wanted(schema, table).orElse(null);
+    if (wanted == null) {
       return stored;
     }
-    List<String> columns =
-        root.columns().stream()
-            .filter(
-                c ->
-                    table.key().contains(c)
-                        || serials(table).contains(c.name())
-                        || schema.isVolatile(c.fill()))
-            .map(Catalog.Column::name)
-            .toList();
-    List<List<String>> rows =
-        last.rows(
-            "SELECT xmin, cmin%s FROM %s r WHERE age(xmin) <= age(?::text::xid) ORDER BY cmin::text::int%s LIMIT %d"
-                .formatted(
-                    list(columns, "r.%s::text"),
-                    root.qualified(),
-                    list(serials(table), "r.%s"),
-                    MAX_ROWS),
-            lowestXid & 0xFFFFFFFFL);
-    for (List<String> cells : rows.size() < MAX_ROWS ? rows : List.<List<String>>of()) {
-      if (isLater(Long.parseLong(cells.get(0)))) {
-        continue;
-      }
+    List<String> columns = wanted.columns;
+    for (List<String> cells : written.apply(wanted)) {
       var row = new Row(cells.get(1), new HashMap<>());
       for (int i = 0; i < columns.size(); i++) {
         row.values.put(columns.get(i), cells.get(i + 2));
@@ -155,15 +133,27 @@ public final class Survivors {
     return stored;
   }
 
-  /** A row holds only the low 32 bits of its writer's ID, which wrap around. */
-  private boolean isLater(long xmin) {
-    return writtenBefore.isPresent() && (int) (xmin - writtenBefore.getAsLong()) >= 0;
-  }
-
-  private static String list(List<String> columns, String form) {
-    return columns.stream()
-        .map(column -> ", " + form.replace("%s", Database.quote(column)))
-        .collect(Collectors.joining());
+  private static Optional<Wanted> wanted(Schema schema, Table table) {
+    Catalog.Relation root = table.root().orElse(null);
+    if (root == null || !root.kind().matches("[rp]")) {
+      return Optional.empty();
+    }
+    List<String> serials = serials(table);
+    Predicate<Catalog.Column> generated =
+        column -> serials.contains(column.name()) || schema.isVolatile(column.fill());
+    List<String> columns =
+        root.columns().stream()
+            .filter(generated.or(table.key()::contains))
+            .map(Catalog.Column::name)
+            .toList();
+    return root.columns().stream().noneMatch(generated)
+        ? Optional.empty()
+        : Optional.of(
+            new Wanted(
+                root.qualified(),
+                columns,
+                serials.stream().filter(columns::contains).toList(),
+                root.kind().equals("r") && table.parts.size() > 1));
   }
 
   private static List<String> serials(Table table) {

@@ -6,6 +6,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +29,8 @@ import reprise.postgres.wal.Writer.Mark;
 final class Bypass {
   private static final int BATCH = 50_000;
   private static final String PAST = " without passing a gateway";
+  private static final Pattern MAKES_HEIRS =
+      Pattern.compile("(?i)\\b(inherits?|attach|partition\\s+of)\\b");
 
   /**
    * @param gap set if there was such a write
@@ -32,28 +38,34 @@ final class Bypass {
    */
   record Finding(@Nullable String gap, @Nullable String doubt) {}
 
+  private final SnapshotReader reader;
   private final Database database;
-  private final boolean frozen;
+  private final Ending ending;
+  private final Supplier<Set<String>> statements;
   private final boolean minimalLog;
   private final Ledger ledger;
+  private final BitSet mayBeAnalyses = new BitSet();
   private final BitSet early = new BitSet();
   private final BitSet traceless = new BitSet();
   private final BitSet committed = new BitSet();
   private @Nullable String gap;
   private @Nullable String doubt;
 
-  /** {@code frozen} is true if the connection sees the capture's last snapshot. */
-  Bypass(Database database, boolean frozen, Ledger ledger) {
-    this.database = database;
-    this.frozen = frozen;
+  /** {@code statements} gives the text of every statement in the capture. */
+  Bypass(SnapshotReader reader, Ledger ledger, Ending ending, Supplier<Set<String>> statements) {
+    this.reader = reader;
     this.ledger = ledger;
+    this.ending = ending;
+    this.statements = statements;
+    database = reader.present();
     minimalLog = database.text("SHOW wal_level").equals("minimal");
   }
 
-  /** {@code unread} says why the trail ends before the capture does, or is empty. */
-  Finding find(Trail trail, String unread, Catalog first, Catalog last) {
-    boolean dropped = !new HashSet<>(ids(last)).containsAll(ids(first));
+  Finding find(Trail trail, Catalog first) {
+    boolean dropped = !new HashSet<>(ids(ending.moment().catalog())).containsAll(ids(first));
     trail.forEach(writer -> judge(writer, dropped));
+    judgeAnalyses();
+    String unread = ending.unread();
     if (!unread.isEmpty()) {
       var strays = new BitSet();
       ledger.strays().forEach(xid -> strays.set(bit(xid)));
@@ -61,13 +73,20 @@ final class Bypass {
     }
     search(early, tables(), "a transaction of another client was open at the start");
     // Another access method has records of its own, which the trail passes over.
-    List<String> unlogged =
-        database.column(
-            "SELECT format('%I.%I', nspname, relname) FROM pg_class JOIN pg_namespace n ON n.oid ="
-                + " relnamespace WHERE relkind = 'r' AND relpersistence <> 't' AND (relpersistence"
-                + " = 'u' OR relam <> (SELECT oid FROM pg_am WHERE amname = 'heap'))");
+    List<Digests.Source> unlogged =
+        database
+            .rows(
+                """
+                SELECT format('%I.%I', nspname, relname), c.oid
+                FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+                WHERE relkind = 'r' AND relpersistence <> 't' AND (relpersistence = 'u'
+                  OR relam <> (SELECT oid FROM pg_am WHERE amname = 'heap'))
+                """)
+            .stream()
+            .map(row -> new Digests.Source(row.get(0), row.get(0), Long.parseLong(row.get(1))))
+            .toList();
     if (!unlogged.isEmpty()) {
-      search(traceless, unlogged, "writes to " + unlogged.getFirst() + " are not logged");
+      search(traceless, unlogged, "writes to " + unlogged.getFirst().name() + " are not logged");
       findRow(committed, unlogged);
     }
     return new Finding(gap, gap == null ? doubt : null);
@@ -89,6 +108,8 @@ final class Bypass {
           || (catalog && ledger.mayBe(Unseen.CHANGES_CATALOG, xid))) {
         doubt(
             "it would look like a client's VACUUM FULL, REINDEX or statement that is not replayed");
+      } else if (writer.mayBeAnalysis()) {
+        mayBeAnalyses.set(bit(xid));
       } else {
         gap = "a transaction " + (catalog ? "changed the catalog" : wrote(writer.file())) + PAST;
       }
@@ -109,6 +130,19 @@ final class Bypass {
     }
   }
 
+  private void judgeAnalyses() {
+    HeirFlags flags = Objects.requireNonNullElse(ending.heirFlags(), HeirFlags.NONE);
+    if (gap != null
+        || xids(mayBeAnalyses).allMatch(xid -> flags.clearedBy().contains(xid & 0xFFFFFFFFL))) {
+      return;
+    }
+    if (flags.unexplained() || statements.get().stream().anyMatch(MAKES_HEIRS.asPredicate())) {
+      doubt("a GRANT would look like an ANALYZE of a table that has lost its heirs");
+    } else {
+      gap = "a transaction changed the catalog" + PAST;
+    }
+  }
+
   private String wrote(int file) {
     return "wrote to "
         + database.text(
@@ -121,16 +155,19 @@ final class Bypass {
   }
 
   /** The log does not tell whether these transactions wrote to these tables. */
-  private void search(BitSet suspects, List<String> tables, String why) {
+  private void search(BitSet suspects, List<Digests.Source> tables, String why) {
     if (gap == null && anyCommitted(suspects)) {
       doubt(why);
       findRow(suspects, tables);
     }
   }
 
-  private void findRow(BitSet suspects, List<String> tables) {
+  /** A row that has been overwritten since the stop's snapshot is missed. */
+  private void findRow(BitSet suspects, List<Digests.Source> tables) {
     // Once IDs have wrapped around, an old row may show the same 32 bits as a new transaction.
-    if (gap != null || !frozen || ledger.base() + suspects.length() > 1L << 32) {
+    if (gap != null
+        || ledger.base() + suspects.length() > 1L << 32
+        || !database.serverIdentity().equals(ending.server())) {
       return;
     }
     var foreign = new BitSet();
@@ -138,17 +175,27 @@ final class Bypass {
         .filter(xid -> !ledger.mayBe(Unseen.SUBTRANSACTIONS, xid))
         .filter(xid -> !ledger.mayBe(Unseen.WRITES_ROWS, xid))
         .forEach(xid -> foreign.set(bit(xid)));
-    for (String table : foreign.isEmpty() ? List.<String>of() : tables) {
+    for (Digests.Source table : foreign.isEmpty() ? List.<Digests.Source>of() : tables) {
       String query =
           """
           SELECT FROM %s r WHERE CASE WHEN r.xmin::text::bigint - %d BETWEEN 0 AND %d
             THEN get_bit(?, r.xmin::text::bigint - %2$d) = 1 END LIMIT 1
           """
-              .formatted(table, ledger.base(), foreign.length() - 1);
-      if (!database.rows(query, foreign.toByteArray()).isEmpty()) {
-        gap = "a transaction wrote to " + table.replaceFirst("^ONLY ", "") + PAST;
+              .formatted(table.from(), ledger.base(), foreign.length() - 1);
+      if (hasRow(query, foreign)) {
+        gap = "a transaction wrote to " + table.name() + PAST;
         return;
       }
+    }
+  }
+
+  private boolean hasRow(String query, BitSet writers) {
+    try {
+      return !reader.read(it -> it.rows(query, writers.toByteArray())).isEmpty();
+    } catch (Overtaken _) {
+      reader.requireSnapshot();
+      doubt("clients were changing a table whose rows might have shown it");
+      return false;
     }
   }
 
@@ -170,8 +217,8 @@ final class Bypass {
     doubt = doubt == null ? "a write past the gateways cannot be ruled out, as " + why : doubt;
   }
 
-  private List<String> tables() {
-    return Digests.tables(database).stream().map(table -> table.get(1) + table.get(0)).toList();
+  private List<Digests.Source> tables() {
+    return Digests.tableSources(database);
   }
 
   /**

@@ -2,6 +2,7 @@ package reprise.postgres.wal;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import reprise.model.Failure;
 import reprise.postgres.server.Database;
 import reprise.postgres.wal.Writer.Mark;
 
@@ -18,6 +20,7 @@ import reprise.postgres.wal.Writer.Mark;
  * sinval.h.
  */
 final class Decoder {
+  private static final int NEWEST_VERSION = 18;
   private static final int XID_AT = 4;
   private static final int OPERATION = 0x70;
 
@@ -32,6 +35,7 @@ final class Decoder {
   private static final int HAS_FILES = 1 << 2;
   private static final int HAS_INVALIDATIONS = 1 << 3;
   private static final int HAS_PREPARED_XID = 1 << 4;
+  private static final int HAS_EXCLUSIVE_LOCKS = 1 << 6;
   private static final int HAS_STATISTICS = 1 << 8;
   private static final int INVALIDATION_BYTES = 16;
   private static final int OF_A_RELATION = -2;
@@ -79,6 +83,9 @@ final class Decoder {
     open.forEach(writer -> this.open.put(writer.xid(), writer));
     ours = (int) database.number("SELECT oid FROM pg_database WHERE datname = current_database()");
     long version = database.number("SHOW server_version_num") / 10_000;
+    if (version > NEWEST_VERSION) {
+      throw Failure.failed("the layout of PostgreSQL " + version + "'s log is not known");
+    }
     imageIsCompressed = version < 15 ? 0x02 : 0x1C;
     statisticsBytes = version < 18 ? 12 : 16;
     findCatalogs();
@@ -89,7 +96,16 @@ final class Decoder {
     return new ArrayList<>(open.values());
   }
 
+  /** Fails if the record is not laid out as expected. */
   void take(ByteBuffer record) {
+    try {
+      decode(record);
+    } catch (BufferUnderflowException | IllegalArgumentException | IndexOutOfBoundsException _) {
+      throw Failure.failed("the log has a record of an unknown layout");
+    }
+  }
+
+  private void decode(ByteBuffer record) {
     int xid = record.getInt(XID_AT);
     int info = record.get(LogFiles.INFO_AT);
     int operation = info & OPERATION;
@@ -174,9 +190,11 @@ final class Decoder {
         close((parts & HAS_PREPARED_XID) == 0 ? xid : record.getInt())
             .and(children)
             .and(new Writer(0, files > 0 ? Mark.DROPS_FILE.bit() : 0, 0));
-    return writer.dropsNoData() && altersLastingRelation(invalidations)
-        ? writer.and(new Writer(0, Mark.LASTING.bit(), 0))
-        : writer;
+    boolean lasting =
+        writer.mayBeAnalysis()
+            ? (parts & HAS_EXCLUSIVE_LOCKS) != 0
+            : writer.dropsNoData() && altersLastingRelation(invalidations);
+    return lasting ? writer.and(new Writer(0, Mark.LASTING.bit(), 0)) : writer;
   }
 
   /** A commit tells other sessions of each relation whose definition it changed. */

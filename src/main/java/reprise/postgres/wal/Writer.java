@@ -48,6 +48,11 @@ public record Writer(int xid, int marks, int file) {
     return has(Mark.DROPS_OBJECT) && !has(Mark.LASTING) && !has(Mark.DROPS_FILE);
   }
 
+  /** Whether it changed no more than a few rows of the catalog, under no exclusive lock. */
+  public boolean mayBeAnalysis() {
+    return (marks & ~Mark.HARMLESS.bit()) == Mark.CATALOG.bit();
+  }
+
   Writer and(Writer other) {
     return new Writer(xid, marks | other.marks, file == 0 ? other.file : file);
   }

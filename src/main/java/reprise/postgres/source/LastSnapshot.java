@@ -1,0 +1,110 @@
+package reprise.postgres.source;
+
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Failure;
+import reprise.model.TableDigests;
+import reprise.postgres.base.Moment;
+import reprise.postgres.objects.Schema;
+import reprise.postgres.objects.Survivors;
+import reprise.postgres.proxy.Control;
+import reprise.postgres.raw.Snapshot;
+import reprise.postgres.server.Database;
+import reprise.postgres.server.OffLoop;
+import reprise.postgres.server.ServerUrl;
+import reprise.postgres.source.TableScans.Inventory;
+import reprise.postgres.wal.Trail;
+import reprise.vault.Vault;
+
+/**
+ * Takes a capture's last snapshot, and reads all that a stop needs under it. If a client changes a
+ * table before that is read, it takes a later snapshot and reads that table first.
+ */
+final class LastSnapshot {
+  /** After this many tries, such a table is left out of the final state. */
+  private static final int STRICT_TRIES = 4;
+
+  private final OffLoop loop;
+  private final ServerUrl url;
+  private final Vault vault;
+  private final String folder;
+  private final Tries tries;
+  private final Optional<Outset> outset;
+
+  /** The latest that a try has read. */
+  private @Nullable Inventory inventory;
+
+  LastSnapshot(OffLoop loop, ServerUrl url, Vault vault, String folder) {
+    this.loop = loop;
+    this.url = url;
+    this.vault = vault;
+    this.folder = folder;
+    tries = new Tries(loop);
+    outset = Outset.read(loop, vault, folder);
+  }
+
+  Ending take(Snapshot first, TableDigests opening, Supplier<ClockWitnesses> witnesses) {
+    return tries.repeat(url, folder, reader -> take(reader, first, opening, witnesses.get()));
+  }
+
+  private Ending take(
+      SnapshotReader reader, Snapshot first, TableDigests opening, ClockWitnesses witnesses) {
+    Database present = reader.present();
+    Set<Long> contended = TableScans.families(present, tries.contended);
+    Map<String, Survivors.Wanted> wanted =
+        inventory == null ? Map.of() : Survivors.wanted(new Schema(inventory.catalog()));
+    long asked = loop.env().nanoTime();
+    Snapshot snapshot = reader.freeze();
+    long after = Moment.clock(present);
+    CompletableFuture<Optional<String>> misdated =
+        CompletableFuture.supplyAsync(
+            () -> Optional.ofNullable(witnesses.doubt(Math.min(snapshot.clock(), after), asked)),
+            Thread::startVirtualThread);
+    var scans =
+        new TableScans(
+            reader,
+            new WrittenRows(loop, vault, Control.rawFolder(folder)),
+            new TableScans.Writers(first.xmax(), snapshot.xmax() - first.xmax(), opening));
+    boolean lenient = tries.failures() >= STRICT_TRIES;
+    if (inventory != null) {
+      scans.first(inventory, wanted, contended, _ -> lenient);
+    }
+    Inventory last = reader.read(Inventory::of);
+    inventory = last;
+    if (!lenient) {
+      reader.requireUnchanged(change -> !change.ofFile());
+    }
+    TableDigests digests = scans.all(last, _ -> lenient);
+    HeirFlags flags =
+        outset.map(it -> reader.read(db -> HeirFlags.since(it.parents(), db))).orElse(null);
+    reader.thaw();
+    return new Ending(
+        new Moment(snapshot, last.catalog()),
+        after,
+        present.serverIdentity(),
+        digests,
+        catchUp(),
+        OffLoop.await(misdated).orElse(null),
+        outset.filter(it -> it.hasCrashedSince(present)).isPresent(),
+        flags,
+        scans.saved());
+  }
+
+  private String catchUp() {
+    try (var database = new Database(url)) {
+      try {
+        new Trail(loop, vault, Control.rawFolder(folder)).catchUp(database);
+        return "";
+      } catch (Failure failure) {
+        if (failure.kind == Failure.Kind.UNREACHABLE) {
+          throw failure;
+        }
+        return Failure.describe(failure);
+      }
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package reprise.postgres.source;
+
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.postgres.server.Database;
+import reprise.postgres.server.OffLoop;
+import reprise.postgres.server.ServerUrl;
+
+/**
+ * Makes a command's sessions on production give way to anyone whom they block. The guard is a loop
+ * that runs in the server itself, so it acts even if the command is paused or killed.
+ *
+ * <p>It knows the sessions by their names, which begin with {@code reprise CAPTURE COMMAND}:
+ *
+ * <ul>
+ *   <li>{@code waits} holds nothing. When it ends, the guard ends the readers and then itself.
+ *   <li>{@code reads GRACE} may block others for that many milliseconds.
+ *   <li>{@code guard COUNT RELATION} tells how often readers gave way, and last for which relation.
+ * </ul>
+ */
+final class LockGuard implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(LockGuard.class);
+  private static final Duration POLL = Duration.ofMillis(2);
+  private static final String SETTINGS =
+      """
+      SET default_transaction_isolation = 'read committed';
+      SELECT set_config(name, '0', false) FROM pg_settings
+      WHERE name = 'client_connection_check_interval'
+      """;
+
+  /** Sees the present. It is for queries that lock no table of the user's. */
+  final Database database;
+
+  private final ServerUrl url;
+  private final String name;
+  private final CompletableFuture<Done> ended = new CompletableFuture<>();
+  private String yields = "0";
+
+  /** Returns once the guard is running. */
+  LockGuard(ServerUrl url, String folder) {
+    this.url = url;
+    name = prefix(folder) + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt());
+    database = new Database(url.withApplication(name + " waits"));
+    Thread.ofPlatform().daemon().name("lock-guard").start(this::run);
+    try {
+      while (status().isEmpty()) {
+        requireRunning();
+        LockSupport.parkNanos(POLL.toNanos());
+      }
+    } catch (RuntimeException error) {
+      close();
+      throw error;
+    }
+  }
+
+  /** Ends the sessions of every command that works on the capture in this folder. */
+  static void endSessions(ServerUrl url, String folder) {
+    end(url, prefix(folder));
+  }
+
+  /** For sessions that may block others for this long before they are ended. */
+  ServerUrl readerUrl(Duration grace) {
+    return url.withApplication(name + " reads " + grace.toMillis());
+  }
+
+  /** If a reader has given way since the last call, the relation that was wanted, or 0. */
+  Optional<Long> gaveWay() {
+    List<String> status = status();
+    if (status.isEmpty() || status.getFirst().equals(yields)) {
+      return Optional.empty();
+    }
+    yields = status.getFirst();
+    return Optional.of(Long.parseLong(status.getLast()));
+  }
+
+  boolean hasActed() {
+    return status().stream().limit(1).anyMatch(count -> !count.equals("0"));
+  }
+
+  void requireRunning() {
+    if (ended.isDone()) {
+      OffLoop.await(ended);
+    }
+  }
+
+  @Override
+  public void close() {
+    database.close();
+  }
+
+  private void run() {
+    try (var own = new Database(url.withApplication(name))) {
+      own.execute(SETTINGS);
+      own.execute(Database.script(LockGuard.class, "lock-guard.sql"));
+      ended.completeExceptionally(Failure.failed("the command's session on production has ended"));
+    } catch (Failure failure) {
+      ended.completeExceptionally(
+          Failure.failed("the guard against blocking clients failed: " + failure.getMessage()));
+      end(url, name + " reads ");
+    }
+  }
+
+  /** The last two words of the guard's name, or none if it does not run. */
+  private List<String> status() {
+    return database
+        .column(
+            "SELECT application_name FROM pg_stat_activity WHERE starts_with(application_name, ?)",
+            name + " guard ")
+        .stream()
+        .flatMap(guard -> List.of(guard.split(" ", -1)).stream().skip(4))
+        .toList();
+  }
+
+  private static void end(ServerUrl url, String prefix) {
+    try (var database = new Database(url)) {
+      database.rows(
+          "SELECT pg_terminate_backend(pid) FROM pg_stat_activity"
+              + " WHERE starts_with(application_name, ?)",
+          prefix);
+    } catch (Failure failure) {
+      LOG.warn("could not end the capture's sessions, if any are left: {}", failure.getMessage());
+    }
+  }
+
+  private static String prefix(String folder) {
+    return ServerUrl.APPLICATION + " " + folder.substring(folder.lastIndexOf('/') + 1) + " ";
+  }
+}

@@ -1,0 +1,215 @@
+package reprise.postgres.source;
+
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.postgres.base.Digests;
+import reprise.postgres.base.Moment;
+import reprise.postgres.raw.Snapshot;
+import reprise.postgres.server.Database;
+import reprise.postgres.server.ServerUrl;
+
+/**
+ * Reads production under one snapshot, and keeps no client waiting. One session holds the snapshot
+ * and no lock. Each piece of work borrows it in a transaction of its own, so that it holds only its
+ * own locks, and can be repeated if the {@link LockGuard} ends it.
+ */
+final class SnapshotReader implements AutoCloseable {
+  /** For each try at a piece of work. Beside steady schema changes, some needs a little time. */
+  private static final List<Duration> GRACES =
+      Stream.of(0, 0, 50, 150, 300).map(Duration::ofMillis).toList();
+
+  private static final String VERSIONS = Database.script(SnapshotReader.class, "versions.sql");
+  private static final String BEGIN = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
+  private static final long WHOLE_DATABASE = 0;
+
+  /** Something about a relation that held under the snapshot, and holds no more. */
+  record Change(long relation, boolean ofFile) {}
+
+  private final LockGuard guard;
+  private final Set<Long> contended;
+  private final Database holder;
+  private @Nullable Database worker;
+  private String exported = "";
+
+  /** Adds to {@code contended} each relation that it gives way for, or finds changed. */
+  SnapshotReader(ServerUrl url, String folder, Set<Long> contended) {
+    this.contended = contended;
+    guard = new LockGuard(url, folder);
+    try {
+      worker(Duration.ZERO);
+      holder = new Database(guard.readerUrl(Duration.ZERO));
+    } catch (RuntimeException error) {
+      dropWorker();
+      guard.close();
+      throw error;
+    }
+  }
+
+  /** Sees the present. It is for queries that lock no table of the user's. */
+  Database present() {
+    return guard.database;
+  }
+
+  /** Takes the snapshot. */
+  Snapshot freeze() {
+    return onHolder(Moment::freeze);
+  }
+
+  /** Lets the snapshot go, so that another can be taken. */
+  void thaw() {
+    exported = "";
+    onHolder(database -> run(database, "ROLLBACK"));
+  }
+
+  /** The snapshot's name, for other sessions. */
+  String exported() {
+    if (exported.isEmpty()) {
+      exported = onHolder(database -> database.text("SELECT pg_export_snapshot()"));
+    }
+    return exported;
+  }
+
+  /** Runs the work under the snapshot, and again if it had to give way. */
+  <T> T read(Function<Database, T> work) {
+    return read(GRACES, work);
+  }
+
+  /** For work that cannot be repeated. */
+  <T> T readOnce(Function<Database, T> work) {
+    return read(List.of(Duration.ZERO), work);
+  }
+
+  /** As {@link #read}, with a table that is locked and as the snapshot knew it. */
+  <T> T readTable(Digests.Source table, Function<Database, T> work) {
+    if (table.oid() == WHOLE_DATABASE) {
+      return read(work);
+    }
+    return read(
+        database -> {
+          database.rows("SELECT FROM " + table.from() + " r LIMIT 0");
+          requireNone(changes(database, table.oid()));
+          T result = work.apply(database);
+          // A partition can be attached under any lock of a reader's.
+          requireNone(changes(database, table.oid()));
+          return result;
+        });
+  }
+
+  /** What was read so far is worthless if any change since the snapshot {@code matters}. */
+  void requireUnchanged(Predicate<Change> matters) {
+    requireNone(
+        read(database -> changes(database, WHOLE_DATABASE)).stream().filter(matters).toList());
+  }
+
+  /** Fails as {@link Overtaken} if the snapshot has given way. */
+  void requireSnapshot() {
+    onHolder(database -> run(database, "SELECT"));
+  }
+
+  @Override
+  public void close() {
+    dropWorker();
+    holder.close();
+    guard.close();
+  }
+
+  private <T> T read(List<Duration> graces, Function<Database, T> work) {
+    long wanted = 0;
+    for (Duration grace : graces) {
+      guard.requireRunning();
+      try {
+        return inTransaction(worker(grace), work);
+      } catch (Failure failure) {
+        dropWorker();
+        requireSnapshot();
+        Optional<Long> gaveWay = guard.gaveWay();
+        if (gaveWay.isEmpty()) {
+          // An error such as a missing table may come from a schema change.
+          requireNone(onHolder(database -> changes(database, WHOLE_DATABASE)));
+          throw failure;
+        }
+        wanted = gaveWay.get();
+        contended.add(wanted);
+      }
+    }
+    throw new Overtaken("a client needed a lock on " + name(wanted));
+  }
+
+  private <T> T inTransaction(Database database, Function<Database, T> work) {
+    database.execute(BEGIN + "; SET TRANSACTION SNAPSHOT " + Database.literal(exported()));
+    try {
+      T result = work.apply(database);
+      database.execute("ROLLBACK");
+      return result;
+    } catch (Overtaken overtaken) {
+      dropWorker();
+      throw overtaken;
+    }
+  }
+
+  private <T> T onHolder(Function<Database, T> work) {
+    try {
+      return work.apply(holder);
+    } catch (Failure failure) {
+      guard.requireRunning();
+      if (guard.hasActed()) {
+        throw new Overtaken(
+            "a client waited for older snapshots, as CREATE INDEX CONCURRENTLY does");
+      }
+      throw failure;
+    }
+  }
+
+  private List<Change> changes(Database underSnapshot, long table) {
+    var present = new HashSet<>(guard.database.rows(VERSIONS, table, table));
+    return underSnapshot.rows(VERSIONS, table, table).stream()
+        .filter(fact -> !present.contains(fact))
+        .map(fact -> new Change(Long.parseLong(fact.getFirst()), fact.getLast().equals("t")))
+        .toList();
+  }
+
+  private void requireNone(List<Change> changes) {
+    if (!changes.isEmpty()) {
+      contended.addAll(changes.stream().map(Change::relation).collect(Collectors.toSet()));
+      throw new Overtaken(name(changes.getFirst().relation) + " was truncated, altered or dropped");
+    }
+  }
+
+  private String name(long relation) {
+    return guard.database.text(
+        "SELECT coalesce(min(oid::regclass::text), 'an object') FROM pg_class"
+            + " WHERE oid = ?::bigint::oid",
+        relation);
+  }
+
+  private Database worker(Duration grace) {
+    ServerUrl url = guard.readerUrl(grace);
+    if (worker == null || !worker.url().equals(url)) {
+      dropWorker();
+      worker = new Database(url);
+    }
+    return worker;
+  }
+
+  private void dropWorker() {
+    if (worker != null) {
+      worker.close();
+      worker = null;
+    }
+  }
+
+  private static Done run(Database database, String sql) {
+    database.execute(sql);
+    return Done.DONE;
+  }
+}

@@ -1,0 +1,134 @@
+package reprise.postgres.source;
+
+import java.time.Duration;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reprise.capture.CaptureSource.Opening;
+import reprise.capture.Captures;
+import reprise.model.Failure;
+import reprise.model.TableDigests;
+import reprise.postgres.base.Beginning;
+import reprise.postgres.base.Digests;
+import reprise.postgres.base.Moment;
+import reprise.postgres.base.Shell;
+import reprise.postgres.objects.Schema;
+import reprise.postgres.proxy.Control;
+import reprise.postgres.raw.Hints;
+import reprise.postgres.raw.Snapshot;
+import reprise.postgres.server.Database;
+import reprise.postgres.server.OffLoop;
+import reprise.postgres.source.TableScans.Inventory;
+import reprise.postgres.wal.Trail;
+import reprise.runtime.Futures;
+import reprise.vault.Vault;
+
+/** One try at starting a capture: has the gateways record from a snapshot, and copies the base. */
+final class Start {
+  private static final Logger LOG = LoggerFactory.getLogger(Start.class);
+  private static final int OLDEST_VERSION = 13;
+  private static final int PAUSES = 3;
+  private static final Duration BETWEEN_PAUSES = Duration.ofSeconds(1);
+
+  private record Begun(Snapshot snapshot, List<String> roster) {}
+
+  private final OffLoop loop;
+  private final Vault vault;
+  private final Gateways gateways;
+  private final String folder;
+  private final SnapshotReader reader;
+
+  Start(OffLoop loop, Vault vault, Gateways gateways, String folder, SnapshotReader reader) {
+    this.loop = loop;
+    this.vault = vault;
+    this.gateways = gateways;
+    this.folder = folder;
+    this.reader = reader;
+  }
+
+  /** Waits this long, at most, for a moment with no long transaction. */
+  Opening run(Duration patience) {
+    Database database = reader.present();
+    requireFit(database);
+    followLog(database);
+    List<String> processes = Outset.processes(database);
+    reader.freeze();
+    Inventory earlier = reader.read(Inventory::of);
+    reader.thaw();
+    Begun begun = beginRecording(new Schema(earlier.catalog()).hints(), patience);
+    long xid = begun.snapshot.xmax();
+    var scans =
+        new TableScans(
+            reader,
+            new WrittenRows(loop, vault, Control.rawFolder(folder)),
+            new TableScans.Writers(
+                xid, WrittenRows.haveWrapped(xid) ? WrittenRows.LOOK_AHEAD : 0, TableDigests.NONE));
+    Inventory inventory = reader.read(Inventory::of);
+    Shell shell = reader.read(Shell::of);
+    int parts =
+        reader.readOnce(
+            it ->
+                Shell.dump(
+                    it,
+                    reader.exported(),
+                    (bytes, part) -> loop.put(vault, folder, Captures.baseKey(part + 1), bytes)));
+    // The scans check the tables' files.
+    reader.requireUnchanged(change -> !change.ofFile());
+    TableDigests digests = scans.all(inventory, source -> source.name().startsWith(Digests.VIEW));
+    new Outset(processes, reader.read(HeirFlags::parents), scans.saved()).save(loop, vault, folder);
+    var moment = new Moment(begun.snapshot, inventory.catalog());
+    var beginning = new Beginning(Beginning.VERSION, moment, shell, begun.roster);
+    loop.put(vault, folder, Captures.baseKey(0), Beginning.CODEC.encode(beginning));
+    return new Opening(
+        Beginning.BACKEND, database.serverIdentity(), begun.snapshot.clock(), parts + 1, digests);
+  }
+
+  private void followLog(Database database) {
+    try {
+      new Trail(loop, vault, Control.rawFolder(folder)).begin(database);
+      gateways.watch(folder);
+    } catch (Failure failure) {
+      LOG.warn(
+          "the server's log cannot be read, so mismatches may be inconclusive: {}",
+          failure.getMessage());
+    }
+  }
+
+  /** Production pauses here: from the hold until the gateways are told to record. */
+  private Begun beginRecording(Hints hints, Duration patience) {
+    var lull = new Lull(loop, gateways, patience);
+    for (int tried = 1; ; tried++) {
+      try {
+        lull.await();
+        // This fails after an abort, so that nobody pauses in vain.
+        reader.present().execute("SELECT");
+        long began = System.nanoTime();
+        List<String> held = gateways.hold(folder);
+        Snapshot snapshot = reader.freeze();
+        gateways.record(new Control.Start(folder, snapshot.clock(), hints));
+        LOG.info("production paused for {} ms", (System.nanoTime() - began) / 1_000_000);
+        return new Begun(snapshot, held);
+      } catch (Failure failure) {
+        gateways.abandon(folder);
+        if (tried == PAUSES || !Control.mayPass(failure)) {
+          throw new Failure(failure.kind, "the capture could not start: " + failure.getMessage());
+        }
+        LOG.warn("trying again: {}", failure.getMessage());
+        reader.thaw();
+        loop.call(() -> Futures.sleep(loop.env(), BETWEEN_PAUSES));
+      }
+    }
+  }
+
+  private static void requireFit(Database database) {
+    if (database.number("SHOW server_version_num") / 10_000 < OLDEST_VERSION) {
+      throw Failure.badInput("a capture needs PostgreSQL " + OLDEST_VERSION + " or later");
+    }
+    if (database.text("SELECT pg_is_in_recovery()::text").equals("true")) {
+      throw Failure.badInput(database.url() + " is a standby: capture from the primary");
+    }
+    if (database.text("SHOW track_counts").equals("off")) {
+      throw Failure.badInput("a capture needs track_counts = on, to record sequences' values");
+    }
+  }
+}

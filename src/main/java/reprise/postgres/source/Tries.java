@@ -1,0 +1,74 @@
+package reprise.postgres.source;
+
+import java.time.Duration;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reprise.capture.CaptureSource;
+import reprise.model.Failure;
+import reprise.postgres.server.OffLoop;
+import reprise.postgres.server.ServerUrl;
+import reprise.runtime.Futures;
+
+/** A command's tries at reading production under one snapshot, and what they have learnt. */
+final class Tries {
+  private static final Logger LOG = LoggerFactory.getLogger(Tries.class);
+  private static final int LEAST = 6;
+  private static final Duration FIRST_REST = Duration.ofMillis(100);
+  private static final Duration LONGEST_REST = Duration.ofSeconds(5);
+
+  /** The relations that clients locked or changed under earlier tries. */
+  final Set<Long> contended = new TreeSet<>();
+
+  private final OffLoop loop;
+  private final Duration patience;
+  private final long began = System.nanoTime();
+  private int failures;
+  private Duration rest = Duration.ZERO;
+
+  /** It gives up once {@code patience} has run out, but not within its first few tries. */
+  Tries(OffLoop loop, Duration patience) {
+    this.loop = loop;
+    this.patience = patience;
+  }
+
+  Tries(OffLoop loop) {
+    this(loop, Duration.ofSeconds(CaptureSource.PATIENCE_SECONDS));
+  }
+
+  int failures() {
+    return failures;
+  }
+
+  /** Gives the work a new reader each time that it is overtaken. */
+  <T> T repeat(ServerUrl url, String folder, Function<SnapshotReader, T> work) {
+    while (true) {
+      rest();
+      try (var reader = new SnapshotReader(url, folder, contended)) {
+        return work.apply(reader);
+      } catch (Overtaken overtaken) {
+        count(overtaken);
+      }
+    }
+  }
+
+  /** Comes before each try. */
+  void rest() {
+    loop.call(() -> Futures.sleep(loop.env(), rest));
+  }
+
+  /** Fails if that was the last try. */
+  void count(Overtaken overtaken) {
+    if (++failures >= LEAST && System.nanoTime() - began > patience.toNanos()) {
+      throw Failure.failed(
+          "gave way to production's clients %d times, last because %s: try again when that is over"
+              .formatted(failures, overtaken.getMessage()));
+    }
+    LOG.warn("trying again with a later snapshot: {}", overtaken.getMessage());
+    rest =
+        Duration.ofMillis(
+            Math.clamp(2 * rest.toMillis(), FIRST_REST.toMillis(), LONGEST_REST.toMillis()));
+  }
+}

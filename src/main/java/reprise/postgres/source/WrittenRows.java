@@ -1,0 +1,111 @@
+package reprise.postgres.source;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import reprise.model.ByteReader;
+import reprise.model.ByteWriter;
+import reprise.model.Codec;
+import reprise.postgres.objects.Survivors;
+import reprise.postgres.server.Database;
+import reprise.postgres.server.OffLoop;
+import reprise.vault.Vault;
+
+/**
+ * Copies to the vault the generated values of rows that a range of transactions wrote, so that the
+ * ordering pass finds its {@link Survivors} without production.
+ *
+ * <p>A row shows only the low 32 bits of its writer's ID, and keeps them when it is frozen. So once
+ * IDs have wrapped around, a start copies the old rows that look as if the capture will write them.
+ */
+record WrittenRows(OffLoop loop, Vault vault, String folder) {
+  /** How many of a capture's transaction IDs a start finds the look-alikes of. */
+  static final long LOOK_AHEAD = 1L << 27;
+
+  private static final int MAX_ROWS = 2_000_000;
+  private static final int FETCH_ROWS = 10_000;
+  private static final int PART_BYTES = 2 << 20;
+
+  /** One table's rows. {@code whole} is false if there were too many to keep. */
+  record Saved(List<String> columns, String key, int parts, boolean whole) {}
+
+  /** Whether old rows can show the IDs of transactions from {@code xid} on. */
+  static boolean haveWrapped(long xid) {
+    return xid + LOOK_AHEAD > 1L << 32;
+  }
+
+  Saved save(Database database, Survivors.Wanted table, long fromXid, long xids) {
+    database.execute(
+        """
+        DECLARE written NO SCROLL CURSOR FOR SELECT xmin, cmin%s FROM %s r
+        WHERE (xmin::text::bigint - %d) & 4294967295 < %d ORDER BY cmin::text::bigint%s LIMIT %d
+        """
+            .formatted(
+                list(table.columns(), "::text"),
+                table.qualified(),
+                fromXid,
+                xids,
+                list(table.serials(), ""),
+                MAX_ROWS));
+    String key = "rows/" + UUID.randomUUID() + "/";
+    var part = new ByteWriter();
+    int parts = 0;
+    int count = 0;
+    List<List<String>> rows;
+    do {
+      rows = database.rows("FETCH " + FETCH_ROWS + " FROM written");
+      count += rows.size();
+      rows.forEach(row -> part.list(row, Codec.STRING));
+      if (part.size() >= (rows.isEmpty() ? 1 : PART_BYTES)) {
+        loop.put(vault, folder, key + parts++, part.toArray());
+        part.truncate(0);
+      }
+    } while (!rows.isEmpty());
+    return new Saved(table.columns(), key, parts, count < MAX_ROWS);
+  }
+
+  /** The rows that a stop saved, less the look-alikes that its start saved. None if in doubt. */
+  List<List<String>> load(Survivors.Wanted table, Saved written, @Nullable Saved lookAlikes) {
+    if (!fits(table, written) || (lookAlikes != null && !fits(table, lookAlikes))) {
+      return List.of();
+    }
+    List<List<String>> rows = load(written);
+    if (lookAlikes != null) {
+      var old = new HashSet<List<String>>();
+      load(lookAlikes).forEach(row -> old.add(identity(row)));
+      rows.removeIf(row -> old.contains(identity(row)));
+    }
+    return rows;
+  }
+
+  private List<List<String>> load(Saved saved) {
+    var rows = new ArrayList<List<String>>();
+    for (int part = 0; part < saved.parts; part++) {
+      var in = new ByteReader(loop.require(vault, folder, saved.key + part));
+      while (in.hasMore()) {
+        rows.add(in.list(Codec.STRING));
+      }
+    }
+    return rows;
+  }
+
+  private static boolean fits(Survivors.Wanted table, Saved saved) {
+    return saved.whole && saved.columns.equals(table.columns());
+  }
+
+  /** Leaves out {@code cmin}, which a delete that is rolled back overwrites. */
+  private static List<String> identity(List<String> row) {
+    var identity = new ArrayList<>(row);
+    identity.remove(1);
+    return identity;
+  }
+
+  private static String list(List<String> columns, String cast) {
+    return columns.stream()
+        .map(column -> ", r." + Database.quote(column) + cast)
+        .collect(Collectors.joining());
+  }
+}
