@@ -8,6 +8,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
@@ -41,6 +44,7 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
   private boolean flushDue;
   private boolean closed;
   private boolean closeTold;
+  private boolean outputShut;
 
   NettyLink(Loop loop, Channel channel) {
     this.loop = loop;
@@ -60,7 +64,7 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
 
   @Override
   public void send(byte[] bytes, int offset, int length) {
-    if (closed) {
+    if (closed || outputShut) {
       return;
     }
     for (int sent = 0; sent < length; ) {
@@ -151,6 +155,24 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
   }
 
   @Override
+  public void allowHalfClose() {
+    if (channel.isActive()) {
+      channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+    }
+  }
+
+  @Override
+  public void shutdownOutput() {
+    if (!closed && !outputShut) {
+      outputShut = true;
+      handOverBatch();
+      channel
+          .writeAndFlush(Unpooled.EMPTY_BUFFER)
+          .addListener(_ -> ((DuplexChannel) channel).shutdownOutput());
+    }
+  }
+
+  @Override
   public void close() {
     while (!undelivered.isEmpty()) {
       undelivered.remove().release();
@@ -206,6 +228,19 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
             }
           });
     }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      loop.execute(
+          () -> {
+            if (receiver != null && !closed) {
+              receiver.inputEnded();
+            }
+          });
+    }
+    context.fireUserEventTriggered(event);
   }
 
   @Override

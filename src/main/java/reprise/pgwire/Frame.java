@@ -22,6 +22,11 @@ public record Frame(byte[] bytes, int offset, int length) {
     return length - HEADER_BYTES;
   }
 
+  /** The bytes of its message that are still to come, if it is only the first part of one. */
+  public int missingBytes() {
+    return new ByteReader(bytes, offset + 1, Integer.BYTES).int32() + 1 - length;
+  }
+
   public ByteReader body() {
     return new ByteReader(bytes, bodyOffset(), bodyLength());
   }

@@ -44,6 +44,11 @@ public final class Wire {
       return false;
     }
 
+    /**
+     * After {@link #allowHalfClose}, follows the last message for a handler that wants the rest.
+     */
+    default void inputEnded() {}
+
     /** Called once, whichever side closed, and even while paused. */
     void closed();
   }
@@ -58,6 +63,9 @@ public final class Wire {
   private int unreadFrom;
   private ByteWriter outgoing = new ByteWriter();
   private int limit = MAX_MESSAGE_BYTES;
+  private int limitInParts;
+  private int missingBytes;
+  private boolean endUntold;
   private boolean paused;
   private boolean reading = true;
   private boolean delivering;
@@ -104,6 +112,24 @@ public final class Wire {
   /** Sets the size of the largest message that the peer may send. */
   public void limit(int bytes) {
     limit = bytes;
+  }
+
+  /**
+   * Takes larger messages too, up to this size, and hands each over in parts as it arrives. The
+   * first part has the header, and the others are bare bytes.
+   */
+  public void limitInParts(int bytes) {
+    limitInParts = bytes;
+  }
+
+  /** As {@link Link#allowHalfClose}. */
+  public void allowHalfClose() {
+    link.allowHalfClose();
+  }
+
+  /** As {@link Link#shutdownOutput}. */
+  public void shutdownOutput() {
+    link.shutdownOutput();
   }
 
   public void send(Message message) {
@@ -181,6 +207,9 @@ public final class Wire {
   }
 
   private void deliverUnread() {
+    boolean ends = endUntold && handler.wantsRest();
+    endUntold &= !ends;
+    ending |= ends;
     unreadFrom += deliver(unread.array(), unreadFrom, unread.size() - unreadFrom);
     int left = unread.size() - unreadFrom;
     if (unreadFrom > 0 && unreadFrom >= left) {
@@ -193,6 +222,9 @@ public final class Wire {
       unreadFrom = 0;
     }
     throttle();
+    if (ends && !closed) {
+      handler.inputEnded();
+    }
   }
 
   private void throttle() {
@@ -229,6 +261,12 @@ public final class Wire {
   }
 
   private int deliverOne(byte[] bytes, int offset, int available) {
+    if (missingBytes > 0) {
+      int part = Math.min(missingBytes, available);
+      missingBytes -= part;
+      handler.message(new Frame(bytes, offset, part));
+      return part;
+    }
     if (tlsAnswer != null) {
       Consumer<Boolean> answer = tlsAnswer;
       tlsAnswer = null;
@@ -250,8 +288,13 @@ public final class Wire {
       return 0;
     }
     int size = new ByteReader(bytes, offset + typeBytes, Integer.BYTES).int32();
-    checkSize(size, receiver == null ? limit : MAX_STARTUP_BYTES);
+    checkSize(size, receiver == null ? Math.max(limit, limitInParts) : MAX_STARTUP_BYTES);
     if (size > available - typeBytes) {
+      if (receiver == null && size > limit) {
+        missingBytes = size + 1 - available;
+        handler.message(new Frame(bytes, offset, available));
+        return available;
+      }
       return 0;
     }
     if (receiver == null) {
@@ -298,6 +341,12 @@ public final class Wire {
     public void drained() {
       outbox.advance();
       handler.drained();
+    }
+
+    @Override
+    public void inputEnded() {
+      endUntold = true;
+      deliverUnread();
     }
 
     @Override

@@ -54,7 +54,9 @@ public final class PostgresBackend {
                     ? CompletableFuture.completedFuture(url.database())
                     : env.offload(() -> testDatabaseName(cluster, url)));
     if (production) {
-      proxy.answer(control);
+      proxy.answer(
+          control,
+          cluster.nodes(Node.Role.GATEWAY, side).stream().filter(it -> !it.equals(node)).toList());
       Watch.answer(env, url, vault, control);
     } else {
       control.answer(Attempt.CAPACITY, _ -> (long) FrontDoor.sessionLimit(env, 1));

@@ -43,6 +43,12 @@ public interface Link {
     throw new UnsupportedOperationException("only real sockets move between loops");
   }
 
+  /** From now on the end of the peer's output is told by {@link Receiver#inputEnded}. */
+  default void allowHalfClose() {}
+
+  /** Sends what is buffered, and then the end of the output. Later bytes are dropped. */
+  default void shutdownOutput() {}
+
   /** Sends what is buffered, then closes. {@link Receiver#closed} follows, later. */
   void close();
 
@@ -52,6 +58,9 @@ public interface Link {
     void received(byte[] bytes, int offset, int length);
 
     default void drained() {}
+
+    /** The peer sends no more. It may still read. */
+    default void inputEnded() {}
 
     /** Called once, whichever side closed. */
     void closed();

@@ -5,6 +5,7 @@ import java.util.List;
 import reprise.model.Codec;
 import reprise.model.Done;
 import reprise.model.Failure;
+import reprise.pgwire.Startup;
 import reprise.postgres.raw.Hints;
 import reprise.runtime.Method;
 
@@ -47,6 +48,10 @@ public final class Control {
 
   /** Ends a hold or recording for the folder, and keeps nothing. */
   public static final Method<String, Done> ABANDON = Method.of("postgres.abandon", Codec.STRING);
+
+  /** From another gateway: passes a cancel on if its session is here, and answers whether it is. */
+  static final Method<Startup.Cancel, Boolean> CANCEL =
+      Method.of("postgres.cancel", Codec.json(Startup.Cancel.class), Codec.json(Boolean.class));
 
   /** {@code clock} is a reading of the server's, from before this was sent. */
   public record Start(String folder, long clock, Hints hints) {}

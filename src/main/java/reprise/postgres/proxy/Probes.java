@@ -58,6 +58,8 @@ final class Probes {
             pg_catalog.current_setting('reprise.reads' || s::text, true), '')::bigint AS n
           FROM (SELECT $1::pg_catalog.oid AS s) AS given) AS drawn
         """),
+    /** SHOW takes no snapshot. */
+    CHECK_INTERVAL("SHOW client_connection_check_interval"),
     STATE(
         """
         SELECT pg_catalog.convert_to(pg_catalog.json_build_object(
@@ -128,7 +130,7 @@ final class Probes {
                   snapshot(new ByteReader(Objects.requireNonNull(row.get(0))), xid, clock),
                   xid,
                   number(row.get(3), 0) + EPOCH_MICROS,
-                  new String(Objects.requireNonNull(row.get(4)), UTF_8)));
+                  text(row.get(4))));
         });
   }
 
@@ -160,6 +162,11 @@ final class Probes {
         List.of(String.join(",", settings)),
         failed,
         row -> found.accept(Json.MAPPER.readValue(row.getFirst(), Held.class)));
+  }
+
+  /** For PostgreSQL 14 and later. */
+  void checkInterval(Consumer<String> found) {
+    ask(Query.CHECK_INTERVAL, List.of(), _ -> {}, row -> found.accept(text(row.getFirst())));
   }
 
   /** The row is passed on once the whole probe has succeeded. */
@@ -219,6 +226,10 @@ final class Probes {
       running.sort(null);
     }
     return new Snapshot(xmax, running.toLongArray(), clock);
+  }
+
+  private static String text(byte @Nullable [] value) {
+    return new String(Objects.requireNonNull(value), UTF_8);
   }
 
   private static long number(byte @Nullable [] value, long ifNull) {

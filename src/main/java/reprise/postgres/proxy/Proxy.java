@@ -21,14 +21,14 @@ import reprise.gateway.Incarnation;
 import reprise.gateway.Seat;
 import reprise.model.Done;
 import reprise.model.Failure;
-import reprise.pgwire.Frame;
 import reprise.pgwire.Startup;
-import reprise.pgwire.Wire;
 import reprise.postgres.server.Dialer;
 import reprise.postgres.server.OffLoop;
 import reprise.postgres.server.ServerUrl;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
+import reprise.runtime.Node;
+import reprise.runtime.RpcClient;
 import reprise.runtime.RpcServer;
 import reprise.vault.Vault;
 
@@ -55,6 +55,7 @@ public final class Proxy implements FrontDoor.Service {
   /** How many recordings into each folder were abandoned. */
   private final Map<String, Integer> abandoned = new HashMap<>();
 
+  private List<RpcClient> peers = List.of();
   private @Nullable Hold hold;
   private @Nullable RawWriter recording;
   private @Nullable Stopped stopped;
@@ -87,8 +88,9 @@ public final class Proxy implements FrontDoor.Service {
     loops.forEach(loop -> loads.put(new Worker(loop, url), 0));
   }
 
-  /** Lets captures be started here. */
-  public void answer(RpcServer control) {
+  /** Lets captures be started here. {@code others} are production's other gateways. */
+  public void answer(RpcServer control, List<Node> others) {
+    peers = others.stream().map(other -> new RpcClient(env, other.control())).toList();
     env.metrics().gauge("gateway_recording", "1 during a capture", () -> recording == null ? 0 : 1);
     env.metrics()
         .counter(
@@ -97,6 +99,7 @@ public final class Proxy implements FrontDoor.Service {
             () -> holdsRunOut);
     control
         .on(Control.OLDEST, _ -> oldest().thenApply(Control.Oldest::new))
+        .on(Control.CANCEL, this::cancelHere)
         .on(Control.HOLD, this::hold)
         .answer(Control.RECORD, this::record)
         .answer(Control.EARLIEST, this::earliest)
@@ -109,6 +112,7 @@ public final class Proxy implements FrontDoor.Service {
     var silent = new Silent();
     arrival.wire().handTo(silent);
     arrival.wire().pause();
+    arrival.wire().allowHalfClose();
     Worker worker = Collections.min(loads.entrySet(), Map.Entry.comparingByValue()).getKey();
     loads.merge(worker, 1, Integer::sum);
     Runnable ended =
@@ -140,24 +144,20 @@ public final class Proxy implements FrontDoor.Service {
             });
   }
 
-  /** Clients know the server's own keys, so any gateway can pass a cancel on. */
+  /** Only a capture makes a gateway hold work back, so that its session must hear of a cancel. */
   @Override
   public CompletableFuture<Done> cancel(Startup.Cancel request) {
-    return dialer
-        .dial()
+    List<RpcClient> others = hold != null || isRecording() ? peers : List.of();
+    return cancelHere(request)
         .thenCompose(
-            server -> {
-              var end = new Silent();
-              server.handTo(end);
-              server.send(request);
-              return end.gone;
-            })
-        .whenComplete(
-            (_, error) -> {
-              if (error != null) {
-                LOG.warn("could not pass a cancel on: {}", Failure.describe(error));
-              }
-            });
+            here ->
+                here ? CompletableFuture.completedFuture(true) : Cancels.toPeers(others, request))
+        .thenCompose(taken -> taken ? Futures.done() : Cancels.toServer(dialer, request));
+  }
+
+  /** Returns false if the session is not this gateway's. */
+  private CompletableFuture<Boolean> cancelHere(Startup.Cancel request) {
+    return askAll(worker -> worker.cancel(request)).thenApply(taken -> taken.contains(true));
   }
 
   @Override
@@ -314,21 +314,5 @@ public final class Proxy implements FrontDoor.Service {
                         .start(() -> question.apply(worker))
                         .whenCompleteAsync((_, _) -> {}, env))
             .toList());
-  }
-
-  /** Watches a wire on which no message is due. */
-  private static final class Silent implements Wire.Handler {
-    final CompletableFuture<Done> gone = new CompletableFuture<>();
-
-    @Override
-    public void message(Frame frame) {}
-
-    @Override
-    public void violated(String why) {}
-
-    @Override
-    public void closed() {
-      gone.complete(Done.DONE);
-    }
   }
 }

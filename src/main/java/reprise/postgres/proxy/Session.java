@@ -1,11 +1,9 @@
 package reprise.postgres.proxy;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
-import java.util.ArrayDeque;
-import java.util.LinkedHashMap;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import reprise.gateway.FrontDoor;
+import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.pgwire.Backend;
 import reprise.pgwire.Frame;
@@ -14,23 +12,13 @@ import reprise.pgwire.Startup;
 import reprise.pgwire.Wire;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.server.Pipe;
+import reprise.runtime.Futures;
 
 /** One client and its own server connection. Messages pass as they are, unless a tap records. */
 final class Session {
-  private static final int MAX_WAITING_BYTES = 64 << 10;
-
   /** More than the sockets hold, so that a server would have noticed its client's end by then. */
   private static final int MAX_UNREAD_BYTES = 16 << 20;
 
-  /** PostgreSQL's limit on a Kerberos ticket or an OAuth token. */
-  private static final int MAX_CREDENTIAL_BYTES = 65_535;
-
-  private static final String WITH_BINDING = "SCRAM-SHA-256-PLUS\0";
-  private static final String BINDING_HINT =
-      "This is a Reprise gateway, and SCRAM's channel binding fails if its certificate is not the"
-          + " server's. Connect with channel_binding=disable (JDBC: channelBinding=disable), or"
-          + " give the gateway the server's certificate and key as certs/sql_port.crt and"
-          + " sql_port.key.";
   private static final Frame TERMINATE = Piece.frameOf(Frontend.Signal.TERMINATE);
 
   private final Worker worker;
@@ -40,18 +28,21 @@ final class Session {
   private final Pipe.Listener toClient;
   private final SessionMemory memory = new SessionMemory();
   private final ReportedSettings reported = new ReportedSettings();
-  private final ArrayDeque<Frame> waiting = new ArrayDeque<>();
+  private final Backlog waiting = new Backlog();
+  private final Handshake handshake;
+  private final PendingCancel cancel;
   private final @Nullable SessionState login;
   private @Nullable Tap tap;
-  private int waitingBytes;
+
+  /** A recording that has a gap because of this session, and takes no more from it. */
+  private @Nullable Recording spoilt;
+
   private long unreadBytes;
   private long busySince;
-  private int process;
-  private boolean bindsChannel;
-  private boolean challenged;
-  private boolean started;
   private boolean used;
+  private boolean clientDone;
   private boolean clientGone;
+  private boolean ended;
 
   /** {@code login} is null for a session that is never recorded, as one on another database. */
   Session(Worker worker, FrontDoor.Client client, Wire server, @Nullable SessionState login) {
@@ -68,13 +59,14 @@ final class Session {
                 toClient.reply(frame);
               }
             });
+    handshake = new Handshake(client, server);
+    cancel = new PendingCancel(pipe);
   }
 
   void start(Startup.Hello hello) {
     client.wire().handTo(new FromClient());
     server.handTo(new FromServer());
-    server.send(hello);
-    client.wire().limit(MAX_CREDENTIAL_BYTES);
+    handshake.start(hello);
     client.wire().resume();
   }
 
@@ -88,17 +80,41 @@ final class Session {
     return busySince;
   }
 
+  boolean isMeantBy(Startup.Cancel request) {
+    return handshake.isMeantBy(request);
+  }
+
+  /** Takes a cancel that is on its way to the server, and returns that. */
+  CompletableFuture<Done> cancel(CompletableFuture<Done> arrived) {
+    if (holdsBack()) {
+      cancel.sent();
+      arrived
+          .acceptEither(Futures.sleep(worker.env, Cancels.TIMEOUT), _ -> cancel.arrived())
+          .thenRunAsync(this::advance, worker.env);
+    }
+    return arrived;
+  }
+
   /** Passes on what may go now. */
   void advance() {
     try {
-      while (admits(waiting.isEmpty() ? 0 : waiting.getFirst().type())) {
-        waitingBytes -= waiting.getFirst().length();
-        send(waiting.removeFirst());
+      while (admits(waiting.peek())) {
+        if (waiting.isAmidMessage()) {
+          server.forward(waiting.remove());
+        } else {
+          send(waiting.remove());
+        }
       }
     } catch (Failure malformed) {
       refuse(Failure.describe(malformed));
     }
-    if (waitingBytes > MAX_WAITING_BYTES || !server.writable()) {
+    if (!holdsBack()) {
+      cancel.lapse();
+      if (clientDone) {
+        server.shutdownOutput();
+      }
+    }
+    if (waiting.isFull() || !server.writable()) {
       client.wire().pause();
     } else {
       client.wire().resume();
@@ -110,32 +126,45 @@ final class Session {
     return "the session of user %s with server process %d (%s)"
         .formatted(
             client.parameters().get("user"),
-            process,
+            handshake.process(),
             client.parameters().getOrDefault("application_name", "no application name"));
   }
 
-  /** Whether a message of this type may go to the server now. 0 stands for none. */
-  private boolean admits(char type) {
-    if (tap != null) {
-      boolean ready = tap.isReadyFor(type);
-      if (tap.recording == worker.recording() || !tap.isQuiet()) {
-        return ready && type != 0;
-      }
-      dropTap();
+  /** Whether some of what the client has asked for is still to go to the server. */
+  private boolean holdsBack() {
+    return !waiting.isEmpty() || (tap != null && tap.isRestating());
+  }
+
+  /** Sends what the gateway has to send first. Returns whether the client's next may go now. */
+  private boolean admits(@Nullable Frame next) {
+    if (ended || cancel.isOnItsWay()) {
+      return false;
     }
-    if (!started) {
+    if (waiting.isAmidMessage()) {
+      return next != null;
+    }
+    char type = next == null ? 0 : next.type();
+    if (!handshake.isOver()) {
       // Requests that are sent ahead wait for the login's end, so that nothing runs unseen.
       return type == 'p' || type == 'X';
     }
-    if (login == null || type == 0 || type == 'X') {
-      return type != 0;
-    }
     Recording recording = worker.recording();
-    if (recording != null) {
-      tap = new Tap(recording, pipe, client.wire(), client.session(), memory, reported);
+    if (tap != null) {
+      tap.proceed();
+      if (tap.recording != recording && tap.isQuiet()) {
+        dropTap();
+      }
+    }
+    if (next == null || login == null || (tap == null && type == 'X')) {
+      return next != null;
+    }
+    if (tap == null && recording != null && recording != spoilt) {
+      tap = new Tap(recording, pipe, client.wire(), client.session(), memory, reported, cancel);
       busySince = worker.env.nanoTime();
       Greeting.record(tap, memory, login, used);
-      return tap.isReadyFor(type);
+    }
+    if (tap != null) {
+      return admitsTapped(tap, next);
     }
     return !worker.isHolding()
         || pipe.isCopyingIn()
@@ -143,13 +172,38 @@ final class Session {
         || !(pipe.isIdle() || pipe.awaitsReady());
   }
 
+  private boolean admitsTapped(Tap tap, Frame next) {
+    if (next.missingBytes() > 0) {
+      // As for a Query, all before it must have been answered.
+      boolean ready = tap.isReadyFor('Q');
+      if (ready) {
+        spoilt = tap.recording;
+        spoilt.gap("a client sent a message of over 64 MiB, which cannot be recorded");
+        dropTap();
+      }
+      return ready;
+    }
+    if (next.type() != 'X'
+        && reported.isAtLeast14()
+        && pipe.isIdle()
+        && tap.isQuiet()
+        && memory.checkInterval.ask(tap.probes)) {
+      pipe.send(Frontend.Signal.SYNC, Pipe.UNHEARD);
+    }
+    return tap.isReadyFor(next.type());
+  }
+
   private void send(Frame frame) {
-    if (!started || login == null) {
-      bindsChannel |= !started && isChannelBinding(frame);
+    if (!handshake.isOver()) {
+      handshake.fromClient(frame);
+      return;
+    }
+    if (login == null) {
       server.forward(frame);
       return;
     }
     used = true;
+    memory.checkInterval.used();
     if (pipe.isIdle()) {
       busySince = worker.env.nanoTime();
     }
@@ -157,58 +211,34 @@ final class Session {
       tap.take(frame);
       return;
     }
+    if (frame.missingBytes() == 0 && cancel.strikes(frame)) {
+      cancel.fail(toClient);
+      if (frame.type() == 'Q') {
+        pipe.send(Frontend.Signal.SYNC, toClient);
+        return;
+      }
+    }
     pipe.send(frame, memory.listener(frame, toClient));
   }
 
-  private static boolean isChannelBinding(Frame credential) {
-    return new String(
-            credential.bytes(), credential.bodyOffset(), credential.bodyLength(), US_ASCII)
-        .startsWith(WITH_BINDING);
-  }
-
   /**
-   * The client and the server authenticate each other through the proxy. Channel binding is offered
-   * only to a client that has a channel to bind.
+   * What the client has sent still runs, and then the server sees the end of its input, as it would
+   * without the gateway. A server that checks for its client sees that end early.
    */
-  private void handshake(Frame frame) {
-    switch (Backend.parse(frame)) {
-      case Backend.Authentication offer
-          when offer.code() == Backend.Authentication.SASL && !client.encrypted() -> {
-        challenged = true;
-        String plain = new String(offer.data(), US_ASCII).replace(WITH_BINDING, "");
-        client.wire().send(new Backend.Authentication(offer.code(), plain.getBytes(US_ASCII)));
-        return;
-      }
-      case Backend.Authentication request when request.code() != Backend.Authentication.OK ->
-          challenged = true;
-      case Backend.Authentication _ when !challenged && !client.wire().isLoopback() -> {
-        // The server trusts the gateway's address, which says nothing of this client.
-        client
-            .wire()
-            .send(
-                Backend.Report.fatal(
-                    "28000",
-                    "the server asked for no password, which a gateway needs of clients on other"
-                        + " machines: change trust in pg_hba.conf"));
-        client.wire().close();
-        server.close();
-        return;
-      }
-      case Backend.Authentication _ -> bindsChannel = false;
-      case Backend.Report error when bindsChannel && error.sqlState().matches("28000|08P01") -> {
-        var fields = new LinkedHashMap<>(error.fields());
-        fields.put('H', BINDING_HINT);
-        client.wire().send(new Backend.Report(error.error(), fields));
-        return;
-      }
-      case Backend.KeyData key -> process = key.process();
-      case Backend.Ready _ -> {
-        started = true;
-        client.wire().limit(Wire.MAX_MESSAGE_BYTES);
-      }
-      default -> {}
+  private void endInput() {
+    if (clientDone) {
+      return;
     }
-    client.wire().forward(frame);
+    clientDone = true;
+    if (!waiting.isCutShort()) {
+      // In a COPY, PostgreSQL 13 takes the first for an error and goes on.
+      waiting.add(TERMINATE);
+      waiting.add(TERMINATE);
+    }
+    advance();
+    if (tap != null && memory.checkInterval.value().isPositive()) {
+      worker.env.schedule(memory.checkInterval.value(), server::shutdownOutput);
+    }
   }
 
   private void dropTap() {
@@ -216,11 +246,6 @@ final class Session {
       tap.leave();
       tap = null;
     }
-  }
-
-  private void enqueue(Frame frame) {
-    waiting.addLast(frame.copy());
-    waitingBytes += frame.length();
   }
 
   private void refuse(String why) {
@@ -232,10 +257,10 @@ final class Session {
   private final class FromClient implements Wire.Handler {
     @Override
     public void message(Frame frame) {
-      if (waiting.isEmpty() && admits(frame.type())) {
+      if (waiting.mayBeBypassedBy(frame) && admits(frame)) {
         send(frame);
       } else {
-        enqueue(frame);
+        waiting.add(frame);
       }
       advance();
     }
@@ -255,14 +280,15 @@ final class Session {
       return true;
     }
 
-    /** What the client had sent still runs, as it would without the proxy. */
+    @Override
+    public void inputEnded() {
+      endInput();
+    }
+
     @Override
     public void closed() {
       clientGone = true;
-      // In a COPY, PostgreSQL 13 takes the first for an error and goes on.
-      enqueue(TERMINATE);
-      enqueue(TERMINATE);
-      advance();
+      endInput();
       server.resume();
     }
   }
@@ -271,11 +297,14 @@ final class Session {
     @Override
     public void message(Frame frame) {
       reported.observe(frame);
-      if (started) {
-        if (frame.type() == 'E' && ((Backend.Report) Backend.parse(frame)).isFatal()) {
-          // It may answer a request whose replies the client does not get.
-          client.wire().forward(frame);
-          client.wire().close();
+      if (handshake.isOver()) {
+        if (frame.type() == 'E' && Backend.parse(frame) instanceof Backend.Report error) {
+          cancel.observe(error);
+          if (error.isFatal()) {
+            // It may answer a request whose replies the client does not get.
+            client.wire().forward(frame);
+            client.wire().close();
+          }
         }
         pipe.received(frame);
         if (frame.type() == 'Z' && pipe.status() == 'I' && isBusy()) {
@@ -283,7 +312,7 @@ final class Session {
           busySince = worker.env.nanoTime();
         }
       } else {
-        handshake(frame);
+        handshake.fromServer(frame);
       }
       if (frame.type() != 'D') {
         advance();
@@ -316,7 +345,7 @@ final class Session {
     @Override
     public void closed() {
       dropTap();
-      started = false;
+      ended = true;
       waiting.clear();
       client.wire().close();
       worker.ended(Session.this);

@@ -39,6 +39,7 @@ final class SessionMemory {
   private final Map<String, Prepared> unconfirmed = new HashMap<>();
 
   final Set<String> customSettings = new TreeSet<>();
+  final CheckInterval checkInterval = new CheckInterval();
 
   /** Taken for the text of any Execute, since drivers parse each DEALLOCATE afresh. */
   private String lastParsed = "";
@@ -149,6 +150,7 @@ final class SessionMemory {
   }
 
   void noteSettings(String text) {
+    checkInterval.note(text);
     if (text.indexOf('.') >= 0) {
       Matcher names = CUSTOM_SETTING.matcher(text);
       while (names.find() && customSettings.size() < MAX_SETTINGS) {

@@ -44,6 +44,7 @@ final class Tap {
   private final Wire client;
   private final SessionMemory memory;
   private final ReportedSettings reported;
+  private final PendingCancel cancel;
   private final CopySyncs copySyncs;
   private final HeldSettings settings;
   private final ArrayDeque<Piece> restated = new ArrayDeque<>();
@@ -63,21 +64,28 @@ final class Tap {
       Wire client,
       long session,
       SessionMemory memory,
-      ReportedSettings reported) {
+      ReportedSettings reported,
+      PendingCancel cancel) {
     this.recording = recording;
     this.pipe = pipe;
     this.client = client;
     diary = new Diary(recording, session);
     this.memory = memory;
     this.reported = reported;
+    this.cancel = cancel;
     probes = new Probes(pipe, recording);
     copySyncs = new CopySyncs(pipe);
     settings = new HeldSettings(reported);
     secrets = new Secrets(recording.shapes, memory);
   }
 
-  /** Sends what is left of a restated query. Returns whether a client's message may go next. */
+  /** Whether a client's message of this type may go next. */
   boolean isReadyFor(char type) {
+    return pipe.isCopyingIn() || (!isRestating() && mayTake(type));
+  }
+
+  /** Sends what is left of a restated query. */
+  void proceed() {
     while (isRestating()
         && mayTake(restated.isEmpty() ? 'Q' : restated.getFirst().frame().type())) {
       if (restatement == null || !restated.isEmpty()) {
@@ -94,7 +102,6 @@ final class Tap {
     if (!isRestating() && !pipe.awaitsReady()) {
       copySyncs.answer(client);
     }
-    return pipe.isCopyingIn() || (!isRestating() && type != 0 && mayTake(type));
   }
 
   /** Whether nothing is under way, so that the session can go on without its tap. */
@@ -221,7 +228,7 @@ final class Tap {
     }
   }
 
-  private boolean isRestating() {
+  boolean isRestating() {
     return restatement != null || !restated.isEmpty();
   }
 
@@ -251,6 +258,14 @@ final class Tap {
   }
 
   private void take(Piece piece) {
+    boolean asked = piece.audience() == Piece.Audience.CLIENT;
+    if ((asked || piece.isOfAQuery()) && cancel.strikes(piece.frame())) {
+      cancel.fail(stray().relay(OWN_SYNC, _ -> {}));
+      if (piece.frame().type() == 'Q') {
+        route(asked ? CLIENT_SYNC : OWN_SYNC);
+        return;
+      }
+    }
     try {
       route(piece);
     } catch (Failure malformed) {

@@ -86,6 +86,15 @@ final class Worker {
     sessions.remove(session);
   }
 
+  /** Passes a cancel on if its session is one of these, and returns whether it is. */
+  CompletableFuture<Boolean> cancel(Startup.Cancel request) {
+    return sessions.stream()
+        .filter(session -> session.isMeantBy(request))
+        .findAny()
+        .map(session -> session.cancel(Cancels.toServer(dialer, request)).thenApply(_ -> true))
+        .orElse(CompletableFuture.completedFuture(false));
+  }
+
   /** Holds new transactions back. */
   void hold() {
     holding = true;

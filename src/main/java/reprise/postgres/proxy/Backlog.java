@@ -1,0 +1,81 @@
+package reprise.postgres.proxy;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import reprise.pgwire.Backend;
+import reprise.pgwire.Frame;
+
+/**
+ * A client's messages that have not gone to the server yet. One that is too large to hold comes in
+ * parts, and each part of a COPY's data becomes a message of its own.
+ */
+final class Backlog {
+  private static final int MAX_BYTES = 64 << 10;
+
+  private final ArrayDeque<Frame> frames = new ArrayDeque<>();
+  private int bytes;
+
+  /** Of the large message that is arriving, and of the one that is leaving. */
+  private int unreceived;
+
+  private int unsent;
+  private boolean copyData;
+
+  void add(Frame frame) {
+    int from = frame.offset();
+    if (unreceived > 0) {
+      unreceived -= frame.length();
+    } else {
+      unreceived = frame.missingBytes();
+      copyData = unreceived > 0 && frame.type() == 'd';
+      from = frame.bodyOffset();
+    }
+    Frame kept =
+        copyData
+            ? Piece.frameOf(
+                new Backend.CopyData(
+                    Arrays.copyOfRange(frame.bytes(), from, frame.offset() + frame.length())))
+            : frame.copy();
+    frames.addLast(kept);
+    bytes += kept.length();
+  }
+
+  /** Whether this, the latest from the client, is a whole message with nothing ahead of it. */
+  boolean mayBeBypassedBy(Frame frame) {
+    return frames.isEmpty() && !isCutShort() && frame.missingBytes() == 0;
+  }
+
+  @Nullable Frame peek() {
+    return frames.peekFirst();
+  }
+
+  Frame remove() {
+    Frame next = frames.removeFirst();
+    bytes -= next.length();
+    unsent = unsent > 0 ? unsent - next.length() : next.missingBytes();
+    return next;
+  }
+
+  /** Whether the next to leave is a later part of a large message. */
+  boolean isAmidMessage() {
+    return unsent > 0;
+  }
+
+  /** Whether the client has sent only a part of its last message. */
+  boolean isCutShort() {
+    return unreceived > 0;
+  }
+
+  boolean isEmpty() {
+    return frames.isEmpty();
+  }
+
+  boolean isFull() {
+    return bytes > MAX_BYTES;
+  }
+
+  void clear() {
+    frames.clear();
+  }
+}

@@ -1,0 +1,65 @@
+package reprise.postgres.proxy;
+
+import reprise.pgwire.Backend;
+import reprise.pgwire.Frame;
+import reprise.pgwire.Frontend;
+import reprise.postgres.server.Pipe;
+
+/**
+ * A cancel for work that the gateway has partly held back. The server ignores one that comes while
+ * it waits for the next part. So nothing is sent until the server has had the cancel, and if that
+ * has hit nothing, the next part fails in its place.
+ */
+final class PendingCancel {
+  private static final String CANCELED = "57014";
+  private static final Frame ERROR =
+      Piece.frameOf(Backend.Report.error(CANCELED, "canceling statement due to user request"));
+
+  /** No such statement exists. Its name tells a reader of the server's log what happened. */
+  private static final Frontend FAILS = new Frontend.Describe(false, "canceled by its client");
+
+  private final Pipe pipe;
+  private int onTheirWay;
+  private boolean due;
+
+  PendingCancel(Pipe pipe) {
+    this.pipe = pipe;
+  }
+
+  void sent() {
+    onTheirWay++;
+    due = true;
+  }
+
+  void arrived() {
+    onTheirWay--;
+  }
+
+  boolean isOnItsWay() {
+    return onTheirWay > 0;
+  }
+
+  /** Takes an error from the server. */
+  void observe(Backend.Report error) {
+    due &= !error.sqlState().equals(CANCELED);
+  }
+
+  /** Nothing is held back any more, so it came too late. */
+  void lapse() {
+    due = false;
+  }
+
+  /** Whether the cancel falls on this message, which is about to go. */
+  boolean strikes(Frame next) {
+    return due && "PBEQ".indexOf(next.type()) >= 0 && !pipe.isSkipping();
+  }
+
+  /**
+   * Fails the transaction as a cancel does. The server then skips all up to a Sync, so one must go
+   * in place of a Query.
+   */
+  void fail(Pipe.Listener error) {
+    due = false;
+    pipe.send(FAILS, _ -> error.reply(ERROR));
+  }
+}
