@@ -3,14 +3,7 @@
 !{PathDrawing drawing = PathDrawing.of(mismatch);}
 <article>
   <h3>Request ${mismatch.request()} <span>session ${mismatch.session()}@if(mismatch.cause() != mismatch.request()), follows from request ${mismatch.cause()}@endif</span></h3>
-  <pre>${Words.visible(mismatch.statement())}@if(!mismatch.parameters().isEmpty())<span>  with ${HtmlPage.parameters(mismatch)}</span>@endif</pre>
-  <div class="results">
-    @template.result("expected", mismatch.expected(), mismatch.actual())
-    @template.result("actual", mismatch.actual(), mismatch.expected())
-  </div>
-  @if(mismatch.expected().equals(mismatch.actual()))
-    <p class="note">The difference lies in rows or values that are not shown.</p>
-  @endif
+  @template.results(mismatch)
   <h4>Path <span>${mismatch.fromBase() ? "from the base: no captured commit changed what it read" : "from the commit that it should have seen"}</span></h4>
   <svg class="path" width="100%" height="${drawing.stops().size() * PathDrawing.ROW_HEIGHT}" role="img" aria-label="The path of predecessors">
     @for(int i = 1; i < drawing.stops().size(); i++)

@@ -52,24 +52,7 @@
   @template.more(report.errors().size())
 @endif
 @if(report.undecidable() > 0)
-  <h2>Undecidable requests <span>${Words.count(report.undecidable())} that may differ from production without a regression, earliest first</span></h2>
-  @if(!report.undecidableStatements().isEmpty())
-    <table class="figures">
-      <tr><th class="text">Statement</th><th>Count</th><th>First request</th></tr>
-      @for(var statement : HtmlPage.first(report.undecidableStatements()))
-        <tr>
-          <td class="text"><code>${Words.label(statement.statement(), 200)}</code></td>
-          <td>${Words.count(statement.count())}</td>
-          <td>${statement.firstRequest()}</td>
-        </tr>
-      @endfor
-    </table>
-    @template.more(report.undecidableStatements().size())
-    <p class="note">The earliest often causes the rest. <code>reprise explain ${report.run()} ${report.undecidableStatements().getFirst().firstRequest()}</code> prints both of its results.</p>
-  @endif
-  @if(!report.unlistedNote().isEmpty())
-    <p class="note">${report.unlistedNote()}</p>
-  @endif
+  @template.undecidable(report)
 @endif
 @if(!report.differingTables().isEmpty())
   <h2>Tables whose final state differs</h2>

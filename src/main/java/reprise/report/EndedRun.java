@@ -10,7 +10,7 @@ import reprise.run.Timings;
 
 /** What the vault holds of a run that has ended, its findings aside. */
 record EndedRun(RunInfo info, RunResult result, Timings timings) {
-  Report report(List<Caveat> caveats, Tally tally, Decoder decoder) {
+  Report report(List<Caveat> caveats, Tally tally, UndecidableList undecidable, Decoder decoder) {
     Counts counts = result.counts();
     return new Report(
         Report.VERSION,
@@ -40,7 +40,8 @@ record EndedRun(RunInfo info, RunResult result, Timings timings) {
         tally.firstCauses(),
         tally.knockOns(),
         tally.errors(),
-        tally.undecidable(),
+        undecidable.statements(),
+        undecidable.file(),
         caveats.stream()
             .map(it -> new Report.Caveat(it.reason(), decoder.label(it.example()), it.requests()))
             .toList(),

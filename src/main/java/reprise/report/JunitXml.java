@@ -12,8 +12,9 @@ import javax.xml.stream.XMLStreamWriter;
 import reprise.run.RunResult.Verdict;
 
 /**
- * A report for CI servers: one case for the verdict, one for the final state, one a bad shape. It
- * never holds captured values, since those servers show it to many people.
+ * A report for CI servers: one case for the verdict, one for the final state, one a bad shape, one
+ * an undecidable statement. It never holds captured values, since those servers show it to many
+ * people.
  */
 final class JunitXml {
   private static final int MAX_SHAPES = 200;
@@ -91,6 +92,17 @@ final class JunitXml {
                         .map(TerminalText::brief)
                         .collect(joining("\n"))))
         .forEach(cases::add);
+    for (UndecidableStatement it : report.undecidableStatements()) {
+      cases.add(
+          new Case(
+              "undecidable",
+              it.name() + " " + Words.label(NO_VALUES.label(it.statement()), 200),
+              "skipped",
+              Words.count(it.count(), "undecidable request", "undecidable requests")
+                  + " of "
+                  + it.title(),
+              TerminalText.brief(it, NO_VALUES)));
+    }
     return cases;
   }
 

@@ -3,6 +3,7 @@ package reprise.report;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import reprise.run.RunResult.FinalState;
 import reprise.run.RunResult.Verdict;
 
@@ -17,6 +18,7 @@ import reprise.run.RunResult.Verdict;
  * @param fault what {@code --inject} planted, or empty
  * @param values false if parameters, literals, rows and error messages are left out
  * @param undecidableStatements in the order of their first requests
+ * @param undecidableList the path of the file that lists those for {@code --accept}, if any
  */
 public record Report(
     int version,
@@ -47,6 +49,7 @@ public record Report(
     List<Group> knockOns,
     List<ErrorChange> errors,
     List<UndecidableStatement> undecidableStatements,
+    @Nullable String undecidableList,
     List<Caveat> caveats,
     Speed speed) {
   static final int VERSION = 1;
@@ -74,9 +77,6 @@ public record Report(
       CHANGED
     }
   }
-
-  /** The undecidable requests of one statement shape. */
-  public record UndecidableStatement(String statement, long count, long firstRequest) {}
 
   /** A reason why up to that many requests cannot be repeated exactly. */
   public record Caveat(String reason, String example, long requests) {}
@@ -113,6 +113,14 @@ public record Report(
             + " The final state of "
             + Words.count(differingTables.size(), "table", "tables")
             + " differs.";
+  }
+
+  /** Says how to accept the undecidable statements, or is empty if all are accepted. */
+  public String acceptAdvice() {
+    return undecidableStatements.stream().allMatch(UndecidableStatement::accepted)
+        ? ""
+        : "To accept them, review this list and give it to `reprise replay --accept`: "
+            + undecidableList;
   }
 
   /** Says how many undecidable requests are under no statement, or is empty. */

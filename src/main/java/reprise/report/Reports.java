@@ -3,8 +3,10 @@ package reprise.report;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +26,7 @@ import reprise.plan.read.Plans;
 import reprise.plan.read.Trace;
 import reprise.report.Tracing.Traced;
 import reprise.run.RunInfo;
+import reprise.run.RunResult;
 import reprise.run.Runs;
 import reprise.run.Undecidable;
 import reprise.runtime.Cluster;
@@ -59,23 +62,26 @@ public final class Reports {
     this.plans = new PlanRepair(env, cluster, vault).plans();
   }
 
-  /** Writes report.html, report.json and junit.xml for a run whose result has been saved. */
+  /**
+   * Writes the reports, and the list of undecidable statements, for a run whose result has been
+   * saved.
+   */
   public CompletableFuture<Written<Report>> write(String run, boolean values, Progress progress) {
     var decoder = new Decoder(values);
     return ended(run)
         .thenCompose(
             ended ->
                 capture(ended.info())
-                    .thenCompose(
-                        capture ->
-                            tally(ended, capture, decoder, progress)
-                                .thenCompose(
-                                    tally ->
-                                        env.offload(
-                                            () ->
-                                                save(
-                                                    ended.report(
-                                                        caveats(capture), tally, decoder))))));
+                    .thenCompose(capture -> report(ended, capture, decoder, progress)))
+        .thenCompose(report -> env.offload(() -> save(report)));
+  }
+
+  private CompletableFuture<Report> report(
+      EndedRun run, Manifest capture, Decoder decoder, Progress progress) {
+    return tally(run, capture, decoder, progress)
+        .thenCombine(
+            undecidable(run, capture, decoder),
+            (tally, undecidable) -> run.report(caveats(capture), tally, undecidable, decoder));
   }
 
   /**
@@ -222,23 +228,34 @@ public final class Reports {
               Math.min(Report.MOST_TRACED, run.result().counts().mismatches()),
               "");
         };
-    return trace(run.info(), capture, Report.MOST_TRACED, one -> one, count)
-        .thenCompose(_ -> addUndecidable(run, capture, tally))
-        .thenApply(_ -> tally);
+    return trace(run.info(), capture, Report.MOST_TRACED, one -> one, count).thenApply(_ -> tally);
+  }
+
+  private CompletableFuture<UndecidableList> undecidable(
+      EndedRun run, Manifest capture, Decoder decoder) {
+    RunResult result = run.result();
+    String name =
+        result.finished() ? "undecidable" : "undecidable-after-" + result.counts().requests();
+    Path file = folder.resolve(run.info().run()).resolve(name + ".txt");
+    return runs.accepted(run.info().run())
+        .thenApply(accepted -> new UndecidableList(decoder, accepted, file))
+        .thenCompose(list -> fill(list, run.info(), capture).thenApply(_ -> list));
   }
 
   /** A group holds no text, so its first request is looked up in the capture. */
-  private CompletableFuture<Done> addUndecidable(EndedRun run, Manifest capture, Tally tally) {
-    return runs.undecidableGroups(run.info().run())
+  private CompletableFuture<Done> fill(UndecidableList list, RunInfo info, Manifest capture) {
+    var actual = new HashMap<Long, Outcome>();
+    return runs.undecidableResults(info.run(), kept -> actual.put(kept.request(), kept.actual()))
+        .thenCompose(_ -> runs.undecidableGroups(info.run()))
         .thenCompose(
             groups -> {
               long[] ids = groups.stream().mapToLong(Undecidable.Group::firstRequest).toArray();
               Iterator<Undecidable.Group> each = groups.iterator();
               return plans.trace(
-                  run.info().plan(),
+                  info.plan(),
                   capture,
                   ids,
-                  first -> tally.addUndecidable(each.next(), first));
+                  first -> list.add(each.next(), first, requireNonNull(actual.get(first.id()))));
             });
   }
 
@@ -257,6 +274,11 @@ public final class Reports {
     PrivateFiles.write(html.resolveSibling("report.json"), json(report));
     PrivateFiles.write(html.resolveSibling("junit.xml"), JunitXml.of(report));
     PrivateFiles.write(html, HtmlPage.render("report.jte", report));
+    String list = report.undecidableList();
+    // Someone may have reviewed it in place, and the lines that they deleted must not come back.
+    if (list != null && !Files.exists(Path.of(list))) {
+      PrivateFiles.write(Path.of(list), UndecidableList.text(report));
+    }
     return new Written<>(report, html, TerminalText.of(report, true).stripTrailing());
   }
 

@@ -1,7 +1,9 @@
 package reprise.report;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,23 @@ public record Result(
       return rowCount == 0 ? "success, no rows" : Words.count(rowCount, "row", "rows");
     }
     return Words.visible("error " + sqlState + (message == null ? "" : ": " + message));
+  }
+
+  /** How the replay's result differs from this one of production, in words that hold no value. */
+  String differenceFrom(Result actual) {
+    if (!Objects.equals(sqlState, actual.sqlState) || rowCount != actual.rowCount) {
+      return withoutValues().summary()
+          + " in production, and "
+          + actual.withoutValues().summary()
+          + " in the replay";
+    }
+    for (int row = 0; row < Math.min(rows.size(), actual.rows.size()); row++) {
+      int column = Arrays.mismatch(rows.get(row).toArray(), actual.rows.get(row).toArray());
+      if (column >= 0) {
+        return "row " + (row + 1) + " differs in column " + (column + 1);
+      }
+    }
+    return "the difference is not in the rows that were kept";
   }
 
   Result withoutValues() {

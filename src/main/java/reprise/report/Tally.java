@@ -9,13 +9,8 @@ import reprise.model.Outcome;
 import reprise.plan.read.Trace;
 import reprise.report.Report.ErrorChange;
 import reprise.report.Report.Group;
-import reprise.report.Report.UndecidableStatement;
-import reprise.run.Undecidable;
 
-/**
- * Sums up any number of mismatches, and the undecidable requests, in bounded memory. Each kind
- * comes in request order.
- */
+/** Sums up any number of mismatches in bounded memory. They come in request order. */
 final class Tally {
   private static final int MAX_SHAPES = 10_000;
   private static final int MAX_ERROR_CHANGES = 200;
@@ -24,12 +19,11 @@ final class Tally {
   private static final int GROUPS_WITH_EXAMPLES = 30;
 
   private static final int EXAMPLES_A_GROUP = 3;
-  private static final String OTHER_SHAPES = "(other statements)";
+  static final String OTHER_SHAPES = "(other statements)";
 
   private final Map<String, Count> firstCauses = new LinkedHashMap<>();
   private final Map<String, Count> knockOns = new LinkedHashMap<>();
   private final Map<ErrorKey, Count> errors = new LinkedHashMap<>();
-  private final Map<String, Count> undecidable = new LinkedHashMap<>();
   private final Decoder decoder;
   private long size;
 
@@ -61,23 +55,6 @@ final class Tally {
       }
       errors.computeIfAbsent(key, _ -> new Count(request, 0)).requests++;
     }
-  }
-
-  /** Statements that differ only in values become one where those are left out. */
-  void addUndecidable(Undecidable.Group group, Trace first) {
-    String name =
-        group.shape() == Undecidable.Group.OTHER_SHAPES
-            ? OTHER_SHAPES
-            : decoder.label(first.request().call().statement().text());
-    undecidable.computeIfAbsent(name, _ -> new Count(first.id(), 0)).requests += group.count();
-  }
-
-  List<UndecidableStatement> undecidable() {
-    var statements = new ArrayList<UndecidableStatement>();
-    undecidable.forEach(
-        (shape, count) ->
-            statements.add(new UndecidableStatement(shape, count.requests, count.first)));
-    return statements;
   }
 
   /** In the order of their first requests. */

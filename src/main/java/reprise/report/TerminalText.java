@@ -62,26 +62,37 @@ public final class TerminalText {
       line(out, "%nEvery mismatch: reprise mismatches %s", report.run());
       line(out, "One in full:    reprise explain %s REQUEST", report.run());
     }
+    if (report.undecidableStatements().size() > SHOWN_MISMATCHES) {
+      // The first line has left the screen.
+      line(out, "%n%s: %s", report.verdict(), report.headline());
+    }
     return out.toString();
   }
 
   private static void undecidable(StringBuilder out, Report report, Decoder decoder) {
-    List<Report.UndecidableStatement> all = report.undecidableStatements();
+    List<UndecidableStatement> all = report.undecidableStatements();
     if (!all.isEmpty()) {
-      line(out, "%nUndecidable requests, earliest first. The earliest often causes the rest.");
-      line(out, "  %11s  %13s  %s", "Count", "First request", "Statement");
-      for (Report.UndecidableStatement it : all.subList(0, Math.min(all.size(), SHOWN_NAMES))) {
-        String label = Words.label(decoder.label(it.statement()), WIDTH);
-        line(out, "  %,11d  %13d  %s", it.count(), it.firstRequest(), label);
-      }
-      if (all.size() > SHOWN_NAMES) {
-        line(out, "  and %,d more, in the report", all.size() - SHOWN_NAMES);
-      }
-      line(out, "Both results: reprise explain %s %d", report.run(), all.getFirst().firstRequest());
+      line(out, "%nUndecidable statements, earliest first. The earliest often causes the rest.");
+      all.forEach(statement -> out.append('\n').append(brief(statement, decoder)));
+      line(
+          out, "%nOne in full: reprise explain %s %d", report.run(), all.getFirst().firstRequest());
+    }
+    if (!report.acceptAdvice().isEmpty()) {
+      line(out, "%s", report.acceptAdvice());
     }
     if (!report.unlistedNote().isEmpty()) {
       line(out, "%s", report.unlistedNote());
     }
+  }
+
+  /** Both results, for each way in which the statement's requests differ. */
+  static String brief(UndecidableStatement statement, Decoder decoder) {
+    var out = new StringBuilder();
+    for (UndecidableStatement.Example example : statement.examples()) {
+      line(out, "%s. %s", statement.title(), example.caption());
+      results(out, decoder.shown(example.request()), SHOWN_ROWS, WIDTH);
+    }
+    return out.toString();
   }
 
   /** A mismatch in a few lines. */
@@ -142,6 +153,11 @@ public final class TerminalText {
   private static StringBuilder describe(Mismatch mismatch, String judgement, int rows, int width) {
     var out = new StringBuilder();
     line(out, "Request %d, session %d: %s", mismatch.request(), mismatch.session(), judgement);
+    results(out, mismatch, rows, width);
+    return out;
+  }
+
+  private static void results(StringBuilder out, Mismatch mismatch, int rows, int width) {
     line(out, "  %s", Words.visible(Words.cut(mismatch.statement(), width)));
     if (!mismatch.parameters().isEmpty()) {
       line(out, "  with:     %s", row(mismatch.parameters(), width));
@@ -150,7 +166,6 @@ public final class TerminalText {
     if (mismatch.actual() != null) {
       result(out, "actual:  ", mismatch.actual().shortened(rows, mismatch.expected()), width);
     }
-    return out;
   }
 
   private static String judgement(Explanation explanation) {

@@ -28,6 +28,7 @@ record RunFolder(Env env, Vault vault, String run) {
   static final String PREFIX = "run/";
   static final String INFO = "info";
   static final String REPORTED = "reported";
+  static final String ACCEPTED = "accepted/";
   static final String NOTES = "note/";
   static final String TERMS = "term/";
   static final String CHECKPOINTS = "checkpoint/";
@@ -35,7 +36,7 @@ record RunFolder(Env env, Vault vault, String run) {
   static final String RESULTS = "result/";
 
   private static final Logger LOG = LoggerFactory.getLogger(RunFolder.class);
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
   static final Duration PATIENCE = Duration.ofMinutes(2);
 
   /** A checkpoint and the key of the one before it, which is empty for the first. */
@@ -85,7 +86,7 @@ record RunFolder(Env env, Vault vault, String run) {
   private <T> T decode(byte[] bytes, Codec<T> codec) {
     var in = new ByteReader(bytes);
     long format = in.varint();
-    if (format != FORMAT) {
+    if (format > FORMAT) {
       throw Failure.refused(
           "run " + run + " has format " + format + ", which needs a newer Reprise");
     }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -169,6 +170,22 @@ public final class Runs {
 
   public CompletableFuture<Boolean> isReported(String run) {
     return folder(run).lastKey(RunFolder.REPORTED).thenApply(Optional::isPresent);
+  }
+
+  /** Replaces the list of statements whose requests may be undecidable in the run. */
+  public CompletableFuture<Done> accept(String run, List<StatementName> names) {
+    RunFolder folder = folder(run);
+    return folder
+        .keys(RunFolder.ACCEPTED)
+        .thenApply(
+            earlier -> RunFolder.key(RunFolder.ACCEPTED, earlier.size(), env.random().nextLong()))
+        .thenCompose(key -> folder.put(key, StatementName.LIST, names));
+  }
+
+  public CompletableFuture<Set<StatementName>> accepted(String run) {
+    return folder(run)
+        .last(RunFolder.ACCEPTED, StatementName.LIST)
+        .thenApply(names -> Set.copyOf(names.orElse(List.of())));
   }
 
   /** Saves a fact that a back end has found out about a run. No name may begin with another. */

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import java.io.ByteArrayInputStream;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import javax.xml.parsers.DocumentBuilderFactory;
 import org.HdrHistogram.Histogram;
@@ -43,8 +45,12 @@ class OutputsTest {
     var tally = new Tally(decoder);
     Call call = prepared("SELECT '" + HOSTILE + "', $1", HOSTILE);
     tally.add(trace(20, call, row(HOSTILE, null)), OutcomeBuilder.failed("22P02", HOSTILE, 0), 20);
-    tally.addUndecidable(new Undecidable.Group(1, 1, 30), trace(30, call, row()));
-    Report report = run(1, call.statement().text(), HOSTILE).report(List.of(), tally, decoder);
+    UndecidableList list = list(decoder);
+    list.add(new Undecidable.Group(1, 1, 30), trace(30, call, row()), row(HOSTILE));
+    Report report =
+        run(1, call.statement().text(), HOSTILE).report(List.of(), tally, list, decoder);
+    assertThat(UndecidableList.text(report).lines().filter(line -> line.matches("[^#].*")))
+        .hasSize(1);
 
     String html = HtmlPage.render("report.jte", report);
     assertThat(html).contains("&lt;/script&gt;&lt;img").doesNotContain("<img", "\033", "\u202e");
@@ -73,6 +79,7 @@ class OutputsTest {
             JunitXml.of(report),
             TerminalText.of(report, true),
             JunitXml.of(whole),
+            UndecidableList.text(whole),
             TerminalText.of(whole, false),
             Json.MAPPER.writeValueAsString(report))) {
       assertThat(output)
@@ -89,25 +96,30 @@ class OutputsTest {
     tally.add(trace(20, first, row("secret")), row("other secret"), 20);
     Outcome error = OutcomeBuilder.failed("23505", "secret exists", 0);
     tally.add(trace(30, prepared(constants, "secret"), row("secret")), error, 20);
-    return run(2, constants, "t").report(List.of(), tally, decoder);
+    UndecidableList list = list(decoder);
+    list.add(new Undecidable.Group(1, 1, 40), trace(40, first, row("secret")), error);
+    return run(2, constants, "t").report(List.of(), tally, list, decoder);
   }
 
   @Test
-  void undecidableRequestsAreListedByStatement() {
-    var decoder = new Decoder(false);
-    var tally = new Tally(decoder);
-    for (int id = 20; id < 70; id++) {
+  void everyOutputShowsBothResultsOfEachUndecidableStatement() throws Exception {
+    var decoder = new Decoder(true);
+    UndecidableList list = list(decoder);
+    for (int id = 20; id < 100; id++) {
       Call call = prepared("SELECT " + id + " FROM t" + id / 2, "1");
-      long shape = id == 69 ? Undecidable.Group.OTHER_SHAPES : id;
-      tally.addUndecidable(new Undecidable.Group(shape, 1000, id), trace(id, call, row()));
+      long key = id == 99 ? Undecidable.Group.OTHERS : id;
+      Outcome actual =
+          id % 2 == 0 ? row("a", "is " + id) : OutcomeBuilder.failed("220" + id, "", 0);
+      list.add(
+          new Undecidable.Group(key, 1000, id), trace(id, call, row("a", "was " + id)), actual);
     }
     EndedRun run = run(0, "SELECT", "t");
     var result =
         new RunResult(
             RunResult.Verdict.INCONCLUSIVE,
             "",
-            50_003,
-            new Counts(50_003, 0, 0, 0, 0, 50_003, 0),
+            80_003,
+            new Counts(80_003, 0, 0, 0, 0, 80_003, 0),
             RunResult.FinalState.EQUAL,
             List.of(),
             1,
@@ -116,15 +128,35 @@ class OutputsTest {
             1,
             false);
     Report report =
-        new EndedRun(run.info(), result, run.timings()).report(List.of(), tally, decoder);
+        new EndedRun(run.info(), result, run.timings())
+            .report(List.of(), new Tally(decoder), list, decoder);
     assertThat(report.undecidableStatements())
-        .startsWith(new Report.UndecidableStatement("SELECT ? FROM t10", 2000, 20))
-        .endsWith(new Report.UndecidableStatement("(other statements)", 1000, 69));
-    assertThat(TerminalText.of(report, true))
-        .containsPattern("2,000 +20 +SELECT \\? FROM t10")
-        .contains("and 16 more", "reprise explain r1 20", "counted 3 undecidable requests without");
-    assertThat(HtmlPage.render("report.jte", report))
-        .contains("SELECT ? FROM t33", "reprise explain r1 20", "counted 3 undecidable requests");
+        .extracting(
+            UndecidableStatement::statement,
+            UndecidableStatement::count,
+            UndecidableStatement::firstRequest)
+        .startsWith(tuple("SELECT 20 FROM t10", 2000L, 20L))
+        .endsWith(tuple("(other statements)", 1000L, 99L));
+    String terminal = TerminalText.of(report, true);
+    String html = HtmlPage.render("report.jte", report);
+    String junit = parse(JunitXml.of(report)).getTextContent();
+    for (int id = 20; id < 100; id += 2) {
+      for (String output : List.of(terminal, html, Json.MAPPER.writeValueAsString(report))) {
+        assertThat(output).contains("was " + id, "is " + id, "was " + (id + 1), "220" + (id + 1));
+      }
+      assertThat(junit)
+          .contains(
+              "like request " + id + ": row 1 differs in column 2",
+              "actual:   error 220" + (id + 1));
+    }
+    assertThat(List.of(terminal, html))
+        .allSatisfy(
+            output ->
+                assertThat(output)
+                    .contains(
+                        "reprise explain r1 20",
+                        "counted 3 undecidable requests without",
+                        "list.txt"));
   }
 
   @Test
@@ -164,7 +196,7 @@ class OutputsTest {
       Call call = prepared("SELECT a FROM t" + id % 15_001, "1");
       tally.add(trace(id, call, expected), expected, id % 2 == 0 ? id : 20);
     }
-    Report report = run(mismatches, "SELECT", "t").report(List.of(), tally, decoder);
+    Report report = run(mismatches, "SELECT", "t").report(List.of(), tally, list(decoder), decoder);
     assertThat(Report.Group.total(report.firstCauses()) + Report.Group.total(report.knockOns()))
         .isEqualTo(mismatches);
     assertThat(HtmlPage.render("report.jte", report).length()).isLessThan(700_000);
@@ -180,7 +212,7 @@ class OutputsTest {
     var starved = new Timings(List.of(), List.of(), 10, 10, 50, micros(5), Timings.histogram());
     Report report =
         new EndedRun(run.info(), run.result(), starved)
-            .report(List.of(), new Tally(decoder), decoder);
+            .report(List.of(), new Tally(decoder), list(decoder), decoder);
     assertThat(TerminalText.of(report, true)).contains("The replayer was the limit");
     assertThat(HtmlPage.render("report.jte", report)).contains("The replayer was the limit");
   }
@@ -228,6 +260,10 @@ class OutputsTest {
         run.info(),
         run.result(),
         new Timings(shapes, List.of(), 1, 0, 0, micros(1), Timings.histogram()));
+  }
+
+  private static UndecidableList list(Decoder decoder) {
+    return new UndecidableList(decoder, Set.of(), Path.of("list.txt"));
   }
 
   private static Element parse(String xml) throws Exception {

@@ -14,6 +14,8 @@ import reprise.replay.protocol.Poll;
 import reprise.run.Counts;
 import reprise.run.Finding;
 import reprise.run.Mark;
+import reprise.run.StatementName;
+import reprise.run.Undecidable;
 
 /** Compares a lane's results with production's, in lane order, and keeps the lane's mark. */
 final class LaneJudge {
@@ -115,7 +117,9 @@ final class LaneJudge {
     if (!matches && actual.isUndecided()) {
       counts = counts.plus(new Counts(1, read, 0, 0, 0, 1, 0));
       if (keepFindings) {
-        undecided.add(new Poll.Undecided(shape, finding(step, actual.answered())));
+        StatementName name = shapes.nameOf(work.call().statement().text());
+        long group = Undecidable.Group.keyOf(name, expected, actual.answered());
+        undecided.add(new Poll.Undecided(group, finding(step, actual.answered())));
       }
     } else if (matches) {
       counts = counts.plus(new Counts(1, read, read, 1, 0, 0, 0));

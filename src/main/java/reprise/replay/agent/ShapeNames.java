@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import reprise.model.Hashes;
+import reprise.run.StatementName;
 
 /** Lets latencies name a statement by its hash, and has each text sent to the coordinator once. */
 final class ShapeNames {
@@ -13,6 +14,7 @@ final class ShapeNames {
 
   private final Map<String, Long> sent = new HashMap<>();
   private final Set<String> unsent = new LinkedHashSet<>();
+  private final Map<String, StatementName> names = new HashMap<>();
 
   long hashOf(String text) {
     Long hash = sent.get(text);
@@ -27,7 +29,12 @@ final class ShapeNames {
     return hash;
   }
 
+  StatementName nameOf(String text) {
+    return names.computeIfAbsent(text, StatementName::of);
+  }
+
   void forgetSent() {
+    names.clear();
     sent.clear();
   }
 

@@ -41,7 +41,7 @@ final class Coordinator {
     this.job = job;
     env = job.env();
 
-    ledger = new Ledger(env, job.log(), from, timings, job.capture().requests());
+    ledger = new Ledger(job, from, timings);
     pacer = new Pacer(env, job.info(), ledger::nextEpoch);
     watch = new Watch(job.info(), job.capture().requests(), ledger, pacer, job.progress());
   }
@@ -217,7 +217,7 @@ final class Coordinator {
                     Job.PATIENCE,
                     () ->
                         job.database().finish(job.capture(), job.info().run(), standing.attempt())))
-        .thenApply(state -> Verdicts.ofFinished(job, standing, state))
+        .thenApply(state -> Verdicts.ofFinished(job, standing, ledger.saved().undecidable(), state))
         .exceptionally(
             error ->
                 Verdicts.ofStopped(

@@ -2,6 +2,7 @@ package reprise.replay.coordinator;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +13,7 @@ import reprise.replay.TestDatabase;
 import reprise.replay.protocol.GateControl;
 import reprise.run.RunInfo;
 import reprise.run.RunLog;
+import reprise.run.StatementName;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Progress;
@@ -20,6 +22,7 @@ import reprise.runtime.Progress;
  * What one command works with while it drives a run.
  *
  * @param doubt why a difference would prove no regression, or empty
+ * @param accepted the statements whose requests may be undecidable in a consistent run
  * @param until the last request to replay
  * @param interrupted completes when the user asks the command to stop
  */
@@ -32,6 +35,7 @@ record Job(
     Manifest capture,
     String doubt,
     RunInfo info,
+    Set<StatementName> accepted,
     RunLog log,
     long until,
     CompletableFuture<Done> interrupted,

@@ -47,14 +47,14 @@ final class Ledger {
   private Checkpoint saved;
   private CompletableFuture<Done> saving = Futures.done();
 
-  Ledger(Env env, RunLog log, Checkpoint from, Timings timings, long requests) {
-    this.env = env;
-    this.requests = requests;
-    this.log = log;
+  Ledger(Job job, Checkpoint from, Timings timings) {
+    env = job.env();
+    requests = job.capture().requests();
+    log = job.log();
     saved = from;
     marks = new ArrayList<>(from.marks());
     tally = new Tally(timings);
-    undecidable = new UndecidableTally(from.undecidable().groups());
+    undecidable = new UndecidableTally(from.undecidable().groups(), job.accepted());
     Checkpoint.Standing standing = from.standing();
     counts = standing.counts();
     attempt = standing.attempt();
@@ -100,7 +100,7 @@ final class Ledger {
     findings.addAll(news.findings());
     findingBytes += news.findings().stream().mapToLong(Ledger::bytes).sum();
     for (Poll.Undecided one : news.undecided()) {
-      if (undecidable.add(one.shape(), one.finding())) {
+      if (undecidable.add(one.group(), one.finding())) {
         findingBytes += bytes(one.finding());
       }
     }

@@ -5,13 +5,16 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.capture.Manifest;
@@ -27,6 +30,7 @@ import reprise.run.Mark;
 import reprise.run.RunInfo;
 import reprise.run.RunResult;
 import reprise.run.Runs;
+import reprise.run.StatementName;
 import reprise.run.Timings;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
@@ -48,6 +52,7 @@ public final class Replays {
   private final TestGateways gateways;
   private final Progress progress;
   private final CompletableFuture<Done> interrupted = new CompletableFuture<>();
+  private @Nullable List<StatementName> toAccept;
 
   public Replays(Env env, Cluster cluster, Vault vault, TestDatabase database, Progress progress) {
     this.env = env;
@@ -57,6 +62,17 @@ public final class Replays {
     this.database = database;
     this.progress = progress;
     gateways = new TestGateways(env, cluster);
+  }
+
+  /** Has the run that is started or resumed next accept these statements, and no others. */
+  public void accept(List<StatementName> names) {
+    toAccept = names;
+  }
+
+  private CompletableFuture<Done> saveAccepted(RunInfo info) {
+    List<StatementName> names = toAccept;
+    toAccept = null;
+    return names == null ? Futures.done() : runs.accept(info.run(), names);
   }
 
   /** Stops the run soon, and leaves it resumable. */
@@ -84,6 +100,7 @@ public final class Replays {
   /** Runs a new replay, up to request {@code until}. One that is refused leaves no run behind. */
   public CompletableFuture<RunResult> start(Manifest capture, RunInfo info, long until) {
     return clearTestSide(capture)
+        .thenCompose(_ -> saveAccepted(info))
         .thenCompose(_ -> runs.create(info))
         .thenCompose(_ -> claim(capture, info, until))
         .thenCompose(job -> untilInterrupted(info, unlessTakenOver(job, begin(job))));
@@ -129,6 +146,7 @@ public final class Replays {
         info,
         () ->
             refuseIfRunning(info.run())
+                .thenCompose(_ -> saveAccepted(info))
                 .thenCompose(_ -> claim(capture, info, until))
                 .thenCompose(job -> unlessFinished(info, () -> goOn.apply(job))));
   }
@@ -176,6 +194,11 @@ public final class Replays {
   }
 
   private CompletableFuture<Job> claim(Manifest capture, RunInfo info, long until) {
+    return runs.accepted(info.run()).thenCompose(accepted -> claim(capture, info, accepted, until));
+  }
+
+  private CompletableFuture<Job> claim(
+      Manifest capture, RunInfo info, Set<StatementName> accepted, long until) {
     return runs.claim(info.run())
         .thenCombine(
             doubt(capture),
@@ -189,6 +212,7 @@ public final class Replays {
                     capture,
                     doubt,
                     info,
+                    accepted,
                     log,
                     until,
                     interrupted,

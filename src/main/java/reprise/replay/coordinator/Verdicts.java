@@ -16,6 +16,7 @@ import reprise.run.RunInfo;
 import reprise.run.RunResult;
 import reprise.run.RunResult.FinalState;
 import reprise.run.RunResult.Verdict;
+import reprise.run.Undecidable;
 
 /** Decides what a run shows. */
 final class Verdicts {
@@ -34,7 +35,10 @@ final class Verdicts {
   }
 
   static RunResult ofFinished(
-      Job job, Checkpoint.Standing standing, TestDatabase.FinalState state) {
+      Job job,
+      Checkpoint.Standing standing,
+      Undecidable undecidable,
+      TestDatabase.FinalState state) {
     Manifest capture = job.capture();
     RunInfo info = job.info();
     CaptureSource.Closing closing = requireNonNull(capture.closing());
@@ -60,7 +64,9 @@ final class Verdicts {
           Verdict.REGRESSIONS, state.note(), capture, standing, finalState, differing, false);
     }
     String unsure =
-        Stream.of(unsure(info, counts, differing), state.untested())
+        Stream.of(
+                unsure(info, counts, undecidable.countOf(job.accepted()), differing),
+                state.untested())
             .filter(why -> !why.isEmpty())
             .collect(Collectors.joining("; "));
     return result(
@@ -92,7 +98,7 @@ final class Verdicts {
   }
 
   /** Why a run with no regression is still not consistent, or empty. */
-  private static String unsure(RunInfo info, Counts counts, List<String> differing) {
+  private static String unsure(RunInfo info, Counts counts, long accepted, List<String> differing) {
     if (!differing.isEmpty()) {
       return "writes that cannot be repeated exactly may be why these tables differ: "
           + String.join(", ", differing);
@@ -100,13 +106,15 @@ final class Verdicts {
     if (counts.requests() == counts.interrupted()) {
       return "the capture has no request to compare. Did the clients use the production gateways?";
     }
-    double percent = 100.0 * counts.undecidable() / counts.requests();
+    long notAccepted = counts.undecidable() - accepted;
+    double percent = 100.0 * notAccepted / counts.requests();
     return percent <= info.allowUndecidable()
         ? ""
         : String.format(
             Locale.ROOT,
-            "%d requests (%.3g%%) are undecidable; --allow-undecidable accepts a share",
-            counts.undecidable(),
+            "%d requests (%.3g%%) are undecidable and not accepted; --accept takes a list of"
+                + " statements",
+            notAccepted,
             percent);
   }
 

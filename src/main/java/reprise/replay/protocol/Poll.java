@@ -50,7 +50,7 @@ public record Poll(
 
   private static final Codec<Undecided> UNDECIDED =
       new Codec<>(
-          (one, out) -> out.int64(one.shape).value(one.finding, Finding.CODEC),
+          (one, out) -> out.int64(one.group).value(one.finding, Finding.CODEC),
           in -> new Undecided(in.int64(), in.value(Finding.CODEC)));
 
   private static final Codec<LaneNews> NEWS =
@@ -121,6 +121,6 @@ public record Poll(
       List<Undecided> undecided,
       byte[] latencies) {}
 
-  /** An undecidable request, and the hash of its text. */
-  public record Undecided(long shape, Finding finding) {}
+  /** An undecidable request, and the key of its group. */
+  public record Undecided(long group, Finding finding) {}
 }
