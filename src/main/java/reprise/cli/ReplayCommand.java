@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import reprise.capture.CaptureSource;
@@ -86,6 +87,8 @@ final class ReplayCommand extends ClusterCommand {
       description = "Finish the capture's last run, with the options that it began with.")
   boolean resume;
 
+  @Mixin ReplayCommands.Trust trust = new ReplayCommands.Trust();
+
   /** What {@code --json} prints. */
   record Summary(
       @Nullable String run,
@@ -150,7 +153,7 @@ final class ReplayCommand extends ClusterCommand {
     Env env = context.env();
     Vault vault = Vaults.connect(env, context.cluster());
     var runs = new Runs(env, vault);
-    Replays replays = ReplayCommands.replays(context, vault);
+    Replays replays = ReplayCommands.replays(context, vault, trust);
 
     return new Captures(env, vault)
         .requireComplete(name)
@@ -189,6 +192,9 @@ final class ReplayCommand extends ClusterCommand {
     speedFactor();
     if (!(allowUndecidable >= 0 && allowUndecidable <= 100)) {
       throw Failure.badInput("--allow-undecidable takes a percentage from 0 to 100");
+    }
+    if (noRestore && !trust.names.isEmpty()) {
+      throw Failure.badInput("--trust takes effect in a restore: give it to `reprise restore`");
     }
     if (until < 1) {
       throw Failure.badInput("--until takes a request ID, from 1");

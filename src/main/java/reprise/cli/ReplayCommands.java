@@ -2,17 +2,23 @@ package reprise.cli;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import reprise.capture.Captures;
 import reprise.model.Failure;
 import reprise.node.Roles;
+import reprise.postgres.replay.TestServer;
+import reprise.replay.TestDatabase;
 import reprise.replay.coordinator.Replays;
 import reprise.replay.coordinator.TestGateways;
 import reprise.replay.protocol.GateControl.Wish;
@@ -38,13 +44,14 @@ final class ReplayCommands {
 
   private ReplayCommands() {}
 
-  static Replays replays(ClusterCommand.Context context, Vault vault) {
-    return new Replays(
-        context.env(),
-        context.cluster(),
-        vault,
-        Roles.testDatabase(context.env(), context.cluster()),
-        context.progress());
+  static Replays replays(ClusterCommand.Context context, Vault vault, Trust trust) {
+    TestDatabase database = Roles.testDatabase(context.env(), context.cluster());
+    if (database instanceof TestServer server) {
+      server.trust(trust.names);
+    } else if (!trust.names.isEmpty()) {
+      throw Failure.badInput("--trust is for PostgreSQL: the store runs no code of yours");
+    }
+    return new Replays(context.env(), context.cluster(), vault, database, context.progress());
   }
 
   /** The running replay, for {@code status}. */
@@ -75,10 +82,23 @@ final class ReplayCommands {
     return new Runs(context.env(), Vaults.connect(context.env(), context.cluster()));
   }
 
+  /** An option of the commands that restore. */
+  static final class Trust {
+    @Option(
+        names = "--trust",
+        paramLabel = "CODE",
+        split = ",",
+        description =
+            "Let a PostgreSQL function, language or extension run that may reach other servers.")
+    Set<String> names = new HashSet<>();
+  }
+
   @Command(name = "restore", description = "Put a capture's base into the test database.")
   static final class Restore extends ClusterCommand {
     @Parameters(paramLabel = "NAME", description = "The capture's name.")
     String name;
+
+    @Mixin Trust trust = new Trust();
 
     record Restored(String capture, double seconds) {}
 
@@ -89,7 +109,7 @@ final class ReplayCommands {
       long start = env.nanoTime();
       return new Captures(env, vault)
           .requireComplete(name)
-          .thenCompose(replays(context, vault)::restore)
+          .thenCompose(replays(context, vault, trust)::restore)
           .thenApply(
               _ -> {
                 double seconds = Duration.ofNanos(env.nanoTime() - start).toMillis() / 1000.0;

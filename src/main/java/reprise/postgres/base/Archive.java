@@ -1,6 +1,6 @@
 package reprise.postgres.base;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.OutputStream;
@@ -9,105 +9,116 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
-import java.util.function.Predicate;
-import java.util.regex.Pattern;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import reprise.model.Failure;
-import reprise.postgres.objects.Catalog;
-import reprise.postgres.objects.Remotes;
-import reprise.postgres.server.Database;
 import reprise.postgres.server.ServerUrl;
 
-/**
- * A dump's parts, on their way into an empty database.
- *
- * @param hasOwner whether the server has the user who dumped it
- */
-record Archive(
-    ServerUrl url, Catalog catalog, boolean hasOwner, int count, IntFunction<byte[]> parts) {
-  private static final Logger LOG = LoggerFactory.getLogger(Archive.class);
-  private static final Predicate<String> IS_REFRESH =
-      entry -> entry.matches("\\d+; \\d+ \\d+ MATERIALIZED VIEW DATA .*");
-
-  private static final List<Pattern> CHECKED_BY_AGE =
-      List.of(
-          Pattern.compile("\\d+; (2606 \\d+ CONSTRAINT|1259 \\d+ INDEX) .*"),
-          Pattern.compile("\\d+; 2606 \\d+ FK CONSTRAINT .*"));
-
-  /** Loading rows runs the database's code, so its ways to other servers are cut first. */
-  void load() {
-    try {
-      Path list = Files.createTempFile("reprise-restore", ".list");
-      try {
-        load(list);
-      } finally {
-        Files.delete(list);
-      }
-    } catch (IOException error) {
-      throw Failure.failed("could not run pg_restore: " + error.getMessage());
-    }
-  }
-
-  private void load(Path list) throws IOException {
-    run(List.of("pg_restore", "--list", "--file=" + list));
-    List<String> entries = inOrderOfMaking(Files.readAllLines(list, ISO_8859_1));
-    restore("--exit-on-error", "--section=pre-data");
-    try (var database = new Database(url)) {
-      Remotes.cut(database, catalog);
-    }
-    Files.write(list, entries.stream().filter(IS_REFRESH.negate()).toList(), ISO_8859_1);
-    restore("--exit-on-error", "--section=data", "--section=post-data", "--use-list=" + list);
-    if (entries.stream().anyMatch(IS_REFRESH)) {
-      Files.write(list, entries.stream().filter(IS_REFRESH).toList(), ISO_8859_1);
-      try {
-        restore("--use-list=" + list);
-      } catch (Failure failure) {
-        LOG.warn("a materialized view stays unfilled: {}", failure.getMessage());
-      }
-    }
-  }
+/** A dump's parts, as pg_restore reads them. */
+public record Archive(int count, IntFunction<byte[]> parts) {
+  private static final List<String> CHECKED_BY_AGE =
+      List.of("CONSTRAINT|INDEX(?! ATTACH)", "FK CONSTRAINT");
 
   /**
    * A dump lists constraints by name, and the server checks them by age. Which comes first can
-   * decide whether a statement fails, and how.
+   * decide whether a statement fails, and how. So they are listed here in the order of their
+   * making.
    */
-  private static List<String> inOrderOfMaking(List<String> entries) {
-    var ordered = new ArrayList<>(entries);
-    for (Pattern kind : CHECKED_BY_AGE) {
-      for (int from = 0, to = 0; from < ordered.size(); from = ++to) {
-        while (to < ordered.size() && kind.matcher(ordered.get(to)).matches()) {
+  List<Entry> entries(ServerUrl url) {
+    var entries = new ArrayList<Entry>();
+    print(url, List.of(), List.of("--list"))
+        .lines()
+        .filter(line -> line.matches("(?s)\\d+; \\d+ \\d+ .*"))
+        .forEach(line -> entries.add(new Entry(line)));
+    for (String kind : CHECKED_BY_AGE) {
+      for (int from = 0, to = 0; from < entries.size(); from = ++to) {
+        while (to < entries.size() && entries.get(to).is(kind)) {
           to++;
         }
-        ordered
-            .subList(from, to)
-            .sort(Comparator.comparingLong(entry -> Long.parseLong(entry.split(" ", 4)[2])));
+        entries.subList(from, to).sort(Comparator.comparingLong(Entry::oid));
       }
     }
-    return ordered;
+    return entries;
   }
 
-  private void restore(String... options) {
-    var command = new ArrayList<>(List.of("pg_restore", "--no-password", "--no-tablespaces"));
-    command.add("--dbname=" + url.database());
-    command.addAll(List.of(options));
-    if (!hasOwner) {
-      command.addAll(List.of("--no-owner", "--no-privileges"));
-    }
-    run(command);
+  /** The SQL that restores an entry. */
+  String script(ServerUrl url, Entry entry) {
+    return print(url, List.of(entry), List.of());
   }
 
-  private void run(List<String> command) {
-    try (var restore = new Program(url, command)) {
-      try (OutputStream out = restore.process.getOutputStream()) {
-        for (int part = 0; part < count; part++) {
-          out.write(parts.apply(part));
-        }
-      } catch (IOException endedEarly) {
-        // It has read all that it needs, or its exit status says what went wrong.
+  /**
+   * Restores the entries, and returns those that {@code errors} allowed to fail.
+   *
+   * @param settings for the session, as in {@code PGOPTIONS}
+   */
+  Map<Entry, String> restore(
+      ServerUrl url,
+      List<Entry> entries,
+      List<String> options,
+      String settings,
+      RestoreErrors errors) {
+    var all = new ArrayList<>(options);
+    all.addAll(List.of("--verbose", "--no-password", "--dbname=" + url.database()));
+    return run(url, entries, all, settings, errors);
+  }
+
+  private String print(ServerUrl url, List<Entry> entries, List<String> options) {
+    return withFile(
+        file -> {
+          var all = new ArrayList<>(options);
+          all.add("--file=" + file);
+          run(url, entries, all, "", new RestoreErrors(entries, _ -> false, false));
+          return new String(Files.readAllBytes(file), UTF_8);
+        });
+  }
+
+  /** With no entries, it takes all. */
+  private Map<Entry, String> run(
+      ServerUrl url,
+      List<Entry> entries,
+      List<String> options,
+      String settings,
+      RestoreErrors errors) {
+    return withFile(
+        list -> {
+          var command = new ArrayList<>(List.of("pg_restore"));
+          command.addAll(options);
+          if (!entries.isEmpty()) {
+            Files.write(list, entries.stream().map(entry -> entry.id() + ";").toList());
+            command.add("--use-list=" + list);
+          }
+          var variables = Map.of("PGOPTIONS", settings, "LC_ALL", "C");
+          try (var restore = new Program(url, command, variables, errors::note)) {
+            feed(restore);
+            return errors.failed(restore.succeeds());
+          }
+        });
+  }
+
+  private void feed(Program restore) {
+    try (OutputStream out = restore.process.getOutputStream()) {
+      for (int part = 0; part < count; part++) {
+        out.write(parts.apply(part));
       }
-      restore.await();
+    } catch (IOException endedEarly) {
+      // It has read all that it needs, or its exit status says what went wrong.
+    }
+  }
+
+  private interface FileWork<T> {
+    T with(Path file) throws IOException;
+  }
+
+  private static <T> T withFile(FileWork<T> work) {
+    try {
+      Path file = Files.createTempFile("reprise-restore", null);
+      try {
+        return work.with(file);
+      } finally {
+        Files.delete(file);
+      }
+    } catch (IOException error) {
+      throw Failure.failed("could not run pg_restore: " + error.getMessage());
     }
   }
 }

@@ -18,23 +18,33 @@ import reprise.postgres.text.Outside;
 final class Passwords {
   private static final String OPTIONS =
       """
-      SELECT quote_ident(option_name) || ' ''' || replace(option_value, '''', '''''') || '''' AS text,
+      SELECT quote_ident(option_name) || ' ' || quote_literal(option_value) AS text,
         CASE WHEN option_name ~* '(password|passwd|pwd|passphrase|secret|token|key)$' THEN 'secret' ELSE 'option' END AS kind
       FROM (SELECT umoptions FROM pg_user_mappings UNION SELECT srvoptions FROM pg_foreign_server
-            UNION SELECT fdwoptions FROM pg_foreign_data_wrapper UNION SELECT ftoptions FROM pg_foreign_table) AS lists,
+            UNION SELECT fdwoptions FROM pg_foreign_data_wrapper UNION SELECT ftoptions FROM pg_foreign_table
+            UNION SELECT attfdwoptions FROM pg_attribute WHERE attfdwoptions IS NOT NULL) AS lists,
         pg_options_to_table(umoptions)
       """;
   private static final String CODE =
       """
       SELECT CASE WHEN prosrc <> '' THEN prosrc
           ELSE substring(pg_get_functiondef(p.oid) FROM '\\n((BEGIN ATOMIC|RETURN ).*)\\n$') END,
-        CASE WHEN provolatile <> 'i' THEN lanname::text ELSE 'sql' END
+        lanname::text
       FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE p.oid >= 16384 AND prokind <> 'a'
       UNION ALL
       SELECT rtrim(pg_get_viewdef(oid), ';'), 'sql' FROM pg_class WHERE oid >= 16384 AND relkind IN ('v', 'm')
       UNION ALL
       SELECT substring(pg_get_triggerdef(g.oid) FROM ' EXECUTE FUNCTION .*'), 'trigger ' || prosrc
       FROM pg_trigger g JOIN pg_proc p ON p.oid = tgfoid WHERE tgnargs > 0
+      UNION ALL
+      SELECT code, 'sql' FROM (
+        SELECT pg_get_ruledef(oid) FROM pg_rewrite WHERE oid >= 16384 AND rulename <> '_RETURN'
+        UNION ALL SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef
+        UNION ALL SELECT pg_get_expr(typdefaultbin, 0) FROM pg_type
+        UNION ALL SELECT pg_get_expr(conbin, conrelid) FROM pg_constraint WHERE oid >= 16384
+        UNION ALL SELECT pg_get_expr(polqual, polrelid) FROM pg_policy
+        UNION ALL SELECT pg_get_expr(polwithcheck, polrelid) FROM pg_policy
+      ) AS others (code) WHERE code IS NOT NULL
       """;
 
   private final Map<String, String> replacements;
@@ -54,10 +64,14 @@ final class Passwords {
 
   static Passwords of(Database database) {
     var replacements = new HashMap<String, String>();
-    for (List<String> row :
+    // As in the dump's session.
+    database.execute("SET quote_all_identifiers = on");
+    List<List<String>> texts =
         database.rows(
             "SELECT encode(convert_to(text, getdatabaseencoding()), 'hex'), kind FROM (%s UNION ALL %s) AS texts"
-                .formatted(OPTIONS, CODE))) {
+                .formatted(OPTIONS, CODE));
+    database.execute("SET quote_all_identifiers = off");
+    for (List<String> row : texts) {
       String text = new String(HexFormat.of().parseHex(row.get(0)), ISO_8859_1);
       String blanked = blanked(text, row.get(1));
       if (!blanked.equals(text)) {

@@ -2,40 +2,57 @@ package reprise.postgres.base;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import reprise.model.Failure;
 import reprise.postgres.server.ServerUrl;
 
 /** One of PostgreSQL's own programs, running against a database. */
 final class Program implements AutoCloseable {
-  private static final int MAX_ERROR_BYTES = 2000;
+  private static final int MAX_ERROR_CHARS = 2000;
 
   final Process process;
   private final String name;
   private final CompletableFuture<String> errors = new CompletableFuture<>();
 
   Program(ServerUrl url, List<String> command) {
+    this(url, command, Map.of(), _ -> true);
+  }
+
+  /** {@code goesOn} gets each line of standard error, and says whether the program may go on. */
+  Program(
+      ServerUrl url,
+      List<String> command,
+      Map<String, String> variables,
+      Predicate<String> goesOn) {
     name = command.getFirst();
     var builder = new ProcessBuilder(command);
     builder.environment().keySet().removeIf(variable -> variable.startsWith("PG"));
     builder.environment().putAll(url.environment());
+    builder.environment().putAll(variables);
     try {
       process = builder.start();
     } catch (IOException error) {
       throw Failure.failed("cannot run " + name + ": put PostgreSQL's client programs on the PATH");
     }
-    Thread.startVirtualThread(this::readErrors);
+    Thread.startVirtualThread(() -> readErrors(goesOn));
   }
 
   /** Waits for its end, and fails with its own words unless it succeeded. */
   void await() {
-    if (process.onExit().join().exitValue() != 0) {
+    if (!succeeds()) {
       throw Failure.failed(name + " failed: " + errors.join().strip());
     }
+  }
+
+  /** Waits for its end, and for all that it has written to standard error. */
+  boolean succeeds() {
+    errors.join();
+    return process.onExit().join().exitValue() == 0;
   }
 
   @Override
@@ -43,13 +60,22 @@ final class Program implements AutoCloseable {
     process.destroy();
   }
 
-  private void readErrors() {
-    try (InputStream in = process.getErrorStream()) {
-      String first = new String(in.readNBytes(MAX_ERROR_BYTES), UTF_8);
-      in.transferTo(OutputStream.nullOutputStream());
-      errors.complete(first);
+  private void readErrors(Predicate<String> goesOn) {
+    var first = new StringBuilder();
+    try (BufferedReader in = process.errorReader(UTF_8)) {
+      for (String line = in.readLine(); line != null; line = in.readLine()) {
+        if (first.length() < MAX_ERROR_CHARS) {
+          first.append(line).append('\n');
+        }
+        if (!goesOn.test(line)) {
+          close();
+          break;
+        }
+      }
     } catch (IOException error) {
-      errors.complete(String.valueOf(error.getMessage()));
+      first.append(error.getMessage());
+    } finally {
+      errors.complete(first.toString());
     }
   }
 }

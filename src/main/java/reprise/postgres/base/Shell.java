@@ -4,13 +4,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntFunction;
 import java.util.function.ObjIntConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Failure;
-import reprise.postgres.objects.Catalog;
 import reprise.postgres.server.Database;
 
 /**
@@ -24,6 +22,7 @@ import reprise.postgres.server.Database;
  * @param rights null likewise
  * @param accounts the server's roles, or null likewise
  * @param omissions what no restore has as it was, in words, or null likewise
+ * @param name the database's own, or null likewise
  */
 public record Shell(
     String options,
@@ -33,7 +32,8 @@ public record Shell(
     @Nullable Map<String, String> server,
     @Nullable Rights rights,
     @Nullable List<Role> accounts,
-    @Nullable List<String> omissions) {
+    @Nullable List<String> omissions,
+    @Nullable String name) {
   private static final int PART_BYTES = 4 << 20;
 
   /** Settings that the catalog holds as lists of SQL names. */
@@ -76,7 +76,8 @@ public record Shell(
         ServerSettings.of(database.url()),
         Rights.of(database),
         Role.all(database),
-        Omissions.of(database));
+        Omissions.of(database),
+        database.text("SELECT current_database()"));
   }
 
   /** Dumps the database as of an exported snapshot, and returns how many parts that took. */
@@ -88,7 +89,7 @@ public record Shell(
             "--format=custom",
             "--compress=1",
             "--no-password",
-            "--no-publications",
+            "--quote-all-identifiers",
             "--no-subscriptions",
             "--exclude-schema=reprise",
             "--snapshot=" + snapshot);
@@ -128,35 +129,15 @@ public record Shell(
     }
   }
 
-  /** Makes a new database from the dump's parts. If that fails, the database is dropped again. */
-  public void restore(
-      Database server, String name, Catalog catalog, int count, IntFunction<byte[]> parts) {
-    String quoted = Database.quote(name);
-    server.execute("CREATE DATABASE %s TEMPLATE template0 %s".formatted(quoted, options));
-    try {
-      if (rights != null) {
-        rights.applyTo(server, name);
-      }
-      new Archive(server.url().withDatabase(name), catalog, server.hasRole(user), count, parts)
-          .load();
-      try (var database = new Database(server.url().withDatabase(name))) {
-        database.muteEventTriggers();
-        database.execute("VACUUM (ANALYZE)");
-      }
-      for (List<String> setting : settings) {
-        String value = setting.get(1);
-        boolean list = LISTS.matcher(setting.get(0)).matches() && !value.isEmpty();
-        server.execute(
-            "ALTER DATABASE %s SET %s = %s"
-                .formatted(
-                    quoted,
-                    Database.quote(setting.get(0)),
-                    list ? literals(value) : Database.literal(value)));
-      }
-    } catch (Failure failure) {
-      server.execute("DROP DATABASE " + quoted + " WITH (FORCE)");
-      throw failure;
-    }
+  /** The command that gives a database one of the settings. */
+  static String alterDatabase(String name, List<String> setting) {
+    String value = setting.get(1);
+    boolean list = LISTS.matcher(setting.get(0)).matches() && !value.isEmpty();
+    return "ALTER DATABASE %s SET %s = %s"
+        .formatted(
+            Database.quote(name),
+            Database.quote(setting.get(0)),
+            list ? literals(value) : Database.literal(value));
   }
 
   private static String literals(String names) {

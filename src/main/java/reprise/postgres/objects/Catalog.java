@@ -66,7 +66,11 @@ public record Catalog(
    * @param derived true if it is computed from other columns
    */
   public record Column(
-      String name, int number, long type, boolean deterministic, String fill, boolean derived) {}
+      String name, int number, long type, boolean deterministic, String fill, boolean derived) {
+    public Column {
+      fill = Credentials.maskIfOutgoing(fill);
+    }
+  }
 
   /** {@code acts} is true if a change to the parent changes its children. */
   public record ForeignKey(
@@ -115,10 +119,7 @@ public record Catalog(
     private static final Pattern RETURNS_ROWS = Pattern.compile("(?i)return\\s+(query|next)");
 
     public Routine {
-      body =
-          isCutOff(language, volatility)
-              ? Credentials.mask(body)
-              : Credentials.maskIfOutgoing(body);
+      body = isCutOff(language) ? Credentials.mask(body) : Credentials.maskIfOutgoing(body);
     }
 
     boolean isReadable() {
@@ -133,13 +134,13 @@ public record Catalog(
       return language.equals("aggregate");
     }
 
-    /** Whether {@link Remotes#cut} replaces it for its language. */
+    /** Whether a restore replaces it for its language, unless the user trusts it. */
     boolean isCutOff() {
-      return isCutOff(language, volatility);
+      return isCutOff(language);
     }
 
-    private static boolean isCutOff(String language, String volatility) {
-      return !Outside.SAFE_LANGUAGES.contains(language) && !volatility.equals("i");
+    private static boolean isCutOff(String language) {
+      return !Outside.SAFE_LANGUAGES.contains(language) && !language.equals("aggregate");
     }
   }
 

@@ -32,7 +32,8 @@ public final class Values {
    *
    * @param relation a sequence or a table
    * @param column the table's column, or empty for a sequence
-   * @param values in their order. A sequence counts on from the last.
+   * @param values in their order. A sequence counts on from the last, which may be {@code
+   *     FIRST:LAST} to say how far production did, or {@code ?} if no value is known.
    */
   public record Given(String relation, String column, List<String> values) {
     public static final Codec<Given> CODEC =
@@ -172,7 +173,7 @@ public final class Values {
     }
     if (draw.count() == 1 || (draw.count() > 0 && before + step == first)) {
       writer.noteGiven(value);
-      give(sequence, List.of(Long.toString(first)));
+      given.add(new Given(sequence.qualified(), "", List.of(first + ":" + draw.last())));
       boolean known = draw.count() == 1 || keepsOrder();
       if (known && draw.count() <= MAX_LISTED) {
         drawn.put(
@@ -216,6 +217,10 @@ public final class Values {
     if (writer.hasGivenAll(value) || !wroteRows()) {
       return keepsOrder();
     }
+    if (effects.given.contains(value)) {
+      // A trigger may have changed the value that the row shows, and would do so again.
+      return false;
+    }
     List<String> values = returned(value);
     List<Effects.Access> inserts =
         effects.accesses.stream()
@@ -244,7 +249,9 @@ public final class Values {
   }
 
   private void give(Catalog.Sequence sequence, List<String> values) {
-    given.add(new Given(sequence.qualified(), "", values));
+    var ended = new ArrayList<>(values);
+    ended.add(ended.isEmpty() ? "?" : ended.removeLast() + ":" + values.getLast());
+    given.add(new Given(sequence.qualified(), "", ended));
   }
 
   /** A column's values for all of the statement's rows, if RETURNING gave them. Otherwise none. */
@@ -252,7 +259,7 @@ public final class Values {
     Table table = value.table();
     Catalog.Relation root = table == null ? null : target(table).orElse(null);
     boolean skipped = effects.skipsConflicts && call.outcome.rowCount() != effects.listedRows;
-    if (root == null || skipped || !effects.fixedOrder) {
+    if (root == null || skipped || !effects.fixedOrder || effects.given.contains(value)) {
       return List.of();
     }
     return column(resultColumn(root, value.column()));

@@ -1,11 +1,14 @@
 package reprise.postgres.replay;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import reprise.model.Failure;
-import reprise.postgres.objects.Catalog;
+import reprise.postgres.base.Definitions;
+import reprise.postgres.base.Definitions.Definition;
 import reprise.postgres.server.Database;
 
 /**
@@ -17,42 +20,51 @@ final class AsRestored {
       "SELECT rolname FROM pg_roles WHERE rolcanlogin"
           + " AND has_database_privilege(oid, current_database(), 'CONNECT')";
 
+  /** As they are now. */
+  final Definitions definitions;
+
   private final Database database;
-  private final Map<List<String>, String> defaults = new HashMap<>();
+
+  /** By kind and ID, those that have been made, altered or dropped since the restore. */
+  private final Map<List<String>, Definition> changed = new HashMap<>();
 
   AsRestored(Database database) {
     this.database = database;
-    if (database.text("SELECT to_regclass('reprise.restored_defaults')").isEmpty()) {
+    if (database.text("SELECT to_regclass('reprise.restored_code')").isEmpty()) {
       throw Failure.refused(
           database.url() + " was restored by an earlier release: restore it again");
     }
-    database
-        .rows("TABLE reprise.restored_defaults")
-        .forEach(row -> defaults.put(row.subList(0, 2), row.get(2)));
+    var restored = new HashSet<Definition>();
+    for (List<String> row : database.rows("TABLE reprise.restored_code")) {
+      restored.add(new Definition(row.get(0), row.get(1), row.get(2), row.get(3)));
+    }
+    restored.forEach(it -> changed.put(key(it), it));
+    definitions = Definitions.of(database);
+    for (Definition now : definitions.all()) {
+      changed.compute(key(now), (_, _) -> restored.contains(now) ? null : now);
+    }
   }
 
-  static void keep(Database database) {
+  /** {@code leftOut} is what the restore could not copy, in words. */
+  static void keep(Database database, List<String> leftOut) {
     database.muteEventTriggers();
     database.execute(
         """
         BEGIN READ WRITE;
         CREATE TABLE reprise.restored_logins AS %s;
-        CREATE TABLE reprise.restored_defaults (relation text, col text, fill text,
-          PRIMARY KEY (relation, col))
+        CREATE TABLE reprise.restored_code (kind text, id text, name text, definition text);
+        CREATE TABLE reprise.left_out (what text)
         """
             .formatted(WHO_MAY_CONNECT));
-    for (Catalog.Relation table : Catalog.read(database).relations()) {
-      table.columns().stream()
-          .filter(column -> !column.fill().isEmpty())
-          .forEach(
-              column ->
-                  database.rows(
-                      "INSERT INTO reprise.restored_defaults VALUES (?, ?, ?) RETURNING col",
-                      table.qualified(),
-                      column.name(),
-                      column.fill()));
-    }
+    note(database, Definitions.of(database).all());
+    leftOut.forEach(
+        what -> database.rows("INSERT INTO reprise.left_out VALUES (?) RETURNING 1", what));
+    Positions.keep(database);
     database.execute("COMMIT");
+  }
+
+  List<String> leftOut() {
+    return database.column("TABLE reprise.left_out");
   }
 
   /** A replay's sessions log in as the test URL's user, so they would not notice. */
@@ -69,25 +81,39 @@ final class AsRestored {
     }
   }
 
-  /** Whether the column came with another default than it has. */
-  boolean hadOtherDefault(Catalog.Relation table, Catalog.Column column) {
-    String restored = defaults.get(List.of(table.qualified(), column.name()));
-    return restored != null && !restored.equals(column.fill());
+  /** The names of the code that has changed, and those of all that may use it. */
+  Set<String> changedCode() {
+    return definitions.withUsers(changed.values().stream().map(Definition::name).toList());
   }
 
-  /**
-   * The column's default has been given stand-ins, which a later run must not take for a change.
-   */
-  void noteStandIn(Catalog.Relation table, Catalog.Column column) {
+  /** Those that have changed themselves, and are still there. */
+  Definitions changed() {
+    return new Definitions(
+        definitions.all().stream().filter(it -> changed.containsKey(key(it))).toList());
+  }
+
+  boolean isChanged(String kind, String id) {
+    return changed.containsKey(List.of(kind, id));
+  }
+
+  /** The definitions have been given stand-ins, which a later run must not take for changes. */
+  void noteStandIns() {
+    var rewritten = new ArrayList<>(Definitions.of(database).all());
+    rewritten.removeAll(Set.copyOf(definitions.all()));
+    rewritten.removeIf(it -> changed.containsKey(key(it)));
+    note(database, rewritten);
+  }
+
+  private static void note(Database database, List<Definition> definitions) {
     database.rows(
-        """
-        UPDATE reprise.restored_defaults SET fill = pg_get_expr(adbin, adrelid) FROM pg_attrdef
-        WHERE adrelid = ? AND adnum = ? AND relation = ? AND col = ? AND fill = ? RETURNING col
-        """,
-        table.oid(),
-        column.number(),
-        table.qualified(),
-        column.name(),
-        column.fill());
+        "INSERT INTO reprise.restored_code SELECT * FROM unnest(?, ?, ?, ?) RETURNING 1",
+        definitions.stream().map(Definition::kind).toArray(String[]::new),
+        definitions.stream().map(Definition::id).toArray(String[]::new),
+        definitions.stream().map(Definition::name).toArray(String[]::new),
+        definitions.stream().map(Definition::text).toArray(String[]::new));
+  }
+
+  private static List<String> key(Definition definition) {
+    return List.of(definition.kind(), definition.id());
   }
 }

@@ -65,19 +65,28 @@ record Finish(OffLoop loop, Vault vault, Manifest capture, Attempt.Ticket ticket
     if (!contents.uncompared.isEmpty()) {
       notes.add("Not compared: " + String.join(", ", contents.uncompared) + ".");
     }
+    var positions = new Positions(database, ticket.run());
     loop.call(() -> vault.get(capture.folder(), Sequences.KEY))
         .map(Sequences.CODEC::decode)
-        .filter(sequences -> !sequences.positions().isEmpty())
         .ifPresent(
             sequences -> {
+              positions.checkEnd(sequences, last, ticket.changedCode());
               sequences.applyTo(database);
-              notes.add("The values of sequences are copied from production, not compared.");
+              if (!sequences.positions().isEmpty()) {
+                notes.add("The last values of sequences are copied from production.");
+              }
             });
+    positions.accept();
     if (!ticket.changes().isEmpty()) {
       notes.add("Unlike on production, " + String.join("; ", ticket.changes()) + ".");
     }
     return new FinalState(
-        contents.digests(), foreignWrites, doubtful, String.join(" ", notes), doubt(), untested());
+        contents.digests(),
+        foreignWrites,
+        doubtful,
+        String.join(" ", notes),
+        doubt(),
+        untested(positions));
   }
 
   private String doubt() {
@@ -102,11 +111,14 @@ record Finish(OffLoop loop, Vault vault, Manifest capture, Attempt.Ticket ticket
     return found.stream().findFirst();
   }
 
-  private String untested() {
-    return ticket.changedDefaults().isEmpty()
-        ? ""
-        : "the changed defaults of %s ran, but their values were replaced by production's and not compared"
-            .formatted(String.join(", ", ticket.changedDefaults()));
+  private String untested(Positions positions) {
+    var untested = new ArrayList<>(positions.findings());
+    if (!ticket.changedDefaults().isEmpty()) {
+      untested.addFirst(
+          "the changed defaults of %s ran, but their values were replaced by production's and not compared"
+              .formatted(String.join(", ", ticket.changedDefaults())));
+    }
+    return String.join("; ", untested);
   }
 
   private static boolean isInDoubt(CaptureSource.Closing closing, String table) {

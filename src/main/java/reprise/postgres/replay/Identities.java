@@ -8,7 +8,8 @@ import reprise.postgres.server.Database;
 final class Identities {
   private Identities() {}
 
-  static void convert(Database database) {
+  /** One whose sequence production lacks has nothing to give back, and stays as it is. */
+  static void convert(Database database, ReplacedValues replaced) {
     for (List<String> identity :
         database.rows(
             """
@@ -18,12 +19,19 @@ final class Identities {
             WHERE classid = 'pg_class'::regclass AND refclassid = classid AND deptype = 'i'
             """)) {
       long sequence = Long.parseLong(identity.getFirst());
-      List<List<String>> sharers = sharers(database, sequence);
       String name = database.text("SELECT ?::bigint::regclass", sequence);
+      if (!replaced.hasValuesOf(name)) {
+        continue;
+      }
+      List<List<String>> sharers = sharers(database, sequence);
       var steps = new ArrayList<String>();
       sharers.forEach(sharer -> steps.add(sharer.get(0)));
       steps.add(identity.get(1));
       steps.addAll(replacement(database, sequence));
+      steps.add(
+          database.text(
+              "SELECT format('SELECT setval(%L, %s, %L)', ?, last_value, is_called) FROM " + name,
+              name));
       sharers.forEach(sharer -> steps.add(sharer.get(1)));
       List<String> grants = grants(database, sequence);
       steps.forEach(database::execute);
@@ -52,11 +60,9 @@ final class Identities {
         """
         SELECT format('CREATE SEQUENCE %1$s AS %2$s INCREMENT %3$s MINVALUE %4$s MAXVALUE %5$s'
             ' START %6$s CACHE %7$s %8$s; ALTER SEQUENCE %1$s OWNER TO %9$s;'
-            ' ALTER SEQUENCE %1$s OWNED BY %10$s.%11$I; SELECT setval(%1$L, %12$s, %13$L);',
+            ' ALTER SEQUENCE %1$s OWNED BY %10$s.%11$I;',
             seqrelid::regclass, seqtypid::regtype, seqincrement, seqmin, seqmax, seqstart, seqcache,
-            CASE WHEN seqcycle THEN 'CYCLE' END, relowner::regrole, attrelid::regclass, attname,
-            coalesce(pg_sequence_last_value(seqrelid), seqstart),
-            pg_sequence_last_value(seqrelid) IS NOT NULL)
+            CASE WHEN seqcycle THEN 'CYCLE' END, relowner::regrole, attrelid::regclass, attname)
           || (SELECT string_agg(format('ALTER TABLE ONLY %s ALTER %I SET DEFAULT'
                 ' reprise.nextval(%L, true)', part.attrelid::regclass, a.attname, seqrelid::regclass), ';')
               FROM pg_attribute part WHERE part.attname = a.attname AND part.attidentity <> ''

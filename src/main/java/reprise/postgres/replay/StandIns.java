@@ -17,18 +17,25 @@ final class StandIns {
     this.database = database;
   }
 
-  static void install(Database database, ColumnDefaults defaults, String run) {
+  static void install(
+      Database database,
+      AsRestored restored,
+      ColumnDefaults defaults,
+      ReplacedValues replaced,
+      String run) {
     var standIns = new StandIns(database);
     database.muteEventTriggers();
     database.execute("BEGIN READ WRITE; SET LOCAL check_function_bodies = off");
     database.execute(Database.script(StandIns.class, "stand-ins.sql"));
     defaults.install();
-    Identities.convert(database);
+    Identities.convert(database, replaced);
     standIns.code();
     standIns.policiesAndChecks();
     standIns.triggersAndDomains();
     standIns.guards(run);
-    database.execute("TRUNCATE reprise.foreign_writes; COMMIT");
+    restored.noteStandIns();
+    database.execute(
+        "TRUNCATE reprise.foreign_writes; ALTER SEQUENCE reprise.extra_draw RESTART; COMMIT");
   }
 
   private void code() {
@@ -70,10 +77,14 @@ final class StandIns {
   private void triggersAndDomains() {
     rewrite(
         """
-        SELECT format('DROP TRIGGER %I ON %s; %s; ALTER TABLE %2$s %4$s TRIGGER %1$I',
-          tgname, tgrelid::regclass, pg_get_triggerdef(oid), CASE tgenabled WHEN 'D' THEN 'DISABLE'
-            WHEN 'R' THEN 'ENABLE REPLICA' WHEN 'A' THEN 'ENABLE ALWAYS' ELSE 'ENABLE' END)
-        FROM pg_trigger WHERE tgqual IS NOT NULL AND tgparentid = 0
+        SELECT format('DROP TRIGGER %I ON %s; %s', tgname, tgrelid::regclass, pg_get_triggerdef(g.oid))
+          || (SELECT string_agg(format('; ALTER TABLE %s %s TRIGGER %I', part.tgrelid::regclass,
+                CASE part.tgenabled WHEN 'D' THEN 'DISABLE' WHEN 'R' THEN 'ENABLE REPLICA'
+                  WHEN 'A' THEN 'ENABLE ALWAYS' ELSE 'ENABLE' END, part.tgname), '' ORDER BY level)
+              FROM (SELECT g.tgrelid, 0 UNION SELECT relid, level FROM pg_partition_tree(g.tgrelid))
+                AS tree (relid, level) JOIN pg_trigger part ON part.tgrelid = relid
+              WHERE part.tgname = g.tgname)
+        FROM pg_trigger g WHERE tgqual IS NOT NULL AND tgparentid = 0
         """);
     rewrite(
         """

@@ -18,10 +18,12 @@ import reprise.capture.Manifest;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.model.Json;
+import reprise.postgres.base.Archive;
 import reprise.postgres.base.Beginning;
 import reprise.postgres.base.Needs;
+import reprise.postgres.base.Restore;
 import reprise.postgres.objects.Catalog;
-import reprise.postgres.objects.ChangedCode;
+import reprise.postgres.objects.Schema;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.OffLoop;
 import reprise.postgres.server.ServerUrl;
@@ -50,6 +52,7 @@ public final class TestServer implements TestDatabase {
   private final Vault vault;
   private final Restored restored;
   private final List<Node> gateways;
+  private Set<String> trusted = Set.of();
 
   public TestServer(Env env, Cluster cluster, Vault vault) {
     this.env = env;
@@ -59,6 +62,11 @@ public final class TestServer implements TestDatabase {
     gateways = cluster.nodes(Node.Role.GATEWAY, Node.Side.TEST);
     url = ServerUrl.of(cluster, Node.Side.TEST);
     production = ServerUrl.of(cluster, Node.Side.PRODUCTION);
+  }
+
+  /** Lets a restore keep these functions, languages or extensions, which may reach outside. */
+  public void trust(Set<String> code) {
+    trusted = code;
   }
 
   @Override
@@ -71,19 +79,16 @@ public final class TestServer implements TestDatabase {
           String name = restored.newName(server, capture.name());
           var captures = new Captures(env, vault);
           int parts = capture.opening().baseParts();
-          beginning
-              .shell()
-              .restore(
-                  server,
-                  name,
-                  beginning.moment().catalog(),
+          var archive =
+              new Archive(
                   parts - 1,
                   part -> {
                     env.execute(() -> progress.update("restoring", part, parts, "into " + name));
                     return loop.call(() -> captures.readBase(capture, part + 1));
                   });
+          List<String> leftOut = new Restore(server, name, beginning, archive).run(trusted);
           try (var database = new Database(url.withDatabase(name))) {
-            AsRestored.keep(database);
+            AsRestored.keep(database, leftOut);
           }
           restored.markComplete(server, name, capture.name());
           LOG.warn("restored {} into the new database {}", capture.name(), url.withDatabase(name));
@@ -127,14 +132,20 @@ public final class TestServer implements TestDatabase {
     var roles = new Users(database, beginning, needs);
     var asRestored = new AsRestored(database);
     asRestored.requireLogins(roles.names);
-    Set<String> changedCode = ChangedCode.names(captured, catalog);
-    var columnDefaults = new ColumnDefaults(database, asRestored, captured, catalog, changedCode);
-    StandIns.install(database, columnDefaults, run);
+    database.execute("SET default_transaction_read_only = off");
+    var defaults = new Defaults(beginning, database, catalog);
+    List<String> users = needs.users();
+    var production = new Schema(captured);
+    var test = new Schema(catalog);
+    List<String> settings =
+        defaults.differences(users).stream().map(it -> it.substring(0, it.indexOf(' '))).toList();
+    var replaced = new ReplacedValues(asRestored, production, test, settings);
+    var columnDefaults = new ColumnDefaults(database, production, test, replaced);
+    StandIns.install(database, asRestored, columnDefaults, replaced, run);
     // Without production's last catalog, the final state can only be compared by whole rows.
     var layout = new Layout(beginning.hasEnd() ? captured : catalog, catalog);
     requireBase(database, capture, layout);
-    var defaults = new Defaults(beginning, database, catalog);
-    List<String> users = needs.users();
+    new Positions(database, run).checkStart(asRestored);
     var startups = new TreeMap<>(Map.of("", defaults.startupOf("")));
     users.forEach(user -> startups.put(user, defaults.startupOf(user)));
     return new Attempt.Ticket(
@@ -147,14 +158,14 @@ public final class TestServer implements TestDatabase {
         startups,
         Stream.concat(defaults.differences(users).stream(), roles.differences().stream()).toList(),
         capture.folder(),
-        changedCode,
+        asRestored.changedCode(),
         !beginning.marksOutsideCalls(),
         roles.own.orElse(""),
         needs.racedTables().isEmpty()
             || loop.call(() -> Races.areSettled(new Runs(env, vault), capture.folder())),
         layout.added(),
         columnDefaults.untested(),
-        unlike(capture, beginning, layout));
+        unlike(capture, beginning, layout, asRestored));
   }
 
   private static void requireBase(Database database, Manifest capture, Layout layout) {
@@ -169,9 +180,11 @@ public final class TestServer implements TestDatabase {
     }
   }
 
-  private List<String> unlike(Manifest capture, Beginning beginning, Layout layout) {
+  private List<String> unlike(
+      Manifest capture, Beginning beginning, Layout layout, AsRestored asRestored) {
     var unlike =
         new ArrayList<>(Objects.requireNonNullElse(beginning.shell().omissions(), List.of()));
+    unlike.addAll(asRestored.leftOut());
     layout.reorderedHeirs().forEach(table -> unlike.add("the order of the columns of " + table));
     return unlike.isEmpty() || loop.call(() -> new Runs(env, vault).anyConsistent(capture.folder()))
         ? List.of()

@@ -1,6 +1,7 @@
 package reprise.postgres.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,7 +14,9 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Properties;
 import reprise.model.Failure;
 
 /** A blocking connection for control work, off the loop. The server's errors become failures. */
@@ -25,9 +28,17 @@ public final class Database implements AutoCloseable {
       """
       SET search_path = pg_catalog; SET TimeZone = UTC; SET IntervalStyle = postgres;
       SET extra_float_digits = 3; SET bytea_output = hex; SET lc_monetary = 'C';
-      SET row_security = off; SET statement_timeout = 0; SET lock_timeout = '60s';
-      SET idle_in_transaction_session_timeout = 0; SET jit = off
+      SET quote_all_identifiers = off; SET row_security = off; SET lock_timeout = '60s';
+      SET jit = off
       """;
+
+  /** The settings that end slow or idle work, each with the first version that has it. */
+  private static final Map<String, Integer> TIMEOUTS =
+      Map.of(
+          "statement_timeout", 0,
+          "idle_in_transaction_session_timeout", 0,
+          "idle_session_timeout", 14,
+          "transaction_timeout", 17);
 
   private final ServerUrl url;
   private final Connection connection;
@@ -41,12 +52,15 @@ public final class Database implements AutoCloseable {
                 host.contains(":") ? "[" + host + "]" : host,
                 url.address().port(),
                 URLEncoder.encode(url.database(), UTF_8));
+    Properties properties = url.driverProperties();
+    // An error's detail may quote a row.
+    properties.put("logServerErrorDetail", "false");
     try {
-      connection = DriverManager.getConnection(target, url.driverProperties());
+      connection = DriverManager.getConnection(target, properties);
     } catch (SQLException error) {
       throw failure(error);
     }
-    execute(SETTINGS);
+    execute(timeouts().stream().map(name -> "SET " + name + " = 0;").collect(joining()) + SETTINGS);
   }
 
   /** A name as SQL needs it. */
@@ -69,6 +83,18 @@ public final class Database implements AutoCloseable {
 
   public ServerUrl url() {
     return url;
+  }
+
+  /** The names of the server's timeouts, which none of Reprise's own work is subject to. */
+  public List<String> timeouts() {
+    try {
+      int version = connection.getMetaData().getDatabaseMajorVersion();
+      return TIMEOUTS.keySet().stream()
+          .filter(it -> TIMEOUTS.getOrDefault(it, 0) <= version)
+          .toList();
+    } catch (SQLException error) {
+      throw failure(error);
+    }
   }
 
   public void execute(String sql) {

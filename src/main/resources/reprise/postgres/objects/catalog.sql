@@ -91,13 +91,17 @@ WITH RECURSIVE spaces AS (
 ), routines AS (
   SELECT name,
     CASE WHEN prokind = 'a' THEN 'aggregate'
-      -- Volatile code that SQL can call, from a library that is not known to keep within the database.
-      WHEN lanname = 'c' AND provolatile = 'v' AND prorettype::regtype::text !~ '_handler$|^event_trigger$'
+      -- Code that SQL can call, from a library that is not known to keep within the database. No row
+      -- of a type is stored or indexed without the type's own functions.
+      WHEN lanname = 'c' AND prokind <> 'w' AND prorettype::regtype::text !~ '_handler$|^event_trigger$'
         AND NOT ('{internal, cstring, "\"any\""}'::regtype[]::oid[] && (proargtypes::oid[] || prorettype))
         AND probin !~ ('(^|/)(_int|amcheck|autoinc|citext|cube|hstore|insert_username|isn|lo|ltree'
           '|moddatetime|pageinspect|pg_buffercache|pg_freespacemap|pg_prewarm|pg_stat_statements'
           '|pg_trgm|pg_visibility|pgcrypto|pgrowlocks|pgstattuple|plpgsql|refint|sslinfo|tablefunc'
-          '|tcn|unaccent|uuid-ossp|pg_uuidv7|postgis(_topology)?-[0-9.]+|vector)$')
+          '|tcn|unaccent|uuid-ossp|pg_uuidv7|postgis(_topology|_raster|_sfcgal)?-[0-9.]+|vector'
+          '|btree_gin|btree_gist|earthdistance|fuzzystrmatch|pgxml|seg)$')
+        AND p.oid NOT IN (SELECT amproc::oid FROM pg_amproc UNION SELECT typsend FROM pg_type
+          UNION SELECT oprcode FROM pg_amop JOIN pg_operator o ON o.oid = amopopr)
         AND proname NOT LIKE '%validator' THEN 'unknown c'
       ELSE lanname END AS language,
     provolatile::text AS volatility, lanname = 'sql' AND NOT proretset AS first_row,

@@ -3,6 +3,8 @@
 -- acts like the one that it stands in for.
 CREATE SCHEMA IF NOT EXISTS reprise;
 CREATE SEQUENCE IF NOT EXISTS reprise.spare;
+-- Holds the OID of a sequence that gave more values than in production. No rollback undoes that.
+CREATE SEQUENCE IF NOT EXISTS reprise.extra_draw;
 CREATE TABLE IF NOT EXISTS reprise.foreign_writes (at timestamptz);
 GRANT USAGE ON SCHEMA reprise TO PUBLIC;
 
@@ -50,27 +52,36 @@ BEGIN
   RETURN given;
 END $$;
 
--- Replaces a value that was just drawn, also for currval and lastval. A replayed statement whose
--- values are not known gets spare ones from the far end, which no captured row has.
+-- Replaces a value that was just drawn, also for currval and lastval. The last of the given values
+-- counts on. It may be FIRST:LAST, where LAST is production's last, or '?' if none is known. Then a
+-- statement gets spare ones from the far end, which no captured row has.
 CREATE OR REPLACE FUNCTION reprise.redraw(seq regclass, fresh bigint) RETURNS bigint
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog AS $$
 DECLARE
-  value bigint := reprise.take(seq, '')::bigint;
+  given text := reprise.take(seq, '');
+  value numeric := nullif(split_part(given, ':', 1), '?');
+  last numeric := nullif(split_part(given, ':', 2), '');
+  step bigint;
   ignored text;
 BEGIN
   IF coalesce(current_setting('reprise.run', true), '') = '' THEN
     RETURN fresh;
-  ELSIF value IS NULL THEN
+  END IF;
+  SELECT seqincrement INTO step FROM pg_sequence WHERE seqrelid = seq;
+  IF given IS NULL OR sign(value - last) = sign(step::numeric) THEN
+    PERFORM setval('reprise.extra_draw', seq::oid::bigint) FROM reprise.positions WHERE name = seq::text;
+  END IF;
+  IF current_setting(reprise.slot(seq, ''), true) = '' AND given IS NOT NULL THEN
+    ignored := set_config(reprise.slot(seq, ''), coalesce(value + step || coalesce(':' || last, ''), '?'), true);
+  END IF;
+  IF value IS NULL THEN
     -- The column may be an integer, unless the sequence has outgrown that.
-    RETURN (SELECT CASE WHEN seqincrement > 0 THEN least(seqmax, bound) - nextval('reprise.spare')
+    RETURN (SELECT CASE WHEN step > 0 THEN least(seqmax, bound) - nextval('reprise.spare')
       ELSE greatest(seqmin, -bound - 1) + nextval('reprise.spare') END
       FROM pg_sequence, (SELECT CASE WHEN abs(fresh) <= 2147483647 THEN 2147483647 END) AS b (bound)
       WHERE seqrelid = seq);
-  ELSIF current_setting(reprise.slot(seq, '')) = '' THEN
-    ignored := set_config(reprise.slot(seq, ''),
-      (SELECT value::numeric + seqincrement FROM pg_sequence WHERE seqrelid = seq)::text, true);
   END IF;
-  RETURN setval(seq, value);
+  RETURN setval(seq, value::bigint);
 END $$;
 
 -- The real nextval runs with the caller's rights.

@@ -1,0 +1,70 @@
+package reprise.postgres.base;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import reprise.postgres.server.Database;
+
+/** The code of a restored database, and which of it may run which. */
+public record Definitions(List<Definition> all) {
+  private static final Pattern WORD = Pattern.compile("[\\w$\\P{ASCII}]+");
+
+  /** What a cast goes by. Any routine may run one with no word of it. */
+  private static final String CAST = "::";
+
+  /**
+   * @param id tells it from the others of its kind
+   * @param name the word by which other code comes to run it, or empty
+   */
+  public record Definition(String kind, String id, String name, String text) {
+    /** Names in strings count too, since dynamic SQL may run those. */
+    public boolean mayUse(Set<String> names) {
+      if (names.isEmpty()) {
+        return false;
+      }
+      String lower = text.toLowerCase(Locale.ROOT);
+      Set<String> words =
+          WORD.matcher(lower).results().map(MatchResult::group).collect(Collectors.toSet());
+      return (kind.equals("routine") && names.contains(CAST))
+          || names.stream()
+              .map(it -> it.toLowerCase(Locale.ROOT))
+              .anyMatch(
+                  it ->
+                      WORD.matcher(it).matches()
+                          ? words.contains(it)
+                          : !it.equals(CAST) && lower.contains(it));
+    }
+  }
+
+  public static Definitions of(Database database) {
+    return new Definitions(
+        database.rows(Database.script(Definitions.class, "definitions.sql")).stream()
+            .map(row -> new Definition(row.get(0), row.get(1), row.get(2), row.get(3)))
+            .toList());
+  }
+
+  /** The names, and those of all that may use them. */
+  public Set<String> withUsers(Collection<String> names) {
+    var found = new TreeSet<String>();
+    Set<String> latest = names.stream().filter(it -> !it.isEmpty()).collect(Collectors.toSet());
+    while (found.addAll(latest)) {
+      Set<String> used = latest;
+      latest =
+          all.stream()
+              .filter(it -> !it.name.isEmpty() && !found.contains(it.name) && it.mayUse(used))
+              .map(Definition::name)
+              .collect(Collectors.toSet());
+    }
+    return found;
+  }
+
+  /** {@code kinds} is a pattern. */
+  public Definitions only(String kinds) {
+    return new Definitions(all.stream().filter(it -> it.kind.matches(kinds)).toList());
+  }
+}

@@ -1,0 +1,24 @@
+package reprise.postgres.base;
+
+/** A line of a dump's table of contents, as {@code pg_restore --list} prints it. */
+record Entry(String line) {
+  /** {@code kinds} is a pattern, such as {@code INDEX|FK CONSTRAINT}. */
+  boolean is(String kinds) {
+    return description().matches("(?s)(" + kinds + ") .*");
+  }
+
+  /** Its number in the dump. */
+  String id() {
+    return line.substring(0, line.indexOf(';'));
+  }
+
+  /** The object's OID on production. */
+  long oid() {
+    return Long.parseLong(line.split(" ", 4)[2]);
+  }
+
+  /** Its kind, schema, name and owner. */
+  String description() {
+    return line.split(" ", 4)[3];
+  }
+}

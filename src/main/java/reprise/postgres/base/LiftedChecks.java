@@ -1,0 +1,70 @@
+package reprise.postgres.base;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reprise.model.Failure;
+import reprise.postgres.server.Database;
+
+/**
+ * The checks that a row may have passed once and fail now, because they read the clock, a setting
+ * or the database's own code. They are lifted while a restore loads the rows.
+ */
+final class LiftedChecks {
+  private static final Logger LOG = LoggerFactory.getLogger(LiftedChecks.class);
+  private static final String CHANGEABLE =
+      """
+      SELECT format('ALTER %s %s', kind, target), quote_ident(conname), pg_get_constraintdef(k.oid),
+        format('COMMENT ON CONSTRAINT %I ON %s %s IS %L', conname, nullif(kind, 'TABLE'), target,
+          obj_description(k.oid, 'pg_constraint')), target
+      FROM pg_constraint k, LATERAL (
+          SELECT 'TABLE', conrelid::regclass::text, relowner FROM pg_class WHERE oid = conrelid
+          UNION ALL
+          SELECT 'DOMAIN', contypid::regtype::text, typowner FROM pg_type WHERE oid = contypid
+        ) AS checked (kind, target, owner)
+      WHERE contype = 'c' AND k.oid >= 16384 AND coninhcount = 0 AND convalidated
+        AND pg_has_role(owner, 'USAGE')
+        AND (conbin::text ~ 'SQLVALUEFUNCTION|COERCEVIAIO' OR EXISTS (
+          SELECT FROM regexp_matches(conbin::text, 'funcid (\\d+)', 'g') AS called (id)
+            JOIN pg_proc p ON p.oid = id[1]::oid
+          WHERE provolatile <> 'i' OR p.oid >= 16384))
+      """;
+
+  private record Check(
+      String alter, String name, String definition, String comment, String target) {}
+
+  private final Database database;
+  private final List<Check> lifted = new ArrayList<>();
+
+  /** An heir's own copy of a check can go only once its parent's has. */
+  LiftedChecks(Database database) {
+    this.database = database;
+    for (List<Check> checks = changeable(); !checks.isEmpty(); checks = changeable()) {
+      checks.forEach(check -> database.execute(check.alter + " DROP CONSTRAINT " + check.name));
+      lifted.addAll(checks);
+    }
+  }
+
+  /** One that the rows fail stays NOT VALID, which treats new rows the same. */
+  void putBack() {
+    for (Check check : lifted.reversed()) {
+      database.execute(
+          "%s ADD CONSTRAINT %s %s NOT VALID; %s"
+              .formatted(check.alter, check.name, check.definition, check.comment));
+    }
+    for (Check check : lifted) {
+      try {
+        database.execute(check.alter + " VALIDATE CONSTRAINT " + check.name);
+      } catch (Failure mayQuoteARow) {
+        LOG.warn("the check {} on {} applies to new rows only", check.name, check.target);
+      }
+    }
+  }
+
+  private List<Check> changeable() {
+    return database.rows(CHANGEABLE).stream()
+        .map(row -> new Check(row.get(0), row.get(1), row.get(2), row.get(3), row.get(4)))
+        .toList();
+  }
+}

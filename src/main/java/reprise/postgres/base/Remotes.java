@@ -1,0 +1,115 @@
+package reprise.postgres.base;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reprise.postgres.objects.Catalog;
+import reprise.postgres.server.Database;
+import reprise.postgres.text.Outside;
+
+/** A database's ways to other servers. A replay that took them would write to production's data. */
+public final class Remotes {
+  public static final String CUT_OFF = "a replay reaches no other server";
+
+  /** Under this setting an immutable function that is cut off gives NULL, so that indexes build. */
+  static final String BUILDING = "reprise.building";
+
+  private static final Logger LOG = LoggerFactory.getLogger(Remotes.class);
+
+  private final Database database;
+  private final Set<String> trusted;
+  private final Set<String> immutable = new TreeSet<>();
+
+  /** {@code trusted} names functions, languages and extensions that the user lets run. */
+  Remotes(Database database, Set<String> trusted) {
+    this.database = database;
+    this.trusted = trusted;
+    database.execute(
+        "CREATE SCHEMA reprise;"
+            + " CREATE TABLE reprise.cut_off (routine text PRIMARY KEY, definition text)");
+  }
+
+  /**
+   * Makes foreign tables, remote calls, and code in untrusted languages or unknown extensions fail,
+   * and keeps the routines' definitions for the user.
+   */
+  void cut() {
+    database.muteEventTriggers();
+    database
+        .column(
+            "SELECT format('ALTER FOREIGN DATA WRAPPER %I NO HANDLER', fdwname)"
+                + " FROM pg_foreign_data_wrapper WHERE fdwhandler <> 0")
+        .forEach(database::execute);
+    for (List<String> routine :
+        database.rows(
+            Database.script(Remotes.class, "cut-off.sql"),
+            "^(" + Outside.REMOTE_ROUTINES.pattern() + ")$",
+            Catalog.read(database).unknownCompiledCode().toArray(String[]::new),
+            Outside.SAFE_LANGUAGES.toArray(String[]::new),
+            trusted.toArray(String[]::new),
+            BUILDING,
+            CUT_OFF)) {
+      database.execute(routine.get(0));
+      if (routine.get(2).equals("i")) {
+        immutable.add(routine.get(1));
+      }
+    }
+  }
+
+  /** The immutable functions that are cut off. */
+  Set<String> immutable() {
+    return immutable;
+  }
+
+  /** The generated columns and partition keys that need them. No row loads without those. */
+  List<String> neededByRows() {
+    return needing(
+            """
+            SELECT pg_get_expr(adbin, adrelid), format('the column %s.%I', adrelid::regclass, attname)
+            FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
+            WHERE attgenerated = 's'
+            UNION ALL
+            SELECT pg_get_expr(partexprs, partrelid), 'the partitions of ' || partrelid::regclass
+            FROM pg_partitioned_table
+            """)
+        .stream()
+        .map(List::getLast)
+        .toList();
+  }
+
+  /** Drops the indexes that need them, and returns, in words, those that turned rows away. */
+  List<String> dropIndexes() {
+    var lost = new ArrayList<String>();
+    for (List<String> index :
+        needing(
+            """
+            SELECT concat_ws(' ', pg_get_expr(indexprs, indrelid), pg_get_expr(indpred, indrelid)),
+              indexrelid::regclass, (indisunique OR indisexclusion)::text,
+              coalesce((SELECT format('ALTER TABLE %s DROP CONSTRAINT %I', conrelid::regclass, conname)
+                FROM pg_constraint WHERE conindid = indexrelid AND contype = 'x'),
+                'DROP INDEX ' || indexrelid::regclass)
+            FROM pg_index WHERE indexrelid NOT IN (SELECT inhrelid FROM pg_inherits)
+            """)) {
+      database.execute(index.get(3));
+      LOG.warn("the index {} is left out: it needs code that --trust does not name", index.get(1));
+      if (index.get(2).equals("true")) {
+        lost.add("the unique index " + index.get(1) + " without --trust");
+      }
+    }
+    return lost;
+  }
+
+  /** Those of a query's rows whose first value is an expression that needs them. */
+  private List<List<String>> needing(String query) {
+    if (immutable.isEmpty()) {
+      return List.of();
+    }
+    Set<String> names = Definitions.of(database).only("routine|operator").withUsers(immutable);
+    return database.rows(query).stream()
+        .filter(row -> new Definitions.Definition("", "", "", row.getFirst()).mayUse(names))
+        .toList();
+  }
+}

@@ -1,0 +1,259 @@
+package reprise.postgres.base;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reprise.model.Failure;
+import reprise.postgres.objects.Catalog;
+import reprise.postgres.server.Database;
+import reprise.postgres.server.ServerUrl;
+
+/** Makes a new database from a capture's base. */
+public final class Restore {
+  private static final Logger LOG = LoggerFactory.getLogger(Restore.class);
+  private static final String REFRESH = "MATERIALIZED VIEW DATA";
+  private static final String EVENT_TRIGGER = "(COMMENT - )?EVENT TRIGGER";
+  private static final String FOREIGN_KEY = "FK CONSTRAINT";
+
+  /** Some need a superuser. None sends anything, since a restore makes no replication slot. */
+  private static final String PUBLICATION = "(COMMENT - )?PUBLICATION";
+
+  private static final Pattern ADD_KEY = Pattern.compile("(?ms)^(ALTER TABLE .*?);$");
+
+  private final Database server;
+  private final ServerUrl url;
+  private final Shell shell;
+  private final Catalog production;
+  private final Archive archive;
+  private final List<String> leftOut = new ArrayList<>();
+  private boolean hasRows;
+
+  public Restore(Database server, String name, Beginning beginning, Archive archive) {
+    this.server = server;
+    this.archive = archive;
+    url = server.url().withDatabase(name);
+    shell = beginning.shell();
+    production = beginning.moment().catalog();
+  }
+
+  /**
+   * Returns, in words, what it had to leave out. If it fails, the database is dropped again.
+   *
+   * @param trusted the functions, languages and extensions that are not to be cut off
+   */
+  public List<String> run(Set<String> trusted) {
+    create();
+    try (var database = open()) {
+      List<Entry> entries = archive.entries(url);
+      var remotes = new Remotes(database, trusted);
+      var paths = new SearchPaths(database, shell, production);
+      define(entries, remotes, paths);
+      if (!remotes.neededByRows().isEmpty()) {
+        throw Failure.refused(needsTrust(remotes));
+      }
+      var checks = new LiftedChecks(database);
+      load(database, entries);
+      leftOut.addAll(remotes.dropIndexes());
+      paths.lendToAll();
+      checks.putBack();
+      refresh(entries);
+      analyze(database);
+      paths.takeBack();
+      restore(only(entries, EVENT_TRIGGER), List.of(), _ -> false);
+      applySettings(_ -> true);
+      return leftOut;
+    } catch (RuntimeException failure) {
+      drop();
+      throw failure;
+    }
+  }
+
+  /** Fails if the base's definitions do not load. It loads no row, and leaves nothing behind. */
+  public void rehearse() {
+    create();
+    try (var database = open()) {
+      List<Entry> entries = archive.entries(url);
+      var remotes = new Remotes(database, Set.of());
+      define(entries, remotes, new SearchPaths(database, shell, production));
+      build(entries, List.of("--section=post-data"));
+      if (!remotes.neededByRows().isEmpty()) {
+        LOG.warn("{}", needsTrust(remotes));
+      }
+    } finally {
+      drop();
+    }
+  }
+
+  private void create() {
+    server.execute(
+        "CREATE DATABASE %s TEMPLATE template0 %s"
+            .formatted(Database.quote(url.database()), shell.options()));
+  }
+
+  private void drop() {
+    server.execute("DROP DATABASE " + Database.quote(url.database()) + " WITH (FORCE)");
+  }
+
+  /** The database's code may read the application's own settings while it is restored. */
+  private Database open() {
+    if (shell.rights() != null) {
+      shell.rights().applyTo(server, url.database());
+    }
+    applySettings(name -> name.contains("."));
+    var database = new Database(url);
+    database.execute("SET default_transaction_read_only = off");
+    return database;
+  }
+
+  /**
+   * Loading rows runs the database's code, so that is made safe and runnable first. So it is before
+   * a table whose definition the server plans, as it does a generated column's or a partition
+   * key's.
+   */
+  private void define(List<Entry> entries, Remotes remotes, SearchPaths paths) {
+    Set<Long> planned =
+        production.relations().stream()
+            .filter(
+                it ->
+                    it.kind().equals("p")
+                        || it.columns().stream().anyMatch(Catalog.Column::derived))
+            .map(Catalog.Relation::oid)
+            .collect(Collectors.toSet());
+    boolean hasNewCode = false;
+    for (int from = 0, to = 0; to <= entries.size(); to++) {
+      if (to == entries.size()
+          || (hasNewCode
+              && entries.get(to).is("TABLE(?! DATA)")
+              && planned.contains(entries.get(to).oid()))) {
+        restore(entries.subList(from, to), List.of("--section=pre-data"), _ -> false);
+        remotes.cut();
+        paths.lendForIndexes();
+        from = to;
+        hasNewCode = false;
+      } else {
+        hasNewCode |= entries.get(to).is("FUNCTION|EXTENSION");
+      }
+    }
+  }
+
+  private static String needsTrust(Remotes remotes) {
+    return "a restore must run code that may reach other servers, for %s: allow that with --trust and the functions that it needs, of %s"
+        .formatted(
+            String.join(", ", remotes.neededByRows()), String.join(", ", remotes.immutable()));
+  }
+
+  private void load(Database database, List<Entry> entries) {
+    hasRows = true;
+    build(entries, List.of("--section=data", "--section=post-data"))
+        .forEach(
+            (entry, reason) -> {
+              if (!(entry.is(FOREIGN_KEY) && addUnchecked(database, entry))) {
+                leaveOut(entry, reason);
+              }
+            });
+  }
+
+  /** Event triggers come last, so that they see nothing of the restore. */
+  private Map<Entry, String> build(List<Entry> entries, List<String> sections) {
+    return restore(
+        entries.stream().filter(it -> !it.is(REFRESH + "|" + EVENT_TRIGGER)).toList(),
+        sections,
+        it -> it.is(PUBLICATION) || (hasRows && it.is(FOREIGN_KEY + "|COMMENT")),
+        "-c " + Remotes.BUILDING + "=on");
+  }
+
+  /** Rows that were written while a foreign key's triggers were off may break it. */
+  private boolean addUnchecked(Database database, Entry key) {
+    Matcher command = ADD_KEY.matcher(archive.script(url, key));
+    try {
+      database.execute(command.results().findFirst().orElseThrow().group(1) + " NOT VALID");
+      LOG.warn("{} applies to new rows only", key.description());
+      return true;
+    } catch (Failure notOnThisTable) {
+      return false;
+    }
+  }
+
+  private void refresh(List<Entry> entries) {
+    restore(only(entries, REFRESH), List.of(), _ -> true)
+        .forEach(
+            (entry, reason) -> {
+              if (reason.matches("has no handler|" + Remotes.CUT_OFF)) {
+                LOG.warn("{} stays unfilled: {}", entry.description(), Remotes.CUT_OFF);
+              } else {
+                leaveOut(entry, reason);
+              }
+            });
+  }
+
+  /** A table's statistics may need code or a foreign partition that is cut off. */
+  private static void analyze(Database database) {
+    try {
+      database.execute("VACUUM (ANALYZE)");
+    } catch (Failure mayQuoteARow) {
+      database.execute("VACUUM");
+      for (String table :
+          database.column("SELECT oid::regclass FROM pg_class WHERE relkind IN ('r', 'p', 'm')")) {
+        try {
+          database.execute("ANALYZE " + table);
+        } catch (Failure mayQuoteOneToo) {
+          LOG.warn("{} could not be analyzed", table);
+        }
+      }
+    }
+  }
+
+  /** A server may not know a setting, or keep it for superusers. Its error may quote the value. */
+  private void applySettings(Predicate<String> names) {
+    for (List<String> setting : shell.settings()) {
+      String name = setting.getFirst();
+      try {
+        if (names.test(name)) {
+          server.execute(Shell.alterDatabase(url.database(), setting));
+        }
+      } catch (Failure refused) {
+        if (!leftOut.contains("the setting " + name)) {
+          LOG.warn("the test server does not take the database's setting {}", name);
+          leftOut.add("the setting " + name);
+        }
+      }
+    }
+  }
+
+  private void leaveOut(Entry entry, String reason) {
+    LOG.warn("{} is left out: {}", entry.description(), reason);
+    leftOut.add(entry.description());
+  }
+
+  private static List<Entry> only(List<Entry> entries, String kinds) {
+    return entries.stream().filter(entry -> entry.is(kinds)).toList();
+  }
+
+  private Map<Entry, String> restore(
+      List<Entry> entries, List<String> sections, Predicate<Entry> mayFail, String... settings) {
+    if (entries.isEmpty()) {
+      return Map.of();
+    }
+    var options = new ArrayList<>(sections);
+    options.add("--no-tablespaces");
+    if (!server.hasRole(shell.user())) {
+      options.addAll(List.of("--no-owner", "--no-privileges"));
+    }
+    var session = new ArrayList<>(List.of(settings));
+    session.add("-c default_transaction_read_only=off");
+    server.timeouts().forEach(timeout -> session.add("-c " + timeout + "=0"));
+    return archive.restore(
+        url,
+        entries,
+        options,
+        String.join(" ", session),
+        new RestoreErrors(entries, mayFail, hasRows));
+  }
+}

@@ -1,0 +1,84 @@
+package reprise.postgres.base;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Failure;
+
+/** Reads what {@code pg_restore --verbose} says, and passes on nothing that may quote a row. */
+final class RestoreErrors {
+  private static final String ERROR = "pg_restore: error: ";
+  private static final Pattern ENTRY = Pattern.compile("pg_restore: from TOC entry (\\d+);.*");
+
+  /** The server's reasons that name only objects. Any other, such as a RAISE, may show a value. */
+  private static final Pattern WITHOUT_VALUES =
+      Pattern.compile(
+          "could not create (unique index|exclusion constraint) \"[^\"]*\"$"
+              + "|violates [a-z -]*constraint( \"[^\"]*\")?$|No space left on device|out of memory"
+              + "|permission denied|must be superuser|server closed the connection"
+              + "|terminating connection|has no handler|"
+              + Remotes.CUT_OFF);
+
+  private final List<Entry> entries;
+  private final Predicate<Entry> mayFail;
+  private final boolean hasRows;
+  private final Map<Entry, String> failed = new LinkedHashMap<>();
+  private @Nullable Entry current;
+  private @Nullable String fatal;
+  private boolean ranToItsEnd;
+
+  /**
+   * @param hasRows whether the database has rows, or is getting them
+   */
+  RestoreErrors(List<Entry> entries, Predicate<Entry> mayFail, boolean hasRows) {
+    this.entries = entries;
+    this.mayFail = mayFail;
+    this.hasRows = hasRows;
+  }
+
+  /** Takes the next line, and says whether the restore may go on. */
+  boolean note(String line) {
+    Matcher entry = ENTRY.matcher(line);
+    if (entry.matches()) {
+      current =
+          entries.stream().filter(it -> it.id().equals(entry.group(1))).findAny().orElse(current);
+    }
+    ranToItsEnd |= line.startsWith("pg_restore: warning: errors ignored on restore");
+    // From version 17 on, pg_restore begins by clearing a timeout that older servers do not have.
+    if (!line.startsWith(ERROR) || (current == null && line.contains("transaction_timeout"))) {
+      return true;
+    }
+    String reason = shown(line.substring(ERROR.length()));
+    if (current != null && mayFail.test(current)) {
+      failed.putIfAbsent(current, reason);
+    } else {
+      fatal = current == null ? reason : current.description() + ": " + reason;
+    }
+    return fatal == null;
+  }
+
+  /** The entries that were allowed to fail and did, with their reasons. Fails if any other did. */
+  Map<Entry, String> failed(boolean succeeded) {
+    if (fatal != null) {
+      throw Failure.failed("pg_restore failed: " + fatal);
+    }
+    if (!succeeded && !ranToItsEnd) {
+      throw Failure.failed("pg_restore ended early: the test server's log may say why");
+    }
+    return failed;
+  }
+
+  private String shown(String reason) {
+    if (!hasRows || (current == null && reason.startsWith("connection to server"))) {
+      return reason;
+    }
+    Matcher known = WITHOUT_VALUES.matcher(reason);
+    return known.find()
+        ? known.group()
+        : "the reason may quote a row, and is in the test server's log";
+  }
+}

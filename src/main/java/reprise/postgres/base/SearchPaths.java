@@ -1,0 +1,81 @@
+package reprise.postgres.base;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import reprise.postgres.objects.Catalog;
+import reprise.postgres.server.Database;
+
+/**
+ * Lends functions a search path while a restore runs them. A dump's own path is empty, and from
+ * version 17 on so is that of any index build or refresh, so bare names in their code would fail.
+ */
+final class SearchPaths {
+  /**
+   * After the usual path comes a function's own schema, and then any that a client may have set.
+   */
+  private static final String UNSET =
+      """
+      SELECT p.oid::regprocedure, concat_ws(', ', nullif(?, ''), pronamespace::regnamespace,
+        (SELECT string_agg(oid::regnamespace::text, ', ') FROM (SELECT oid FROM pg_namespace
+          WHERE nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'reprise')
+          ORDER BY oid LIMIT 100) AS schemas))
+      FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+      WHERE p.oid >= 16384 AND prokind = 'f' AND lanname NOT IN ('c', 'internal') AND prosrc <> ''
+        AND pg_has_role(proowner, 'USAGE')
+        AND NOT EXISTS (SELECT FROM unnest(proconfig) AS setting WHERE setting ^@ 'search_path=')
+      """;
+
+  private final Database database;
+  private final String usual;
+  private final List<String> lent = new ArrayList<>();
+
+  SearchPaths(Database database, Shell shell, Catalog production) {
+    this.database = database;
+    usual =
+        production.settings().stream()
+            .filter(it -> it.role().isEmpty() && it.name().equals("search_path"))
+            .map(Catalog.Setting::value)
+            .reduce((_, later) -> later)
+            .orElse(
+                Objects.requireNonNullElse(shell.server(), Map.<String, String>of())
+                    .getOrDefault("search_path", "public"));
+  }
+
+  /** A SQL function that is not marked immutable can be in an index only while it is inlined. */
+  void lendForIndexes() {
+    lend(UNSET + " AND (lanname <> 'sql' OR provolatile = 'i')");
+  }
+
+  void lendToAll() {
+    lend(UNSET);
+  }
+
+  void takeBack() {
+    database.execute(alter(lent, "RESET search_path"));
+  }
+
+  private void lend(String query) {
+    database.rows(query, usual).stream()
+        .collect(
+            Collectors.groupingBy(
+                List::getLast, Collectors.mapping(List::getFirst, Collectors.toList())))
+        .forEach(
+            (path, functions) -> {
+              database.execute(
+                  "BEGIN; SELECT set_config('search_path', %s, true); %s; COMMIT"
+                      .formatted(
+                          Database.literal(path),
+                          alter(functions, "SET search_path FROM CURRENT")));
+              lent.addAll(functions);
+            });
+  }
+
+  private static String alter(List<String> functions, String action) {
+    return functions.stream()
+        .map(function -> "ALTER FUNCTION " + function + " " + action)
+        .collect(Collectors.joining("; "));
+  }
+}

@@ -1,0 +1,123 @@
+package reprise.postgres.replay;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import reprise.model.Failure;
+import reprise.postgres.base.Definitions;
+import reprise.postgres.base.Sequences;
+import reprise.postgres.objects.Catalog;
+import reprise.postgres.server.Database;
+
+/**
+ * Where a test database's sequences stand. A replay hands out production's values wherever that is,
+ * so no result would show a wrong position.
+ */
+final class Positions {
+  /** For each sequence, its name and a query for the value that it gives next. */
+  private static final String NEXT =
+      """
+      SELECT seqrelid::regclass, format('SELECT last_value + is_called::int * %s::numeric FROM %s',
+        seqincrement, seqrelid::regclass)
+      FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid
+      WHERE relpersistence <> 't' AND relnamespace <> 'reprise'::regnamespace
+        AND has_table_privilege(seqrelid, 'SELECT')
+      """;
+
+  private final Database database;
+  private final String run;
+
+  Positions(Database database, String run) {
+    this.database = database;
+    this.run = run;
+  }
+
+  static void keep(Database database) {
+    database.execute(
+        """
+        CREATE TABLE reprise.positions (name text PRIMARY KEY, next numeric);
+        CREATE TABLE reprise.misplaced (run text, how text, PRIMARY KEY (run, how))
+        """);
+    new Positions(database, "").accept();
+  }
+
+  /** Refuses a sequence that would give values again, and notes one that would skip some. */
+  void checkStart(AsRestored restored) {
+    var behind = new ArrayList<String>();
+    for (List<String> sequence : database.rows(NEXT)) {
+      String name = sequence.get(0);
+      for (List<String> moved :
+          database.rows(
+              """
+              SELECT now, next, (sign(now - next) = sign(seqincrement))::text
+              FROM reprise.positions JOIN pg_sequence ON seqrelid = to_regclass(name),
+                CAST(? AS numeric) AS now
+              WHERE name = ? AND now <> next
+              """,
+              database.text(sequence.get(1)),
+              name)) {
+        String how =
+            "the sequence %s would give %s next, and not %s"
+                .formatted(name, moved.get(0), moved.get(1));
+        if (moved.get(2).equals("true") || restored.isChanged("sequence", name)) {
+          note(how + ", but its values were replaced by production's");
+        } else {
+          behind.add(how);
+        }
+      }
+    }
+    if (!behind.isEmpty()) {
+      throw Failure.refused(
+          "%s: clients would get values again that production has used. Set it right, or restore again"
+              .formatted(String.join("; ", behind)));
+    }
+  }
+
+  /**
+   * Notes where changed code has moved a sequence otherwise than production's did. Production's own
+   * last positions are only bounds, since others may draw too, and a replay draws in another order.
+   */
+  void checkEnd(Sequences production, Catalog captured, Set<String> changedCode) {
+    if (changedCode.isEmpty()) {
+      return;
+    }
+    database
+        .column("SELECT last_value::regclass FROM reprise.extra_draw WHERE is_called")
+        .forEach(name -> note("after the change, more values are drawn from the sequence " + name));
+    boolean sets =
+        Definitions.of(database).all().stream()
+                .anyMatch(it -> changedCode.contains(it.name()) && it.mayUse(Set.of("setval")))
+            || captured.routines().stream()
+                .anyMatch(it -> changedCode.contains(it.name()) && it.body().contains("setval"));
+    for (List<String> position : sets ? production.positions() : List.<List<String>>of()) {
+      database
+          .column(
+              "SELECT format('after the change, the sequence %s ends at %s, and not at %s',"
+                  + " seqrelid::regclass, coalesce(last::text, 'its start'), theirs)"
+                  + " FROM pg_sequence, pg_sequence_last_value(seqrelid) AS last,"
+                  + " CAST(? AS bigint) AS theirs"
+                  + " WHERE seqrelid = to_regclass(?) AND last IS DISTINCT FROM theirs",
+              position.get(1), position.get(0))
+          .forEach(this::note);
+    }
+  }
+
+  /** What the checks have found in this run, in words. */
+  List<String> findings() {
+    return database.column("SELECT how FROM reprise.misplaced WHERE run = ? ORDER BY 1", run);
+  }
+
+  /** Makes the present positions those that the next run must start from. */
+  void accept() {
+    for (List<String> sequence : database.rows(NEXT)) {
+      database.execute(
+          "INSERT INTO reprise.positions VALUES (%s, (%s)) ON CONFLICT (name) DO UPDATE SET next = excluded.next"
+              .formatted(Database.literal(sequence.get(0)), sequence.get(1)));
+    }
+  }
+
+  private void note(String how) {
+    database.rows(
+        "INSERT INTO reprise.misplaced VALUES (?, ?) ON CONFLICT DO NOTHING RETURNING 1", run, how);
+  }
+}

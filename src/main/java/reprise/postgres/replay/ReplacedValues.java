@@ -1,0 +1,110 @@
+package reprise.postgres.replay;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import reprise.postgres.base.Definitions;
+import reprise.postgres.base.Definitions.Definition;
+import reprise.postgres.objects.Catalog;
+import reprise.postgres.objects.Schema;
+import reprise.postgres.text.Tokens;
+
+/** Finds the changes that a replay cannot test, because it hands out production's values. */
+final class ReplacedValues {
+  private static final long TIMESTAMPTZ = 1184;
+  private static final Set<String> CLOCKS =
+      Tokens.words("clock_timestamp statement_timestamp timeofday");
+
+  private final AsRestored restored;
+  private final Schema production;
+  private final Schema test;
+  private final Map<String, String> defaults = new HashMap<>();
+  private final Set<String> sequences = new HashSet<>();
+
+  /** The names by which a default may come to another value than production's. */
+  private final Set<String> suspects;
+
+  /**
+   * @param settings the names of those that differ from production's
+   */
+  ReplacedValues(AsRestored restored, Schema production, Schema test, List<String> settings) {
+    this.restored = restored;
+    this.production = production;
+    this.test = test;
+    for (Catalog.Relation table : production.catalog().relations()) {
+      table.columns().forEach(it -> defaults.put(Spelling.plain(id(table, it)), it.fill()));
+    }
+    production.catalog().sequences().forEach(it -> sequences.add(Spelling.plain(it.qualified())));
+    Definitions code = restored.definitions.only("routine|operator");
+    var names = new HashSet<>(restored.changedCode());
+    if (!names.isEmpty()) {
+      // Dynamic SQL may compute the name of what it runs.
+      names.add("execute");
+    }
+    for (String setting : settings) {
+      switch (setting) {
+        case "search_path" ->
+            production.catalog().routines().stream()
+                .filter(it -> it.language().matches("sql|plpgsql"))
+                .forEach(it -> names.add(it.name()));
+        case "TimeZone", "DateStyle" -> names.addAll(CLOCKS);
+        default -> names.addAll(setting.contains(".") ? Set.of("current_setting") : Set.of());
+      }
+    }
+    suspects = code.withUsers(names);
+  }
+
+  /** The columns and sequences whose values something other than production's code makes. */
+  List<String> untested() {
+    var untested = new ArrayList<String>();
+    for (Catalog.Relation table : test.catalog().relations()) {
+      for (Catalog.Column column : table.columns()) {
+        if (isUntested(table, column)) {
+          untested.add(id(table, column));
+        }
+      }
+    }
+    restored.changed().only("sequence").all().stream()
+        .map(Definition::id)
+        .filter(this::hasValuesOf)
+        .forEach(untested::add);
+    return untested;
+  }
+
+  /** Whether production had the sequence. */
+  boolean hasValuesOf(String sequence) {
+    return sequences.contains(Spelling.plain(sequence));
+  }
+
+  /** Whether a test database's default may give other values than it did as it was restored. */
+  boolean isChanged(Catalog.Relation table, Catalog.Column column) {
+    String original = original(table, column);
+    return restored.isChanged("default", id(table, column))
+        || (new Definition("", "", "", original).mayUse(suspects)
+            && !(column.type() == TIMESTAMPTZ && original.matches("(clock|statement)_\\w+\\(\\)")));
+  }
+
+  /** An identity is replayed as a default, which takes any value that a statement gives it. */
+  private boolean isUntested(Catalog.Relation table, Catalog.Column column) {
+    String original = original(table, column);
+    if (original.isEmpty() || column.fill().isEmpty()) {
+      return false;
+    }
+    return restored.isChanged("identity", id(table, column))
+        || (production.isVolatile(original)
+            && isChanged(table, column)
+            && (column.fill().contains(ColumnDefaults.TAKE) || test.isVolatile(column.fill())));
+  }
+
+  /** Production's default for the column, or empty. */
+  private String original(Catalog.Relation table, Catalog.Column column) {
+    return defaults.getOrDefault(Spelling.plain(id(table, column)), "");
+  }
+
+  private static String id(Catalog.Relation table, Catalog.Column column) {
+    return table.qualified() + "." + column.name();
+  }
+}

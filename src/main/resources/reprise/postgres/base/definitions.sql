@@ -1,0 +1,58 @@
+-- A database's own definitions as its server prints them, in the shape of Definitions.Definition.
+WITH spaces AS (
+  SELECT oid FROM pg_namespace
+  WHERE nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'reprise')
+), relations AS (
+  SELECT oid, relname::text, relkind, relrowsecurity, relforcerowsecurity, reloptions
+  FROM pg_class WHERE relnamespace IN (TABLE spaces)
+), columns AS (
+  SELECT format('%s.%s', attrelid::regclass, attname) AS id, relname, attidentity, attgenerated,
+    concat_ws(' ', format_type(atttypid, atttypmod), nullif(attcollation, 0)::regcollation,
+      (SELECT to_jsonb(o) - 'collowner' FROM pg_collation o WHERE o.oid = attcollation AND o.oid >= 16384)) AS type,
+    coalesce(pg_get_expr(adbin, adrelid), pg_get_expr(typdefaultbin, 0)) AS fill
+  FROM pg_attribute JOIN relations c ON c.oid = attrelid JOIN pg_type t ON t.oid = atttypid
+    LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
+  WHERE attnum > 0 AND NOT attisdropped AND relkind IN ('r', 'p', 'v', 'm', 'f', 'c')
+)
+SELECT 'routine', p.oid::regprocedure::text, proname::text, CASE WHEN prokind = 'a'
+  THEN (SELECT a::text FROM pg_aggregate a WHERE aggfnoid = p.oid) ELSE pg_get_functiondef(p.oid) END
+FROM pg_proc p WHERE pronamespace IN (TABLE spaces)
+UNION ALL
+SELECT 'operator', oid::regoperator::text, oprname, oprcode::regprocedure::text
+FROM pg_operator WHERE oprnamespace IN (TABLE spaces)
+UNION ALL
+SELECT 'cast', castsource::regtype || ' ' || casttarget::regtype, '::',
+  concat_ws(' ', castfunc::regprocedure, castcontext, castmethod)
+FROM pg_cast WHERE oid >= 16384
+UNION ALL
+SELECT 'type', oid::regtype::text, typname, concat_ws(' ', format_type(typbasetype, typtypmod), typnotnull,
+  ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder),
+  ARRAY(SELECT pg_get_expr(conbin, 0) FROM pg_constraint WHERE contypid = t.oid ORDER BY conname))
+FROM pg_type t WHERE typtype IN ('d', 'e') AND typnamespace IN (TABLE spaces)
+UNION ALL
+SELECT 'column', id, relname, concat_ws(' ', type, CASE WHEN attgenerated <> '' THEN fill END) FROM columns
+UNION ALL
+SELECT 'default', id, '', concat_ws(' ', type, fill) FROM columns WHERE fill IS NOT NULL OR attidentity <> ''
+UNION ALL
+SELECT 'identity', id, '', attidentity::text FROM columns
+WHERE attidentity <> '' OR fill ~ '^reprise\.nextval\(.*, true\)$'
+UNION ALL
+SELECT 'sequence', c.oid::regclass::text, '', concat_ws(' ', seqincrement, seqcache,
+  CASE WHEN seqcycle THEN ARRAY[seqmin, seqmax] END)
+FROM pg_sequence JOIN relations c ON c.oid = seqrelid
+UNION ALL
+SELECT 'check', format('%s.%I', conrelid::regclass, conname), relname, pg_get_expr(conbin, conrelid)
+FROM pg_constraint JOIN relations c ON c.oid = conrelid WHERE contype = 'c'
+UNION ALL
+SELECT 'trigger', format('%s.%I', tgrelid::regclass, tgname), relname,
+  concat_ws(' ', pg_get_triggerdef(g.oid), tgenabled)
+FROM pg_trigger g JOIN relations c ON c.oid = tgrelid WHERE NOT tgisinternal AND tgname <> 'reprise_guard'
+UNION ALL
+SELECT 'rule', format('%s.%I', ev_class::regclass, rulename), relname,
+  concat_ws(' ', pg_get_ruledef(r.oid), ev_enabled, reloptions)
+FROM pg_rewrite r JOIN relations c ON c.oid = ev_class
+UNION ALL
+SELECT 'policy', format('%s.%I', polrelid::regclass, polname), relname,
+  concat_ws(' ', relrowsecurity, relforcerowsecurity, polcmd, polpermissive, polroles,
+    pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid))
+FROM pg_policy JOIN relations c ON c.oid = polrelid
