@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import reprise.model.Json;
 import reprise.postgres.server.Database;
 import reprise.postgres.text.Credentials;
@@ -15,6 +16,7 @@ import reprise.postgres.text.Tokens;
  * What a database's catalog says about which statement touches what.
  *
  * @param user who read it
+ * @param majorVersion the server's, or null in a capture before format 4
  */
 public record Catalog(
     String user,
@@ -24,7 +26,8 @@ public record Catalog(
     List<Type> types,
     List<String> eventTriggers,
     List<Setting> settings,
-    List<String> volatileBuiltins) {
+    List<String> volatileBuiltins,
+    @Nullable Integer majorVersion) {
   /** Lower OIDs are the same on every server. */
   public static final int FIRST_USER_OID = 16_384;
 
@@ -181,7 +184,8 @@ public record Catalog(
         union(types, later.types),
         union(eventTriggers, later.eventTriggers),
         settings,
-        volatileBuiltins);
+        volatileBuiltins,
+        majorVersion);
   }
 
   private static <T> List<T> union(List<T> first, List<T> second) {

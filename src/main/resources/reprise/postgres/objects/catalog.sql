@@ -142,6 +142,7 @@ WITH RECURSIVE spaces AS (
 )
 SELECT json_build_object(
   'user', session_user,
+  'major_version', current_setting('server_version_num')::int / 10000,
   'relations', (SELECT coalesce(json_agg(relations ORDER BY oid), '[]') FROM relations),
   'routines', (SELECT coalesce(json_agg(routines), '[]') FROM routines),
   'sequences', (SELECT coalesce(json_agg(sequences), '[]') FROM sequences),
