@@ -71,9 +71,19 @@ final class ReplayCommand extends ClusterCommand {
   String fault = "";
 
   @Option(
+      names = "--accept",
+      paramLabel = "FILE",
+      description =
+          "Accept the undecidable statements that the file names. A run writes such a list, for you"
+              + " to review.")
+  @Nullable Path acceptFile;
+
+  @Option(
       names = "--allow-undecidable",
       paramLabel = "PERCENT",
-      description = "The share of requests that may be undecidable in a consistent run.")
+      description =
+          "The share of requests that may be undecidable in a consistent run, whatever their"
+              + " statements. Prefer --accept.")
   double allowUndecidable;
 
   @Option(

@@ -3,6 +3,7 @@ package reprise.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** From an inconclusive verdict to the statement and the results behind it, as a user would go. */
@@ -107,6 +109,45 @@ class UndecidableReportIT {
     assertThat(explain(run, last - 1).get("undecidable").isNull()).isTrue();
     assertThat(rig.cluster.run("explain", run, "" + (last - 1)).expect(0).out())
         .contains("may have been undecidable");
+  }
+
+  @Test
+  void aReviewedListAcceptsItsStatementsInAnotherCaptureAndNoOthers(@TempDir Path folder)
+      throws Exception {
+    JsonNode first = rig.replay(application("1")).expect(4).json();
+    assertThat(first.get("reason").asString()).contains("2 requests", "--accept");
+    Path list = Path.of(first.get("undecidable_list").asString());
+    Path whole = Files.copy(list, folder.resolve("whole"));
+    Files.write(
+        list, Files.readAllLines(list).stream().filter(it -> !it.contains("clock")).toList());
+    rig.cluster.run("report", first.get("run").asString()).expect(0);
+    assertThat(list).content().contains("random()").doesNotContain("clock");
+
+    String later = application("7, 1, 8");
+    JsonNode partly = rig.replay(later, "--accept", list.toString()).expect(4).json();
+    assertThat(partly.get("reason").asString()).startsWith("1 request");
+    assertThat(rig.cluster.json("report", partly.get("run").asString()).findValues("accepted"))
+        .extracting(JsonNode::asBoolean)
+        .containsExactly(true, false);
+
+    rig.replay(later, "--accept", list.toString(), "--until", "1").expect(4);
+    rig.replay(later, "--resume", "--accept", whole.toString(), "--until", "2").expect(4);
+    Files.delete(whole);
+    assertThat(rig.expectConsistent(rig.replay(later, "--resume")).get("undecidable").asInt())
+        .isEqualTo(2);
+  }
+
+  private static String application(String keys) throws Exception {
+    return rig.capture(
+        () -> {
+          try (Connection connection = rig.connect()) {
+            Rig.run(
+                connection,
+                "SELECT random() FROM t WHERE id IN (%s) /* for %s */".formatted(keys, keys));
+            Rig.run(connection, "SELECT v FROM t");
+            Rig.run(connection, "SELECT clock_timestamp()");
+          }
+        });
   }
 
   private static JsonNode explain(String run, long request) {
