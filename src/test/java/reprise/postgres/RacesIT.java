@@ -343,7 +343,7 @@ class RacesIT {
   }
 
   /** How many sessions wait for an event, or for one of a type. */
-  private static int waiting(Connection watcher, String event) {
+  static int waiting(Connection watcher, String event) {
     try {
       return Rig.run(
               watcher,

@@ -35,6 +35,9 @@ public enum Doubt {
       "is a command such as VACUUM, whose time is not known exactly, so only a lock timeout is in"
           + " doubt",
       Reach.NOTHING),
+  MET_SCHEMA_CHANGE(
+      "is a command such as VACUUM, and ran while another session changed the schema",
+      Reach.SCHEMA),
   SKIPS_LOCKED("skips or tests locks that other sessions hold"),
   GENERATED("stores a generated value that could not be recorded"),
   CURRENT_VALUE("asks for a sequence's current value, whose draw was not recorded"),
@@ -51,7 +54,9 @@ public enum Doubt {
       Reach.SCHEMA),
   SCHEMA_CHANGE(
       "creates code or a sequence, whose effects the catalog does not show", Reach.CATALOG),
-  DEFERRED("failed at its commit, on a deferred constraint"),
+  DEFERRED(
+      "failed at its commit, where other sessions or the order of rows may decide a deferred"
+          + " check"),
   INHERITED("depends on rows that an undecidable write may have changed"),
   AFTER_UNREPLAYED("may need a role or an index that is not replayed", Reach.SERVER),
   LOST_OBJECT("may need an object that an undecidable request made or dropped", Reach.SCHEMA);

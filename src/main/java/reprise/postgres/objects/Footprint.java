@@ -31,17 +31,6 @@ public final class Footprint {
     public boolean isChangedBy(Cells change) {
       return (columns & change.columns) != 0 && rows.conflictsWith(change.rows);
     }
-
-    public static boolean overlap(List<Cells> reads, List<Cells> changes) {
-      for (Cells read : reads) {
-        for (Cells change : changes) {
-          if (read.isChangedBy(change)) {
-            return true;
-          }
-        }
-      }
-      return false;
-    }
   }
 
   /** All that it depends on, the locks that it needs included. */
@@ -296,6 +285,8 @@ public final class Footprint {
         mode == Effects.Mode.SHARE || call.outcome.failed() || effects.skipsConflicts;
     long keys = meetsKeys ? table.keyMask() | table.uniqueMask() : 0;
     boolean blind = mode == Effects.Mode.INSERT && !table.hasPrimaryKey() && !table.parts.isEmpty();
+    boolean isExposed = access.exposed() != 0 && (!keysHit || sortsBeforeLocking());
+    boolean isUnseen = isExposed && !showsItsRows(access);
     for (Touch read : rows) {
       Touch write = written(read);
       // An insert that succeeds shows only its own rows, and depends on others by their keys alone.
@@ -304,9 +295,9 @@ public final class Footprint {
       if (values.hasUnknown(read, access.uses() | keys)) {
         doubts.add(Doubt.GENERATED);
       }
-      if (access.exposed() != 0 && (!keysHit || sortsBeforeLocking())) {
+      if (isExposed) {
         exposed.add(new Cells(read, access.exposed()));
-        if (!showsItsRows(access)) {
+        if (isUnseen) {
           exposedUnseen.add(exposed.getLast());
         }
       }

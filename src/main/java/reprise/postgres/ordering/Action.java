@@ -80,6 +80,18 @@ final class Action {
   /** Whether that was in a query, whose rows may decide what it writes. */
   boolean queriedDoubledKey;
 
+  /** The latest that the server's clock can have read as it ended, if no probe followed it. */
+  long latestEnd;
+
+  /** Whether the order has come to that time, or to its session's next snapshot. */
+  boolean surelyEnded;
+
+  /** Whether another transaction held a lock that it needs, at its gateway's time for its end. */
+  boolean endedUnderLock;
+
+  /** How many commits that may have changed the schema came before it began. */
+  long schemaChangesBefore;
+
   private int tries;
   private int triesForItsRows;
 
@@ -199,14 +211,17 @@ final class Action {
     return transaction.oneSnapshot && call.before != null;
   }
 
-  /** Whether what it reads may be from any moment while it ran. */
+  /**
+   * Whether what it reads may be from another moment than its place. A query that waits for an
+   * advisory lock has its snapshot from before the wait, and its place after it.
+   */
   boolean floats() {
-    return !transaction.oneSnapshot && !footprint.isPinned();
+    return !transaction.oneSnapshot && !(footprint.isPinned() && footprint.needs.isEmpty());
   }
 
   /** Whether its snapshot already puts it after every commit that it waited for. */
   boolean isPinnedRead() {
-    return !transaction.oneSnapshot && footprint.isPinned() && footprint.needs.isEmpty() && !failed;
+    return !transaction.oneSnapshot && !floats() && !failed;
   }
 
   /** Whether it can be run in each state that it may have seen, and undone. */
@@ -214,14 +229,41 @@ final class Action {
     return hadNoEffect && !isForced() && !tooLate && !isSkipped();
   }
 
+  /** Whether it is a failure that a replay repeats, which needs the right state. */
+  boolean isRepeatedFailure() {
+    return failed && mayBeTried();
+  }
+
   /**
-   * Whether it may be tried once more, now that locks are free. Commits that change its own rows
-   * have a separate allowance, which other waiters and a busy table's other writers cannot use up.
+   * Whether it may be tried once more. Commits that change its own rows have a separate allowance,
+   * which other waiters and a busy table's other writers cannot use up.
    */
-  boolean takeTry(List<Footprint.Cells> committed) {
-    List<Touch> rows = footprint.needs.stream().filter(it -> !it.isWholeTable()).toList();
-    List<Touch> changed = committed.stream().map(Footprint.Cells::rows).toList();
-    return (Touches.conflict(rows, changed) ? triesForItsRows++ : tries++) < MAX_TRIES;
+  boolean hasTry(boolean forItsRows) {
+    return (forItsRows ? triesForItsRows : tries) < MAX_TRIES;
+  }
+
+  void useTry(boolean forItsRows) {
+    if (forItsRows) {
+      triesForItsRows++;
+    } else {
+      tries++;
+    }
+  }
+
+  /** Whether other sessions have changed anything while it ran that may decide its result. */
+  boolean wasDisturbed() {
+    boolean snapshotDecides = transaction.oneSnapshot && footprint.needs.isEmpty() && !failed;
+    return !snapshotDecides && (waited || raced || footprint.effects.isExclusive());
+  }
+
+  /** Once a row's newer version is committed, a write under the old snapshot always fails. */
+  boolean lostOneRow() {
+    return call.outcome.sqlState().equals(CONFLICT) && needsOneRow();
+  }
+
+  boolean needsOneRow() {
+    List<Touch> needs = footprint.needs;
+    return needs.size() == 1 && needs.getFirst().low() == needs.getFirst().high();
   }
 
   /** The step that runs it in the given way. */

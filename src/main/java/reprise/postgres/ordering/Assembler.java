@@ -2,8 +2,11 @@ package reprise.postgres.ordering;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Outcome;
 import reprise.model.Request;
@@ -65,9 +68,10 @@ final class Assembler {
     var writer = new Writer(survivors, transaction.xid, transaction.committed, statements);
     transaction.nests = writer.nests();
     var assembler = new Assembler(schema, transaction, writer);
-    for (int i = 0; i < records.size(); i++) {
-      if (records.get(i).type == Exchange.Type.STATEMENT) {
-        assembler.add(records.get(i), assembler.takeMoreRows(records, i));
+    Set<Exchange> fetchedLater = takeMoreRows(records);
+    for (Exchange record : records) {
+      if (record.type == Exchange.Type.STATEMENT) {
+        assembler.add(record, fetchedLater.contains(record));
       }
     }
     records.clear();
@@ -76,26 +80,31 @@ final class Assembler {
     return transaction.actions.isEmpty() && transaction.end == null ? null : transaction;
   }
 
-  /** Gives a statement the outcome of all its fetches. Returns whether there were more. */
-  private boolean takeMoreRows(List<Exchange> records, int index) {
-    Exchange first = records.get(index);
-    boolean more = false;
-    for (int i = index + 1; i < records.size() && first.is(Exchange.Flag.SUSPENDED); i++) {
-      Exchange later = records.get(i);
-      if (later.type == Exchange.Type.MORE_ROWS && later.number == first.number) {
-        Outcome all = later.outcome;
-        long micros = first.outcome.micros() + all.micros();
-        first.outcome =
-            new Outcome(all.sqlState(), all.rowCount(), all.digest(), all.sample(), micros);
-        first.rowOrder = later.rowOrder;
-        first.chosenRows = later.chosenRows;
-        first.orderHash = later.orderHash;
-        first.notices = Raised.both(first.notices, later.notices);
-        first.set(Exchange.Flag.SUSPENDED, later.is(Exchange.Flag.SUSPENDED));
-        more = true;
+  /** Gives each statement the outcome of all its fetches. Returns those that had several. */
+  private static Set<Exchange> takeMoreRows(List<Exchange> records) {
+    var suspended = new HashMap<Long, Exchange>(0);
+    var fetchedLater = new HashSet<Exchange>(0);
+    for (Exchange record : records) {
+      Exchange first = record.type == Exchange.Type.MORE_ROWS ? suspended.get(record.number) : null;
+      if (first != null && first.is(Exchange.Flag.SUSPENDED)) {
+        append(first, record);
+        fetchedLater.add(first);
+      } else if (record.type == Exchange.Type.STATEMENT && record.is(Exchange.Flag.SUSPENDED)) {
+        suspended.put(record.number, record);
       }
     }
-    return more;
+    return fetchedLater;
+  }
+
+  private static void append(Exchange first, Exchange later) {
+    Outcome all = later.outcome;
+    long micros = first.outcome.micros() + all.micros();
+    first.outcome = new Outcome(all.sqlState(), all.rowCount(), all.digest(), all.sample(), micros);
+    first.rowOrder = later.rowOrder;
+    first.chosenRows = later.chosenRows;
+    first.orderHash = later.orderHash;
+    first.notices = Raised.both(first.notices, later.notices);
+    first.set(Exchange.Flag.SUSPENDED, later.is(Exchange.Flag.SUSPENDED));
   }
 
   private void add(Exchange call, boolean fetchedLater) {

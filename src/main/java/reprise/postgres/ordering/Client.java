@@ -24,6 +24,8 @@ final class Client {
   /** Its places in the order, from the first that is not decided. */
   final ArrayDeque<Output.Place> places = new ArrayDeque<>(2);
 
+  final ClockLag lag = new ClockLag();
+
   boolean advisoryLocks;
 
   /** What AND CHAIN has handed on to its next transaction. */

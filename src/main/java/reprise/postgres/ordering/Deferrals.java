@@ -43,15 +43,14 @@ final class Deferrals {
   }
 
   private void release(Predicate<Transaction> ended) {
-    while (!held.isEmpty()) {
-      Transaction next =
-          held.stream()
-              .filter(ended)
-              .min(Comparator.comparing(this::mayWait).thenComparingLong(Transaction::answered))
-              .orElse(null);
-      if (next == null) {
-        return;
-      }
+    if (held.isEmpty()) {
+      return;
+    }
+    var due = new ArrayList<>(held.stream().filter(ended).toList());
+    due.sort(Comparator.comparingLong(Transaction::answered));
+    while (!due.isEmpty()) {
+      Transaction next = due.stream().filter(it -> !mayWait(it)).findFirst().orElse(due.getFirst());
+      due.remove(next);
       held.remove(next);
       commit.accept(next);
     }

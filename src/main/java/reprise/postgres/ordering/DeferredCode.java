@@ -2,6 +2,7 @@ package reprise.postgres.ordering;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * The open transactions that have left a trigger to run at their commit. No probe shows what it
@@ -14,20 +15,36 @@ final class DeferredCode {
   }
 
   private final Map<Transaction, Pending> pending = new HashMap<>();
+  private final Watchlist<Transaction> notOvertaken = new Watchlist<>();
+
+  /** No probe dates a commit that fails, so any deferred check of one is followed too. */
+  void opened(Transaction transaction) {
+    if (transaction.failedDeferredCheck()) {
+      pending.put(transaction, watch(transaction));
+    }
+  }
 
   /** {@code inDoubt} is true if the statement's code may not do just what it did in production. */
   void ran(Action action, boolean inDoubt) {
     if (action.footprint.effects.defersCode() && !action.hadNoEffect) {
-      pending.computeIfAbsent(action.transaction, _ -> new Pending()).inDoubt |= inDoubt;
+      pending.computeIfAbsent(action.transaction, this::watch).inDoubt |= inDoubt;
     }
   }
 
   void closed(Transaction transaction) {
     pending.remove(transaction);
-    if (transaction.committed) {
-      pending.forEach(
-          (other, it) -> it.overtaken |= Touches.conflict(other.deferred, transaction.held()));
+    notOvertaken.remove(transaction);
+    if (transaction.committed && !pending.isEmpty()) {
+      for (Transaction other : notOvertaken.find(Watchlist.allColumns(transaction.held()))) {
+        Objects.requireNonNull(pending.get(other)).overtaken = true;
+        notOvertaken.remove(other);
+      }
     }
+  }
+
+  private Pending watch(Transaction transaction) {
+    notOvertaken.watch(transaction, Watchlist.allColumns(transaction.deferred));
+    return new Pending();
   }
 
   boolean isIn(Transaction transaction) {

@@ -1,8 +1,13 @@
 package reprise.postgres.ordering;
 
+import static reprise.postgres.ordering.Watchlist.allColumns;
+
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import reprise.model.Touch;
 import reprise.postgres.objects.Footprint;
 import reprise.postgres.objects.UniqueKeys;
@@ -12,23 +17,39 @@ import reprise.postgres.objects.UniqueKeys;
  * rows with it. The planner still takes the key for unique, so results there follow the plan.
  */
 final class DoubledKeys {
-  private record Keys(Touches freedSinceSnapshot, Touches doubled) {}
+  /** A key that an open transaction takes at some time. */
+  private record Wanted(Transaction transaction, Touch key) {}
+
+  private record Keys(List<Wanted> wanted, Set<Touch> freedSinceSnapshot, Touches doubled) {}
+
+  private final Watchlist<Wanted> notFreed = new Watchlist<>();
 
   /** Only the open transactions that take a key at some time. */
   private final Map<Transaction, Keys> watched = new HashMap<>();
 
   void opened(Transaction transaction) {
     if (transaction.takesKeys) {
-      watched.put(transaction, new Keys(new Touches(), new Touches()));
+      List<Wanted> wanted =
+          transaction.actions.stream()
+              .flatMap(action -> UniqueKeys.taken(action.footprint).stream())
+              .map(key -> new Wanted(transaction, key))
+              .toList();
+      wanted.forEach(it -> notFreed.watch(it, allColumns(List.of(it.key))));
+      watched.put(transaction, new Keys(wanted, new HashSet<>(), new Touches()));
     }
   }
 
   void closed(Transaction transaction) {
-    watched.remove(transaction);
+    Keys own = watched.remove(transaction);
+    if (own != null) {
+      own.wanted.forEach(notFreed::remove);
+    }
     if (transaction.committed && !watched.isEmpty()) {
       for (Action action : transaction.actions) {
-        List<Touch> freed = UniqueKeys.freed(action.footprint);
-        watched.values().forEach(keys -> keys.freedSinceSnapshot.addAll(freed));
+        for (Wanted freed : notFreed.find(allColumns(UniqueKeys.freed(action.footprint)))) {
+          notFreed.remove(freed);
+          Objects.requireNonNull(watched.get(freed.transaction)).freedSinceSnapshot.add(freed.key);
+        }
       }
     }
   }
@@ -42,7 +63,7 @@ final class DoubledKeys {
     Footprint footprint = action.footprint;
     List<Touch> doubles =
         UniqueKeys.taken(footprint).stream()
-            .filter(keys.freedSinceSnapshot::conflictsWith)
+            .filter(keys.freedSinceSnapshot::contains)
             .map(Footprint::written)
             .toList();
     if (footprint.effects.seesOwnWrites()) {

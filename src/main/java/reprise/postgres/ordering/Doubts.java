@@ -45,6 +45,7 @@ final class Doubts {
 
   final Aftermath aftermath;
   private final Taints taints;
+  private final UnreplayedCommands unreplayed = new UnreplayedCommands();
   private final Map<Doubt, Tally> tallies = new EnumMap<>(Doubt.class);
 
   /** Whether a replay's sessions may hold other advisory locks than production's did. */
@@ -65,6 +66,9 @@ final class Doubts {
     doubts.addAll(footprint.doubts);
     if (action.verb == Verb.UNREPLAYED) {
       doubts.add(Doubt.UNREPLAYED);
+    }
+    if (unreplayed.mayNameTheirObjects(action)) {
+      doubts.add(Doubt.AFTER_UNREPLAYED);
     }
     if (footprint.values.isUnknownInCode()) {
       doubts.add(Doubt.GENERATED);
@@ -144,6 +148,9 @@ final class Doubts {
     advisoryLocksInDoubt |= !doubts.isEmpty() && footprint.effects.usesAdvisoryLocks();
     if (!doubts.isEmpty() && !action.failed()) {
       noteLostObjects(action, doubts);
+      if (unreplayed.upsetsAll(action)) {
+        taintAll(doubts.iterator().next(), statement);
+      }
     }
     if (!action.transaction.committed && !action.verb.commitsUnseen()) {
       boolean writes = !doubts.isEmpty() && !footprint.releases.isEmpty();
@@ -158,12 +165,8 @@ final class Doubts {
       return;
     }
     Doubt cause = doubts.iterator().next();
-    boolean skipsChange =
-        action.verb == Verb.UNREPLAYED
-            ? statement.text().matches("copy.*|.* (index|unique|table)")
-            : action.isSkipped() && action.verb == Verb.SCHEMA;
-    if (doubts.contains(Doubt.SCHEMA_CHANGE) || skipsChange) {
-      taint(Touch.wholeTable(Touch.Mode.WRITE, Touch.EVERY_TABLE), Table.ALL, cause, statement);
+    if (doubts.contains(Doubt.SCHEMA_CHANGE)) {
+      taintAll(cause, statement);
     }
     boolean upsets = footprint.mayBeRejected() || !Collections.disjoint(doubts, UPSETTING);
     for (Footprint.Cells cells : upsets ? footprint.changes : footprint.reachedByValues()) {
@@ -198,6 +201,10 @@ final class Doubts {
                     entry.getValue().requests,
                     List.copyOf(entry.getValue().tables)))
         .toList();
+  }
+
+  private void taintAll(Doubt cause, Statement statement) {
+    taint(Touch.wholeTable(Touch.Mode.WRITE, Touch.EVERY_TABLE), Table.ALL, cause, statement);
   }
 
   private void taint(Touch rows, long columns, Doubt cause, Statement statement) {

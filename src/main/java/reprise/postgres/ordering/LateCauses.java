@@ -1,53 +1,44 @@
 package reprise.postgres.ordering;
 
-import java.util.ArrayList;
-import java.util.EnumSet;
+import java.util.Comparator;
 import java.util.List;
-import java.util.TreeMap;
-import reprise.model.Request;
-import reprise.postgres.objects.Doubt;
+import java.util.PriorityQueue;
+import java.util.Set;
 import reprise.postgres.objects.Footprint;
-import reprise.postgres.raw.Drift;
-import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.Snapshot;
 
 /**
- * No probe can follow a failure, so its time is its gateway's estimate, which lags. A transaction
- * that comes wholly after it in the order may then be its cause. Each failure waits here until the
- * latest time that it can have had, and is in doubt if such a commit comes.
+ * Watches the statements that had to take their places before the latest time at which they can
+ * have ended: maintenance, failed commits, and failures that {@link PendingFailures} could not keep
+ * running. Each is in doubt if a commit comes by then that may have decided its result.
  */
 final class LateCauses {
   /** A probe reads the clock a little after it has taken its snapshot. */
   private static final long PROBE_MICROS = 100_000;
 
-  private record Failed(Action action, Step judged, Runnable release) {}
+  private record Early(Client client, long latestEnd, Runnable doubt, Runnable release) {}
 
-  private final Doubts doubts;
-  private final TreeMap<Long, List<Failed>> byLatestTime = new TreeMap<>();
+  private final PriorityQueue<Early> byLatestEnd =
+      new PriorityQueue<>(Comparator.comparingLong(Early::latestEnd));
+  private final Watchlist<Early> undoubted = new Watchlist<>();
 
-  LateCauses(Doubts doubts) {
-    this.doubts = doubts;
-  }
-
-  /** Runs {@code release} once the step's check is final. */
-  void watch(Action action, Step judged, Runnable release) {
-    if (action.failed() && action.mayBeTried() && judged.check == Request.Check.EXACT) {
-      byLatestTime
-          .computeIfAbsent(latestTime(action.call), _ -> new ArrayList<>(1))
-          .add(new Failed(action, judged, release));
-    } else {
-      release.run();
-    }
+  /** Runs {@code doubt} at most once, and {@code release} when it no longer can. */
+  void watch(
+      Client client, long latestEnd, List<Footprint.Cells> uses, Runnable doubt, Runnable release) {
+    var early = new Early(client, latestEnd, doubt, release);
+    byLatestEnd.add(early);
+    undoubted.watch(early, uses);
   }
 
   void committed(Transaction transaction) {
-    for (List<Failed> failures : byLatestTime.tailMap(transaction.closing).values()) {
-      for (Failed it : failures) {
-        if (it.judged.check == Request.Check.EXACT
-            && it.action.transaction.client != transaction.client
-            && Footprint.Cells.overlap(it.action.footprint.uses, transaction.changes)) {
-          doubts.judge(it.judged, EnumSet.of(Doubt.RACED), it.action.call.statement);
-        }
+    Set<Early> reached = undoubted.find(transaction.changes);
+    if (transaction.mayDrop) {
+      reached.addAll(undoubted.find(Step.SCHEMA_CELLS));
+    }
+    for (Early early : reached) {
+      if (early.latestEnd >= transaction.closing && early.client != transaction.client) {
+        undoubted.remove(early);
+        early.doubt.run();
       }
     }
   }
@@ -57,14 +48,10 @@ final class LateCauses {
   }
 
   void releaseBefore(long time) {
-    while (!byLatestTime.isEmpty() && byLatestTime.firstKey() < time) {
-      byLatestTime.pollFirstEntry().getValue().forEach(it -> it.release.run());
+    while (!byLatestEnd.isEmpty() && byLatestEnd.element().latestEnd < time) {
+      Early early = byLatestEnd.remove();
+      undoubted.remove(early);
+      early.release.run();
     }
-  }
-
-  private static long latestTime(Exchange call) {
-    return call.before != null
-        ? call.before.clock() + call.outcome.micros()
-        : call.end + (call.now == 0 ? 0 : Drift.bothWays(call.end - call.now));
   }
 }

@@ -26,6 +26,7 @@ import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.raw.Snapshot;
 import reprise.postgres.replay.Directions;
+import reprise.postgres.text.Verb;
 
 /**
  * The ordering pass: takes the gateways' transactions, and gives out the capture's requests, with
@@ -40,12 +41,14 @@ public final class Ordering {
   public record Summary(List<CaptureSource.Caveat> caveats, Needs needs, Ledger ledger) {}
 
   private final Schema schema;
+  private final Snapshot first;
   private final Snapshot last;
   private final Ledger ledger;
   private final Timeline timeline;
   private final Output output;
   private final Doubts doubts;
   private final Stamper stamper;
+  private final PendingFailures failures;
   private final Set<Client> connected = new LinkedHashSet<>();
   private final ArrayDeque<Integer> freeConnections = new ArrayDeque<>();
   private final Set<String> users = new TreeSet<>();
@@ -67,11 +70,13 @@ public final class Ordering {
       List<String> jumps,
       Consumer<Supplier<List<Request>>> batches) {
     this.schema = schema;
+    this.first = first;
     this.last = last;
     ledger = new Ledger(first);
     output = new Output(new ClockJumps(first.clock(), jumps), batches);
     doubts = new Doubts(schema);
     stamper = new Stamper(output, doubts, ledger);
+    failures = new PendingFailures(stamper);
     timeline = new Timeline(first, last, stamper::observe, this::fire);
   }
 
@@ -80,9 +85,11 @@ public final class Ordering {
     Client client = arrival.client;
     schedule(arrival.transaction);
     if (arrival.type == Exchange.Type.HELLO) {
+      client.lag.beginAt(first.clock());
       timeline.at(client.line, arrival.time, () -> connect(client, arrival.time));
     } else if (arrival.type == Exchange.Type.GOODBYE) {
-      timeline.at(client.line, arrival.time, () -> disconnect(client, arrival.time));
+      Runnable disconnect = () -> disconnect(client, arrival.time);
+      timeline.at(client.line, arrival.time, () -> failures.thenDisconnect(client, disconnect));
     }
   }
 
@@ -97,6 +104,7 @@ public final class Ordering {
     handOver();
     backlog.await();
     stamping.shutdown();
+    failures.endAll();
     stamper.finish(last.clock());
     for (Client client : List.copyOf(connected)) {
       disconnect(client, last.clock());
@@ -135,14 +143,19 @@ public final class Ordering {
       Action write = transaction.actions.getFirst();
       transaction.block = false;
       timeline.observe(Objects.requireNonNull(write.call.before));
-      timeline.atCommit(
-          client.line, transaction.xid, transaction.closing, () -> stamper.runAndCommit(write));
+      client.lag.observe(write.call);
+      Runnable run = () -> failures.then(client, false, () -> stamper.runAndCommit(write));
+      timeline.atCommit(client.line, transaction.xid, transaction.closing, run);
       return;
     }
+    Action previous = null;
     for (Action action : transaction.actions) {
-      schedule(action);
+      schedule(action, onlyRecovers(action, previous));
+      previous = action;
     }
-    Runnable close = () -> stamper.close(transaction);
+    transaction.latestEnd = client.lag.latest(transaction.answered());
+    boolean holdsNothing = transaction.doomed && !transaction.committed;
+    Runnable close = () -> failures.then(client, holdsNothing, () -> stamper.close(transaction));
     if (transaction.committed && transaction.xid != 0) {
       timeline.atCommit(client.line, transaction.xid, transaction.closing, close);
     } else {
@@ -150,9 +163,21 @@ public final class Ordering {
     }
   }
 
-  private void schedule(Action action) {
+  /** Whether it takes no lock, and frees none that a failure before it has not freed. */
+  private static boolean onlyRecovers(Action action, @Nullable Action previous) {
+    boolean undoesFailure =
+        action.verb == Verb.ROLLBACK_TO
+            && previous != null
+            && previous.failed()
+            && previous.savepoint.equals(action.savepoint);
+    return action.tooLate || (!action.failed() && (undoesFailure || action.verb == Verb.RELEASE));
+  }
+
+  private void schedule(Action action, boolean mayWait) {
     Exchange call = action.call;
-    Timeline.Line line = action.transaction.client.line;
+    Client client = action.transaction.client;
+    client.lag.observe(call);
+    action.latestEnd = client.lag.latest(call.end);
     boolean instant =
         action.footprint.needs.isEmpty() && !action.failed() && !action.verb.isProbed();
     Runnable begin =
@@ -163,12 +188,17 @@ public final class Ordering {
           }
         };
     if (call.before != null) {
-      timeline.atSnapshot(line, call.before, call.start, begin);
+      timeline.atSnapshot(
+          client.line, call.before, call.start, () -> failures.atSnapshot(client, begin));
     } else {
-      timeline.at(line, call.start, begin);
+      timeline.at(client.line, call.start, () -> failures.then(client, mayWait, begin));
     }
-    if (!instant) {
-      timeline.at(line, call.end, () -> stamper.end(action));
+    if (action.isRepeatedFailure()) {
+      timeline.at(client.line, call.end, () -> failures.add(action));
+      timeline.at(new Timeline.Line(), action.latestEnd, () -> failures.expire(action));
+    } else if (!instant) {
+      Runnable end = () -> stamper.end(action);
+      timeline.at(client.line, call.end, () -> failures.then(client, mayWait, end));
     }
   }
 
@@ -177,6 +207,9 @@ public final class Ordering {
     SessionState state = client.state;
     if (!state.user().isEmpty()) {
       users.add(state.user());
+    }
+    if (freeConnections.isEmpty()) {
+      failures.freeConnection();
     }
     client.connection = freeConnections.isEmpty() ? connections++ : freeConnections.removeFirst();
     connected.add(client);

@@ -17,7 +17,7 @@ final class Output {
   private static final int BATCH = 2048;
 
   /** A place in the order. */
-  final class Place {
+  final class Place implements Comparable<Place> {
     private final ArrayDeque<Place> session;
     private final long number = ++count;
     private @Nullable Step step;
@@ -25,6 +25,11 @@ final class Output {
 
     private Place(ArrayDeque<Place> session) {
       this.session = session;
+    }
+
+    @Override
+    public int compareTo(Place other) {
+      return Long.compare(number, other.number);
     }
 
     /** Null leaves the place empty. */

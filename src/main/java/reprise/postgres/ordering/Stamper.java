@@ -1,10 +1,7 @@
 package reprise.postgres.ordering;
 
 import java.util.EnumSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import reprise.model.Outcome;
 import reprise.model.Request;
@@ -31,21 +28,19 @@ final class Stamper {
   private final Doubts doubts;
   private final Ledger ledger;
 
-  /** The statements that have begun and not ended, each with the place where it began. */
-  private final Map<Action, Output.Place> running = new LinkedHashMap<>();
-
-  private final Map<Client, Transaction> open = new LinkedHashMap<>();
-
+  private final Running running = new Running();
+  private final OpenTransactions open = new OpenTransactions();
   final Deferrals deferrals = new Deferrals(this::closeNow);
-  private final LateCauses lateCauses;
+  private final LateCauses lateCauses = new LateCauses();
   private final DeferredCode deferredCode = new DeferredCode();
   private final DoubledKeys doubledKeys = new DoubledKeys();
+
+  private long schemaChanges;
 
   Stamper(Output output, Doubts doubts, Ledger ledger) {
     this.output = output;
     this.doubts = doubts;
     this.ledger = ledger;
-    lateCauses = new LateCauses(doubts);
   }
 
   /** Takes the next snapshot in the order, after all commits that it sees. */
@@ -57,57 +52,97 @@ final class Stamper {
 
   void begin(Action action) {
     deferrals.releaseOf(action.transaction.client);
-    Transaction transaction = open(action.transaction);
+    Transaction transaction = action.transaction;
     List<Touch> heldBefore = action.failed() ? transaction.held() : List.of();
-    transaction.started++;
-    running.put(action, output.reserve(transaction.client));
+    advance(transaction);
+    action.schemaChangesBefore = schemaChanges;
+    running.add(action, output.reserve(transaction.client));
     if (action.tooLate) {
       return;
     }
     // A failure may stop before a locked row in production, and meet that row first in a replay,
     // where rows lie in another order.
-    action.waited = action.failed() && !needsOneRow(action) && isLockedByOthers(action);
+    action.waited = action.failed() && !action.needsOneRow() && isLockedByOthers(action);
     if (freesLocks(action)) {
       List<Touch> freed = freed(action);
       release(transaction, freed, action.failed() ? heldBefore : freed, false);
     }
   }
 
+  /** Takes a failure at its gateway's time for it, which may be too early. */
+  void mayHaveEnded(Action failure) {
+    running.mayHaveEnded(failure);
+    failure.endedUnderLock = isLockedByOthers(failure);
+    if (!failure.hasTry(true) || !failure.hasTry(false)) {
+      output.add(attempt(failure, Directions.Action.TRY));
+    }
+  }
+
   void end(Action action) {
     deferrals.releaseBefore(action);
-    Output.Place start = Objects.requireNonNull(running.remove(action));
+    Output.Place start = running.remove(action);
     Footprint footprint = action.footprint;
     doubledKeys.follow(action);
-    // No probe can follow a failure, so it may be dated before the commit that it waited for.
-    boolean early = action.failed() && action.mayBeTried() && isLockedByOthers(action);
+    boolean early = action.endedUnderLock && isLockedByOthers(action);
     if (action.isForced()) {
       start.fill(forced(action));
-    } else if (early || (action.mayBeTried() && wasDisturbed(action))) {
+    } else if (early || (action.mayBeTried() && action.wasDisturbed())) {
       endTries(action, start, early);
     } else if (!action.tooLate && (action.waited || footprint.effects.isExclusive())) {
       action.transaction.block |= action.takesSnapshot();
       Step step = run(action, action.overtaken);
       start.fill(action.takesSnapshot() ? opening(action, idle(action)) : null);
-      output.add(step);
+      Output.Place place = output.reserve(action.transaction.client);
+      onceJudged(action, step, () -> place.fill(step));
     } else {
       Step step = opening(action, run(action, action.raced));
-      lateCauses.watch(action, step, () -> start.fill(step));
+      onceJudged(action, step, () -> start.fill(step));
+    }
+  }
+
+  /** Runs {@code release} once no later commit can put the step in doubt. */
+  private void onceJudged(Action action, Step step, Runnable release) {
+    boolean maintains = action.verb == Verb.MAINTENANCE;
+    if (maintains && action.schemaChangesBefore != schemaChanges) {
+      doubtMaintenance(action, step);
+      release.run();
+    } else if (maintains) {
+      Runnable doubt = () -> doubtMaintenance(action, step);
+      lateCauses.watch(step.client, action.latestEnd, Step.SCHEMA_CELLS, doubt, release);
+    } else if (action.isRepeatedFailure()
+        && !action.surelyEnded
+        && step.check == Request.Check.EXACT) {
+      Runnable doubt = () -> doubts.judge(step, EnumSet.of(Doubt.RACED), action.call.statement);
+      lateCauses.watch(step.client, action.latestEnd, action.footprint.uses, doubt, release);
+    } else {
+      release.run();
+    }
+  }
+
+  /**
+   * It looks its tables up at its start, and skips those that are gone when their turn comes. It
+   * changes no row, so nothing else is in doubt, as long as an error leaves its transaction whole.
+   */
+  private void doubtMaintenance(Action action, Step step) {
+    doubts.judge(step, EnumSet.of(Doubt.MET_SCHEMA_CHANGE), action.call.statement);
+    if (action.transaction.block) {
+      step.directions.flags.add(Directions.Flag.UNDONE);
     }
   }
 
   /** An autocommit write that holds a lock on all it read can run where it committed. */
   void runAndCommit(Action action) {
     deferrals.releaseBefore(action);
-    Transaction transaction = open(action.transaction);
-    transaction.started++;
+    advance(action.transaction);
     output.add(run(action, false).touch(action.footprint.reads).touch(action.footprint.releases));
-    close(transaction);
+    close(action.transaction);
   }
 
   void close(Transaction transaction) {
     deferrals.releaseOf(transaction.client);
     doubledKeys.closed(transaction);
-    if (!transaction.changes.isEmpty()) {
+    if (transaction.committed) {
+      schemaChanges += transaction.mayDrop ? 1 : 0;
       lateCauses.committed(transaction);
     }
     if (transaction.committed && transaction.xid != 0 && !transaction.deferred.isEmpty()) {
@@ -118,10 +153,21 @@ final class Stamper {
   }
 
   private void closeNow(Transaction transaction) {
-    open.remove(transaction.client);
+    open.remove(transaction);
     List<Touch> held = transaction.held();
     if (transaction.block || transaction.endCounts) {
-      output.add(ending(transaction).touch(held).touch(transaction.deferred));
+      Step step = ending(transaction).touch(held).touch(transaction.deferred);
+      Output.Place place = output.reserve(transaction.client);
+      if (transaction.failedDeferredCheck() && step.check == Request.Check.EXACT) {
+        lateCauses.watch(
+            step.client,
+            transaction.latestEnd,
+            Watchlist.allColumns(transaction.deferred),
+            () -> doubts.judge(step, EnumSet.of(Doubt.DEFERRED), step.statement),
+            () -> place.fill(step));
+      } else {
+        place.fill(step);
+      }
     }
     release(transaction, held, transaction.doomed ? List.of() : held, transaction.committed);
     deferredCode.closed(transaction);
@@ -143,7 +189,7 @@ final class Stamper {
           start.fill(
               action.failed() && !action.tooLate ? forced(action) : opening(action, idle(action)));
         });
-    open.values().forEach(transaction -> abandon(transaction, time));
+    open.forEach(transaction -> abandon(transaction, time));
   }
 
   private void abandon(Transaction transaction, long time) {
@@ -156,25 +202,22 @@ final class Stamper {
     output.add(step.touch(transaction.held()));
   }
 
-  private Transaction open(Transaction transaction) {
+  private void advance(Transaction transaction) {
     if (transaction.started == 0) {
-      open.put(transaction.client, transaction);
       doubledKeys.opened(transaction);
+      deferredCode.opened(transaction);
     }
-    return transaction;
+    open.advance(transaction);
   }
 
   private boolean isLockedByOthers(Action action) {
-    return isLockedByOthers(action.transaction, action.footprint.needs);
-  }
-
-  private boolean isLockedByOthers(Transaction transaction, List<Touch> needs) {
-    return open.values().stream().anyMatch(other -> other != transaction && other.holds(needs));
+    return open.isLockedByOthers(action.transaction, action.footprint.needs);
   }
 
   private boolean deferredCodeRaced(Transaction transaction) {
     return deferredCode.wasOvertaken(transaction)
-        || (deferredCode.isIn(transaction) && isLockedByOthers(transaction, transaction.deferred));
+        || (deferredCode.isIn(transaction)
+            && open.isLockedByOthers(transaction, transaction.deferred));
   }
 
   private static boolean freesLocks(Action action) {
@@ -186,72 +229,28 @@ final class Stamper {
     return all ? action.transaction.held() : action.footprint.releases;
   }
 
-  private static boolean wasDisturbed(Action action) {
-    boolean snapshotDecides =
-        action.transaction.oneSnapshot && action.footprint.needs.isEmpty() && !action.failed();
-    return !snapshotDecides
-        && (action.waited || action.raced || action.footprint.effects.isExclusive());
-  }
-
-  /**
-   * {@code inReplay} are those of the locks that a replay holds until here. A failure keeps none.
-   */
   private void release(
       Transaction source, List<Touch> locks, List<Touch> inReplay, boolean commits) {
-    if (locks.isEmpty()) {
-      return;
+    for (Action other : running.release(source, locks, inReplay, commits)) {
+      output.add(attempt(other, Directions.Action.TRY));
     }
-    List<Footprint.Cells> changes = commits ? source.changes : List.of();
-    for (Action other : running.keySet()) {
-      if (other.transaction.client == source.client
-          || other.tooLate
-          || (commits && source.xid != 0 && other.isPinnedRead())) {
-        continue;
-      }
-      List<Touch> needs = other.footprint.needs.isEmpty() ? Step.SCHEMA : other.footprint.needs;
-      boolean waited = Touches.conflict(needs, locks);
-      boolean overtaken =
-          other.floats() && Footprint.Cells.overlap(other.footprint.exposed, changes);
-      Snapshot after = other.call.after;
-      boolean raced = overtaken && (after == null || after.sees(source.xid));
-      other.waited |= waited;
-      other.overtaken |= overtaken;
-      other.overtakenUnseen |=
-          overtaken && Footprint.Cells.overlap(other.footprint.exposedUnseen, changes);
-      other.raced |= raced;
-      boolean differs = raced || (waited && Touches.conflict(needs, inReplay));
-      boolean worthTrying = differs && other.mayBeTried() && wasDisturbed(other);
-      if (worthTrying && !lostOneRow(other) && other.takeTry(changes)) {
-        output.add(attempt(other, Directions.Action.TRY));
-      }
-    }
-  }
-
-  /** Once a row's newer version is committed, a write under the old snapshot always fails. */
-  private static boolean lostOneRow(Action action) {
-    return action.call.outcome.sqlState().equals(Action.CONFLICT) && needsOneRow(action);
-  }
-
-  private static boolean needsOneRow(Action action) {
-    List<Touch> needs = action.footprint.needs;
-    return needs.size() == 1 && needs.getFirst().low() == needs.getFirst().high();
   }
 
   private void endTries(Action action, Output.Place start, boolean early) {
     action.transaction.block = true;
-    Step first = lostOneRow(action) ? idle(action) : attempt(action, Directions.Action.TRY);
+    Step first = action.lostOneRow() ? idle(action) : attempt(action, Directions.Action.TRY);
     if (action.failed()) {
       first.directions.rollBackTo = action.savepoint;
     }
     Step last = counted(action, attempt(action, Directions.Action.LAST_TRY));
     Set<Doubt> reasons = doubts.of(action);
-    if (early || action.metDoubledKey || !lostOneRow(action)) {
+    if (early || action.metDoubledKey || !action.lostOneRow()) {
       reasons.add(Doubt.RACED);
     }
     doubts.judge(last, reasons, action.call.statement);
     doubts.relateToRaces(last, action, Directions.Race.NONE);
     opening(action, first);
-    lateCauses.watch(action, last, () -> start.fill(first));
+    onceJudged(action, last, () -> start.fill(first));
     output.add(last);
   }
 
@@ -382,7 +381,8 @@ final class Stamper {
     step.closes = true;
     if (outcome.failed() && !checks) {
       step.check = Request.Check.INTERRUPTED;
-    } else if (outcome.failed() && !transaction.deferred.isEmpty()) {
+    } else if (transaction.failedDeferredCheck()
+        && (deferredCodeRaced(transaction) || transaction.wroteManyRows())) {
       doubts.judge(step, EnumSet.of(Doubt.DEFERRED), step.statement);
     } else if (commit && transaction.doubtful) {
       doubts.judge(step, EnumSet.of(Doubt.INHERITED), step.statement);
@@ -390,7 +390,7 @@ final class Stamper {
       doubts.noteRaceAtCommit(transaction, step);
     } else if (transaction.committed
         && !transaction.deferred.isEmpty()
-        && isLockedByOthers(transaction, transaction.deferred)) {
+        && open.isLockedByOthers(transaction, transaction.deferred)) {
       // Nothing shows for sure that its checks did not need those locks.
       doubts.aftermath.include(transaction);
       step.directions.race = Directions.Race.SHOWN;

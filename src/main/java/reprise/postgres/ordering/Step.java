@@ -9,6 +9,7 @@ import reprise.model.Outcome;
 import reprise.model.Request;
 import reprise.model.Statement;
 import reprise.model.Touch;
+import reprise.postgres.objects.Footprint;
 import reprise.postgres.raw.ClockJumps;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.replay.Directions;
@@ -18,6 +19,7 @@ final class Step {
   /** Any touch keeps a step on its side of a schema change, which writes every table. */
   static final List<Touch> SCHEMA = List.of(Touch.row(Touch.Mode.READ, "#schema", 0));
 
+  static final List<Footprint.Cells> SCHEMA_CELLS = Watchlist.allColumns(SCHEMA);
   static final Statement NO_STATEMENT = Statement.plain("");
 
   final Client client;

@@ -1,10 +1,11 @@
 package reprise.postgres.ordering;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
-import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import reprise.model.Failure;
@@ -49,7 +50,7 @@ final class Timeline {
   private final Executor firing;
   private final PriorityQueue<Event> timed = new PriorityQueue<>();
   private final PriorityQueue<Sighting> snapshots = new PriorityQueue<>();
-  private final TreeMap<Long, Event> commits = new TreeMap<>();
+  private final Long2ObjectMap<Event> commits = new Long2ObjectOpenHashMap<>();
   private final Snapshot unbounded;
   private Snapshot current;
   private long serial;
@@ -108,10 +109,13 @@ final class Timeline {
 
   private List<Event> commitsSeenBy(Snapshot snapshot) {
     var seen = new ArrayList<Event>();
-    commits
-        .headMap(snapshot.xmax())
-        .entrySet()
-        .removeIf(commit -> snapshot.sees(commit.getKey()) && seen.add(commit.getValue()));
+    snapshot.forEachEndedSince(
+        current,
+        xid -> {
+          if (commits.containsKey(xid) && snapshot.sees(xid)) {
+            seen.add(commits.remove(xid));
+          }
+        });
     seen.sort(null);
     return seen;
   }

@@ -27,6 +27,10 @@ final class Transaction {
 
   long xid;
   long closing;
+
+  /** The latest that the server's clock can have read when its end was answered. */
+  long latestEnd;
+
   boolean committed;
   boolean commitFailed;
   boolean oneSnapshot;
@@ -110,6 +114,15 @@ final class Transaction {
             && committed
             && xid != 0
             && actions.getFirst().locksAllItReads();
+  }
+
+  boolean failedDeferredCheck() {
+    return commitFailed && !deferred.isEmpty();
+  }
+
+  /** If so, the order of its rows may decide which deferred check fails first. */
+  boolean wroteManyRows() {
+    return actions.stream().anyMatch(it -> it.isCommittedWrite() && it.call.outcome.rowCount() > 1);
   }
 
   /** About when its end was answered. */

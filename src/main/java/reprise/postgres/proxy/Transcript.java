@@ -1,6 +1,8 @@
 package reprise.postgres.proxy;
 
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Outcome;
 import reprise.model.OutcomeBuilder;
@@ -15,11 +17,15 @@ import reprise.postgres.server.ResultDigest;
 import reprise.postgres.server.RowOrder;
 import reprise.postgres.text.OrderBy;
 import reprise.postgres.text.Outside;
+import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
 import reprise.sqltext.Template;
 
 /** What a record keeps of a statement's text, its data and its result. */
 final class Transcript {
+  private static final Set<String> OF_PASSWORDS =
+      Tokens.words("with encrypted password null valid until");
+
   private final Prepared prepared;
   private final Shapes.Shape shape;
   private final Hints hints;
@@ -76,7 +82,7 @@ final class Transcript {
     exchange.statement =
         new Statement(
             unreplayed
-                ? shape.tokens().slice(0, shape.tokens().is(0, "do") ? 1 : 2).canonical()
+                ? firstWords(shape.tokens())
                 : secret ? Outside.blanked(shape.tokens()) : prepared.shapeText(),
             inline,
             prepared.parameterTypes,
@@ -117,6 +123,17 @@ final class Transcript {
       exchange.copyData = copied.finish();
     }
     copied = null;
+  }
+
+  /** They tell if later requests may depend on the command, which none does on a new password. */
+  private static String firstWords(Tokens sql) {
+    boolean setsOnlyPassword =
+        (sql.is(0, "alter", "role") || sql.is(0, "alter", "user"))
+            && IntStream.range(3, sql.size())
+                .mapToObj(sql::name)
+                .allMatch(word -> word.isEmpty() || OF_PASSWORDS.contains(word));
+    String words = sql.slice(0, sql.is(0, "do") ? 1 : 2).canonical();
+    return setsOnlyPassword ? words + " password" : words;
   }
 
   private ResultDigest digest() {

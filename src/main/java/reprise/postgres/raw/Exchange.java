@@ -215,7 +215,13 @@ public final class Exchange {
         Request.Check.EXACT);
   }
 
-  public static Exchange of(Request request) {
+  /** Reads a block of a raw stream. */
+  public static List<Exchange> allOf(List<Request> block) {
+    var snapshots = new Snapshot.Reader();
+    return block.stream().map(request -> of(request, snapshots)).toList();
+  }
+
+  private static Exchange of(Request request, Snapshot.Reader snapshots) {
     var in = new ByteReader(request.call().context());
     int first = in.int8();
     var exchange = new Exchange(Type.values()[first & ~HAS_OPTIONAL], request.session());
@@ -231,8 +237,8 @@ public final class Exchange {
     exchange.horizon = start + in.signed();
     exchange.xid = in.varint();
     exchange.now = in.varint();
-    exchange.before = in.bool() ? Snapshot.read(in, start) : null;
-    exchange.after = in.bool() ? Snapshot.read(in, start) : null;
+    exchange.before = in.bool() ? snapshots.read(in, start) : null;
+    exchange.after = in.bool() ? snapshots.read(in, start) : null;
     exchange.columnNames = exchange.is(Flag.DESCRIBED) ? in.int32() : 0;
     exchange.sortColumns = in.list(Codecs.NATURAL);
     exchange.origins = in.list(Origin.CODEC);

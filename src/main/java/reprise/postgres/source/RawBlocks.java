@@ -48,6 +48,6 @@ record RawBlocks(OffLoop loop, Vault vault, String folder, List<String> keys)
   }
 
   private static List<Exchange> decode(byte[] block) {
-    return Block.decode(block).stream().map(Exchange::of).toList();
+    return Exchange.allOf(Block.decode(block));
   }
 }

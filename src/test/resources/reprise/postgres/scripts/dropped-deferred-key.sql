@@ -4,4 +4,5 @@ CREATE TABLE a (id int PRIMARY KEY); CREATE TABLE b (a_id int CONSTRAINT k REFER
 INSERT INTO b VALUES (1)
 \test
 ALTER TABLE b DROP CONSTRAINT k
-\expect regressions|inconclusive 23503
+\expect regressions 23503
+\counts mismatches=1 undecidable=0

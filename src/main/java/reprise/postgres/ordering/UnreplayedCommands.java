@@ -1,0 +1,63 @@
+package reprise.postgres.ordering;
+
+import java.util.Set;
+import java.util.regex.Pattern;
+import reprise.postgres.objects.Effects;
+import reprise.postgres.text.Tokens;
+import reprise.postgres.text.Verb;
+
+/**
+ * Follows what may depend on commands that a replay leaves out. A capture has only their first
+ * words, so one that is not known to do less may change anything: rights, settings, indexes or
+ * rows.
+ */
+final class UnreplayedCommands {
+  private static final Pattern HARMLESS =
+      Pattern.compile(
+          "(checkpoint|reindex|comment|security|(create|drop) database|alter (role|user)"
+              + " password).*");
+
+  /** These matter only to a statement that names their object. */
+  private static final Pattern MAKES_OR_DROPS =
+      Pattern.compile("(create|drop) (role|user|group|tablespace|server)");
+
+  /** The words that come before the name of such an object. */
+  private static final Set<String> NAMING =
+      Tokens.words(
+          "grant revoke owner owned policy role authorization server tablespace default_tablespace"
+              + " temp_tablespaces session_authorization");
+
+  private boolean objectsDiffer;
+
+  /** Whether a statement may name a role, a tablespace or a server that was made or dropped. */
+  boolean mayNameTheirObjects(Action action) {
+    return objectsDiffer && (mayActOnOne(action) || action.footprint.dependsOnUser());
+  }
+
+  /** Takes the next statement, and tells whether anything after it may differ in a replay. */
+  boolean upsetsAll(Action action) {
+    Effects effects = action.footprint.effects;
+    if (action.failed()) {
+      return false;
+    }
+    if (action.verb == Verb.UNREPLAYED) {
+      String words = action.call.statement.text();
+      boolean named = MAKES_OR_DROPS.matcher(words).matches();
+      objectsDiffer |= named;
+      return !named && !HARMLESS.matcher(words).matches();
+    }
+    if (action.isSkipped()) {
+      return action.verb == Verb.SCHEMA || effects.command().is(0, "do");
+    }
+    return objectsDiffer && mayActOnOne(action);
+  }
+
+  private static boolean mayActOnOne(Action action) {
+    Effects effects = action.footprint.effects;
+    return switch (action.verb) {
+      case SCHEMA, SESSION, MAINTENANCE -> effects.command().hasAny(NAMING);
+      case QUERY, DATA -> effects.changesSession() || effects.isOpaque();
+      default -> false;
+    };
+  }
+}

@@ -1,0 +1,133 @@
+package reprise.postgres.ordering;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Touch;
+import reprise.postgres.objects.Footprint.Cells;
+import reprise.postgres.objects.Table;
+
+/**
+ * Finds those who watch given cells, at a cost that does not grow with the other watchers. Modes
+ * are ignored, so watch reads and ask with writes, or the other way round.
+ */
+final class Watchlist<T> {
+  /** The watchers of the same columns of one table. */
+  private static final class Shelf<T> {
+    final TreeMap<Long, Set<T>> rows = new TreeMap<>();
+    final Map<Touch, Set<T>> ranges = new HashMap<>(2);
+
+    boolean anyMatch(Touch asked, Predicate<T> test) {
+      for (Set<T> watchers : rows.subMap(asked.low(), true, asked.high(), true).values()) {
+        if (watchers.stream().anyMatch(test)) {
+          return true;
+        }
+      }
+      for (Map.Entry<Touch, Set<T>> range : ranges.entrySet()) {
+        if (range.getKey().low() <= asked.high()
+            && asked.low() <= range.getKey().high()
+            && range.getValue().stream().anyMatch(test)) {
+          return true;
+        }
+      }
+      return false;
+    }
+  }
+
+  /** By table, and then by columns. */
+  private final Map<String, Long2ObjectMap<Shelf<T>>> shelves = new HashMap<>();
+
+  private final Map<T, List<Cells>> watched = new HashMap<>();
+
+  static List<Cells> allColumns(List<Touch> rows) {
+    return rows.stream().map(it -> new Cells(it, Table.ALL)).toList();
+  }
+
+  /** Replaces what it has watched so far. */
+  void watch(T watcher, List<Cells> all) {
+    remove(watcher);
+    watched.put(watcher, all);
+    for (Cells cells : all) {
+      Touch rows = cells.rows();
+      Shelf<T> shelf = shelfOf(cells);
+      if (rows.low() == rows.high()) {
+        shelf.rows.computeIfAbsent(rows.low(), _ -> new LinkedHashSet<>(2)).add(watcher);
+      } else {
+        shelf.ranges.computeIfAbsent(rows, _ -> new LinkedHashSet<>(2)).add(watcher);
+      }
+    }
+  }
+
+  void remove(T watcher) {
+    for (Cells cells : watched.getOrDefault(watcher, List.of())) {
+      Touch rows = cells.rows();
+      Shelf<T> shelf = shelfOf(cells);
+      if (rows.low() == rows.high()) {
+        shelf.rows.computeIfPresent(rows.low(), (_, others) -> without(others, watcher));
+      } else {
+        shelf.ranges.computeIfPresent(rows, (_, others) -> without(others, watcher));
+      }
+    }
+    watched.remove(watcher);
+  }
+
+  /** Those who watch any of the cells, in an order that only the calls so far decide. */
+  Set<T> find(List<Cells> asked) {
+    var found = new LinkedHashSet<T>();
+    anyMatch(
+        asked,
+        watcher -> {
+          found.add(watcher);
+          return false;
+        });
+    return found;
+  }
+
+  boolean anyMatch(List<Cells> asked, Predicate<T> test) {
+    if (watched.isEmpty()) {
+      return false;
+    }
+    for (Cells cells : asked) {
+      String table = cells.rows().table();
+      boolean everyTable = table.equals(Touch.EVERY_TABLE);
+      for (String name : everyTable ? shelves.keySet() : List.of(table, Touch.EVERY_TABLE)) {
+        if (anyMatch(name, cells, test)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean anyMatch(String table, Cells asked, Predicate<T> test) {
+    Long2ObjectMap<Shelf<T>> byColumns = shelves.get(table);
+    if (byColumns != null) {
+      for (Long2ObjectMap.Entry<Shelf<T>> shelf : byColumns.long2ObjectEntrySet()) {
+        if ((shelf.getLongKey() & asked.columns()) != 0
+            && shelf.getValue().anyMatch(asked.rows(), test)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private Shelf<T> shelfOf(Cells cells) {
+    return shelves
+        .computeIfAbsent(cells.rows().table(), _ -> new Long2ObjectOpenHashMap<>(2))
+        .computeIfAbsent(cells.columns(), _ -> new Shelf<>());
+  }
+
+  /** Null, which removes a map's entry, if none is left. */
+  private static <T> @Nullable Set<T> without(Set<T> watchers, T one) {
+    watchers.remove(one);
+    return watchers.isEmpty() ? null : watchers;
+  }
+}
