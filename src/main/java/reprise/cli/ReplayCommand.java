@@ -25,6 +25,7 @@ import reprise.replay.coordinator.Replays;
 import reprise.report.Report;
 import reprise.report.Reports;
 import reprise.report.TerminalText;
+import reprise.run.AcceptFile;
 import reprise.run.Counts;
 import reprise.run.RunInfo;
 import reprise.run.RunResult;
@@ -115,9 +116,10 @@ final class ReplayCommand extends ClusterCommand {
       long longestStallMs,
       int takeovers,
       int attempts,
-      @Nullable String report) {
+      @Nullable String report,
+      @Nullable String undecidableList) {
 
-    static Summary of(String run, RunResult result, Path report) {
+    static Summary of(String run, RunResult result, Reports.Written<Report> written) {
       Counts counts = result.counts();
       return new Summary(
           run,
@@ -134,7 +136,8 @@ final class ReplayCommand extends ClusterCommand {
           result.longestStallMs(),
           result.takeovers(),
           result.attempts(),
-          report.toString());
+          written.html().toString(),
+          written.content().undecidableList());
     }
 
     static Summary refused(String reason) {
@@ -153,6 +156,7 @@ final class ReplayCommand extends ClusterCommand {
           0,
           0,
           0,
+          null,
           null);
     }
   }
@@ -164,6 +168,9 @@ final class ReplayCommand extends ClusterCommand {
     Vault vault = Vaults.connect(env, context.cluster());
     var runs = new Runs(env, vault);
     Replays replays = ReplayCommands.replays(context, vault, trust);
+    if (acceptFile != null) {
+      replays.accept(AcceptFile.read(acceptFile));
+    }
 
     return new Captures(env, vault)
         .requireComplete(name)
@@ -306,12 +313,12 @@ final class ReplayCommand extends ClusterCommand {
     // Output that is no terminal often ends in a build log.
     boolean values = Output.isTerminal();
     String text = TerminalText.of(written.content(), values).stripTrailing();
-    if (!values && result.counts().mismatches() > 0) {
+    if (!values && result.counts().mismatches() + result.counts().undecidable() > 0) {
       text += "\nValues are printed only to a terminal. The report has them.";
     }
     return new Reply(
         result.verdict().exitCode,
-        Summary.of(info.run(), result, written.html()),
+        Summary.of(info.run(), result, written),
         text + advice + "\nReport: " + written.html());
   }
 }
