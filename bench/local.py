@@ -31,4 +31,4 @@ def local_cluster(up_flags, prepare=lambda folder: None):
             reprise(f"up {up_flags}")
             yield folder
         finally:
-            reprise("down --allow-gap")
+            reprise("down --allow-gap --disconnect")

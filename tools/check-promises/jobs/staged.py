@@ -70,7 +70,7 @@ class Staged(User):
                     self.try_case(work)
             self.log.add("finished")
         finally:
-            self.command("down", "--allow-gap")
+            self.command("down", "--allow-gap", "--disconnect")
 
     def try_case(self, work):
         self.traffic, self.timers = Traffic(), []
@@ -79,7 +79,7 @@ class Staged(User):
             self.log.add("ended", case=self.case, states=[it["state"] for it in self.ask("status")["nodes"]])
         except (Exception, SystemExit):
             self.log.add("broke off", case=self.case, error=traceback.format_exc()[-1000:])
-            self.command("down", "--allow-gap")
+            self.command("down", "--allow-gap", "--disconnect")
             self.insist("up")
         finally:
             self.await_timers()

@@ -33,8 +33,9 @@ public interface CaptureSource {
   CompletableFuture<Closing> stop(String folder, Opening opening, Progress progress);
 
   /**
-   * Ends whatever a start into this folder left behind when its command was killed. It may be
-   * repeated, and does nothing if that start never began or another folder is being recorded.
+   * Ends the recording into this folder, and frees all that it or its commands hold on production.
+   * It needs no gateway to answer. It may be repeated, and does nothing if that start never began
+   * or another folder is being recorded.
    */
   CompletableFuture<Done> abandon(String folder);
 

@@ -107,6 +107,22 @@ public final class Captures {
   }
 
   /**
+   * Gives up a capture that has no verdict yet, whatever other commands are doing with it. Frees
+   * all that it holds on production, and deletes it. Completes with false if it had a verdict, and
+   * is kept.
+   */
+  public CompletableFuture<Boolean> abort(String name, CaptureSource source) {
+    return catalog
+        .named(name)
+        .thenCompose(
+            folders ->
+                folders.isEmpty()
+                    ? failedFuture(noSuchCapture(name))
+                    : Futures.all(folders.stream().map(it -> Catalog.abort(it, source)).toList()))
+        .thenApply(aborted -> aborted.contains(true));
+  }
+
+  /**
    * Makes a capture with no production database. The producer gets the folder, and writes the base
    * and sealed streams there. If it fails, nothing is left behind.
    */

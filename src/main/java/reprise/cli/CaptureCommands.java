@@ -37,6 +37,7 @@ final class CaptureCommands {
       subcommands = {
         Start.class,
         Stop.class,
+        Abort.class,
         ListAll.class,
         Show.class,
         Verify.class,
@@ -91,6 +92,25 @@ final class CaptureCommands {
           .stop(name, source(context), context.progress())
           .thenApply(
               capture -> made(capture, "clients must use a production URL of `reprise status`"));
+    }
+  }
+
+  @Command(
+      name = "abort",
+      description = "Give up a recording at once, delete it, and free all it holds on production.")
+  static final class Abort extends OnOneCapture {
+    @Override
+    CompletableFuture<Reply> run(Context context) {
+      return captures(context)
+          .abort(name, source(context))
+          .thenApply(
+              aborted ->
+                  new Reply(
+                      0,
+                      Map.of("name", name, "aborted", aborted),
+                      aborted
+                          ? "Gave up " + name + ", and deleted what it had recorded."
+                          : name + " had stopped already, and is kept."));
     }
   }
 

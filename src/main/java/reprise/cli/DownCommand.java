@@ -25,6 +25,11 @@ final class DownCommand extends BaseCommand {
       description = "Stop the nodes even if a capture cannot be stopped first, and so is lost.")
   private boolean allowGap;
 
+  @Option(
+      names = "--disconnect",
+      description = "Stop the nodes even if production's clients are connected, and cut them off.")
+  private boolean disconnect;
+
   /**
    * @param silent nodes of other machines that did not answer, and so may or may not be running
    */
@@ -33,7 +38,14 @@ final class DownCommand extends BaseCommand {
   @Override
   Reply reply() {
     ClusterFolder folder = clusterFolder();
+    if (!disconnect) {
+      new ClientGuard(folder).requireNoClients();
+    }
     new RecordingGuard(folder, allowGap).beforeNodesStop();
+    if (!disconnect) {
+      // Clients may have come while a capture was being stopped.
+      new ClientGuard(folder).requireNoClients();
+    }
     List<String> here = folder.pidFiles().stop(folder.pidFiles().running());
     Stopped result;
     try {

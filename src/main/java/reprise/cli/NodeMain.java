@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.capture.block.Packing;
+import reprise.gateway.ServerInUse;
 import reprise.host.Host;
 import reprise.host.LogRotation;
 import reprise.host.Monitor;
@@ -99,6 +100,7 @@ public final class NodeMain {
         new RpcServer(env)
             .answer(NodeStatus.METHOD, _ -> status)
             .answer(NodeStatus.SAME_BUILD, done -> done)
+            .answer(ServerInUse.METHOD, _ -> ServerInUse.of(deployment.cluster()))
             .answer(
                 NodeStatus.STOP,
                 done -> {

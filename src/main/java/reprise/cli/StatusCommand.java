@@ -89,12 +89,15 @@ final class StatusCommand extends BaseCommand {
                 line(deployment, node, State.RUNNING, status.pid(), status.dir(), detail))
         .exceptionally(
             error -> {
-              String why = Failure.describe(error);
-              State state =
-                  pid == null && why.contains("refused") ? State.STOPPED : State.UNRESPONSIVE;
-              return line(deployment, node, state, pid, dir, why);
+              State state = pid == null && isRefusal(error) ? State.STOPPED : State.UNRESPONSIVE;
+              return line(deployment, node, state, pid, dir, Failure.describe(error));
             })
         .whenComplete((_, _) -> client.close());
+  }
+
+  /** Whether a call failed because nothing listens on the node's port. */
+  static boolean isRefusal(Throwable error) {
+    return Failure.describe(error).contains("refused");
   }
 
   private static CompletableFuture<String> detail(RpcClient client) {

@@ -66,7 +66,9 @@ final class UpCommand extends BaseCommand {
   @Option(
       names = "--test",
       paramLabel = "URL",
-      description = "The same for the test store, with REPRISE_TEST_PASSWORD.")
+      description =
+          "The same for the test store, with REPRISE_TEST_PASSWORD. Another URL later restarts only"
+              + " the test gateways.")
   private @Nullable String test;
 
   @Mixin private JavaOptions java;
@@ -75,18 +77,28 @@ final class UpCommand extends BaseCommand {
   Reply reply() {
     var layout = new Layout(gateways, shards, planners, agents, basePort, servers());
     ClusterFolder folder = clusterFolder();
+    if (layout.servers().size() == 1 && !folder.hasSettings()) {
+      throw Failure.badInput("give both --production and --test, or neither");
+    }
+    boolean moves = folder.hasSettings() && layout.changesTestServer(folder.settings());
     layout
         .servers()
         .forEach(
             (side, url) -> {
-              if (!folder.hasSettings() || !url.password().isEmpty()) {
+              if (!folder.hasSettings()
+                  || !url.password().isEmpty()
+                  || (moves && side == Node.Side.TEST)) {
                 requireLogin(side, url);
               }
             });
     try (var _ =
         PidLock.acquire(folder.changeLock(), LOCK_PATIENCE, "another `reprise up` is under way")) {
+      if (moves) {
+        TestServerChange.requireNoReplay(folder.load());
+      }
       layout.applyTo(folder);
       Deployment deployment = folder.load();
+      TestServerChange.stopOutdatedGateways(deployment);
       deployment.writePasswordFile();
       var startup = new Startup(deployment, java.flags());
       return CommandLoop.run(
@@ -129,11 +141,11 @@ final class UpCommand extends BaseCommand {
 
   private Map<Node.Side, PostgresUrl> servers() {
     var servers = new EnumMap<Node.Side, PostgresUrl>(Node.Side.class);
-    if (production != null && test != null) {
+    if (production != null) {
       servers.put(Node.Side.PRODUCTION, server(Node.Side.PRODUCTION, production));
+    }
+    if (test != null) {
       servers.put(Node.Side.TEST, server(Node.Side.TEST, test));
-    } else if (production != null || test != null) {
-      throw Failure.badInput("give both --production and --test, or neither");
     }
     return servers;
   }

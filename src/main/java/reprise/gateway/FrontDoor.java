@@ -36,6 +36,7 @@ public final class FrontDoor {
 
   private static final Logger LOG = LoggerFactory.getLogger(FrontDoor.class);
   private static final String TLS_PROTOCOL = "postgresql";
+  private static final String SESSIONS = "sessions: ";
   private static final int OWN_FILES = 128;
   private static final Duration STARTUP_PATIENCE = Duration.ofSeconds(60);
 
@@ -94,6 +95,11 @@ public final class FrontDoor {
     return limit;
   }
 
+  /** The count in a gateway's {@link NodeStatus#DETAIL}, which those of every release give. */
+  public static int sessionsIn(String detail) {
+    return Integer.parseInt(detail.substring(detail.indexOf(SESSIONS) + SESSIONS.length()));
+  }
+
   /** Listens on the node's SQL port, and answers {@link Drain#METHOD} and {@link #RECORDING}. */
   public CompletableFuture<Done> open(Node node, RpcServer control) {
     env.metrics().gauge("gateway_sessions", "Open client sessions", () -> sessions);
@@ -102,7 +108,7 @@ public final class FrontDoor {
     control.on(Drain.METHOD, _ -> drain());
     control.answer(RECORDING, _ -> service.isRecording());
     control.answer(
-        NodeStatus.DETAIL, _ -> (draining ? Drain.DETAIL + ", " : "") + "sessions: " + sessions);
+        NodeStatus.DETAIL, _ -> (draining ? Drain.DETAIL + ", " : "") + SESSIONS + sessions);
     return env.network().listen(node.data(), Network.Trust.FOREIGN, this::accept);
   }
 

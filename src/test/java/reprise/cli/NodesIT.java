@@ -82,13 +82,18 @@ class NodesIT {
 
   @Test
   void aStalledCommandNamesTheMissingNodesAndDownCanStopNodesWhateverTheSettingsSay()
-      throws IOException {
+      throws IOException, SQLException {
     try (var cluster = LocalCluster.up("--gateways", "1", "--planners", "1", "--agents", "1")) {
       cluster.run("capture", "start", "c").expect(0);
       assertThat(cluster.run("capture", "stop", "c").expect(0).err()).contains("c is empty");
       cluster.run("capture", "start", "d").expect(0);
-      cluster.psql("production-gateway-1", "select 1");
-      assertThat(cluster.run("down").expect(0).err()).contains("Capture d is complete");
+      try (var client = cluster.connect("production-gateway-1")) {
+        assertThat(cluster.run("down").expect(3).err())
+            .contains("production-gateway-1 has 1 client session", "--disconnect");
+        assertThat(client.createStatement().execute("select 1")).isTrue();
+        assertThat(cluster.run("down", "--disconnect").expect(0).err())
+            .contains("Capture d is complete");
+      }
       cluster.run("up").expect(0);
       assertThat(cluster.json("capture", "show", "d").get("requests").asLong()).isOne();
       cluster.kill("recorder-1");
@@ -99,9 +104,11 @@ class NodesIT {
       Path settings = cluster.folder().resolve("cluster.toml");
       String good = Files.readString(settings);
       Files.writeString(settings, good.replace("port =", "prot ="));
-      Ran refused = cluster.run("down");
-      Ran down = cluster.run("down", "--allow-gap");
+      Ran plain = cluster.run("down", "--allow-gap");
+      Ran refused = cluster.run("down", "--disconnect");
+      Ran down = cluster.run("down", "--allow-gap", "--disconnect");
       Files.writeString(settings, good);
+      assertThat(plain.expect(3).err()).contains("may have clients", "prot", "--disconnect");
       assertThat(refused.expect(3).err()).contains("may be recording", "prot", "--allow-gap");
       assertThat(down.expect(2).err()).contains("nodes are stopped", "prot");
       assertThat(nodes(cluster.json("status")).values()).allMatch(node -> node.get("pid").isNull());
@@ -120,7 +127,9 @@ class NodesIT {
           .contains(gateway + " is recording", "`reprise up`", "--allow-gap");
       cluster.kill(recorders.getLast());
       cluster.pause(gateway);
-      assertThat(cluster.run("down").expect(3).err()).contains(gateway + " may be recording");
+      assertThat(cluster.run("down").expect(3).err()).contains(gateway, "may have clients");
+      assertThat(cluster.run("down", "--disconnect").expect(3).err())
+          .contains(gateway + " may be recording");
       cluster.resume(gateway);
       cluster.restartStopped();
       assertThat(cluster.json("capture", "stop", "kept").get("requests").asLong()).isOne();
@@ -136,6 +145,17 @@ class NodesIT {
       assertThat(cluster.run("down", "--allow-gap").expect(0).err()).contains("gets a gap");
       cluster.restartStopped();
       cluster.run("capture", "stop", "lost").expect(3);
+
+      cluster.run("capture", "start", "aborted").expect(0);
+      cluster.psql(gateway, "select 1").expect(0);
+      cluster.pause(gateway);
+      assertThat(cluster.json("capture", "abort", "aborted").get("aborted").asBoolean()).isTrue();
+      cluster.resume(gateway);
+      cluster.run("capture", "start", "aborted").expect(0);
+      cluster.psql(gateway, "select 1").expect(0);
+      assertThat(cluster.json("capture", "stop", "aborted").get("requests").asLong()).isOne();
+      assertThat(cluster.json("capture", "abort", "aborted").get("aborted").asBoolean()).isFalse();
+      cluster.run("capture", "verify", "aborted").expect(0);
     }
   }
 
@@ -154,6 +174,24 @@ class NodesIT {
       cluster.run("capture", "stop", "kept").expect(0);
       recorders.forEach(cluster::kill);
       cluster.run("down").expect(0);
+    }
+  }
+
+  @Test
+  void anotherTestServerLeavesProductionsSessionsAlone() throws SQLException {
+    try (var production = PostgresServer.start();
+        var test = PostgresServer.start();
+        var newer = PostgresServer.start();
+        var cluster =
+            LocalCluster.up(
+                "--gateways", "1", "--production", production.url(), "--test", test.url());
+        var client = cluster.connect("production-gateway-1")) {
+      String mistyped = newer.url().replace(":" + newer.password(), "");
+      assertThat(cluster.run("up", "--test", mistyped).expect(2).err()).contains("cannot log in");
+      String url = cluster.json("up", "--test", newer.url()).get("test").asString();
+      var psql = List.of("psql", "-XAtw", "-c", "SHOW port", url);
+      assertThat(cluster.startProgram(psql).await().expect(0).out()).isEqualTo(newer.port() + "\n");
+      assertThat(client.createStatement().execute("SELECT 1")).isTrue();
     }
   }
 

@@ -8,12 +8,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import reprise.host.PrivateFiles;
 import reprise.model.Failure;
 import reprise.runtime.Node;
 
 /** The folder that {@code --cluster} names, and the files in it. */
 public record ClusterFolder(Path path) {
+  private static final Pattern TEST_SERVER =
+      Pattern.compile("(?m)^[ \\t]*([\"']?)test\\1[ \\t]*=[ \\t]*([\"']).*?\\2");
+
   public ClusterFolder {
     path = path.toAbsolutePath().normalize();
     if (Files.exists(path) && !Files.isDirectory(path)) {
@@ -79,9 +85,19 @@ public record ClusterFolder(Path path) {
 
   /** Adds to the end of cluster.toml, so that its comments stay. */
   public void add(List<Node> nodes) {
+    rewriteSettings(text -> text + nodes.stream().map(NodeSettings::toToml).collect(joining()));
+  }
+
+  /** Changes one line of cluster.toml. The old server's password is not kept for the new one. */
+  void replaceTestServer(PostgresUrl url) {
+    PrivateFiles.write(secretsFile(), load().secrets().withoutPasswordOf(Node.Side.TEST).toToml());
+    String line = TomlTable.line(TomlTable.spelling(Node.Side.TEST), url.toString()).strip();
+    rewriteSettings(text -> TEST_SERVER.matcher(text).replaceFirst(Matcher.quoteReplacement(line)));
+  }
+
+  private void rewriteSettings(UnaryOperator<String> change) {
     try {
-      String tables = nodes.stream().map(NodeSettings::toToml).collect(joining());
-      PrivateFiles.write(settingsFile(), Files.readString(settingsFile()) + tables);
+      PrivateFiles.write(settingsFile(), change.apply(Files.readString(settingsFile())));
     } catch (IOException error) {
       throw new UncheckedIOException(error);
     }

@@ -57,6 +57,13 @@ public record ClusterSecrets(
     return new ClusterSecrets(clusterId, secret, password, passwords);
   }
 
+  ClusterSecrets withoutPasswordOf(Node.Side side) {
+    var passwords = new EnumMap<Node.Side, String>(Node.Side.class);
+    passwords.putAll(serverPasswords);
+    passwords.remove(side);
+    return new ClusterSecrets(clusterId, secret, password, passwords);
+  }
+
   String toToml() {
     var text =
         new StringBuilder("# Every machine of the cluster needs this file. Keep it private.\n");

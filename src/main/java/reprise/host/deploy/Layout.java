@@ -38,7 +38,9 @@ public record Layout(
     }
   }
 
-  /** Writes a new cluster's settings, or adds planners and agents to an existing one's. */
+  /**
+   * Writes a new cluster's settings, or changes an existing one's planners, agents and test server.
+   */
   public void applyTo(ClusterFolder folder) {
     if (folder.hasSettings()) {
       Settings settings = folder.settings();
@@ -51,12 +53,22 @@ public record Layout(
       if (settings.nodes().stream().anyMatch(node -> !node.control().isLoopback())) {
         folder.load();
       }
+      PostgresUrl test = servers.get(Node.Side.TEST);
+      if (test != null && changesTestServer(settings)) {
+        folder.replaceTestServer(test);
+      }
       folder.keepSecrets(servers);
     } else {
       List<NodeSettings> entries = newNodes().stream().map(NodeSettings::new).toList();
       folder.keepSecrets(servers);
       folder.create(new Settings(entries, servers));
     }
+  }
+
+  public boolean changesTestServer(Settings settings) {
+    PostgresUrl asked = servers.get(Node.Side.TEST);
+    PostgresUrl present = settings.servers().get(Node.Side.TEST);
+    return asked != null && present != null && !asked.toString().equals(present.toString());
   }
 
   private List<Node> newNodes() {
@@ -127,7 +139,7 @@ public record Layout(
       String flag = "--" + TomlTable.spelling(side);
       if (present == null) {
         requireSame(folder, flag, servers.get(side), "a store");
-      } else {
+      } else if (side == Node.Side.PRODUCTION) {
         requireSame(folder, flag, servers.get(side), present, "run `reprise down` and edit it");
       }
     }

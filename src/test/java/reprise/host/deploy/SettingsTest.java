@@ -136,11 +136,18 @@ class SettingsTest {
   void anotherTestServerIsAnEditAndNotAnotherCluster() {
     var servers = new EnumMap<Node.Side, PostgresUrl>(Node.Side.class);
     servers.put(Node.Side.PRODUCTION, PostgresUrl.parse("postgresql://app@old/x", "--production"));
-    servers.put(Node.Side.TEST, PostgresUrl.parse("postgresql://app@new/x", "--test"));
+    servers.put(Node.Side.TEST, PostgresUrl.parse("postgresql://app:secret@new/x", "--test"));
     new Layout(null, null, null, null, ports.first(), servers).applyTo(folder);
 
     servers.put(Node.Side.TEST, PostgresUrl.parse("postgresql://app@newer/x", "--test"));
+    new Layout(null, null, null, null, null, servers).applyTo(folder);
+    assertThat(folder.load().cluster().postgresUrls())
+        .as("the old server's password is not sent to the new one")
+        .containsEntry(Node.Side.TEST, "postgresql://app@newer/x");
+
+    servers.put(
+        Node.Side.PRODUCTION, PostgresUrl.parse("postgresql://app@other/x", "--production"));
     assertThatThrownBy(() -> new Layout(null, null, null, null, null, servers).applyTo(folder))
-        .hasMessageContainingAll("newer", "run `reprise down` and edit it");
+        .hasMessageContainingAll("other", "run `reprise down` and edit it");
   }
 }

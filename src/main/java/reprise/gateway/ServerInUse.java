@@ -1,0 +1,25 @@
+package reprise.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.UUID;
+import reprise.model.Codec;
+import reprise.model.Done;
+import reprise.runtime.Cluster;
+import reprise.runtime.Method;
+import reprise.runtime.Node;
+
+/** Which test server a running gateway was started for, since the settings may have changed. */
+public final class ServerInUse {
+  /** Answers with {@link #of} the gateway's own settings. */
+  public static final Method<Done, String> METHOD =
+      Method.of("gateway.test-server", Codec.DONE, Codec.STRING);
+
+  private ServerInUse() {}
+
+  /** A hash of the test server's URL and password. */
+  public static String of(Cluster cluster) {
+    String url = cluster.postgresUrls().getOrDefault(Node.Side.TEST, "");
+    return UUID.nameUUIDFromBytes((cluster.password() + url).getBytes(UTF_8)).toString();
+  }
+}
