@@ -58,10 +58,51 @@ public final class Digests {
     return Stream.concat(tableSources(database).stream(), otherSources(database).stream()).toList();
   }
 
+  /** A foreign partition's rows are not the database's, and are left out. */
   public static List<Source> tableSources(Database database) {
-    return tables(database).stream()
-        .map(row -> new Source(row.get(0), row.get(1) + row.get(0), Long.parseLong(row.get(2))))
-        .toList();
+    String query =
+        """
+        WITH RECURSIVE tree (root, part) AS (
+          SELECT oid, oid FROM pg_class WHERE relkind = 'p' AND NOT relispartition
+          UNION ALL
+          SELECT root, inhrelid FROM tree JOIN pg_inherits ON inhparent = part
+        ), partly_foreign AS (
+          SELECT root, string_agg(format(' UNION ALL SELECT %%s FROM %%s',
+              (SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum) FROM pg_attribute
+                WHERE attrelid = root AND attnum > 0 AND NOT attisdropped), %1$s), '')
+            FILTER (WHERE relkind = 'r') AS own_rows
+          FROM tree JOIN pg_class c ON c.oid = part JOIN pg_namespace n ON n.oid = relnamespace
+          GROUP BY root HAVING bool_or(relkind = 'f')
+        )
+        SELECT %1$s, CASE WHEN root IS NOT NULL THEN format('(TABLE ONLY %%s%%s)', %1$s, own_rows)
+          WHEN relkind = 'r' THEN 'ONLY ' || %1$s ELSE %1$s END, c.oid
+        FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+          LEFT JOIN partly_foreign ON root = c.oid
+        WHERE relkind IN ('r', 'p') AND NOT relispartition AND %2$s
+        """
+            .formatted(NAME, USERS_OWN);
+    return sources(database.rows(query));
+  }
+
+  /** The tables and partitions that hold rows themselves. */
+  public static List<Source> storedTables(Database database) {
+    String query =
+        """
+        SELECT %1$s, 'ONLY ' || %1$s, c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+        WHERE relkind = 'r' AND has_table_privilege(c.oid, 'SELECT') AND %2$s
+        """
+            .formatted(NAME, USERS_OWN);
+    return sources(database.rows(query));
+  }
+
+  /**
+   * Locks a table, and has the session load its indexes and partition keys under a path that finds
+   * the bare names in their SQL functions. Any query of the table would fail on those otherwise.
+   */
+  public static void open(Database database, String from) {
+    database.execute(
+        "SELECT set_config('search_path', coalesce(%s, ''), false); SELECT FROM %s r LIMIT 0; SET search_path = pg_catalog"
+            .formatted(SearchPaths.EVERY_SCHEMA, from));
   }
 
   public static Digest of(Database database, Source source) {
@@ -70,14 +111,18 @@ public final class Digests {
 
   /** As if the table or view had just these columns, in this order. */
   public static Digest ofColumns(Database database, String source, List<String> columns) {
+    open(database, source);
     String list = String.join(", ", columns.stream().map(Database::quote).toList());
-    return digest(database, "(SELECT %s FROM %s)".formatted(list, source));
+    return digest(database, "(SELECT %s FROM %s r)".formatted(list, source));
   }
 
   /** Materialized views, sequences, large objects, and the users' rows in extensions' tables. */
   public static SortedMap<String, Digest> ofOthers(Database database) {
     SortedMap<String, Digest> digests = ofSequences(database);
-    otherSources(database).forEach(source -> digests.put(source.name, of(database, source)));
+    for (Source source : otherSources(database)) {
+      open(database, source.from);
+      digests.put(source.name, of(database, source));
+    }
     return digests;
   }
 
@@ -95,15 +140,10 @@ public final class Digests {
     return digests;
   }
 
-  /** Each table's name, what goes before it so that no row is read twice, and its OID. */
-  public static List<List<String>> tables(Database database) {
-    return database.rows(
-        """
-        SELECT format('%I.%I', nspname, relname), CASE WHEN relkind = 'r' THEN 'ONLY ' END, c.oid
-        FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-        WHERE relkind IN ('r', 'p') AND NOT relispartition AND
-        """
-            + USERS_OWN);
+  private static List<Source> sources(List<List<String>> rows) {
+    return rows.stream()
+        .map(row -> new Source(row.get(0), row.get(1), Long.parseLong(row.get(2))))
+        .toList();
   }
 
   private static Digest digest(Database database, String source) {
@@ -127,9 +167,7 @@ public final class Digests {
         """
             .formatted(NAME, USERS_OWN);
     var sources = new ArrayList<>(List.of(new Source("large objects", LARGE_OBJECTS, 0)));
-    for (List<String> row : database.rows(query, VIEW)) {
-      sources.add(new Source(row.get(0), row.get(1), Long.parseLong(row.get(2))));
-    }
+    sources.addAll(sources(database.rows(query, VIEW)));
     return sources;
   }
 }

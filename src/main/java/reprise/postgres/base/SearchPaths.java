@@ -13,20 +13,26 @@ import reprise.postgres.server.Database;
  * version 17 on so is that of any index build or refresh, so bare names in their code would fail.
  */
 final class SearchPaths {
+  /** A path of the database's own schemas, as far as a path can sensibly go. */
+  static final String EVERY_SCHEMA =
+      """
+      (SELECT string_agg(quote_ident(nspname), ', ') FROM (SELECT nspname FROM pg_namespace
+        WHERE nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'reprise')
+        ORDER BY oid LIMIT 100) AS schemas)
+      """;
+
   /**
    * After the usual path comes a function's own schema, and then any that a client may have set.
    */
   private static final String UNSET =
       """
-      SELECT p.oid::regprocedure, concat_ws(', ', nullif(?, ''), pronamespace::regnamespace,
-        (SELECT string_agg(oid::regnamespace::text, ', ') FROM (SELECT oid FROM pg_namespace
-          WHERE nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'reprise')
-          ORDER BY oid LIMIT 100) AS schemas))
+      SELECT p.oid::regprocedure, concat_ws(', ', nullif(?, ''), pronamespace::regnamespace, %s)
       FROM pg_proc p JOIN pg_language l ON l.oid = prolang
       WHERE p.oid >= 16384 AND prokind = 'f' AND lanname NOT IN ('c', 'internal') AND prosrc <> ''
         AND pg_has_role(proowner, 'USAGE')
         AND NOT EXISTS (SELECT FROM unnest(proconfig) AS setting WHERE setting ^@ 'search_path=')
-      """;
+      """
+          .formatted(EVERY_SCHEMA);
 
   private final Database database;
   private final String usual;

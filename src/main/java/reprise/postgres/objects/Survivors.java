@@ -135,7 +135,7 @@ public final class Survivors {
 
   private static Optional<Wanted> wanted(Schema schema, Table table) {
     Catalog.Relation root = table.root().orElse(null);
-    if (root == null || !root.kind().matches("[rp]")) {
+    if (root == null || !table.parts.stream().allMatch(it -> it.kind().matches("[rp]"))) {
       return Optional.empty();
     }
     List<String> serials = serials(table);

@@ -145,6 +145,13 @@ public final class Values {
     } else if (wroteRows()) {
       long columns = table.mask(List.of(value.column())) | table.maskWhere(Catalog.Column::derived);
       unknown.add(new Footprint.Cells(Touch.wholeTable(Touch.Mode.AMEND, table.name), columns));
+      if (table.parts.stream().anyMatch(part -> part.kind().equals("v"))) {
+        // A view's default ends up in some column of the tables behind it.
+        effects.accesses.stream()
+            .filter(access -> access.changes() != 0)
+            .map(access -> Touch.wholeTable(Touch.Mode.AMEND, access.table().name))
+            .forEach(behind -> unknown.add(new Footprint.Cells(behind, Table.ALL)));
+      }
     }
   }
 

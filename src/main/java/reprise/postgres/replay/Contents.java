@@ -25,7 +25,8 @@ final class Contents {
   Contents(Database database, TableDigests expected, Layout layout, Set<String> added) {
     this.expected = expected;
     var sources = new TreeMap<String, String>();
-    Digests.tables(database).forEach(it -> sources.put(it.get(0), it.get(1) + it.get(0)));
+    var spelling = new Spelling(expected.tables().keySet());
+    Digests.tableSources(database).forEach(it -> sources.put(spelling.of(it.name()), it.from()));
     layout.behindViews().forEach(name -> sources.put(name, name));
     sources.keySet().removeIf(name -> added.contains(name) && !expected.tables().containsKey(name));
     sources.forEach(
@@ -38,8 +39,8 @@ final class Contents {
     Digests.ofOthers(database)
         .forEach(
             (name, digest) -> {
-              if (expected.tables().containsKey(name)) {
-                found.put(name, digest);
+              if (expected.tables().containsKey(spelling.of(name))) {
+                found.put(spelling.of(name), digest);
               } else {
                 uncompared.add(name);
               }

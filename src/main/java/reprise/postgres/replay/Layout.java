@@ -15,8 +15,10 @@ final class Layout {
   private final Map<String, Catalog.Relation> test;
 
   Layout(Catalog production, Catalog test) {
-    this.production = byName(production);
-    this.test = byName(test);
+    var spelling =
+        new Spelling(production.relations().stream().map(Catalog.Relation::qualified).toList());
+    this.production = byName(production, spelling);
+    this.test = byName(test, spelling);
   }
 
   /** The tables and columns that only the test database has. */
@@ -84,9 +86,11 @@ final class Layout {
         : relation.columns().stream().map(Catalog.Column::name).toList();
   }
 
-  private static Map<String, Catalog.Relation> byName(Catalog catalog) {
+  private static Map<String, Catalog.Relation> byName(Catalog catalog, Spelling spelling) {
     var relations = new LinkedHashMap<String, Catalog.Relation>();
-    catalog.relations().forEach(relation -> relations.put(relation.qualified(), relation));
+    catalog
+        .relations()
+        .forEach(relation -> relations.put(spelling.of(relation.qualified()), relation));
     return relations;
   }
 }

@@ -182,16 +182,22 @@ final class Bypass {
             THEN get_bit(?, r.xmin::text::bigint - %2$d) = 1 END LIMIT 1
           """
               .formatted(table.from(), ledger.base(), foreign.length() - 1);
-      if (hasRow(query, foreign)) {
+      if (hasRow(table, query, foreign)) {
         gap = "a transaction wrote to " + table.name() + PAST;
         return;
       }
     }
   }
 
-  private boolean hasRow(String query, BitSet writers) {
+  private boolean hasRow(Digests.Source table, String query, BitSet writers) {
     try {
-      return !reader.read(it -> it.rows(query, writers.toByteArray())).isEmpty();
+      return !reader
+          .read(
+              it -> {
+                Digests.open(it, table.from());
+                return it.rows(query, writers.toByteArray());
+              })
+          .isEmpty();
     } catch (Overtaken _) {
       reader.requireSnapshot();
       doubt("clients were changing a table whose rows might have shown it");
@@ -218,7 +224,7 @@ final class Bypass {
   }
 
   private List<Digests.Source> tables() {
-    return Digests.tableSources(database);
+    return Digests.storedTables(database);
   }
 
   /**

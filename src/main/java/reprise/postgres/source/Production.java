@@ -20,6 +20,7 @@ public final class Production implements CaptureSource {
   private final ServerUrl url;
   private final Vault vault;
   private final Gateways gateways;
+  private final Rehearsal rehearsal;
   private Duration patience = Duration.ofSeconds(PATIENCE_SECONDS);
   private @Nullable Tries starts;
 
@@ -29,6 +30,7 @@ public final class Production implements CaptureSource {
     loop = new OffLoop(env);
     url = ServerUrl.of(cluster, Node.Side.PRODUCTION);
     gateways = new Gateways(env, cluster);
+    rehearsal = new Rehearsal(loop, vault, ServerUrl.of(cluster, Node.Side.TEST));
   }
 
   @Override
@@ -43,8 +45,10 @@ public final class Production implements CaptureSource {
     return env.offload(
         () -> {
           tries.rest();
-          try (var reader = new SnapshotReader(url, folder, tries.contended)) {
-            return new Start(loop, vault, gateways, folder, reader).run(patience);
+          try {
+            Opening opening = open(folder, tries);
+            rehearsal.run(folder, opening);
+            return opening;
           } catch (Overtaken overtaken) {
             gateways.abandon(folder);
             tries.count(overtaken);
@@ -54,6 +58,12 @@ public final class Production implements CaptureSource {
             throw error;
           }
         });
+  }
+
+  private Opening open(String folder, Tries tries) {
+    try (var reader = new SnapshotReader(url, folder, tries.contended)) {
+      return new Start(loop, vault, gateways, folder, reader).run(patience);
+    }
   }
 
   @Override

@@ -96,7 +96,7 @@ final class SnapshotReader implements AutoCloseable {
     }
     return read(
         database -> {
-          database.rows("SELECT FROM " + table.from() + " r LIMIT 0");
+          Digests.open(database, table.from());
           requireNone(changes(database, table.oid()));
           T result = work.apply(database);
           // A partition can be attached under any lock of a reader's.

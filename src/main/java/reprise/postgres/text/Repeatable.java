@@ -6,7 +6,7 @@ import reprise.sqltext.Token;
 
 /**
  * Points SQL at the test database's stand-ins for the transaction's clock and for {@code nextval},
- * which give back what production got.
+ * which give back what production got, and takes the name of production's database out of it.
  */
 public final class Repeatable {
   private static final Map<String, String> KEYWORD_TYPES =
@@ -34,8 +34,17 @@ public final class Repeatable {
         && (sql.is(0, "do") || (sql.is(0, "create") && sql.is(index - 1, "as")));
   }
 
-  /** Gives back the same text if there is nothing to change, as after an earlier rewrite. */
   public static String rewrite(String text) {
+    return rewrite(text, DatabaseName.UNKNOWN);
+  }
+
+  /** Gives back the same text if there is nothing to change, as after an earlier rewrite. */
+  public static String rewrite(String text, DatabaseName database) {
+    return rewrite(text, database, true);
+  }
+
+  /** No stand-in goes into dynamic SQL, since the capture has no values for it. */
+  private static String rewrite(String text, DatabaseName database, boolean standIns) {
     Tokens sql = Tokens.of(text);
     var out = new StringBuilder();
     int copied = 0;
@@ -44,9 +53,16 @@ public final class Repeatable {
       int first = i;
       int last = i;
       String replacement;
-      if (isBody(sql, i)) {
-        String body = rewrite(sql.string(i));
-        replacement = body.equals(sql.string(i)) ? null : "$reprise$" + body + "$reprise$";
+      if (isBody(sql, i) || database.isParsed(sql, i)) {
+        String code = rewrite(sql.string(i), database, standIns && isBody(sql, i));
+        replacement = code.equals(sql.string(i)) ? null : dollarQuoted(code);
+      } else if (database.qualifies(sql, i)) {
+        last++;
+        replacement = "";
+      } else if (database.isReindexed(sql, i)) {
+        replacement = '"' + database.test().replace("\"", "\"\"") + '"';
+      } else if (!standIns) {
+        replacement = null;
       } else if (readsClock(sql, i) && KEYWORD_TYPES.containsKey(token.name())) {
         boolean precision = sql.is(i + 1, "(") && sql.is(i + 3, ")");
         last += precision ? 3 : 0;
@@ -56,7 +72,9 @@ public final class Repeatable {
                     token.name(),
                     KEYWORD_TYPES.get(token.name()),
                     sql.slice(i + 1, last + 1).canonical());
-      } else if (readsClock(sql, i) || sql.is(i, "nextval", "(")) {
+      } else if (readsClock(sql, i)
+          || sql.is(i, "nextval", "(")
+          || (database.isKnown() && sql.is(i, "has_database_privilege", "("))) {
         first -= sql.is(i - 2, "pg_catalog", ".") ? 2 : 0;
         replacement = sql.is(first - 1, ".") ? null : "reprise." + token.name();
       } else {
@@ -68,5 +86,13 @@ public final class Repeatable {
       }
     }
     return copied == 0 ? text : out.append(text, copied, text.length()).toString();
+  }
+
+  private static String dollarQuoted(String code) {
+    String tag = "$reprise$";
+    while (code.contains(tag)) {
+      tag = "$_" + tag.substring(1);
+    }
+    return " " + tag + code + tag;
   }
 }

@@ -1,0 +1,85 @@
+package reprise.postgres.source;
+
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reprise.capture.CaptureSource;
+import reprise.capture.Captures;
+import reprise.model.Failure;
+import reprise.postgres.base.Archive;
+import reprise.postgres.base.Beginning;
+import reprise.postgres.base.Restore;
+import reprise.postgres.server.Database;
+import reprise.postgres.server.OffLoop;
+import reprise.postgres.server.ServerUrl;
+import reprise.vault.Vault;
+
+/**
+ * Restores a new capture's schema on the test server, without its rows. So a missing extension or
+ * locale, or SQL that the server's version rejects, is found at the start and not after the window.
+ */
+record Rehearsal(OffLoop loop, Vault vault, ServerUrl test) {
+  private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
+  private static final int LOGIN_SECONDS = 5;
+
+  /** A capture needs no test server, so one that is away or not set up only gets a warning. */
+  void run(String folder, CaptureSource.Opening opening) {
+    connect()
+        .ifPresent(
+            server -> {
+              try (server) {
+                run(server, folder, opening);
+              }
+            });
+  }
+
+  private void run(Database server, String folder, CaptureSource.Opening opening) {
+    Beginning beginning = Beginning.read(loop, vault, folder);
+    var missing = new TreeSet<>(beginning.shell().roles());
+    missing.removeIf(server::hasRole);
+    if (server.serverIdentity().equals(opening.database())) {
+      skip("the test URL leads to production's own server");
+    } else if (!missing.isEmpty()) {
+      skip(
+          "the test server lacks the roles %s: pg_dumpall --roles-only --no-role-passwords copies them"
+              .formatted(String.join(", ", missing)));
+    } else {
+      var archive =
+          new Archive(
+              opening.baseParts() - 1,
+              part -> loop.require(vault, folder, Captures.baseKey(part + 1)));
+      String name = "reprise_rehearsal_" + UUID.randomUUID().toString().replace("-", "");
+      try {
+        new Restore(server, name, beginning, archive).rehearse();
+      } catch (Failure failure) {
+        if (failure.kind == Failure.Kind.UNREACHABLE) {
+          throw failure;
+        }
+        throw Failure.refused(
+            "the capture was not started, since %s could not restore it: %s"
+                .formatted(test, failure.getMessage()));
+      }
+    }
+  }
+
+  private Optional<Database> connect() {
+    try {
+      return Optional.of(
+          CompletableFuture.supplyAsync(() -> new Database(test), Thread::startVirtualThread)
+              .orTimeout(LOGIN_SECONDS, TimeUnit.SECONDS)
+              .join());
+    } catch (CompletionException error) {
+      skip(error.getCause() instanceof Failure it ? Failure.describe(it) : test + " is silent");
+      return Optional.empty();
+    }
+  }
+
+  private static void skip(String why) {
+    LOG.warn("it is not known whether this capture can be restored, as {}", why);
+  }
+}

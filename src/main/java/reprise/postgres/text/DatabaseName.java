@@ -1,0 +1,59 @@
+package reprise.postgres.text;
+
+import java.util.Set;
+import reprise.sqltext.Token;
+
+/**
+ * Finds where SQL names production's database, which a test database is not called.
+ *
+ * @param namesakes the relations in a schema that is called like production's database
+ */
+public record DatabaseName(String production, String test, Set<String> namesakes) {
+  public static final DatabaseName UNKNOWN = new DatabaseName("", "", Set.of());
+
+  /** What a string that holds SQL, or an object's name, comes before or is the argument of. */
+  private static final String TAKES_A_NAME =
+      "(to_)?reg(class|type|proc|procedure)|(next|curr|set)val|pg_get_serial_sequence"
+          + "|has_(table|column|any_column|sequence|function|type)_privilege";
+
+  /** Whether a statement may hold the name in a string. */
+  public static boolean mayBeInStringsOf(Tokens sql) {
+    return sql.list().stream().anyMatch(it -> it.isName() && it.name().matches(TAKES_A_NAME));
+  }
+
+  boolean isKnown() {
+    return !production.isEmpty();
+  }
+
+  /** Whether the token is the first part of a name such as {@code database.schema.table}. */
+  boolean qualifies(Tokens sql, int index) {
+    return isAt(sql, index)
+        && !sql.is(index - 1, ".")
+        && sql.is(index + 1, ".")
+        && sql.is(index + 3, ".")
+        && !namesakes.contains(sql.name(index + 2));
+  }
+
+  /** Whether the token is the target of a REINDEX. */
+  boolean isReindexed(Tokens sql, int index) {
+    return isAt(sql, index)
+        && sql.is(0, "reindex")
+        && sql.isAny(index - 1, Set.of("database", "system"));
+  }
+
+  /** Whether the token is a string that the server reads as SQL or as a name. Others are data. */
+  boolean isParsed(Tokens sql, int index) {
+    return isKnown()
+        && sql.is(index, Token.Kind.STRING)
+        && (sql.is(index - 1, "execute")
+            || sql.is(index - 3, "execute", "format", "(")
+            || sql.name(index - 1).matches(TAKES_A_NAME)
+            || (sql.is(index - 1, "(") && sql.name(index - 2).matches(TAKES_A_NAME))
+            || (sql.isAny(index + 1, Set.of("::", "as"))
+                && sql.name(index + 2).matches(TAKES_A_NAME)));
+  }
+
+  private boolean isAt(Tokens sql, int index) {
+    return isKnown() && sql.name(index).equals(production);
+  }
+}
