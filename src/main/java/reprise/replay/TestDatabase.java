@@ -54,6 +54,11 @@ public interface TestDatabase {
     return Futures.done();
   }
 
+  /** Whether the text tells of an error that every later attempt would meet too. */
+  default boolean isLasting(String error) {
+    return false;
+  }
+
   /** Ends the run. It may be repeated. */
   CompletableFuture<FinalState> finish(Manifest capture, String run, String attempt);
 

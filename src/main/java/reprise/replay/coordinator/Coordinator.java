@@ -190,6 +190,9 @@ final class Coordinator {
               lost.why() + ", and this database cannot take up its open transactions again",
               false));
     }
+    if (job.database().isLasting(lost.why())) {
+      return completedFuture(new Ending.Stopped(lost.why(), false));
+    }
     if (env.nanoTime() - advancedNanos > Job.PATIENCE.toNanos()) {
       return completedFuture(new Ending.Stopped(lost.why(), true));
     }

@@ -103,7 +103,7 @@ public final class Replays {
         .thenCompose(_ -> saveAccepted(info))
         .thenCompose(_ -> runs.create(info))
         .thenCompose(_ -> claim(capture, info, until))
-        .thenCompose(job -> untilInterrupted(info, unlessTakenOver(job, begin(job))));
+        .thenCompose(job -> untilInterrupted(info, toItsEnd(job, begin(job))));
   }
 
   /** The capture's latest run. Bad input if its final verdict has been reported. */
@@ -140,7 +140,7 @@ public final class Replays {
   /** Takes a run over from its last checkpoint, whether its coordinator is dead or not. */
   public CompletableFuture<RunResult> resume(Manifest capture, RunInfo info, long until) {
     Function<Job, CompletableFuture<RunResult>> goOn =
-        job -> untilInterrupted(info, unlessTakenOver(job, takeOver(job)));
+        job -> untilInterrupted(info, toItsEnd(job, takeOver(job)));
     // The coordinator may finish while this command claims the run, so it looks twice.
     return unlessFinished(
         info,
@@ -259,6 +259,18 @@ public final class Replays {
                                 : takeUp(job, last.get(), holdings)));
   }
 
+  /** A run whose requests can no longer be repeated starts over, under a new claim. */
+  private CompletableFuture<RunResult> toItsEnd(Job job, CompletableFuture<RunResult> work) {
+    return unlessTakenOver(
+        job,
+        work.thenCompose(
+            result ->
+                result.attempts() > 1 && job.info().restore() && database.isLasting(result.reason())
+                    ? claim(job.capture(), job.info(), job.until())
+                        .thenCompose(next -> toItsEnd(next, startOver(next, result.reason())))
+                    : completedFuture(result)));
+  }
+
   private CompletableFuture<RunResult> unlessTakenOver(Job job, CompletableFuture<RunResult> work) {
     return work.exceptionallyCompose(
         error ->
@@ -337,7 +349,11 @@ public final class Replays {
       Ending ending = Coordinator.stoppedBy(error, database.canRepeat());
       return coordinator(job, last).thenCompose(coordinator -> coordinator.endWith(ending));
     }
-    LOG.warn("{}: starting the run over", Failure.describe(error));
+    return startOver(job, Failure.describe(error));
+  }
+
+  private CompletableFuture<RunResult> startOver(Job job, String why) {
+    LOG.warn("{}: starting the run over", why);
     return job.log()
         .startOver(Ledger.origin(job.info().plan()))
         .thenCompose(_ -> gateways.clear())

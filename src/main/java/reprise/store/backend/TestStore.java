@@ -18,6 +18,7 @@ import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Progress;
 import reprise.store.kv.Snapshot;
+import reprise.store.kv.SnapshotTooOld;
 import reprise.store.kv.Storage;
 import reprise.store.kv.StoreAdmin;
 
@@ -116,6 +117,11 @@ public final class TestStore implements TestDatabase {
   @Override
   public CompletableFuture<Done> reportProgress(String attempt, long saved, long judged) {
     return admin.reportProgress(Long.parseLong(attempt), saved, judged);
+  }
+
+  @Override
+  public boolean isLasting(String error) {
+    return error.contains(SnapshotTooOld.MESSAGE);
   }
 
   /** Foreign writes are counted last, so that any that the digests include is counted. */

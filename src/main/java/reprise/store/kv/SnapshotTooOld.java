@@ -4,7 +4,7 @@ import reprise.model.Failure;
 
 /** The failure of a call under a snapshot that the store has given up. */
 public final class SnapshotTooOld {
-  private static final String MESSAGE =
+  public static final String MESSAGE =
       "snapshot too old: the store no longer keeps the rows that it saw. Too much was written"
           + " since for the store nodes' heap_mib, or its gateway was out of touch";
 

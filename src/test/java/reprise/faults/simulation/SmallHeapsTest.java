@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
@@ -116,6 +117,25 @@ class SmallHeapsTest {
     sim.runUntil(timestampMoves(Side.TEST, WRITES / 2), Duration.ofMinutes(5));
     world.machines(Role.GATEWAY, Side.TEST).forEach(Machine::restart);
     assertConsistentAfterRepeats(result);
+  }
+
+  @Test
+  void aRunWhoseSnapshotsAreGoneStartsOver() {
+    sim.await(start());
+    rewrite();
+    Manifest capture = sim.await(stop());
+    List<Machine> nodes = world.machines(Role.STORE, Side.TEST);
+    nodes.forEach(node -> node.setHeap(1L << 30));
+    nodes.forEach(Machine::restart);
+    CompletableFuture<RunResult> result = replay(capture);
+    pauseCommandOnce(
+        () -> nodes.getFirst().isReady() && nodes.getFirst().metric("store_shard_timestamp") > 20);
+    sim.runFor(Duration.ofSeconds(1));
+    nodes.forEach(node -> node.setHeap(World.SMALL_HEAP_BYTES));
+    nodes.forEach(Machine::restart);
+    command.resume();
+    assertThat(sim.await(result).verdict()).isEqualTo(RunResult.Verdict.CONSISTENT);
+    assertThat(result.join().attempts()).as("attempts since it started over").isOne();
   }
 
   private void assertConsistentAfterRepeats(CompletableFuture<RunResult> replay) {
