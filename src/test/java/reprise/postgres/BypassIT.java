@@ -181,6 +181,21 @@ class BypassIT {
   }
 
   @Test
+  void aConsistentReplayAfterAChangeClearsNoDoubt() throws Exception {
+    Rig.execute(direct, "REVOKE " + READ_LOG + " FROM reader");
+    String change = "CREATE OR REPLACE FUNCTION answer() RETURNS int LANGUAGE sql AS 'SELECT 2'";
+    String capture =
+        rig.capture(
+            () -> {
+              Rig.execute(direct, change);
+              Rig.execute(client, SAVEPOINTS + "; COMMIT; SELECT answer()");
+            });
+    rig.expectConsistent(rig.replayAfter(capture, change));
+    assertThat(rig.replay(capture).expect(4).json().get("reason").asString())
+        .contains("without --no-restore would settle that");
+  }
+
+  @Test
   void writesThatTheLogCannotTellApartAreDoubts() throws Exception {
     Rig.execute(direct, "ALTER TABLE t SET UNLOGGED");
     expectDoubt(

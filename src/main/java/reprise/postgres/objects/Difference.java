@@ -26,14 +26,21 @@ public enum Difference {
   SCHEMA_ERROR,
   /** A column or a function does not exist. */
   NAME_ERROR,
-  SYNTAX_ERROR;
+  SYNTAX_ERROR,
+  /** A data exception, such as a division by zero, in a statement that uses changed code. */
+  CHANGED_CODE_ERROR;
 
   public static final Set<Difference> OF_MESSAGES = Set.of(MESSAGE_NUMBERS, MESSAGE_WORDS);
 
-  /** What other values in rows can bring about, and the given ones besides. */
+  /** What other rows can bring about, and the given ones besides. */
   static Set<Difference> ofRowsAnd(Difference... more) {
-    Set<Difference> all = EnumSet.of(VALUES, ROW_COUNT, MESSAGE_NUMBERS, MESSAGE_WORDS, DATA_ERROR);
+    Set<Difference> all = ofAValue();
+    all.add(CHANGED_CODE_ERROR);
     Collections.addAll(all, more);
     return all;
+  }
+
+  static Set<Difference> ofAValue() {
+    return EnumSet.of(VALUES, ROW_COUNT, MESSAGE_NUMBERS, MESSAGE_WORDS, DATA_ERROR);
   }
 }

@@ -12,7 +12,9 @@ public enum Doubt {
   UNREPLAYED(
       "reaches outside the database or waits for all sessions, and is not replayed",
       Reach.ANYTHING),
-  VOLATILE("calls a function whose result is not recorded, such as random() or clock_timestamp()"),
+  VOLATILE(
+      "calls a function whose result is not recorded, such as random() or clock_timestamp()",
+      Reach.VALUE),
   SERVER_STATE("reads the catalog, or the state of the server or of its session", Reach.CATALOG),
   REMOTE(
       "uses a foreign table, an untrusted language or an unknown extension, which a restore cuts"
@@ -66,6 +68,8 @@ public enum Doubt {
     /** Nothing that is not judged by a rule of its own. */
     NOTHING,
     MESSAGES,
+    /** One made-up value, which explains no failed computation as well as a change does. */
+    VALUE,
     ROWS,
     /** Rows that name objects, and the columns of the server's own views. */
     CATALOG,
@@ -95,6 +99,7 @@ public enum Doubt {
     return switch (reach) {
       case NOTHING -> Set.of();
       case MESSAGES -> Difference.OF_MESSAGES;
+      case VALUE -> Difference.ofAValue();
       case ROWS -> Difference.ofRowsAnd();
       case CATALOG -> Difference.ofRowsAnd(COLUMNS, LOOKUP_ERROR);
       case SERVER -> Difference.ofRowsAnd(LOOKUP_ERROR, SCHEMA_ERROR);

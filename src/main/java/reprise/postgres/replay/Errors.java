@@ -47,6 +47,11 @@ final class Errors {
     return OF_LOOKUP.matcher(state).matches() && !inRoutinesText ? Difference.LOOKUP_ERROR : other;
   }
 
+  /** Whether it is one of the server's own data exceptions. */
+  static boolean isComputed(Outcome error) {
+    return error.sqlState().startsWith("22") && error.digest() == Raised.NONE;
+  }
+
   /** Whether it points into the client's own text, and so came before any row was read. */
   static boolean isInText(Map<Character, String> fields) {
     return fields.containsKey('P') && !OF_DATA.matcher(fields.getOrDefault('C', "")).matches();

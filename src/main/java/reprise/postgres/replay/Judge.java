@@ -75,7 +75,10 @@ final class Judge {
         found.add(Errors.ofProduction(expected));
       }
       if (outcome.failed()) {
-        found.add(Errors.ofReplay(outcome, answer.errorFields()));
+        found.add(
+            Errors.isComputed(outcome) && usesChangedCode()
+                ? Difference.CHANGED_CODE_ERROR
+                : Errors.ofReplay(outcome, answer.errorFields()));
       }
       return judgeBadRow(outcome);
     }
