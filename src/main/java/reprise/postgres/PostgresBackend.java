@@ -10,6 +10,7 @@ import reprise.gateway.Incarnation;
 import reprise.gateway.Seat;
 import reprise.postgres.proxy.Proxy;
 import reprise.postgres.replay.Attempt;
+import reprise.postgres.replay.Holders;
 import reprise.postgres.replay.Restored;
 import reprise.postgres.replay.TestServer;
 import reprise.postgres.server.Database;
@@ -61,9 +62,10 @@ public final class PostgresBackend {
     } else {
       control.answer(Attempt.CAPACITY, _ -> (long) FrontDoor.sessionLimit(env, 1));
     }
+    var holders = new Holders(env, cluster, control);
     return new FrontDoor(env, proxy, FrontDoor.sessionLimit(env, 2))
         .open(node, control)
-        .thenApply(_ -> Attempt.backend(env, vault, url));
+        .thenApply(_ -> Attempt.backend(env, vault, url, holders));
   }
 
   public static CaptureSource captureSource(Env env, Cluster cluster) {

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import reprise.harness.Ran;
 import reprise.harness.Running;
+import tools.jackson.databind.JsonNode;
 
 /** The test server's wall clock jumps during a replay. libfaketime gives it one of its own. */
 class TestServerClockIT {
@@ -75,7 +76,10 @@ class TestServerClockIT {
       try (Running replay = rig.cluster.start("replay", capture, "--no-restore", "--json")) {
         SetbacksIT.awaitRow(watcher, "SELECT 1 FROM pg_locks WHERE NOT granted");
         setOffset("+0");
-        assertThat(rig.mismatches(replay.await().expect(1))).contains("55P03", "waited too long");
+        JsonNode result = replay.await().expect(4).json();
+        assertThat(result.get("mismatches").asLong()).isZero();
+        assertThat(result.get("reason").asString())
+            .contains("waited for a lock", "the advisory lock 0/1", "no session of the replay");
       }
     }
   }

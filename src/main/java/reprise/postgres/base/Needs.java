@@ -21,15 +21,17 @@ public record Needs(
     List<String> users,
     Boolean asItself,
     List<String> racedTables,
-    Boolean racesFollowPlans) {
+    Boolean racesFollowPlans,
+    Usage usage) {
   public static final String KEY = "postgres/needs";
   public static final Codec<Needs> CODEC = Codec.json(Needs.class);
 
-  /** Captures from earlier releases lack the last three. */
+  /** Captures from earlier releases lack the last four. */
   public Needs {
     asItself = Objects.requireNonNullElse(asItself, false);
     racedTables = Objects.requireNonNullElse(racedTables, List.of());
     racesFollowPlans = Objects.requireNonNullElse(racesFollowPlans, false);
+    usage = Objects.requireNonNullElse(usage, Usage.UNKNOWN);
   }
 
   public static Needs read(OffLoop loop, Vault vault, String folder) {

@@ -1,6 +1,7 @@
 package reprise.postgres.base;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import reprise.postgres.server.Database;
 
 /**
@@ -8,8 +9,15 @@ import reprise.postgres.server.Database;
  *
  * @param attributes as ALTER ROLE takes them
  * @param memberOf the roles that it belongs to, directly or not
+ * @param connectionLimit -1 for none, or null in a capture before format 4
+ * @param expired whether its password is, or null likewise
  */
-public record Role(String name, List<String> attributes, List<String> memberOf) {
+public record Role(
+    String name,
+    List<String> attributes,
+    List<String> memberOf,
+    @Nullable Integer connectionLimit,
+    @Nullable Boolean expired) {
   public static List<Role> all(Database database) {
     return database
         .rows(
@@ -22,9 +30,10 @@ public record Role(String name, List<String> attributes, List<String> memberOf) 
               CASE WHEN rolsuper THEN 'SUPERUSER' ELSE 'NOSUPERUSER' END,
               CASE WHEN rolinherit THEN 'INHERIT' ELSE 'NOINHERIT' END,
               CASE WHEN rolbypassrls THEN 'BYPASSRLS' ELSE 'NOBYPASSRLS' END,
-              string_agg(pg_get_userbyid(roleid), chr(31) ORDER BY roleid)
+              string_agg(pg_get_userbyid(roleid), chr(31) ORDER BY roleid),
+              rolconnlimit, coalesce(rolvaliduntil < now(), false)
             FROM pg_roles r LEFT JOIN belongs ON member = r.oid
-            WHERE rolname !~ '^pg_' GROUP BY 1, 2, 3, 4, 5 ORDER BY 1
+            WHERE rolname !~ '^pg_' GROUP BY 1, 2, 3, 4, 5, 7, 8 ORDER BY 1
             """)
         .stream()
         .map(
@@ -32,7 +41,9 @@ public record Role(String name, List<String> attributes, List<String> memberOf) 
                 new Role(
                     row.get(0),
                     row.subList(1, 5),
-                    row.get(5).isEmpty() ? List.of() : List.of(row.get(5).split("\u001F", -1))))
+                    row.get(5).isEmpty() ? List.of() : List.of(row.get(5).split("\u001F", -1)),
+                    Integer.valueOf(row.get(6)),
+                    row.get(7).equals("t")))
         .toList();
   }
 }

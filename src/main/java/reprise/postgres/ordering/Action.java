@@ -32,7 +32,7 @@ final class Action {
    * a misplaced command, an unknown statement or cursor, a generated column given a value.
    */
   private static final Pattern OUTSIDE =
-      Pattern.compile("(08|53|57|58|XX|26|34|2D).*|40P01|55P03|25(?!P02).*|42P0[235]|428C9");
+      Pattern.compile("(08|53|57|58|XX|26|34|2D).*|40P01|55P03|25(?!P02|006).*|42P0[235]|428C9");
 
   private static final Set<String> KEEPS_CATALOG =
       Tokens.words("vacuum analyze analyse checkpoint");

@@ -15,6 +15,7 @@ final class Client {
   final SessionState state;
   final Timeline.Line line = new Timeline.Line();
 
+  final UsageMeter meter = new UsageMeter();
   final PreparedTexts prepared;
   final CurrentValues currentValues = new CurrentValues();
 

@@ -84,6 +84,7 @@ public final class Intake {
       return new Arrival(client, record, null);
     }
     Client client = Objects.requireNonNull(clients.get(record.session));
+    client.meter.follow(record);
     if (record.type == Exchange.Type.GOODBYE) {
       clients.remove(client.id);
     } else {

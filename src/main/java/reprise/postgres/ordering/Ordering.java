@@ -19,6 +19,7 @@ import reprise.model.Request;
 import reprise.model.Statement;
 import reprise.model.Touch;
 import reprise.postgres.base.Needs;
+import reprise.postgres.base.Usage;
 import reprise.postgres.objects.Footprint;
 import reprise.postgres.objects.Schema;
 import reprise.postgres.raw.ClockJumps;
@@ -58,6 +59,7 @@ public final class Ordering {
   private List<Runnable> events = new ArrayList<>(BATCH);
   private int connections;
   private boolean asItself;
+  private Usage usage = Usage.NONE;
 
   /**
    * The snapshots are the capture's two ends, each with a clock from before it was taken. {@code
@@ -116,7 +118,8 @@ public final class Ordering {
             List.copyOf(users),
             asItself,
             List.copyOf(doubts.aftermath.tables),
-            doubts.aftermath.followsPlans);
+            doubts.aftermath.followsPlans,
+            usage);
     return new Summary(doubts.caveats(), needs, ledger);
   }
 
@@ -229,6 +232,7 @@ public final class Ordering {
     output.add(connectionStep(client, time, Directions.Action.DISCONNECT, locks));
     stamper.freedAtExit(client, locks);
     connected.remove(client);
+    usage = usage.and(client.meter.usage());
     freeConnections.addLast(client.connection);
   }
 

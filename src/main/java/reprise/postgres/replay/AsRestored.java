@@ -1,5 +1,9 @@
 package reprise.postgres.replay;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,7 +34,7 @@ final class AsRestored {
 
   AsRestored(Database database) {
     this.database = database;
-    if (database.text("SELECT to_regclass('reprise.restored_code')").isEmpty()) {
+    if (database.text("SELECT to_regclass('reprise.restored_settings')").isEmpty()) {
       throw Failure.refused(
           database.url() + " was restored by an earlier release: restore it again");
     }
@@ -53,6 +57,8 @@ final class AsRestored {
         BEGIN READ WRITE;
         CREATE TABLE reprise.restored_logins AS %s;
         CREATE TABLE reprise.restored_code (kind text, id text, name text, definition text);
+        CREATE TABLE reprise.restored_settings AS SELECT setrole, split_part(setting, '=', 1) AS name
+          FROM pg_db_role_setting, unnest(setconfig) AS setting WHERE setdatabase = 0;
         CREATE TABLE reprise.left_out (what text)
         """
             .formatted(WHO_MAY_CONNECT));
@@ -61,6 +67,14 @@ final class AsRestored {
         what -> database.rows("INSERT INTO reprise.left_out VALUES (?) RETURNING 1", what));
     Positions.keep(database);
     database.execute("COMMIT");
+  }
+
+  /** The names of the settings that each role had a default for. */
+  Map<String, List<String>> roleSettings() {
+    return database
+        .rows("SELECT rolname, name FROM reprise.restored_settings JOIN pg_roles ON oid = setrole")
+        .stream()
+        .collect(groupingBy(List::getFirst, mapping(List::getLast, toList())));
   }
 
   List<String> leftOut() {

@@ -66,7 +66,8 @@ public final class Attempt implements ReplayBackend.Sessions {
       Boolean racesSettled,
       Set<String> added,
       List<String> changedDefaults,
-      List<String> unlike) {
+      List<String> unlike,
+      Overrides overrides) {
     /** A run that an earlier release began has only the first four. */
     Ticket {
       defaults = Objects.requireNonNullElse(defaults, Map.of());
@@ -79,6 +80,7 @@ public final class Attempt implements ReplayBackend.Sessions {
       added = Objects.requireNonNullElse(added, Set.of());
       changedDefaults = Objects.requireNonNullElse(changedDefaults, List.of());
       unlike = Objects.requireNonNullElse(unlike, List.of());
+      overrides = Objects.requireNonNullElse(overrides, Overrides.NONE);
     }
 
     static Ticket parse(String attempt) {
@@ -96,12 +98,13 @@ public final class Attempt implements ReplayBackend.Sessions {
   private final Login login;
   private final Outages outages;
   private final Races races;
-  private final ClockWatch clockWatch;
+  private final Watchdog watchdog;
   private final Set<ReplaySession> sessions = new LinkedHashSet<>();
   private final Map<String, Shape> shapes = new HashMap<>();
   private @Nullable CompletableFuture<Schema> production;
 
-  private Attempt(Env env, Vault vault, ServerUrl url, Login login, Ticket ticket) {
+  private Attempt(
+      Env env, Vault vault, ServerUrl url, Login login, Holders holders, Ticket ticket) {
     this.vault = vault;
     this.env = env;
     this.login = login;
@@ -109,9 +112,12 @@ public final class Attempt implements ReplayBackend.Sessions {
     outages = new Outages(env);
     races = new Races(new Runs(env, vault), ticket.run);
     ServerUrl restored = url.withDatabase(ticket.database);
-    clockWatch =
-        new ClockWatch(
-            env, restored, () -> sessions.stream().flatMap(ReplaySession::connection).toList());
+    watchdog =
+        new Watchdog(
+            env,
+            restored,
+            holders,
+            () -> sessions.stream().flatMap(ReplaySession::connection).toList());
     screen =
         ticket.screened
             ? env.offload(() -> Optional.of(screenOf(restored)))
@@ -124,9 +130,9 @@ public final class Attempt implements ReplayBackend.Sessions {
     }
   }
 
-  public static ReplayBackend backend(Env env, Vault vault, ServerUrl url) {
+  public static ReplayBackend backend(Env env, Vault vault, ServerUrl url, Holders holders) {
     var login = new Login(env, url);
-    return attempt -> new Attempt(env, vault, url, login, Ticket.parse(attempt));
+    return attempt -> new Attempt(env, vault, url, login, holders, Ticket.parse(attempt));
   }
 
   @Override
@@ -144,7 +150,7 @@ public final class Attempt implements ReplayBackend.Sessions {
   @Override
   public void close() {
     outages.close();
-    clockWatch.close();
+    watchdog.close();
     List.copyOf(sessions).forEach(ReplaySession::close);
   }
 
@@ -192,11 +198,6 @@ public final class Attempt implements ReplayBackend.Sessions {
                                   .catalog())));
     }
     return production;
-  }
-
-  /** The statements that take back the replay's own settings, should code have changed them. */
-  List<String> resets() {
-    return ticket.settings.stream().map(name -> "RESET " + name).toList();
   }
 
   /** The server infers the type of a parameter whose own was made during the capture. */

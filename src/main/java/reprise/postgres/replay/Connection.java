@@ -2,12 +2,10 @@ package reprise.postgres.replay;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +42,11 @@ final class Connection implements Wire.Handler {
   /** The server's. */
   final int process;
 
+  final ClientTimeouts timeouts;
+
+  /** The step that batches are being sent for. */
+  Batch.Owner owner;
+
   private final Env env;
   private final Wire wire;
   private final Pipe pipe;
@@ -53,6 +56,10 @@ final class Connection implements Wire.Handler {
   private String lastWords = "it closed the connection";
   private long names;
   private int preparing;
+  private int fetching;
+
+  /** Why the replay gave it up, if it did. */
+  private @Nullable String abandoned;
 
   /** Whether the batch that is being sent waits for locks only briefly. */
   private boolean brief;
@@ -60,8 +67,10 @@ final class Connection implements Wire.Handler {
   /** When the server could begin the oldest unanswered batch. */
   private long turnNanos;
 
-  Connection(Env env, Login.Opened opened) {
+  Connection(Env env, Login.Opened opened, ClientTimeouts timeouts, Batch.Owner owner) {
     this.env = env;
+    this.timeouts = timeouts;
+    this.owner = owner;
     wire = opened.wire();
     process = opened.process();
     pipe = new Pipe(wire, this::noteFatal);
@@ -121,13 +130,25 @@ final class Connection implements Wire.Handler {
   void sendCopy(CopyData copy, Function<String, CompletableFuture<byte[]>> pieces) {
     for (int piece = 0; piece < copy.pieces(); piece++) {
       String key = CopyData.key(copy.name(), piece);
-      wire.sendFetched(() -> pieces.apply(key).thenApply(Frontend.CopyData::new));
+      wire.sendFetched(
+          () -> {
+            fetching++;
+            return pieces
+                .apply(key)
+                .whenComplete((_, _) -> fetching--)
+                .thenApply(Frontend.CopyData::new);
+          });
     }
     byte[] data = copy.rest();
     for (int from = 0; from < data.length; from += COPY_PIECE_BYTES) {
       wire.send('d', data, from, Math.min(COPY_PIECE_BYTES, data.length - from));
     }
     pipe.send(Frontend.Signal.COPY_DONE, _ -> {});
+  }
+
+  /** Whether the server waits for data that the recorders have yet to hand over. */
+  boolean awaitsCopyData() {
+    return fetching > 0;
   }
 
   /** Ends what an error would skip. The listener gets the error of an implicit commit. */
@@ -155,7 +176,7 @@ final class Connection implements Wire.Handler {
   }
 
   private Batch expect() {
-    var batch = new Batch(brief);
+    var batch = new Batch(owner, brief);
     brief = false;
     if (closed.isDone()) {
       batch.answered.completeExceptionally(lost());
@@ -196,14 +217,13 @@ final class Connection implements Wire.Handler {
 
   /** Fails all that is unanswered. */
   void abandon(String why) {
-    lastWords = why;
+    abandoned = why;
     close();
   }
 
-  /** The batch that the server is on, if that is overdue by this much. */
-  Optional<Batch> overdueBy(Duration margin) {
-    return Optional.ofNullable(unanswered.peek())
-        .filter(batch -> env.nanoTime() - turnNanos > batch.overdue.plus(margin).toNanos());
+  /** The batch that the server is on. */
+  @Nullable Batch current() {
+    return closed.isDone() ? null : unanswered.peek();
   }
 
   @Override
@@ -236,9 +256,11 @@ final class Connection implements Wire.Handler {
 
   private Failure lost() {
     return Failure.failed(
-        "a session on the test server was lost ("
-            + lastWords
-            + "), and its snapshot and locks with it");
+        abandoned != null
+            ? abandoned
+            : "a session on the test server was lost ("
+                + lastWords
+                + "), and its snapshot and locks with it");
   }
 
   private Named parse(Sql sql, List<Integer> types, boolean keep, Pipe.Listener listener) {

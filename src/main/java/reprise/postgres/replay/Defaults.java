@@ -1,13 +1,16 @@
 package reprise.postgres.replay;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import reprise.postgres.base.Beginning;
+import reprise.postgres.base.Needs;
 import reprise.postgres.base.ServerSettings;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.server.Database;
@@ -21,16 +24,20 @@ final class Defaults {
           "TimeZone DateStyle IntervalStyle timezone_abbreviations extra_float_digits bytea_output"
               + " lc_monetary lc_numeric lc_time search_path default_text_search_config xmlbinary"
               + " xmloption standard_conforming_strings array_nulls transform_null_equals"
-              + " quote_all_identifiers row_security");
+              + " quote_all_identifiers row_security default_transaction_read_only");
 
   private static final String EVERYONE = "";
 
   private final Beginning beginning;
-  private final Catalog production;
-  private final Catalog test;
+  final Catalog production;
+  final Catalog test;
+  private final Map<String, List<String>> restored;
   private final Map<String, String> testServer;
 
-  Defaults(Beginning beginning, Database database, Catalog test) {
+  /** {@code restored} is as {@link AsRestored#roleSettings} gives it. */
+  Defaults(
+      Beginning beginning, Database database, Catalog test, Map<String, List<String>> restored) {
+    this.restored = restored;
     this.beginning = beginning;
     this.test = test;
     production = beginning.moment().catalog();
@@ -45,19 +52,73 @@ final class Defaults {
     String role = user.isEmpty() ? production.user() : user;
     var startup = new TreeMap<String, String>();
     for (String name : of(test, test.user()).keySet()) {
-      String plain = of(test, EVERYONE).getOrDefault(name, testServer.get(name));
+      String plain = plain(name);
       if (plain != null || name.contains(".")) {
         startup.put(name, Objects.requireNonNullElse(plain, ""));
       }
     }
-    startup.putAll(of(production, role));
-    startup.putAll(changed(role));
+    ClientTimeouts.NAMES.stream()
+        .filter(name -> plain(name) != null)
+        .forEach(name -> startup.put(name, Objects.requireNonNull(plain(name))));
+    startup.putAll(own(role));
     return startup;
+  }
+
+  /** A role keeps production's defaults, unless the test server has changed or reset them. */
+  private Map<String, String> own(String role) {
+    Map<String, String> own = of(production, role);
+    own.keySet().removeAll(reset(role));
+    own.putAll(changed(role));
+    return own;
+  }
+
+  private List<String> reset(String role) {
+    Map<String, String> now = of(test, role);
+    return restored.getOrDefault(role, List.of()).stream()
+        .filter(name -> !now.containsKey(name))
+        .toList();
+  }
+
+  /** Each changed default that a replay does not apply, and that may matter, in words. */
+  List<String> overridden(Needs needs) {
+    var overridden = new LinkedHashSet<String>();
+    for (OverriddenDefault setting : OverriddenDefault.values()) {
+      String name = setting.settingName();
+      String common = of(production, EVERYONE).getOrDefault(name, productionServer().get(name));
+      for (String role : roles(needs.users())) {
+        String before = of(production, role).get(name);
+        String after = own(role).get(name);
+        String whose = before == null && after == null ? name : name + " of " + role;
+        setting
+            .change(
+                before == null ? common : before,
+                after == null ? plain(name) : after,
+                needs.usage())
+            .ifPresent(how -> overridden.add(whose + how));
+      }
+    }
+    return overridden.isEmpty()
+        ? List.of()
+        : List.of(
+            "a replay does not apply these changed defaults: " + String.join(", ", overridden));
+  }
+
+  private Map<String, String> productionServer() {
+    return Objects.requireNonNullElse(beginning.shell().server(), Map.of());
+  }
+
+  private List<String> roles(List<String> users) {
+    return Stream.concat(Stream.of(production.user()), users.stream()).toList();
+  }
+
+  /** What the test database gives a role that has no value of its own. */
+  private @Nullable String plain(String name) {
+    return of(test, EVERYONE).getOrDefault(name, testServer.get(name));
   }
 
   /** Each setting that the test database has otherwise than production, in words. */
   List<String> differences(List<String> users) {
-    var before = new TreeMap<>(Objects.requireNonNullElse(beginning.shell().server(), Map.of()));
+    var before = new TreeMap<>(productionServer());
     before.keySet().retainAll(ALTER_RESULTS);
     var after = new TreeMap<>(testServer);
     after.keySet().retainAll(before.keySet());
@@ -66,7 +127,8 @@ final class Defaults {
     after.entrySet().removeIf(it -> it.getValue().equalsIgnoreCase(before.get(it.getKey())));
     var differences = new ArrayList<String>();
     after.forEach((name, value) -> differences.add(name + isNow(name, value)));
-    for (String role : Stream.concat(Stream.of(production.user()), users.stream()).toList()) {
+    for (String role : roles(users)) {
+      reset(role).forEach(name -> differences.add(name + " of " + role + " was reset"));
       changed(role)
           .forEach((name, value) -> differences.add(name + " of " + role + isNow(name, value)));
     }

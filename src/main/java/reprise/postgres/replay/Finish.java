@@ -1,11 +1,8 @@
 package reprise.postgres.replay;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeSet;
 import reprise.capture.CaptureSource;
 import reprise.capture.Manifest;
@@ -18,7 +15,6 @@ import reprise.postgres.objects.Catalog;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.OffLoop;
 import reprise.replay.TestDatabase.FinalState;
-import reprise.run.Finding;
 import reprise.run.Runs;
 import reprise.vault.Vault;
 
@@ -90,25 +86,10 @@ record Finish(OffLoop loop, Vault vault, Manifest capture, Attempt.Ticket ticket
   }
 
   private String doubt() {
-    Optional<Finding> wait = firstMismatch().filter(it -> Timeouts.isOfLock(it.actual()));
-    if (wait.isPresent() && ticket.changedCode().isEmpty()) {
-      return ("the first mismatch, request %d, waited for a lock though no code was changed."
-              + " Someone else may have held it, or production granted it by chance")
-          .formatted(wait.get().request());
-    }
     return ticket.unlike().isEmpty()
         ? ""
         : "a restore cannot copy %s, which may be why the replay differs. A consistent replay, as on an unchanged server, would settle that"
             .formatted(String.join(", or ", ticket.unlike()));
-  }
-
-  private Optional<Finding> firstMismatch() {
-    var found = new ArrayList<Finding>();
-    loop.call(
-        () ->
-            new Runs(loop.env(), vault)
-                .findings(ticket.run(), 1, first -> completedFuture(found.addAll(first))));
-    return found.stream().findFirst();
   }
 
   private String untested(Positions positions) {
@@ -118,6 +99,7 @@ record Finish(OffLoop loop, Vault vault, Manifest capture, Attempt.Ticket ticket
           "the changed defaults of %s ran, but their values were replaced by production's and not compared"
               .formatted(String.join(", ", ticket.changedDefaults())));
     }
+    untested.addAll(ticket.overrides().untested());
     return String.join("; ", untested);
   }
 

@@ -19,7 +19,7 @@ import reprise.postgres.text.PreparedTexts;
 import reprise.replay.ReplayBackend;
 import reprise.runtime.Env;
 
-/** Runs one captured session's steps on its own connection, each in at most one round trip. */
+/** Runs one captured session's steps on its own connection, nearly all in one round trip each. */
 final class ReplaySession implements ReplayBackend.Session {
 
   private final Attempt attempt;
@@ -54,7 +54,7 @@ final class ReplaySession implements ReplayBackend.Session {
     Directions directions = Directions.decode(work.call().context());
     if (directions.action == Directions.Action.CONNECT) {
       byte[] encoded = Objects.requireNonNull(work.call().arguments().getFirst());
-      return connect(SessionState.CODEC.decode(encoded));
+      return connect(SessionState.CODEC.decode(encoded), new Batch.Owner(position, work));
     }
     Connection link = connection;
     if (link == null) {
@@ -65,10 +65,10 @@ final class ReplaySession implements ReplayBackend.Session {
     if (directions.action == Directions.Action.DISCONNECT) {
       return link.terminate().thenApply(_ -> Exchange.NOTHING);
     }
-    if (directions.isEmpty()) {
+    Shape shape = attempt.shapeOf(work.call().statement());
+    if (sendsNothing(directions, shape)) {
       return CompletableFuture.completedFuture(Exchange.NOTHING);
     }
-    Shape shape = attempt.shapeOf(work.call().statement());
     boolean alone = keptBack || shape.sampling.nextGoesAlone();
     keptBack = false;
     Answer answer = new Answer(directions);
@@ -83,10 +83,10 @@ final class ReplaySession implements ReplayBackend.Session {
       return false;
     }
     Directions directions = Directions.decode(work.call().context());
-    if (directions.isEmpty()) {
+    Shape shape = attempt.shapeOf(work.call().statement());
+    if (sendsNothing(directions, shape)) {
       return sentAhead.add(CompletableFuture.completedFuture(Exchange.NOTHING));
     }
-    Shape shape = attempt.shapeOf(work.call().statement());
     if (needsAnswer(directions, shape)) {
       return false;
     }
@@ -98,6 +98,10 @@ final class ReplaySession implements ReplayBackend.Session {
     followable = new Answer(directions);
     followable.alone = false;
     return sentAhead.add(send(link, position, work, directions, shape, followable));
+  }
+
+  private static boolean sendsNothing(Directions directions, Shape shape) {
+    return directions.isEmpty() && shape.lockCheck == null;
   }
 
   private static boolean needsAnswer(Directions directions, Shape shape) {
@@ -121,15 +125,19 @@ final class ReplaySession implements ReplayBackend.Session {
       followable = null;
       return CompletableFuture.failedFuture(lostWrite);
     }
-    Batch batch = new Sender(attempt, link, directions).send(work, shape, answer, matched != null);
+    link.owner = new Batch.Owner(position, work);
+    var sender = new Sender(attempt, link, directions);
+    Batch batch = sender.send(work, shape, answer, matched != null);
     var judge = new Judge(attempt, link, position, work, directions, answer, text);
     return batch
         .answered
         .thenApply(
-            micros -> answer.outcome(work.expected(), shape.sampling.latency(micros, answer.alone)))
-        .thenCompose(outcome -> Timeouts.judge(batch, outcome))
-        .thenApply(
-            outcome -> shape.maintains ? Timeouts.ofMaintenance(outcome, link.isIdle()) : outcome)
+            micros -> {
+              link.timeouts.follow(batch, directions, shape, link.isIdle());
+              return answer.outcome(work.expected(), shape.sampling.latency(micros, answer.alone));
+            })
+        .thenCompose(new Waits(attempt, link, batch, directions, shape, answer, text)::judge)
+        .thenCompose(outcome -> sender.endTry(work, shape, outcome))
         .thenCompose(outcome -> judge.compare(outcome, batch.notices))
         .thenCompose(outcome -> conclude(link, directions, work.expected(), outcome, answer))
         .thenCompose(judge::excuse);
@@ -148,13 +156,15 @@ final class ReplaySession implements ReplayBackend.Session {
     return Stream.ofNullable(connection);
   }
 
-  private CompletableFuture<Outcome> connect(SessionState captured) {
+  private CompletableFuture<Outcome> connect(SessionState captured, Batch.Owner owner) {
     SessionState whole = captured.user().isEmpty() ? captured.as(attempt.ticket.user()) : captured;
     state = whole;
     prepared = new PreparedTexts(captured.prepared());
     return attempt
         .logIn(captured)
-        .thenApply(opened -> new Connection(env, opened))
+        .thenApply(
+            opened ->
+                new Connection(env, opened, SessionSetup.timeouts(captured, attempt.ticket), owner))
         .thenCompose(
             link -> {
               connection = link;

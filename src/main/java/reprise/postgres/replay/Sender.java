@@ -5,15 +5,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import reprise.model.Call;
+import reprise.model.Outcome;
+import reprise.pgwire.Fields;
+import reprise.pgwire.Frame;
 import reprise.plan.format.Step;
 import reprise.postgres.objects.Values;
 import reprise.postgres.raw.CopyData;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.Pipe;
 import reprise.postgres.text.Sql;
+import reprise.postgres.text.Verb;
 
 /** Turns one step's directions into messages on its session's connection. */
 record Sender(Attempt attempt, Connection link, Directions directions) {
@@ -28,6 +36,10 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
       """;
   private static final String SAVEPOINT = "SAVEPOINT reprise_try";
   private static final String RELEASE = "RELEASE reprise_try";
+
+  /** SET LOCAL in a block of code, or set_config's last argument as a literal, text or a byte. */
+  private static final Pattern LOCALLY = Pattern.compile("(?m)\\b(true|local)\\b|^[t\\x01]$");
+
   private static final String FAIL = "SELECT 'this statement failed in production'::int";
 
   /**
@@ -99,8 +111,11 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
         }
       }
       case TRY, LAST_TRY -> {
-        if (mayStay(work) && shape.isQuery) {
+        if (mayStay(work) && shape.verb == Verb.QUERY) {
           runUnlessItFails(work.call(), answer);
+        } else if (mayStay(work)) {
+          beginTry(answer);
+          run(work.call(), answer);
         } else if (!matched) {
           runAndUndo(work.call(), answer);
         }
@@ -113,7 +128,18 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
         link.sync(UNHEARD);
         link.send("ROLLBACK", List.of(), UNHEARD);
       }
-      case FAIL, NOTHING, SKIP, CONNECT, DISCONNECT -> {}
+      case NOTHING -> {
+        if (shape.lockCheck != null) {
+          link.send(SAVEPOINT, List.of(), answer::noteError);
+          link.send(
+              new Sql(shape.lockCheck, directions.is(Directions.Flag.FOREIGN_TEXT)),
+              List.of(),
+              answer);
+          link.sync(UNHEARD);
+          undoTry();
+        }
+      }
+      case FAIL, SKIP, CONNECT, DISCONNECT -> {}
     }
     boolean concludes =
         switch (directions.action) {
@@ -134,6 +160,19 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
   /** Undoing a statement that succeeded would hide what changed code has begun to write. */
   private boolean mayStay(Step.Work work) {
     return directions.action == Directions.Action.LAST_TRY && !work.expected().failed();
+  }
+
+  /** Ends a last try that is no query. It stays only if it changed no rows, as in production. */
+  CompletableFuture<Outcome> endTry(Step.Work work, Shape shape, Outcome outcome) {
+    if (!mayStay(work) || shape.verb == Verb.QUERY) {
+      return CompletableFuture.completedFuture(outcome);
+    }
+    if (outcome.failed() || outcome.rowCount() != work.expected().rowCount()) {
+      undoTry();
+    } else {
+      keepTry();
+    }
+    return link.finish(UNHEARD).answered.thenApply(_ -> outcome);
   }
 
   void runAndUndo(Call call, Answer answer) {
@@ -190,15 +229,31 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
     if (shape.copies) {
       link.sendCopy(CopyData.decode(directions.copyData), attempt::copyPiece);
     }
-    if (shape.setsByName && mentionsTimeout(call)) {
-      attempt.resets().forEach(reset -> link.send(reset, List.of(), UNHEARD));
+    if (shape.setsByName) {
+      takeBackTimeouts(call);
     }
   }
 
-  private static boolean mentionsTimeout(Call call) {
-    return Stream.concat(
-            Stream.of(call.statement().text()),
-            call.arguments().stream().filter(Objects::nonNull).map(it -> new String(it, UTF_8)))
-        .anyMatch(text -> text.contains("_timeout"));
+  /** Code has set them for real, so the server can say to what. */
+  private void takeBackTimeouts(Call call) {
+    String words =
+        Stream.concat(
+                Stream.of(call.statement().text()),
+                call.arguments().stream().filter(Objects::nonNull).map(it -> new String(it, UTF_8)))
+            .collect(Collectors.joining("\n"))
+            .toLowerCase(Locale.ROOT);
+    for (String name : attempt.ticket.settings()) {
+      if (words.contains(name)) {
+        boolean local = LOCALLY.matcher(words).find();
+        link.send("SHOW " + name, List.of(), frame -> noteTimeout(name, frame, local));
+        link.send("RESET " + name, List.of(), UNHEARD);
+      }
+    }
+  }
+
+  private void noteTimeout(String name, Frame frame, boolean local) {
+    if (frame.type() == 'D') {
+      link.timeouts.set(name, new String(Fields.values(frame.body()).getFirst(), UTF_8), local);
+    }
   }
 }

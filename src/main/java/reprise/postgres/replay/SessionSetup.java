@@ -3,20 +3,23 @@ package reprise.postgres.replay;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import reprise.model.Failure;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.server.Database;
+import reprise.postgres.server.ServerUrl;
 import reprise.postgres.text.Repeatable;
 import reprise.postgres.text.Tokens;
 import reprise.sqltext.Lexer;
 
 /** What makes a replay's connection look like the captured session. */
-public final class SessionSetup {
+final class SessionSetup {
   static final Duration LOCK_TIMEOUT = Duration.ofSeconds(3);
 
   /** For a try, which may meet a lock whose holder waits for it. */
@@ -24,10 +27,11 @@ public final class SessionSetup {
 
   /**
    * Settings that a replay keeps for itself. Its sessions idle while they wait for others. None
-   * waits for a lock unless a regression has changed which rows are locked, and the timeout then
-   * turns a hang into an error. A statement that is slow here shows in its latency, not its result.
+   * waits for a lock unless a change has altered what is locked, and the timeout then turns a hang
+   * into an error. {@link ClientTimeouts} keeps the client's. The server also ends a statement
+   * whose gateway has died.
    */
-  public static final Map<String, String> OWN_SETTINGS =
+  private static final Map<String, String> OWN_SETTINGS =
       Map.of(
           "lock_timeout",
           LOCK_TIMEOUT.toSeconds() + "s",
@@ -38,21 +42,61 @@ public final class SessionSetup {
           "idle_session_timeout",
           "0",
           "transaction_timeout",
-          "0");
+          "0",
+          "client_connection_check_interval",
+          "1s");
 
   private static final List<String> IDENTITY = List.of("session_authorization", "role");
-  private static final Pattern OPTION = Pattern.compile("(?:^|\\s)(?:-c\\s*|--)([\\w.-]+)=");
+  private static final Pattern OPTION =
+      Pattern.compile("(?:^|\\s)(?:-c\\s*|--)([\\w.-]+)=((?:\\\\.|\\S)*)");
 
   private SessionSetup() {}
+
+  /** Those of the replay's own settings that a server takes, which depends on its platform too. */
+  static List<String> ownSettings(ServerUrl url) {
+    var taken = new ArrayList<String>();
+    try (var server = new Database(url)) {
+      for (String name : server.column("SELECT name FROM pg_settings")) {
+        if (OWN_SETTINGS.containsKey(name) && takes(server, name)) {
+          taken.add(name);
+        }
+      }
+    }
+    return taken;
+  }
+
+  private static boolean takes(Database server, String name) {
+    try {
+      server.rows("SELECT set_config(?, ?, true)", name, OWN_SETTINGS.getOrDefault(name, ""));
+      return true;
+    } catch (Failure unsupported) {
+      return false;
+    }
+  }
+
+  /** The timeouts that the session would begin with on the test server. */
+  static ClientTimeouts timeouts(SessionState state, Attempt.Ticket ticket) {
+    var startup = new TreeMap<String, String>(String.CASE_INSENSITIVE_ORDER);
+    startup.putAll(ticket.defaults().getOrDefault(state.user(), Map.of()));
+    startup.putAll(options(state));
+    startup.putAll(state.startup());
+    return new ClientTimeouts(startup, state.settings());
+  }
+
+  private static Map<String, String> options(SessionState state) {
+    var options = new HashMap<String, String>();
+    OPTION
+        .matcher(state.startup().getOrDefault("options", ""))
+        .results()
+        .forEach(it -> options.put(it.group(1).replace('-', '_'), it.group(2).replace("\\", "")));
+    return options;
+  }
 
   /** What the client asked for comes before its user's defaults. */
   static Map<String, String> startup(SessionState state, Attempt.Ticket ticket) {
     var startup = new TreeMap<String, String>(String.CASE_INSENSITIVE_ORDER);
     startup.putAll(ticket.defaults().getOrDefault(state.user(), Map.of()));
-    OPTION
-        .matcher(state.startup().getOrDefault("options", ""))
-        .results()
-        .forEach(option -> startup.remove(option.group(1).replace('-', '_')));
+    options(state).keySet().forEach(startup::remove);
     startup.putAll(state.startup());
     OWN_SETTINGS.keySet().forEach(startup::remove);
     ticket

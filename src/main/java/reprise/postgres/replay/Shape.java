@@ -22,7 +22,11 @@ final class Shape {
   /** Whether it is a COPY. Only the server knows for sure if that takes data. */
   final boolean copies;
 
-  final boolean isQuery;
+  final Verb verb;
+
+  /** The one that it names, if it is a command on savepoints. */
+  final String savepoint;
+
   final boolean resetsUser;
 
   /** Whether it is a command such as VACUUM, which changes no row. */
@@ -49,9 +53,9 @@ final class Shape {
     String rewritten = Repeatable.rewrite(captured.text());
     inline = captured.inline();
     text = inline ? Template.splicer(rewritten) : _ -> rewritten;
-    Verb verb = Verb.of(sql);
+    verb = Verb.of(sql);
+    savepoint = sql.name(sql.size() - (sql.is(sql.size() - 1, ";") ? 2 : 1));
     copies = verb == Verb.COPY;
-    isQuery = verb == Verb.QUERY;
     lockCheck = verb == Verb.LOCK ? withoutWaiting(sql) : null;
     setting = SetCommand.of(sql).orElse(null);
     resetsUser = SessionSetup.resetsUser(sql);

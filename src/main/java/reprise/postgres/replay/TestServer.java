@@ -133,7 +133,7 @@ public final class TestServer implements TestDatabase {
     var asRestored = new AsRestored(database);
     asRestored.requireLogins(roles.names);
     database.execute("SET default_transaction_read_only = off");
-    var defaults = new Defaults(beginning, database, catalog);
+    var defaults = new Defaults(beginning, database, catalog, asRestored.roleSettings());
     List<String> users = needs.users();
     var production = new Schema(captured);
     var test = new Schema(catalog);
@@ -151,9 +151,7 @@ public final class TestServer implements TestDatabase {
     return new Attempt.Ticket(
         database.url().database(),
         run,
-        database.column("SELECT name FROM pg_settings").stream()
-            .filter(SessionSetup.OWN_SETTINGS::containsKey)
-            .toList(),
+        SessionSetup.ownSettings(database.url()),
         typeIds(captured, catalog),
         startups,
         Stream.concat(defaults.differences(users).stream(), roles.differences().stream()).toList(),
@@ -165,7 +163,8 @@ public final class TestServer implements TestDatabase {
             || loop.call(() -> Races.areSettled(new Runs(env, vault), capture.folder())),
         layout.added(),
         columnDefaults.untested(),
-        unlike(capture, beginning, layout, asRestored));
+        unlike(capture, beginning, layout, asRestored),
+        Overrides.of(defaults, roles, needs, asRestored.changed()));
   }
 
   private static void requireBase(Database database, Manifest capture, Layout layout) {

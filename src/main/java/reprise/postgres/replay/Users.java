@@ -1,6 +1,7 @@
 package reprise.postgres.replay;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -87,6 +88,41 @@ final class Users {
     lostMemberships()
         .forEach(lost -> differences.add(lost.get(0) + " is no member of " + lost.get(1)));
     return differences;
+  }
+
+  /**
+   * New limits that may turn their clients away, and not a replay's sessions, in words.
+   *
+   * @param peak the most sessions that the capture has at once
+   */
+  List<String> loginLimits(int peak) {
+    var limits = new LinkedHashSet<String>();
+    long ofDatabase =
+        server.number("SELECT datconnlimit FROM pg_database WHERE datname = current_database()");
+    for (Role now : Role.all(server)) {
+      for (Role before : captured.stream().filter(it -> it.name().equals(now.name())).toList()) {
+        if (Objects.equals(now.expired(), true) && Objects.equals(before.expired(), false)) {
+          limits.add("the password of %s has expired".formatted(now.name()));
+        }
+        if (now.attributes().contains("SUPERUSER")) {
+          continue;
+        }
+        int own = Objects.requireNonNull(now.connectionLimit());
+        int earlier = Objects.requireNonNullElse(before.connectionLimit(), own);
+        if (own >= 0 && own < peak && (earlier < 0 || own < earlier)) {
+          limits.add(tooFew(now.name(), own, peak));
+        }
+        if (ofDatabase >= 0 && ofDatabase < peak) {
+          limits.add(tooFew("the test database", ofDatabase, peak));
+        }
+      }
+    }
+    return List.copyOf(limits);
+  }
+
+  private static String tooFew(String who, long limit, int peak) {
+    return "%s may have only %d connections, and the capture has up to %d at once"
+        .formatted(who, limit, peak);
   }
 
   /** Each a user and a role. A role that the server lacks has no rights in the database. */

@@ -11,8 +11,11 @@ import reprise.sqltext.Token;
  * @param value in lower case and without quotes, or empty for the default
  */
 public record SetCommand(String name, boolean local, Optional<String> value) {
+  /** The name in RESET ALL, which DISCARD ALL includes. */
+  public static final String ALL = "all";
+
   public static Optional<SetCommand> of(Tokens sql) {
-    if (sql.is(0, "reset")) {
+    if (sql.is(0, "reset") || sql.is(0, "discard", ALL)) {
       return Optional.of(new SetCommand(lower(sql.name(1)), false, Optional.empty()));
     }
     int name = sql.isAny(1, Set.of("local", "session")) ? 2 : 1;

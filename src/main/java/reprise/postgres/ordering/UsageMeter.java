@@ -1,0 +1,39 @@
+package reprise.postgres.ordering;
+
+import reprise.postgres.base.Usage;
+import reprise.postgres.raw.Exchange;
+
+/** Measures one session's {@link Usage} from its records. */
+final class UsageMeter {
+  private long lastEnd;
+
+  /** When its open transaction began, or 0. */
+  private long began;
+
+  private long idle;
+  private long idleInTransaction;
+  private long transaction;
+  private boolean serializable;
+
+  void follow(Exchange record) {
+    if (record.start == Long.MAX_VALUE) {
+      return;
+    }
+    long pause = lastEnd == 0 ? 0 : record.start - lastEnd;
+    if (began == 0) {
+      idle = Math.max(idle, pause);
+      began = record.start;
+    } else {
+      idleInTransaction = Math.max(idleInTransaction, pause);
+    }
+    lastEnd = Math.max(record.start, record.end);
+    transaction = Math.max(transaction, lastEnd - began);
+    began = record.isAmidTransaction() ? began : 0;
+    serializable |= record.is(Exchange.Flag.SERIALIZABLE);
+  }
+
+  Usage usage() {
+    return new Usage(
+        idle / 1000, idleInTransaction / 1000, transaction / 1000, serializable ? 1 : 0);
+  }
+}

@@ -1,0 +1,76 @@
+package reprise.postgres.replay;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import reprise.model.Codec;
+import reprise.postgres.raw.Codecs;
+import reprise.runtime.Cluster;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+import reprise.runtime.Method;
+import reprise.runtime.Node;
+import reprise.runtime.RpcClient;
+import reprise.runtime.RpcServer;
+
+/** Finds the requests behind the server processes that hold locks, on whichever test gateway. */
+public final class Holders {
+  /** Gives each process's latest request, or 0 if the gateway has no session there. */
+  private static final Method<List<Integer>, List<Long>> REQUESTS =
+      Method.of("postgres.requests", Codecs.listOf(Codecs.NATURAL), Codecs.listOf(Codec.LONG));
+
+  private static final Duration ANSWER = Duration.ofMillis(500);
+
+  private final Env env;
+  private final List<Node> gateways;
+
+  /** Those of this gateway's latest run. */
+  Supplier<List<Connection>> connections = List::of;
+
+  public Holders(Env env, Cluster cluster, RpcServer control) {
+    this.env = env;
+    gateways = cluster.nodes(Node.Role.GATEWAY, Node.Side.TEST);
+    control.answer(REQUESTS, this::requestsHere);
+  }
+
+  /** The same waits, with their holders' requests. */
+  CompletableFuture<Map<Integer, LockWait>> identify(Map<Integer, LockWait> waits) {
+    if (waits.isEmpty()) {
+      return CompletableFuture.completedFuture(waits);
+    }
+    List<Integer> holders = waits.values().stream().map(LockWait::holder).distinct().toList();
+    var requests = new HashMap<Integer, Long>();
+    return Futures.all(gateways.stream().map(gateway -> ask(gateway, holders, requests)).toList())
+        .thenApply(
+            _ -> {
+              waits.replaceAll(
+                  (_, it) ->
+                      new LockWait(it.lock(), it.holder(), requests.getOrDefault(it.holder(), 0L)));
+              return waits;
+            });
+  }
+
+  private CompletableFuture<Boolean> ask(
+      Node gateway, List<Integer> processes, Map<Integer, Long> requests) {
+    var client = new RpcClient(env, gateway.control());
+    return client
+        .call(REQUESTS, processes, ANSWER)
+        .handle(
+            (found, silent) -> {
+              env.execute(client::close);
+              for (int i = 0; silent == null && i < processes.size(); i++) {
+                requests.merge(processes.get(i), found.get(i), Math::max);
+              }
+              return silent == null;
+            });
+  }
+
+  private List<Long> requestsHere(List<Integer> processes) {
+    var requests = new HashMap<Integer, Long>();
+    connections.get().forEach(link -> requests.put(link.process, link.owner.position()));
+    return processes.stream().map(process -> requests.getOrDefault(process, 0L)).toList();
+  }
+}

@@ -1,0 +1,130 @@
+package reprise.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.StringReader;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.postgresql.PGConnection;
+import reprise.harness.Ran;
+import reprise.harness.Running;
+import reprise.host.PostgresServer;
+import tools.jackson.databind.JsonNode;
+
+/** What a replay's sessions do otherwise than their clients' did must hide no change. */
+class OverridesIT {
+  private static Rig rig;
+
+  @BeforeAll
+  static void start() {
+    rig = new Rig(true);
+  }
+
+  @AfterAll
+  static void stop() {
+    rig.close();
+  }
+
+  @Test
+  void defaultsAndLoginLimitsThatAReplayDoesNotApply() throws Exception {
+    execute(rig.production, "CREATE ROLE app LOGIN PASSWORD '" + rig.production.password() + "'");
+    execute(rig.test, "CREATE ROLE app LOGIN");
+    // The same values in other words, and one that no session came near.
+    execute(rig.production, "ALTER ROLE app SET statement_timeout = '1min'");
+    execute(rig.test, "ALTER ROLE app SET statement_timeout = 60000");
+    execute(rig.production, "ALTER ROLE app SET lock_timeout = '9s'");
+    execute(rig.test, "ALTER ROLE app SET lock_timeout = '9s'");
+    execute(rig.test, "ALTER ROLE app SET idle_in_transaction_session_timeout = '1h'");
+    String capture =
+        rig.capture(
+            () -> {
+              try (Connection client =
+                  DriverManager.getConnection(
+                      "jdbc:" + rig.cluster.url(Rig.GATEWAY).replaceFirst("//.*@", "//"),
+                      "app",
+                      rig.production.password())) {
+                Rig.execute(client, "BEGIN");
+                Running.sleep(Duration.ofMillis(300));
+                Rig.execute(client, "SELECT 1; COMMIT");
+              }
+            });
+    rig.expectConsistent(capture);
+
+    String restored = rig.cluster.psql(Rig.TEST_GATEWAY, "SELECT current_catalog").out().strip();
+    for (String change :
+        List.of(
+            "ALTER SYSTEM SET default_transaction_isolation = 'repeatable read'",
+            "SELECT pg_reload_conf()",
+            "ALTER DATABASE " + restored + " SET default_transaction_deferrable = true",
+            "ALTER ROLE app SET statement_timeout = '30s'",
+            "ALTER ROLE app RESET lock_timeout",
+            "ALTER ROLE app SET idle_in_transaction_session_timeout = '100ms'",
+            "ALTER ROLE app CONNECTION LIMIT 0 VALID UNTIL '2001-01-01'")) {
+      execute(rig.test, change);
+    }
+    try {
+      assertThat(reasonOfInconclusive(rig.replay(capture, "--no-restore")))
+          .contains(
+              "default_transaction_isolation is repeatable read and was read committed",
+              "default_transaction_deferrable is on and was off",
+              "statement_timeout of app is 30000 ms and was 60000 ms",
+              "lock_timeout of app is 0 ms and was 9000 ms",
+              "idle_in_transaction_session_timeout of app is 100 ms and was 0 ms",
+              "app may have only 0 connections",
+              "the password of app has expired");
+    } finally {
+      execute(rig.test, "ALTER SYSTEM RESET default_transaction_isolation");
+      execute(rig.test, "SELECT pg_reload_conf()");
+    }
+  }
+
+  @Test
+  void aChangedReadOnlyDefaultFailsTheWritesThatLeftTheModeOpen() throws Exception {
+    rig.reset("CREATE TABLE t (id int PRIMARY KEY)");
+    String script =
+        "BEGIN READ WRITE; INSERT INTO t VALUES (1); COMMIT; BEGIN; INSERT INTO t VALUES (2);"
+            + " ROLLBACK";
+    String capture = rig.capture(() -> rig.cluster.psql(Rig.GATEWAY, script).expect(0));
+    Ran replay =
+        rig.replayAfter(
+            capture,
+            "DO $$ BEGIN EXECUTE format('ALTER DATABASE %I SET default_transaction_read_only = on',"
+                + " current_catalog); END $$");
+    assertThat(replay.expect(1).json().get("mismatches").asLong()).isOne();
+    assertThat(rig.mismatches(replay)).contains("25006");
+  }
+
+  @Test
+  void aCopyFromStdoutGetsItsData() throws Exception {
+    rig.reset("CREATE TABLE note (id int)");
+    rig.expectConsistent(
+        rig.capture(
+            () -> {
+              try (Connection client = rig.connect()) {
+                client
+                    .unwrap(PGConnection.class)
+                    .getCopyAPI()
+                    .copyIn("COPY note FROM STDOUT", new StringReader("1\n"));
+                Rig.execute(client, "TABLE note");
+              }
+            }));
+  }
+
+  private static String reasonOfInconclusive(Ran replay) {
+    JsonNode result = replay.expect(4).json();
+    assertThat(result.get("mismatches").asLong()).isZero();
+    return result.get("reason").asString();
+  }
+
+  private static void execute(PostgresServer server, String sql) throws SQLException {
+    try (Connection direct = server.connect()) {
+      Rig.execute(direct, sql);
+    }
+  }
+}
