@@ -24,6 +24,7 @@
 </table>
 @template.changes("Slower", comparison.slower())
 @template.changes("Faster", comparison.faster())
+@template.changes("Maybe slower, but within noise", comparison.maybeSlower())
 <h2>Over time</h2>
 @template.charts(List.of(new HtmlPage.Series("A ", comparison.a().timeline()), new HtmlPage.Series("B ", comparison.b().timeline())))
 `)

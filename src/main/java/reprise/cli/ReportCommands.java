@@ -105,7 +105,7 @@ final class ReportCommands {
         paramLabel = "PERCENT",
         description =
             "Exit with 1 if a statement is slower in B by more than this, and with 4 if all of B"
-                + " is.")
+                + " is, or noise may hide that.")
     @Nullable Double threshold;
 
     @Option(

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.DoubleStream;
@@ -16,28 +17,44 @@ import reprise.run.Course;
 import reprise.run.Timings;
 
 /**
- * Finds the statements whose latency differs between two runs by more than noise. Noise has three
- * parts: a drift that statements share, each one's wobble around it during the runs, and its
- * sampling error. All arithmetic is on logarithms of latency.
+ * Finds the statements whose latency differs between two runs by more than noise. Noise has four
+ * parts: a drift that statements share, their scatter around it, each one's wobble during the runs,
+ * and its sampling error. All arithmetic is on logarithms of latency.
  *
  * @param noiseRatio the least change that would stand out in the best measured statement
+ * @param maybeSlower slower by more than chance, but not by more than the machine's noise
  */
 record Changes(
     double overallRatio,
     double noiseRatio,
     int compared,
     List<Change> slower,
-    List<Change> faster) {
+    List<Change> faster,
+    List<Change> maybeSlower) {
   private static final int MIN_REQUESTS = 50;
 
   /** How far identical runs move a statement away from the drift, with no wobble to show it. */
   private static final double SCATTER = 0.06;
 
   /** The same for one that follows the drift only in part, or not at all. */
-  private static final double SCATTER_OF_UNLIKE = 0.4;
+  private static final double SCATTER_OF_UNLIKE = 0.6;
 
   /** A busier machine does not slow all statements alike: this share of the drift is in doubt. */
-  private static final double UNEVEN_DRIFT = 0.2;
+  private static final double UNEVEN_DRIFT = 0.3;
+
+  /**
+   * The allowance is this times the square of the others' median distance from the drift. A little
+   * scatter is usual, but a machine that scatters most statements throws a few very far.
+   */
+  private static final double SCATTER_MARGIN = 80;
+
+  /** Beyond this the scatter is itself a change, of many statements. */
+  private static final double MOST_SCATTER = 0.5;
+
+  /** A drift beyond the allowance must exceed its own wobble so many times over. */
+  private static final double DRIFT_MARGIN = 4;
+
+  private static final double WORTH_A_MENTION = Math.log(1.1);
 
   /** Beyond this a wobble is itself a change, such as one that sets in late. */
   private static final double MOST_WOBBLE = 0.3;
@@ -84,6 +101,17 @@ record Changes(
       return level() < medianLevel - FAR_FASTER || COMMIT.matcher(statement).lookingAt();
     }
 
+    Change asChange(double change, double noise, UnaryOperator<String> shapeText) {
+      Speed.Latency inA = pooled(a);
+      return new Change(
+          shapeText.apply(statement),
+          Math.exp(change),
+          Math.exp(noise),
+          Math.round(Math.expm1(change) * (double) inA.totalMicros() / a.size()),
+          inA,
+          pooled(b));
+    }
+
     private static double meanLog(List<Timings.Shape> runs, int stretch) {
       return runs.stream().mapToDouble(run -> run.course().meanLog(stretch)).sum() / runs.size();
     }
@@ -108,55 +136,70 @@ record Changes(
     double sigmas = Math.sqrt(2 * Math.log(Math.max(1, pairs.size()) / FALSE_ALARMS));
     double leastNoise = pairs.isEmpty() ? 0 : Double.MAX_VALUE;
     var changes = new ArrayList<Change>();
+    var maybeSlower = new ArrayList<Change>();
     for (Pair pair : pairs) {
       List<Pair> others =
           steady.stream().filter(it -> !it.statement.equals(pair.statement)).toList();
-      double drift =
-          Math.clamp(median(others.stream().mapToDouble(Pair::shift)), -allowed, allowed);
       boolean unlike = pair.isUnlike(medianLevel);
+      double drift = median(others.stream().mapToDouble(Pair::shift));
+      double excused = Math.clamp(drift, -allowed, allowed);
       double change =
           pair.shift()
-              - (unlike ? Math.clamp(pair.shift(), Math.min(0, drift), Math.max(0, drift)) : drift);
+              - (unlike
+                  ? Math.clamp(pair.shift(), Math.min(0, excused), Math.max(0, excused))
+                  : excused);
+      double chance = sigmas * pair.error();
+      double wobble = wobble(stretch -> pair.shiftIn(stretch) - driftIn(stretch, others));
+      // With no others, all of its change may be a drift.
+      double unexcused =
+          others.isEmpty()
+              ? Math.min(allowed, DRIFT_MARGIN * wobble)
+              : Math.min(
+                  Math.abs(drift - excused),
+                  DRIFT_MARGIN * wobble(stretch -> driftIn(stretch, others)));
       double noise =
-          combined(
-              unlike ? SCATTER_OF_UNLIKE : SCATTER,
-              UNEVEN_DRIFT * drift,
-              pair.before.rounding(),
-              pair.after.rounding(),
-              // The wobble of a rare statement is its sampling error over again.
-              Math.max(sigmas * pair.error(), wobble(pair, others)));
+          unexcused
+              + combined(
+                  unlike ? SCATTER_OF_UNLIKE : SCATTER,
+                  UNEVEN_DRIFT * excused,
+                  scatter(others, drift),
+                  pair.before.rounding(),
+                  pair.after.rounding(),
+                  // The wobble of a rare statement is its sampling error over again.
+                  Math.max(chance, Math.min(MOST_WOBBLE, wobble)));
       leastNoise = Math.min(leastNoise, noise);
       if (Math.abs(change) > noise) {
-        Speed.Latency before = pooled(pair.a);
-        changes.add(
-            new Change(
-                shapeText.apply(pair.statement),
-                Math.exp(change),
-                Math.round(Math.expm1(change) * (double) before.totalMicros() / a.size()),
-                before,
-                pooled(pair.b)));
+        changes.add(pair.asChange(change, noise, shapeText));
+      } else if (change > Math.max(WORTH_A_MENTION, Math.max(chance, noise / 2))) {
+        maybeSlower.add(pair.asChange(change, noise, shapeText));
       }
     }
-    changes.sort(Comparator.comparingLong(change -> -Math.abs(change.lostMicros())));
+    Comparator<Change> byTime = Comparator.comparingLong(change -> -Math.abs(change.lostMicros()));
+    changes.sort(byTime);
+    maybeSlower.sort(byTime);
     return new Changes(
         Math.exp(overall),
         Math.exp(leastNoise),
         pairs.size(),
         changes.stream().filter(change -> change.ratio() > 1).toList(),
-        changes.stream().filter(change -> change.ratio() < 1).toList());
+        changes.stream().filter(change -> change.ratio() < 1).toList(),
+        maybeSlower);
   }
 
-  /** The standard deviation, from stretch to stretch, of its shift against that of the others. */
-  private static double wobble(Pair pair, List<Pair> others) {
+  private static double scatter(List<Pair> others, double drift) {
+    double distance = median(others.stream().mapToDouble(it -> Math.abs(it.shift() - drift)));
+    return Math.min(MOST_SCATTER, SCATTER_MARGIN * distance * distance);
+  }
+
+  private static double driftIn(int stretch, List<Pair> others) {
+    return median(others.stream().mapToDouble(it -> it.shiftIn(stretch)).filter(Double::isFinite));
+  }
+
+  /** The standard deviation from stretch to stretch. */
+  private static double wobble(IntToDoubleFunction byStretch) {
     double[] changes =
         IntStream.range(0, Course.STRETCHES)
-            .mapToDouble(
-                stretch ->
-                    pair.shiftIn(stretch)
-                        - median(
-                            others.stream()
-                                .mapToDouble(it -> it.shiftIn(stretch))
-                                .filter(Double::isFinite)))
+            .mapToDouble(byStretch)
             .filter(Double::isFinite)
             .toArray();
     if (changes.length < ENOUGH_STRETCHES) {
@@ -164,7 +207,7 @@ record Changes(
     }
     double mean = Arrays.stream(changes).sum() / changes.length;
     double spread = combined(Arrays.stream(changes).map(change -> change - mean).toArray());
-    return Math.min(MOST_WOBBLE, spread / Math.sqrt(changes.length - 1));
+    return spread / Math.sqrt(changes.length - 1);
   }
 
   private static double combined(double... deviations) {

@@ -9,9 +9,11 @@ import reprise.run.RunResult.Verdict;
  * @param version of this format
  * @param overallRatio that of the typical statement
  * @param noiseRatio a smaller change than this could not be told from noise in any statement
+ * @param tooNoisy true if noise would hide a slowdown of 20% in every statement
  * @param inDoubt true if all of B is slower by over half of what is allowed for a busy machine
  * @param compared the statement shapes that ran often enough in both runs to be judged
- * @param slower ranked by total time, as is {@code faster}
+ * @param slower ranked by total time, as are the other lists
+ * @param maybeSlower those that seem slower, but by no more than noise could make them
  */
 public record Comparison(
     int version,
@@ -19,11 +21,14 @@ public record Comparison(
     Side b,
     double overallRatio,
     double noiseRatio,
+    boolean tooNoisy,
     boolean inDoubt,
     int compared,
     List<Change> slower,
-    List<Change> faster) {
+    List<Change> faster,
+    List<Change> maybeSlower) {
   static final int VERSION = 1;
+  static final double TOO_NOISY = 1.2;
 
   /** One of the two runs, or the first of {@code runs} whose latencies are averaged. */
   public record Side(
@@ -39,23 +44,44 @@ public record Comparison(
       List<Speed.Point> timeline) {}
 
   /**
-   * A statement whose latency changed by more than noise.
+   * A statement whose latency changed.
    *
    * @param ratio of its typical latency, with the part of the overall ratio that counts as noise
    *     taken out
+   * @param noiseRatio the largest ratio that is put down to noise in this statement
    * @param lostMicros what that ratio adds to its total time in run A
    */
   public record Change(
-      String statement, double ratio, long lostMicros, Speed.Latency a, Speed.Latency b) {}
+      String statement,
+      double ratio,
+      double noiseRatio,
+      long lostMicros,
+      Speed.Latency a,
+      Speed.Latency b) {}
 
   public String headline() {
     if (compared == 0) {
       return "no statement ran often enough in both to be judged.";
     }
     String shapes = Words.count(compared, "statement", "statements");
-    return slower.isEmpty() && faster.isEmpty()
-        ? "none of " + shapes + " changed by more than noise."
-        : "of " + shapes + ", " + slower.size() + " slower and " + faster.size() + " faster.";
+    String maybe =
+        maybeSlower.isEmpty()
+            ? ""
+            : " " + maybeSlower.size() + " may be slower, but noise forbids a judgement.";
+    if (!slower.isEmpty() || !faster.isEmpty()) {
+      return "of "
+          + shapes
+          + ", "
+          + slower.size()
+          + " slower and "
+          + faster.size()
+          + " faster."
+          + maybe;
+    }
+    return (tooNoisy ? "too noisy to judge. None of " : "none of ")
+        + shapes
+        + " changed by more than noise."
+        + maybe;
   }
 
   public String overall() {
@@ -65,6 +91,10 @@ public record Comparison(
         + (compared == 0
             ? ""
             : " Noise hides a change of up to " + Words.change(noiseRatio) + " in one statement.")
+        + (tooNoisy || !maybeSlower.isEmpty()
+            ? " To see more, use a quieter machine, or replay several times on each side and join"
+                + " the names with commas."
+            : "")
         + (a.runs + b.runs > 2
             ? " Latencies are averaged over "
                 + Words.count(a.runs, "run", "runs")
@@ -85,6 +115,11 @@ public record Comparison(
     if (slower.stream().anyMatch(change -> change.ratio > limit)) {
       return Verdict.REGRESSIONS;
     }
-    return compared == 0 || overallRatio > limit ? Verdict.INCONCLUSIVE : Verdict.CONSISTENT;
+    boolean hidden =
+        (tooNoisy && noiseRatio > limit)
+            || maybeSlower.stream().anyMatch(change -> change.ratio > limit);
+    return compared == 0 || overallRatio > limit || hidden
+        ? Verdict.INCONCLUSIVE
+        : Verdict.CONSISTENT;
   }
 }

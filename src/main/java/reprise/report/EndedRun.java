@@ -58,10 +58,12 @@ record EndedRun(RunInfo info, RunResult result, Timings timings) {
         b.getFirst().side(b.size()),
         changes.overallRatio(),
         changes.noiseRatio(),
+        changes.noiseRatio() >= Comparison.TOO_NOISY && !a.equals(b),
         changes.overallRatio() > 1 + noisePercent / 200 && noisePercent > 0,
         changes.compared(),
         changes.slower(),
-        changes.faster());
+        changes.faster(),
+        changes.maybeSlower());
   }
 
   private static List<List<Timings.Shape>> shapes(List<EndedRun> runs) {

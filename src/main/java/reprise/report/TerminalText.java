@@ -133,6 +133,7 @@ public final class TerminalText {
     line(out, "%s", comparison.overall());
     changes(out, "Slower", comparison.slower());
     changes(out, "Faster", comparison.faster());
+    changes(out, "Maybe slower, but within noise", comparison.maybeSlower());
     return out.toString();
   }
 

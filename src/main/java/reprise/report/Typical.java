@@ -5,12 +5,34 @@ import org.HdrHistogram.Histogram;
 import reprise.run.Timings;
 
 /**
- * A trimmed mean of log latency, which pauses of a busy machine leave alone, and its sampling
- * error.
+ * A statement's typical log latency, and its sampling error. It is halfway between the mean of the
+ * fastest requests, which waited for little else, and that of nearly all. A busy machine moves
+ * those two apart, and a slower statement moves both.
  */
 record Typical(double log, double error) {
-  private static final double FROM = 0.1;
-  private static final double TO = 0.7;
+  private static final double LOWEST = 0.02;
+  private static final double FASTEST_UP_TO = 0.2;
+  private static final double NEARLY_ALL_UP_TO = 0.98;
+
+  /** The requests between two ranks, which are shares of all, and the logarithms at those ranks. */
+  private record Band(double to, double lowLog, double highLog) {
+    static Band upTo(double to, Histogram micros) {
+      return new Band(
+          to,
+          logOf(micros, micros.getValueAtPercentile(100 * LOWEST)),
+          logOf(micros, micros.getValueAtPercentile(100 * to)));
+    }
+
+    /** What the requests between those ranks weigh in the band's mean. */
+    double weight(double fromRank, double toRank) {
+      return Math.max(0, Math.min(toRank, to) - Math.max(fromRank, LOWEST)) / (to - LOWEST);
+    }
+
+    /** A trimmed mean's error follows from the variance of this. */
+    double influence(double log) {
+      return Math.clamp(log, lowLog, highLog) / (to - LOWEST);
+    }
+  }
 
   static Typical of(List<Timings.Shape> runs) {
     double sum = 0;
@@ -25,23 +47,23 @@ record Typical(double log, double error) {
 
   private static Typical of(Histogram micros) {
     double total = (double) micros.getTotalCount();
-    double low = log(micros, micros.getValueAtPercentile(100 * FROM));
-    double high = log(micros, micros.getValueAtPercentile(100 * TO));
+    Band fastest = Band.upTo(FASTEST_UP_TO, micros);
+    Band nearlyAll = Band.upTo(NEARLY_ALL_UP_TO, micros);
     double seen = 0;
-    double kept = 0;
+    double typical = 0;
     double sum = 0;
     double squares = 0;
     for (var bucket : micros.recordedValues()) {
       double share = (double) bucket.getCountAtValueIteratedTo() / total;
-      double value = Math.clamp(log(micros, bucket.getValueIteratedTo()), low, high);
-      kept += value * Math.max(0, Math.min(seen + share, TO) - Math.max(seen, FROM));
+      double log = logOf(micros, bucket.getValueIteratedTo());
+      typical +=
+          log * (fastest.weight(seen, seen + share) + nearlyAll.weight(seen, seen + share)) / 2;
       seen += share;
-      sum += value * share;
-      squares += value * value * share;
+      double influence = (fastest.influence(log) + nearlyAll.influence(log)) / 2;
+      sum += influence * share;
+      squares += influence * influence * share;
     }
-    // A trimmed mean's error follows from the variance with the tails clamped.
-    double sampling = Math.sqrt(Math.max(0, squares - sum * sum) / total) / (TO - FROM);
-    return new Typical(kept / (TO - FROM), sampling);
+    return new Typical(typical, Math.sqrt(Math.max(0, squares - sum * sum) / total));
   }
 
   /** Latencies are whole microseconds, so a shift of half of one is always possible. */
@@ -49,7 +71,7 @@ record Typical(double log, double error) {
     return 0.5 / Math.exp(log);
   }
 
-  private static double log(Histogram micros, long value) {
+  private static double logOf(Histogram micros, long value) {
     return Math.log((double) Math.max(1, micros.medianEquivalentValue(value)));
   }
 }
