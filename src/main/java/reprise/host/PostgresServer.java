@@ -173,7 +173,8 @@ public final class PostgresServer implements AutoCloseable {
     return command;
   }
 
-  private void run(String program, String... arguments) {
+  /** Runs one of the server's programs as its owner, in the folder that holds {@code data}. */
+  public void run(String program, String... arguments) {
     try {
       Process process =
           new ProcessBuilder(command(program, arguments))

@@ -26,7 +26,10 @@ import reprise.vault.Vault;
  */
 final class LastSnapshot {
   /** After this many tries, such a table is left out of the final state. */
-  private static final int STRICT_TRIES = 4;
+  private static final int STRICT_TRIES = 7;
+
+  /** The same, where the tries take long. */
+  private static final int SLOW_STRICT_TRIES = 3;
 
   private final OffLoop loop;
   private final ServerUrl url;
@@ -57,6 +60,7 @@ final class LastSnapshot {
     Set<Long> contended = TableScans.families(present, tries.contended);
     Map<String, Survivors.Wanted> wanted =
         inventory == null ? Map.of() : Survivors.wanted(new Schema(inventory.catalog()));
+    reader.lock(contended, tries.failures());
     long asked = loop.env().nanoTime();
     Snapshot snapshot = reader.freeze();
     long after = Moment.clock(present);
@@ -69,10 +73,11 @@ final class LastSnapshot {
             reader,
             new WrittenRows(loop, vault, Control.rawFolder(folder)),
             new TableScans.Writers(first.xmax(), snapshot.xmax() - first.xmax(), opening));
-    boolean lenient = tries.failures() >= STRICT_TRIES;
+    boolean lenient = tries.failures() >= (tries.isOverdue() ? SLOW_STRICT_TRIES : STRICT_TRIES);
     if (inventory != null) {
       scans.first(inventory, wanted, contended, _ -> lenient);
     }
+    reader.unlock();
     Inventory last = reader.read(Inventory::of);
     inventory = last;
     if (!lenient) {

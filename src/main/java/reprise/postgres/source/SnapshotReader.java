@@ -1,5 +1,7 @@
 package reprise.postgres.source;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -41,6 +43,9 @@ final class SnapshotReader implements AutoCloseable {
   private @Nullable Database worker;
   private String exported = "";
 
+  /** Whether the worker is in the transaction that {@link #lock} began. */
+  private boolean locked;
+
   /** Adds to {@code contended} each relation that it gives way for, or finds changed. */
   SnapshotReader(ServerUrl url, String folder, Set<Long> contended) {
     this.contended = contended;
@@ -60,9 +65,37 @@ final class SnapshotReader implements AutoCloseable {
     return guard.database;
   }
 
+  /**
+   * Tries to lock these tables ahead of the snapshot and until {@link #unlock}, so that no change
+   * comes before they are read. Clients may have to wait longer after more {@code failures}.
+   */
+  void lock(Set<Long> tables, int failures) {
+    List<String> names =
+        guard.database.column(
+            "SELECT oid::regclass FROM pg_class"
+                + " WHERE oid = ANY (?::bigint[]::oid[]) AND relkind <> 'm' AND relpersistence <> 't'",
+            tables.stream().mapToLong(Long::longValue).toArray());
+    if (!names.isEmpty()) {
+      worker(GRACES.get(Math.min(failures, GRACES.size() - 1)));
+      locked = true;
+      whileLocked(BEGIN + "; LOCK " + String.join(", ", names) + " IN ACCESS SHARE MODE");
+    }
+  }
+
+  void unlock() {
+    if (locked) {
+      whileLocked("ROLLBACK");
+      locked = false;
+    }
+  }
+
   /** Takes the snapshot. */
   Snapshot freeze() {
-    return onHolder(Moment::freeze);
+    Snapshot snapshot = onHolder(Moment::freeze);
+    if (locked) {
+      whileLocked(importSnapshot());
+    }
+    return snapshot;
   }
 
   /** Lets the snapshot go, so that another can be taken. */
@@ -128,7 +161,7 @@ final class SnapshotReader implements AutoCloseable {
     for (Duration grace : graces) {
       guard.requireRunning();
       try {
-        return inTransaction(worker(grace), work);
+        return inTransaction(grace, work);
       } catch (Failure failure) {
         dropWorker();
         requireSnapshot();
@@ -145,9 +178,13 @@ final class SnapshotReader implements AutoCloseable {
     throw new Overtaken("a client needed a lock on " + name(wanted));
   }
 
-  private <T> T inTransaction(Database database, Function<Database, T> work) {
-    database.execute(BEGIN + "; SET TRANSACTION SNAPSHOT " + Database.literal(exported()));
+  private <T> T inTransaction(Duration grace, Function<Database, T> work) {
     try {
+      if (locked) {
+        return work.apply(requireNonNull(worker));
+      }
+      Database database = worker(grace);
+      database.execute(BEGIN + "; " + importSnapshot());
       T result = work.apply(database);
       database.execute("ROLLBACK");
       return result;
@@ -155,6 +192,19 @@ final class SnapshotReader implements AutoCloseable {
       dropWorker();
       throw overtaken;
     }
+  }
+
+  /** If the locks are lost, each read takes its own and finds out what has changed. */
+  private void whileLocked(String sql) {
+    try {
+      requireNonNull(worker).execute(sql);
+    } catch (Failure _) {
+      dropWorker();
+    }
+  }
+
+  private String importSnapshot() {
+    return "SET TRANSACTION SNAPSHOT " + Database.literal(exported());
   }
 
   private <T> T onHolder(Function<Database, T> work) {
@@ -205,6 +255,7 @@ final class SnapshotReader implements AutoCloseable {
     if (worker != null) {
       worker.close();
       worker = null;
+      locked = false;
     }
   }
 

@@ -42,6 +42,10 @@ final class Tries {
     return failures;
   }
 
+  boolean isOverdue() {
+    return System.nanoTime() - began > patience.toNanos();
+  }
+
   /** Gives the work a new reader each time that it is overtaken. */
   <T> T repeat(ServerUrl url, String folder, Function<SnapshotReader, T> work) {
     while (true) {
@@ -61,7 +65,7 @@ final class Tries {
 
   /** Fails if that was the last try. */
   void count(Overtaken overtaken) {
-    if (++failures >= LEAST && System.nanoTime() - began > patience.toNanos()) {
+    if (++failures >= LEAST && isOverdue()) {
       throw Failure.failed(
           "gave way to production's clients %d times, last because %s: try again when that is over"
               .formatted(failures, overtaken.getMessage()));

@@ -64,6 +64,7 @@ record WrittenRows(OffLoop loop, Vault vault, String folder) {
         part.truncate(0);
       }
     } while (!rows.isEmpty());
+    database.execute("CLOSE written");
     return new Saved(table.columns(), key, parts, count < MAX_ROWS);
   }
 
