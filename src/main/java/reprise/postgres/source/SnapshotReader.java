@@ -72,8 +72,8 @@ final class SnapshotReader implements AutoCloseable {
   void lock(Set<Long> tables, int failures) {
     List<String> names =
         guard.database.column(
-            "SELECT oid::regclass FROM pg_class"
-                + " WHERE oid = ANY (?::bigint[]::oid[]) AND relkind <> 'm' AND relpersistence <> 't'",
+            "SELECT oid::regclass FROM pg_class WHERE oid = ANY (?::bigint[]::oid[]) AND relkind <>"
+                + " 'm' AND relpersistence <> 't'",
             tables.stream().mapToLong(Long::longValue).toArray());
     if (!names.isEmpty()) {
       worker(GRACES.get(Math.min(failures, GRACES.size() - 1)));

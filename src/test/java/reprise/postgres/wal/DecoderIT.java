@@ -84,7 +84,8 @@ class DecoderIT {
       commits("VACUUM FULL pg_statistic");
       assertThat(marks("ANALYZE pg_class")).containsExactly(Mark.HARMLESS);
 
-      var cutShort = ByteBuffer.allocate(LogFiles.RECORD_HEADER + 1).put(LogFiles.MANAGER_AT, (byte) 1);
+      var cutShort =
+          ByteBuffer.allocate(LogFiles.RECORD_HEADER + 1).put(LogFiles.MANAGER_AT, (byte) 1);
       assertThatThrownBy(() -> new Decoder(database, open, _ -> {}).take(cutShort))
           .isInstanceOf(Failure.class)
           .hasMessageContaining("unknown layout");
