@@ -74,10 +74,11 @@ class ScriptsIT extends ScriptRuns {
         captureFirstRows(
             "SELECT f(id) FROM t WHERE id = 1",
             "SELECT f(id) FROM t ORDER BY id",
+            "SELECT f(id) FROM t",
             "SELECT id FROM t");
     String change = "CREATE OR REPLACE FUNCTION f(n int) RETURNS int LANGUAGE sql AS 'SELECT 0'";
     JsonNode result = rig.replayAfter(capture, "CLUSTER t USING t_pkey;" + change).expect(1).json();
-    assertThat(result.get("mismatches").asLong()).isEqualTo(2);
+    assertThat(result.get("mismatches").asLong()).isEqualTo(3);
     assertThat(result.get("undecidable").asLong()).isEqualTo(1);
   }
 

@@ -14,7 +14,6 @@ import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.Hints;
 import reprise.postgres.server.ResultColumns;
 import reprise.postgres.server.ResultDigest;
-import reprise.postgres.server.RowOrder;
 import reprise.postgres.text.OrderBy;
 import reprise.postgres.text.Outside;
 import reprise.postgres.text.Tokens;
@@ -110,9 +109,12 @@ final class Transcript {
     exchange.columnNames = ResultColumns.hashOfNames(columns);
     exchange.sortColumns = orderBy().shown();
     if (digest != null && !outcome.failed()) {
-      byte[] listed = digest.rowOrder();
-      exchange.rowOrder = orderBy().hides() && outcome.rowCount() > 1 ? listed : RowOrder.NONE;
-      exchange.chosenRows = prepared.hasLimit(shape.tokens()) ? listed : RowOrder.NONE;
+      if (orderBy().hides() && outcome.rowCount() > 1) {
+        exchange.rowOrder = digest.rowOrder();
+      }
+      if (exchange.is(Exchange.Flag.SUSPENDED) || prepared.hasLimit(shape.tokens())) {
+        exchange.chosenRows = digest.rowOrder();
+      }
       exchange.orderHash = orderBy().isAbsent() ? digest.orderHash() : 0;
     }
     if (shape.verb() == Verb.DATA) {
@@ -138,9 +140,7 @@ final class Transcript {
 
   private ResultDigest digest() {
     if (digest == null) {
-      digest =
-          new ResultDigest(
-              orderBy().shown(), orderBy().hides() || prepared.hasLimit(shape.tokens()));
+      digest = new ResultDigest(orderBy().shown(), orderBy().hides() || shape.verb() == Verb.QUERY);
     }
     return digest;
   }

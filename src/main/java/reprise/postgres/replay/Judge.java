@@ -215,7 +215,8 @@ final class Judge {
   /** For as many other rows under a LIMIT that may leave a choice. */
   private CompletableFuture<Outcome> judgeChoice(Outcome outcome) {
     Statement statement = work.call().statement();
-    Optional<String> query = Limit.candidateQuery(Tokens.of(statement.text()), Candidates.MOST);
+    Optional<String> query =
+        Limit.candidateQuery(Tokens.of(statement.text()), directions.rowLimit, Candidates.MOST);
     if (query.isEmpty() || directions.chosenRows.length == 0 || !mayAskAgain(directions)) {
       return completedFuture(outcome.undecided());
     }

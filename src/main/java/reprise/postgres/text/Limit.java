@@ -19,9 +19,11 @@ public final class Limit {
   /**
    * A query for up to {@code most} of the rows that it may choose from: all, or under an ORDER BY
    * those up to its last and all that tie with that. It locks none, and has the same parameters.
+   *
+   * @param fetched how many rows its client asked for, or 0 for all
    */
-  public static Optional<String> candidateQuery(Tokens sql, int most) {
-    if (sql.is(0, "copy") || !isIn(sql)) {
+  public static Optional<String> candidateQuery(Tokens sql, int fetched, int most) {
+    if (sql.is(0, "copy") || sql.is(0, "execute")) {
       return Optional.empty();
     }
     Tokens query = OrderBy.query(sql);
@@ -36,7 +38,9 @@ public final class Limit {
         count = number.size() == 0 ? "1" : number.text();
       }
     }
-    String last = "(%s)::bigint + coalesce((%s)::bigint, 0)".formatted(count, skipped);
+    String last =
+        "least((%s)::bigint, nullif(%d, 0)) + coalesce((%s)::bigint, 0)"
+            .formatted(count, fetched, skipped);
     String cut =
         OrderBy.items(query).isEmpty()
             ? "LIMIT greatest(%s, %d)".formatted(last, most)
