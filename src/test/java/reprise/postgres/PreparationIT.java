@@ -66,7 +66,7 @@ class PreparationIT {
     assertThat(rig.replay(capture, "--no-restore").expect(3).toString())
         .contains("in public.a, public.b, public.c:", "may add tables and columns");
 
-    onTest("DROP TABLE reprise.restored_code");
+    onTest("DROP TABLE reprise.restored_settings");
     assertThat(rig.replay(capture, "--no-restore").expect(3).toString())
         .contains("restored by an earlier release");
   }

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.regex.Pattern;
 import reprise.model.Failure;
 import reprise.postgres.server.ServerUrl;
 
@@ -19,14 +20,20 @@ public record Archive(int count, IntFunction<byte[]> parts) {
   private static final List<String> CHECKED_BY_AGE =
       List.of("CONSTRAINT|INDEX(?! ATTACH)", "FK CONSTRAINT");
 
+  private static final Pattern DATABASE = Pattern.compile("(?m)^; +dbname: (.*)$");
+
+  /** What a dump holds, and the name of the database that it is of. */
+  record Listing(String database, List<Entry> entries) {}
+
   /**
    * A dump lists constraints by name, and the server checks them by age. Which comes first can
    * decide whether a statement fails, and how. So they are listed here in the order of their
    * making.
    */
-  List<Entry> entries(ServerUrl url) {
+  Listing list(ServerUrl url) {
     var entries = new ArrayList<Entry>();
-    print(url, List.of(), List.of("--list"))
+    String listed = print(url, List.of(), List.of("--list"));
+    listed
         .lines()
         .filter(line -> line.matches("(?s)\\d+; \\d+ \\d+ .*"))
         .forEach(line -> entries.add(new Entry(line)));
@@ -38,7 +45,8 @@ public record Archive(int count, IntFunction<byte[]> parts) {
         entries.subList(from, to).sort(Comparator.comparingLong(Entry::oid));
       }
     }
-    return entries;
+    return new Listing(
+        DATABASE.matcher(listed).results().findFirst().orElseThrow().group(1), entries);
   }
 
   /** The SQL that restores an entry. */

@@ -2,18 +2,17 @@ package reprise.postgres.base;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.model.Failure;
 import reprise.postgres.server.Database;
 
-/**
- * The checks that a row may have passed once and fail now, because they read the clock, a setting
- * or the database's own code. They are lifted while a restore loads the rows.
- */
-final class LiftedChecks {
+/** CHECK constraints that have been dropped for a while. */
+public final class LiftedChecks {
   private static final Logger LOG = LoggerFactory.getLogger(LiftedChecks.class);
-  private static final String CHANGEABLE =
+  private static final String CHECKS =
       """
       SELECT format('ALTER %s %s', kind, target), quote_ident(conname), pg_get_constraintdef(k.oid),
         format('COMMENT ON CONSTRAINT %I ON %s %s IS %L', conname, nullif(kind, 'TABLE'), target,
@@ -23,9 +22,11 @@ final class LiftedChecks {
           UNION ALL
           SELECT 'DOMAIN', contypid::regtype::text, typowner FROM pg_type WHERE oid = contypid
         ) AS checked (kind, target, owner)
-      WHERE contype = 'c' AND k.oid >= 16384 AND coninhcount = 0 AND convalidated
-        AND pg_has_role(owner, 'USAGE')
-        AND (conbin::text ~ 'SQLVALUEFUNCTION|COERCEVIAIO' OR EXISTS (
+      WHERE contype = 'c' AND k.oid >= 16384 AND coninhcount = 0 AND pg_has_role(owner, 'USAGE')
+      """;
+  private static final String CHANGEABLE =
+      """
+        AND convalidated AND (conbin::text ~ 'SQLVALUEFUNCTION|COERCEVIAIO' OR EXISTS (
           SELECT FROM regexp_matches(conbin::text, 'funcid (\\d+)', 'g') AS called (id)
             JOIN pg_proc p ON p.oid = id[1]::oid
           WHERE provolatile <> 'i' OR p.oid >= 16384))
@@ -38,21 +39,44 @@ final class LiftedChecks {
   private final List<Check> lifted = new ArrayList<>();
 
   /** An heir's own copy of a check can go only once its parent's has. */
-  LiftedChecks(Database database) {
+  private LiftedChecks(Database database, String query, Predicate<String> definitions) {
     this.database = database;
-    for (List<Check> checks = changeable(); !checks.isEmpty(); checks = changeable()) {
-      checks.forEach(check -> database.execute(check.alter + " DROP CONSTRAINT " + check.name));
-      lifted.addAll(checks);
+    for (int before = -1; before < lifted.size(); ) {
+      before = lifted.size();
+      for (List<String> row : database.rows(query)) {
+        var check = new Check(row.get(0), row.get(1), row.get(2), row.get(3), row.get(4));
+        if (definitions.test(check.definition)) {
+          database.execute(check.alter + " DROP CONSTRAINT " + check.name);
+          lifted.add(check);
+        }
+      }
     }
   }
 
-  /** One that the rows fail stays NOT VALID, which treats new rows the same. */
-  void putBack() {
+  /**
+   * Lifts those that a row may have passed once and fail now, because they read the clock, a
+   * setting or the database's own code.
+   */
+  static LiftedChecks changeable(Database database) {
+    return new LiftedChecks(database, CHECKS + CHANGEABLE, _ -> true);
+  }
+
+  /** Gives checks other definitions, which apply to new rows. */
+  public static void rewrite(Database database, UnaryOperator<String> rewrite) {
+    new LiftedChecks(database, CHECKS, it -> !rewrite.apply(it).equals(it)).putBack(rewrite);
+  }
+
+  /** They are NOT VALID, which treats new rows the same. */
+  void putBack(UnaryOperator<String> rewrite) {
     for (Check check : lifted.reversed()) {
       database.execute(
           "%s ADD CONSTRAINT %s %s NOT VALID; %s"
-              .formatted(check.alter, check.name, check.definition, check.comment));
+              .formatted(check.alter, check.name, rewrite.apply(check.definition), check.comment));
     }
+  }
+
+  /** One that the rows fail stays as it is. */
+  void validate() {
     for (Check check : lifted) {
       try {
         database.execute(check.alter + " VALIDATE CONSTRAINT " + check.name);
@@ -60,11 +84,5 @@ final class LiftedChecks {
         LOG.warn("the check {} on {} applies to new rows only", check.name, check.target);
       }
     }
-  }
-
-  private List<Check> changeable() {
-    return database.rows(CHANGEABLE).stream()
-        .map(row -> new Check(row.get(0), row.get(1), row.get(2), row.get(3), row.get(4)))
-        .toList();
   }
 }

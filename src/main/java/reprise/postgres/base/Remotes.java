@@ -64,6 +64,25 @@ public final class Remotes {
     return immutable;
   }
 
+  /**
+   * In words, the immutable functions that a request may run with no doubt on it: those behind an
+   * operator or a cast, or all, unless {@code doubtedByName}.
+   */
+  List<String> unforeseen(boolean doubtedByName) {
+    List<String> names =
+        database.column(
+            """
+            SELECT DISTINCT proname FROM pg_proc p WHERE proname = ANY (?) AND p.oid >= 16384
+              AND (NOT ? OR p.oid IN (SELECT oprcode FROM pg_operator UNION SELECT castfunc FROM pg_cast))
+            ORDER BY 1
+            """,
+            immutable.toArray(String[]::new),
+            doubtedByName);
+    return names.isEmpty()
+        ? List.of()
+        : List.of("the code of " + String.join(", ", names) + " without --trust");
+  }
+
   /** The generated columns and partition keys that need them. No row loads without those. */
   List<String> neededByRows() {
     return needing(

@@ -33,6 +33,10 @@ public final class Restore {
   private final Catalog production;
   private final Archive archive;
   private final List<String> leftOut = new ArrayList<>();
+
+  /** Whether the capture has put in doubt the requests that call such code by its name. */
+  private final boolean doubtsImmutableCode;
+
   private boolean hasRows;
 
   public Restore(Database server, String name, Beginning beginning, Archive archive) {
@@ -41,6 +45,7 @@ public final class Restore {
     url = server.url().withDatabase(name);
     shell = beginning.shell();
     production = beginning.moment().catalog();
+    doubtsImmutableCode = beginning.version() >= 4;
   }
 
   /**
@@ -51,18 +56,24 @@ public final class Restore {
   public List<String> run(Set<String> trusted) {
     create();
     try (var database = open()) {
-      List<Entry> entries = archive.entries(url);
+      Archive.Listing listing = archive.list(url);
+      List<Entry> entries = listing.entries();
       var remotes = new Remotes(database, trusted);
+      database.execute(
+          "CREATE TABLE reprise.production AS SELECT %s::text AS database"
+              .formatted(Database.literal(listing.database())));
       var paths = new SearchPaths(database, shell, production);
       define(entries, remotes, paths);
       if (!remotes.neededByRows().isEmpty()) {
         throw Failure.refused(needsTrust(remotes));
       }
-      var checks = new LiftedChecks(database);
+      var checks = LiftedChecks.changeable(database);
       load(database, entries);
       leftOut.addAll(remotes.dropIndexes());
+      leftOut.addAll(remotes.unforeseen(doubtsImmutableCode));
       paths.lendToAll();
-      checks.putBack();
+      checks.putBack(definition -> definition);
+      checks.validate();
       refresh(entries);
       analyze(database);
       paths.takeBack();
@@ -79,7 +90,7 @@ public final class Restore {
   public void rehearse() {
     create();
     try (var database = open()) {
-      List<Entry> entries = archive.entries(url);
+      List<Entry> entries = archive.list(url).entries();
       var remotes = new Remotes(database, Set.of());
       define(entries, remotes, new SearchPaths(database, shell, production));
       build(entries, List.of("--section=post-data"));

@@ -22,7 +22,6 @@ import reprise.postgres.server.Database;
  * @param rights null likewise
  * @param accounts the server's roles, or null likewise
  * @param omissions what no restore has as it was, in words, or null likewise
- * @param name the database's own, or null likewise
  */
 public record Shell(
     String options,
@@ -32,8 +31,7 @@ public record Shell(
     @Nullable Map<String, String> server,
     @Nullable Rights rights,
     @Nullable List<Role> accounts,
-    @Nullable List<String> omissions,
-    @Nullable String name) {
+    @Nullable List<String> omissions) {
   private static final int PART_BYTES = 4 << 20;
 
   /** Settings that the catalog holds as lists of SQL names. */
@@ -76,8 +74,7 @@ public record Shell(
         ServerSettings.of(database.url()),
         Rights.of(database),
         Role.all(database),
-        Omissions.of(database),
-        database.text("SELECT current_database()"));
+        Omissions.of(database));
   }
 
   /** Dumps the database as of an exported snapshot, and returns how many parts that took. */

@@ -17,13 +17,13 @@ import reprise.model.Outcome;
 import reprise.model.Statement;
 import reprise.postgres.base.Beginning;
 import reprise.postgres.objects.Catalog;
-import reprise.postgres.objects.ChangedCode;
 import reprise.postgres.objects.Schema;
 import reprise.postgres.raw.CopyData;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.OffLoop;
 import reprise.postgres.server.ServerUrl;
+import reprise.postgres.text.DatabaseName;
 import reprise.replay.ReplayBackend;
 import reprise.run.Runs;
 import reprise.runtime.Env;
@@ -45,11 +45,11 @@ public final class Attempt implements ReplayBackend.Sessions {
    * @param types the test database's OIDs for production's own types
    * @param defaults the settings that each user's sessions start with
    * @param changes how those differ from production's, in words
-   * @param changedCode as {@link ChangedCode#names} gives them
+   * @param changedCode as {@link AsRestored#changedCode} gives them
    * @param screened whether the gateways must find the requests that reach outside
    * @param user whom the sessions of production's URL's user become, or empty for the test URL's
    * @param added the tables and columns that production did not have at the start
-   * @param changedDefaults as {@link ColumnDefaults#untested} gives them
+   * @param changedDefaults as {@link ReplacedValues#untested} gives them
    * @param unlike what no restore has as production had, unless a run has shown it to be harmless
    */
   record Ticket(
@@ -67,7 +67,8 @@ public final class Attempt implements ReplayBackend.Sessions {
       Set<String> added,
       List<String> changedDefaults,
       List<String> unlike,
-      Overrides overrides) {
+      Overrides overrides,
+      DatabaseName databaseName) {
     /** A run that an earlier release began has only the first four. */
     Ticket {
       defaults = Objects.requireNonNullElse(defaults, Map.of());
@@ -81,6 +82,7 @@ public final class Attempt implements ReplayBackend.Sessions {
       changedDefaults = Objects.requireNonNullElse(changedDefaults, List.of());
       unlike = Objects.requireNonNullElse(unlike, List.of());
       overrides = Objects.requireNonNullElse(overrides, Overrides.NONE);
+      databaseName = Objects.requireNonNullElse(databaseName, DatabaseName.UNKNOWN);
     }
 
     static Ticket parse(String attempt) {
@@ -212,7 +214,7 @@ public final class Attempt implements ReplayBackend.Sessions {
   Shape shapeOf(Statement captured) {
     Shape shape = shapes.get(captured.text());
     if (shape == null || shape.inline != captured.inline()) {
-      shape = new Shape(captured);
+      shape = new Shape(captured, ticket.databaseName);
       if (shapes.size() == MAX_SHAPES) {
         shapes.clear();
       }

@@ -23,10 +23,6 @@ final class ColumnDefaults {
     this.replaced = replaced;
   }
 
-  List<String> untested() {
-    return replaced.untested();
-  }
-
   void install() {
     var identities =
         Set.copyOf(

@@ -24,6 +24,11 @@ final class ReplacedValues {
   private final Map<String, String> defaults = new HashMap<>();
   private final Set<String> sequences = new HashSet<>();
 
+  /** Those that are GENERATED ALWAYS, or may have been before an earlier run. */
+  private final List<String> strictIdentities;
+
+  private final List<Tokens> changedCode;
+
   /** The names by which a default may come to another value than production's. */
   private final Set<String> suspects;
 
@@ -38,6 +43,15 @@ final class ReplacedValues {
       table.columns().forEach(it -> defaults.put(Spelling.plain(id(table, it)), it.fill()));
     }
     production.catalog().sequences().forEach(it -> sequences.add(Spelling.plain(it.qualified())));
+    strictIdentities =
+        restored.definitions.only("identity").all().stream()
+            .filter(it -> !it.text().equals("d"))
+            .map(Definition::id)
+            .toList();
+    changedCode =
+        restored.changed().only("routine|rule").all().stream()
+            .map(it -> Tokens.of(it.text()))
+            .toList();
     Definitions code = restored.definitions.only("routine|operator");
     var names = new HashSet<>(restored.changedCode());
     if (!names.isEmpty()) {
@@ -94,6 +108,9 @@ final class ReplacedValues {
       return false;
     }
     return restored.isChanged("identity", id(table, column))
+        || (strictIdentities.contains(id(table, column))
+            && changedCode.stream()
+                .anyMatch(it -> ExplicitValues.areIn(it, table.name(), column.name())))
         || (production.isVolatile(original)
             && isChanged(table, column)
             && (column.fill().contains(ColumnDefaults.TAKE) || test.isVolatile(column.fill())));

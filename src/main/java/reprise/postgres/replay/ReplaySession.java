@@ -171,7 +171,7 @@ final class ReplaySession implements ReplayBackend.Session {
               if (closed) {
                 link.close();
               }
-              return setUp(link, SessionSetup.statements(whole));
+              return setUp(link, SessionSetup.statements(whole, attempt.ticket.databaseName()));
             });
   }
 

@@ -14,6 +14,7 @@ import reprise.model.Failure;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.ServerUrl;
+import reprise.postgres.text.DatabaseName;
 import reprise.postgres.text.Repeatable;
 import reprise.postgres.text.Tokens;
 import reprise.sqltext.Lexer;
@@ -107,7 +108,7 @@ final class SessionSetup {
   }
 
   /** The statements that bring a new connection to the session's state. */
-  static List<String> statements(SessionState state) {
+  static List<String> statements(SessionState state, DatabaseName database) {
     var statements = new ArrayList<String>();
     state.settings().keySet().stream()
         .filter(name -> !OWN_SETTINGS.containsKey(name) && !IDENTITY.contains(name))
@@ -123,7 +124,7 @@ final class SessionSetup {
         .flatMap(text -> Lexer.statements(text).stream())
         .filter(text -> Tokens.of(text).is(0, "prepare"))
         .distinct()
-        .forEach(text -> statements.add(Repeatable.rewrite(text)));
+        .forEach(text -> statements.add(Repeatable.rewrite(text, database)));
     return statements;
   }
 

@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Statement;
+import reprise.postgres.text.DatabaseName;
 import reprise.postgres.text.PreparedTexts;
 import reprise.postgres.text.Repeatable;
 import reprise.postgres.text.SetCommand;
@@ -48,11 +49,17 @@ final class Shape {
   private final boolean prepares;
   private final boolean executes;
 
-  Shape(Statement captured) {
+  Shape(Statement captured, DatabaseName database) {
     Tokens sql = Tokens.of(captured.text());
-    String rewritten = Repeatable.rewrite(captured.text());
+    String rewritten = Repeatable.rewrite(captured.text(), database);
     inline = captured.inline();
-    text = inline ? Template.splicer(rewritten) : _ -> rewritten;
+    Function<List<byte @Nullable []>, String> whole =
+        inline ? Template.splicer(rewritten) : _ -> rewritten;
+    text =
+        inline && DatabaseName.mayBeInStringsOf(sql)
+            ? whole.andThen(
+                it -> it.contains(database.production()) ? Repeatable.rewrite(it, database) : it)
+            : whole;
     verb = Verb.of(sql);
     savepoint = sql.name(sql.size() - (sql.is(sql.size() - 1, ";") ? 2 : 1));
     copies = verb == Verb.COPY;

@@ -1,6 +1,9 @@
 package reprise.postgres.replay;
 
+import java.util.Set;
+import reprise.postgres.base.LiftedChecks;
 import reprise.postgres.server.Database;
+import reprise.postgres.text.DatabaseName;
 import reprise.postgres.text.Repeatable;
 
 /**
@@ -12,9 +15,23 @@ final class StandIns {
       "nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'reprise')";
 
   private final Database database;
+  private final DatabaseName name;
 
   private StandIns(Database database) {
     this.database = database;
+    name = nameOf(database);
+  }
+
+  static DatabaseName nameOf(Database database) {
+    String production = database.text("TABLE reprise.production");
+    return new DatabaseName(
+        production,
+        database.url().database(),
+        Set.copyOf(
+            database.column(
+                "SELECT relname FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace"
+                    + " WHERE nspname = ?",
+                production)));
   }
 
   static void install(
@@ -30,8 +47,9 @@ final class StandIns {
     defaults.install();
     Identities.convert(database, replaced);
     standIns.code();
-    standIns.policiesAndChecks();
-    standIns.triggersAndDomains();
+    standIns.policies();
+    standIns.triggers();
+    LiftedChecks.rewrite(database, check -> Repeatable.rewrite(check, standIns.name));
     standIns.guards(run);
     restored.noteStandIns();
     database.execute(
@@ -56,7 +74,7 @@ final class StandIns {
             + OURS);
   }
 
-  private void policiesAndChecks() {
+  private void policies() {
     rewrite(
         """
         SELECT format('ALTER POLICY %I ON %s %s %s', polname, polrelid::regclass,
@@ -64,17 +82,9 @@ final class StandIns {
           'WITH CHECK (' || pg_get_expr(polwithcheck, polrelid) || ')')
         FROM pg_policy
         """);
-    rewrite(
-        """
-        SELECT format('ALTER TABLE %1$s DROP CONSTRAINT %2$I, ADD CONSTRAINT %2$I %3$s NOT VALID',
-          conrelid::regclass, conname, pg_get_constraintdef(k.oid))
-        FROM pg_constraint k JOIN pg_namespace n ON n.oid = connamespace
-        WHERE contype = 'c' AND conrelid <> 0 AND coninhcount = 0 AND
-        """
-            + OURS);
   }
 
-  private void triggersAndDomains() {
+  private void triggers() {
     rewrite(
         """
         SELECT format('DROP TRIGGER %I ON %s; %s', tgname, tgrelid::regclass, pg_get_triggerdef(g.oid))
@@ -86,15 +96,6 @@ final class StandIns {
               WHERE part.tgname = g.tgname)
         FROM pg_trigger g WHERE tgqual IS NOT NULL AND tgparentid = 0
         """);
-    rewrite(
-        """
-        SELECT format('ALTER DOMAIN %1$s DROP CONSTRAINT %2$I;'
-          ' ALTER DOMAIN %1$s ADD CONSTRAINT %2$I %3$s NOT VALID',
-          contypid::regtype, conname, pg_get_constraintdef(k.oid))
-        FROM pg_constraint k JOIN pg_namespace n ON n.oid = connamespace
-        WHERE contype = 'c' AND contypid <> 0 AND
-        """
-            + OURS);
   }
 
   /**
@@ -122,7 +123,7 @@ final class StandIns {
   /** Runs those of a query's definitions that need a stand-in. */
   private void rewrite(String query) {
     for (String definition : database.column(query)) {
-      String rewritten = Repeatable.rewrite(definition);
+      String rewritten = Repeatable.rewrite(definition, name);
       if (!rewritten.equals(definition)) {
         database.execute(rewritten);
       }

@@ -162,9 +162,10 @@ public final class TestServer implements TestDatabase {
         needs.racedTables().isEmpty()
             || loop.call(() -> Races.areSettled(new Runs(env, vault), capture.folder())),
         layout.added(),
-        columnDefaults.untested(),
+        replaced.untested(),
         unlike(capture, beginning, layout, asRestored),
-        Overrides.of(defaults, roles, needs, asRestored.changed()));
+        Overrides.of(defaults, roles, needs, asRestored.changed()),
+        StandIns.nameOf(database));
   }
 
   private static void requireBase(Database database, Manifest capture, Layout layout) {
@@ -223,11 +224,14 @@ public final class TestServer implements TestDatabase {
 
   private static Map<Integer, Integer> typeIds(Catalog production, Catalog test) {
     var byName = new HashMap<String, Integer>();
-    test.types().forEach(type -> byName.put(type.qualified(), (int) type.oid()));
+    test.types().forEach(type -> byName.put(Spelling.plain(type.qualified()), (int) type.oid()));
     var ids = new TreeMap<Integer, Integer>();
     production
         .types()
-        .forEach(type -> ids.put((int) type.oid(), byName.getOrDefault(type.qualified(), 0)));
+        .forEach(
+            type ->
+                ids.put(
+                    (int) type.oid(), byName.getOrDefault(Spelling.plain(type.qualified()), 0)));
     return ids;
   }
 

@@ -21,7 +21,7 @@ public record DatabaseName(String production, String test, Set<String> namesakes
     return sql.list().stream().anyMatch(it -> it.isName() && it.name().matches(TAKES_A_NAME));
   }
 
-  boolean isKnown() {
+  boolean known() {
     return !production.isEmpty();
   }
 
@@ -43,7 +43,7 @@ public record DatabaseName(String production, String test, Set<String> namesakes
 
   /** Whether the token is a string that the server reads as SQL or as a name. Others are data. */
   boolean isParsed(Tokens sql, int index) {
-    return isKnown()
+    return known()
         && sql.is(index, Token.Kind.STRING)
         && (sql.is(index - 1, "execute")
             || sql.is(index - 3, "execute", "format", "(")
@@ -54,6 +54,6 @@ public record DatabaseName(String production, String test, Set<String> namesakes
   }
 
   private boolean isAt(Tokens sql, int index) {
-    return isKnown() && sql.name(index).equals(production);
+    return known() && sql.name(index).equals(production);
   }
 }

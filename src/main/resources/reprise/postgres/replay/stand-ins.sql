@@ -25,6 +25,24 @@ BEGIN
   END LOOP;
 END $$;
 
+-- A question about production's database is one about this one.
+DO $$
+DECLARE
+  types oidvector;
+BEGIN
+  FOR types IN SELECT proargtypes FROM pg_proc
+    WHERE proname = 'has_database_privilege' AND pronamespace = 'pg_catalog'::regnamespace
+  LOOP
+    EXECUTE format('CREATE OR REPLACE FUNCTION reprise.has_database_privilege(%s) RETURNS boolean'
+      ' LANGUAGE sql STABLE PARALLEL SAFE AS %L', oidvectortypes(types),
+      format('SELECT pg_catalog.has_database_privilege(%s)', (
+        SELECT string_agg(CASE WHEN n = cardinality(types) - 1 AND type = 'text'::regtype
+          THEN format('CASE $%s WHEN %L THEN pg_catalog.current_database()::text ELSE $%1$s END', n, database)
+          ELSE '$' || n END, ', ' ORDER BY n)
+        FROM reprise.production, unnest(types) WITH ORDINALITY AS arguments (type, n))));
+  END LOOP;
+END $$;
+
 CREATE OR REPLACE FUNCTION reprise.slot(relation regclass, col text) RETURNS text
 LANGUAGE sql IMMUTABLE AS $$
   SELECT 'reprise.given' || relation::oid::text || '_' || pg_catalog.encode(col::bytea, 'hex')

@@ -16,6 +16,7 @@ import reprise.postgres.objects.Catalog;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.ServerUrl;
+import reprise.postgres.text.DatabaseName;
 import reprise.postgres.text.PreparedTexts;
 
 class ScreenIT {
@@ -73,7 +74,11 @@ class ScreenIT {
     var call = new Call(statement, List.of(arguments), directions.encode());
     var work =
         new Step.Work(Request.Kind.READ, true, true, false, 0, call, Exchange.NOTHING, check);
-    screen.apply(1, work, new Shape(statement).meaning(statement, session), directions);
+    screen.apply(
+        1,
+        work,
+        new Shape(statement, DatabaseName.UNKNOWN).meaning(statement, session),
+        directions);
     return directions.action == Directions.Action.SKIP;
   }
 }
