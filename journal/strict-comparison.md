@@ -52,3 +52,8 @@ commonest `RAISE` there is. So half of the digest skips the words with digits, a
 | Require the set that production's sessions got, and name changed code that notifies (chosen) | It costs production nothing. A missing one belongs to no request, whose doubts could be asked, so it gives `inconclusive`. |
 
 These options were weighed by argument. Only the chosen ones were built.
+
+## A wrong guess
+
+At first any function in a sort key made the test server's ties count for nothing after an upgrade. The Rails script's `ORDER BY lower(name)`
+then left 155 of its 2,616 requests undecidable. So plain built-in functions are trusted by name.

@@ -26,11 +26,13 @@ public record OrderBy(List<Integer> shown, boolean hides) {
   private static final Set<Integer> TEXT_TYPES = Set.of(25, 1043);
   private static final int NUMERIC = 1700;
 
-  /** Calls that give other values only for other rows. */
+  /** Keywords, and built-in functions that no dictionary, extension or version alters. */
   private static final Set<String> FIXED_CALLS =
       Tokens.words(
           "count sum min max avg coalesce nullif greatest least cast row in and or not when then"
-              + " else");
+              + " else lower upper length char_length concat left right substr substring trim"
+              + " position abs round trunc floor ceil mod date date_trunc date_part extract"
+              + " array_position");
 
   /** {@code plainText} is false if a collation may count different strings as equal. */
   public static OrderBy of(Tokens sql, List<Backend.Column> columns, boolean plainText) {
