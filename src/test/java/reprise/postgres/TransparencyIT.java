@@ -89,7 +89,7 @@ class TransparencyIT {
       client.say(parse("parsed", "SELECT 1"), sync());
       client.say(new Frontend.Query("EXECUTE parsed"));
       assertThat(rig.cluster.run("capture", "stop", gapped).expect(3).out())
-          .contains("may commit", "with Parse or Bind");
+          .contains("committed inside", "with Parse or Bind");
     }
   }
 
@@ -154,7 +154,7 @@ class TransparencyIT {
   }
 
   /** Commits that land during a Bind make the gateway bind, or run, a query again. */
-  private static void amidCommits(Rig rig, Rig.Work work) throws Exception {
+  static void amidCommits(Rig rig, Rig.Work work) throws Exception {
     var done = new AtomicBoolean();
     try (var threads = Executors.newVirtualThreadPerTaskExecutor();
         var writer = rig.production.connect("template1")) {

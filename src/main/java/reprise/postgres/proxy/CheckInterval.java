@@ -26,6 +26,7 @@ final class CheckInterval {
   /** Takes the text of a client's statement. */
   void note(String text) {
     named |= text.contains("_check_interval") || text.contains("_CHECK_INTERVAL");
+    used();
   }
 
   /** A client that has named the setting may change it with any request. */

@@ -1,5 +1,7 @@
 package reprise.postgres.proxy;
 
+import java.util.Set;
+import reprise.postgres.raw.Hazards;
 import java.time.Duration;
 import java.util.List;
 import reprise.model.Codec;
@@ -22,6 +24,17 @@ public final class Control {
 
   static final String BLOCKED = "is in a transaction that does not end";
   static final String LAPSED = "the snapshot took longer than a gateway may hold its clients back";
+
+  /**
+   * Readies a gateway for a start, which must follow. It asks its sessions for their state, one
+   * after another, so that they need not all be asked at once after the hold.
+   */
+  public static final Method<Survey, Done> SURVEY =
+      Method.of("postgres.survey", Codec.json(Survey.class));
+
+  /** Answers with how many sessions the survey has yet to reach. */
+  public static final Method<Done, Long> UNSURVEYED =
+      Method.of("postgres.unsurveyed", Codec.DONE, Codec.LONG);
 
   /** Answers with each worker's oldest open transaction. It holds nobody back. */
   public static final Method<Done, Oldest> OLDEST =
@@ -53,8 +66,13 @@ public final class Control {
   static final Method<Startup.Cancel, Boolean> CANCEL =
       Method.of("postgres.cancel", Codec.json(Startup.Cancel.class), Codec.json(Boolean.class));
 
-  /** {@code clock} is a reading of the server's, from before this was sent. */
-  public record Start(String folder, long clock, Hints hints) {}
+  public record Survey(Hints hints, Hazards hazards) {}
+
+  /**
+   * @param clock a reading of the server's, from before this was sent
+   * @param advisoryLockers the server processes that held advisory locks during the hold
+   */
+  public record Start(String folder, long clock, Set<Integer> advisoryLockers) {}
 
   /** Jumps that a gateway has seen in the last {@code nanos} are left out of its answer. */
   public record Ago(String folder, long nanos) {}

@@ -1,5 +1,6 @@
 package reprise.postgres.proxy;
 
+import java.util.List;
 import java.util.ArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ final class Execution {
   private final Transcript transcript;
   private Exchange exchange;
   private long startedNanos;
+  private Draws draws = Draws.NONE;
   private @Nullable Pin pin;
   private @Nullable Rerun rerun;
   private @Nullable Execution displaced;
@@ -104,10 +106,10 @@ final class Execution {
     exchange.arguments = bind.arguments();
     transcript.bound(bind);
     boundAfter = diary.statements();
-    rerun = shape.mayStandAlone() ? new Rerun(tap, prepared, bind) : null;
+    rerun = shape.mayStandAlone() || mustComeFirst() ? new Rerun(tap, prepared, bind) : null;
     if (isProbed() && !diary.transaction.hasOneSnapshot() && verb() == Verb.QUERY) {
       pin = new Pin(tap, this, exchange, piece, bind.portal());
-      pin.start(piece, shape.keyLookup() && diary.syncCommitsNothing());
+      pin.start(piece);
       return;
     }
     if (isProbed() && !diary.transaction.hasOneSnapshot() && bindTakesASnapshot()) {
@@ -133,6 +135,9 @@ final class Execution {
   }
 
   void execute(Piece sent, String portal) {
+    if (rerun != null && !executed && (mustComeFirst() || shape.standsAloneWithSecrets()) && rerun.precludes(sent)) {
+      return;
+    }
     boolean ahead = pin != null && pin.executing();
     Piece piece = ahead || rerun != null ? sent.copy() : sent;
     tap.binding = null;
@@ -156,14 +161,17 @@ final class Execution {
     }
     executed = true;
     probeIfFirstToTakeASnapshot(piece);
-    var lastValues = new long[isProbed() ? shape.sequences().size() : 0];
-    for (int i = 0; i < lastValues.length; i++) {
-      int index = i;
-      tap.probes.beforeDraw(shape.sequences().get(i), failed(piece), v -> lastValues[index] = v);
+    draws = isProbed() && !mustComeFirst() ? new Draws(shape.sequences()) : Draws.NONE;
+    draws.probeBefore(tap.probes, failed(piece));
+    if (isProbed() && mustComeFirst()) {
+      tap.probes.markTransaction(failed(piece));
+    }
+    if (verb() == Verb.SCHEMA) {
+      tap.recording.plainTables.distrust(tokens());
     }
     boolean probed =
         isProbed() ? !ahead : (diary.transaction.owesProbe() && shape.keepsTransaction());
-    pipe.send(piece.frame(), results(piece, probed, lastValues));
+    pipe.send(piece.frame(), results(piece, probed));
     if (shape.mayDeallocate()) {
       tap.probes.forget();
     }
@@ -176,7 +184,7 @@ final class Execution {
       pipe.send(new Frontend.Close(true, portal), Pipe.UNHEARD);
     }
     if (probed) {
-      probeAfter(piece, lastValues);
+      probeAfter(piece);
     }
   }
 
@@ -186,7 +194,7 @@ final class Execution {
     if (diary.inBlock) {
       probeIfFirstToTakeASnapshot(piece);
     }
-    pipe.send(piece.frame(), results(piece, false, new long[0]));
+    pipe.send(piece.frame(), results(piece, false));
   }
 
   /** Takes what the client sends during COPY FROM. */
@@ -252,7 +260,6 @@ final class Execution {
             || (verb() == Verb.MAINTENANCE && diary.inBlock)
             || (shape.setsConstraints() && diary.transaction.hasWritten()))
         && !diary.transaction.isAborted()
-        && !commitsInside()
         && !isStrayCursor();
   }
 
@@ -278,11 +285,14 @@ final class Execution {
   }
 
   /** From PostgreSQL 18 on, a probe ahead of such a call would make its COMMIT an error. */
-  private boolean commitsInside() {
-    return shape.mayCommit() && !diary.inBlock;
+  private boolean mustComeFirst() {
+    return shape.mayCommit() && !diary.inBlock && tap.reported.isAtLeast(18);
   }
 
   void probeBefore(Piece piece) {
+    if (mustComeFirst()) {
+      return;
+    }
     long start = tap.recording.now();
     probe(
         piece,
@@ -294,17 +304,15 @@ final class Execution {
         });
   }
 
-  private void probeAfter(Piece piece, long[] lastValues) {
-    var draws = new ArrayList<Exchange.Draw>();
-    for (int i = 0; i < lastValues.length; i++) {
-      int index = i;
-      tap.probes.afterDraw(
-          shape.sequences().get(i), () -> lastValues[index], failed(piece), draws::add);
+  private void probeAfter(Piece piece) {
+    List<Exchange.Draw> drawn = draws.probeAfter(tap.probes, failed(piece));
+    if (mustComeFirst()) {
+      tap.probes.isMarkedTransaction(failed(piece), this::requireSameTransaction);
     }
     probe(
         piece,
         reading -> {
-          exchange.draws = draws;
+          exchange.draws = drawn;
           endsAt(reading);
           succeed(piece);
         });
@@ -316,26 +324,33 @@ final class Execution {
     exchange.end = reading.snapshot().clock();
   }
 
-  void probe(Piece piece, Consumer<Probes.Reading> found) {
+  private void probe(Piece piece, Consumer<Probes.Reading> found) {
+    probe(piece, null, found);
+  }
+
+  /** {@code table} is the name of one to ask about too. */
+  void probe(Piece piece, @Nullable String table, Consumer<Probes.Reading> found) {
     long start = diary.transaction.probing(tap.recording.now());
     tap.probes.snapshot(
+        tap.recording,
+        table,
         failed(piece),
         reading -> {
-          if (!diary.transaction.note(reading, start)) {
-            tap.recording.gap("a procedure committed inside its call, where no probe can see");
-          }
+          requireSameTransaction(diary.transaction.note(reading, start));
           found.accept(reading);
         });
   }
 
-  private Pipe.Listener results(Piece piece, boolean probed, long[] lastValues) {
+  private void requireSameTransaction(boolean same) {
+    if (!same) {
+      tap.recording.gap("a procedure committed inside its call, where no probe can see");
+    }
+  }
+
+  private Pipe.Listener results(Piece piece, boolean probed) {
     if (!diary.transaction.isAborted() && tap.namesWhatMessagesMade(tokens())) {
       tap.recording.gap(
           "a client's SQL named a statement or portal that it had made with Parse or Bind");
-    }
-    if (commitsInside()) {
-      tap.recording.gap(
-          "a client called code that may commit inside its call, where no probe can see");
     }
     return listener(
         piece,
@@ -353,7 +368,7 @@ final class Execution {
           }
           switch (frame.type()) {
             case 'Z' -> tap.ready(piece, frame);
-            case 'C', 'I', 's' -> completed(piece, frame, probed, lastValues);
+            case 'C', 'I', 's' -> completed(piece, frame, probed);
             case 'T' -> {
               prepared.describe(frame);
               transcript.noteFormats();
@@ -371,7 +386,7 @@ final class Execution {
   }
 
   /** The tag waits for the last probe, so that the client never gets both it and an error. */
-  private void completed(Piece piece, Frame frame, boolean probed, long[] lastValues) {
+  private void completed(Piece piece, Frame frame, boolean probed) {
     transcript.add(frame);
     exchange.set(Exchange.Flag.SUSPENDED, frame.type() == 's');
     if (frame.type() == 'C') {
@@ -383,7 +398,7 @@ final class Execution {
     if (!probed) {
       succeed(piece);
     } else if (verb() == Verb.COPY) {
-      probeAfter(piece, lastValues);
+      probeAfter(piece);
       pipe.flush();
     }
   }

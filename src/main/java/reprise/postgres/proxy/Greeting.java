@@ -17,34 +17,32 @@ import reprise.sqltext.Lexer;
 final class Greeting {
   private Greeting() {}
 
-  /** A session that has been {@code used} since its login is asked first. */
-  static void record(Tap tap, SessionMemory memory, SessionState login, boolean used) {
+  /** Asks the server first, unless the state is known. */
+  static void record(Tap tap, KnownState known, SessionState login, int process) {
     Recording recording = tap.recording;
     Exchange hello = tap.diary.newExchange(Exchange.Type.HELLO);
-    Consumer<SessionState> record =
-        state -> {
+    Consumer<Probes.Held> record =
+        held -> {
+          var state =
+              new SessionState(
+                  login.user(),
+                  login.startup(),
+                  held.settings(),
+                  prepares(held.prepared(), tap.secrets),
+                  held.hidden() || recording.advisoryLockers.contains(process));
           hello.arguments = List.of(SessionState.CODEC.encode(state));
           recording.append(hello);
         };
-    if (!used) {
-      record.accept(login);
+    Probes.Held held = known.held();
+    if (held != null) {
+      record.accept(held);
       return;
     }
-    var names = new ArrayList<>(List.of("session_authorization", "role"));
-    names.addAll(memory.customSettings);
-    names.addAll(recording.hints.settings());
-    tap.probes.state(
-        names,
+    known.ask(
+        recording.hints,
         _ ->
             recording.gap("the settings of a session that was open at the start could not be read"),
-        held ->
-            record.accept(
-                new SessionState(
-                    login.user(),
-                    login.startup(),
-                    held.settings(),
-                    prepares(held.prepared(), tap.secrets),
-                    held.hidden())));
+        record);
     tap.pipe.send(Frontend.Signal.SYNC, Pipe.UNHEARD);
   }
 

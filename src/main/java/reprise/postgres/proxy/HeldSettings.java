@@ -25,7 +25,7 @@ final class HeldSettings {
    * PostgreSQL 13 reports each change at once.
    */
   boolean holds(Frame frame) {
-    if (!reported.isAtLeast14() || !(Backend.parse(frame) instanceof Backend.ParameterStatus now)) {
+    if (!reported.isAtLeast(14) || !(Backend.parse(frame) instanceof Backend.ParameterStatus now)) {
       return false;
     }
     if (known.computeIfAbsent(now.name(), _ -> reported.replaced()).equals(now.value())) {

@@ -1,5 +1,6 @@
 package reprise.postgres.proxy;
 
+import java.util.stream.IntStream;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -9,12 +10,19 @@ import reprise.sqltext.Token;
 
 /**
  * Tells the queries that read one row of one plain table by a unique key, and call nothing. Such a
- * query is brief and has no effect, so it does no harm to run it twice.
+ * query is brief and has no effect, so it does no harm to run it twice. The hints may be out of
+ * date, so {@link PlainTables} and the server must agree.
  */
 final class KeyLookup {
   private static final Set<String> DOES_MORE =
       Tokens.words("( or join union intersect except operator");
   private static final Set<String> AFTER_WHERE = Tokens.words("order limit offset fetch ;");
+  private static final Set<String> BUILT_IN_SYMBOLS =
+      Tokens.words(", . ; :: [ ] = < > <= >= <> != + - * / || -> ->>");
+  private static final Set<String> BUILT_IN_TYPES =
+      Tokens.words(
+          "smallint int integer bigint int2 int4 int8 numeric boolean bool text varchar bpchar bytea"
+              + " uuid date timestamp timestamptz json jsonb");
 
   private KeyLookup() {}
 
@@ -24,7 +32,8 @@ final class KeyLookup {
     if (!query.is(0, "select")
         || query.hasAny(DOES_MORE)
         || query.slice(from, where).has(",")
-        || callsRoutine(query, hints)) {
+        || !query.text().chars().allMatch(c -> c < 0x80)
+        || IntStream.range(0, query.size()).anyMatch(i -> mayCall(query, i, hints))) {
       return false;
     }
     var fixed = new HashSet<String>();
@@ -34,8 +43,13 @@ final class KeyLookup {
         fixed.add(term.name(column));
       }
     }
-    String table = query.name(from + (query.is(from + 2, ".") ? 3 : 1));
+    String table = query.name(tableAt(query, from));
     return hints.keys().getOrDefault(table, List.of()).stream().anyMatch(fixed::containsAll);
+  }
+
+  /** The index of the table's name, past its schema. */
+  static int tableAt(Tokens query, int from) {
+    return from + (query.is(from + 2, ".") ? 3 : 1);
   }
 
   private static boolean isValue(Tokens sql) {
@@ -45,9 +59,10 @@ final class KeyLookup {
         && (sql.size() == 1 || (sql.size() == 3 && sql.is(1, "::")));
   }
 
-  /** {@code u.total} may stand for {@code total(u)}, and an operator for any function. */
-  private static boolean callsRoutine(Tokens query, Hints hints) {
-    return query.list().stream()
-        .anyMatch(token -> hints.changing().contains(token.isName() ? token.name() : token.text()));
+  /** An operator or a cast may stand for any function, and {@code u.total} for {@code total(u)}. */
+  private static boolean mayCall(Tokens query, int index, Hints hints) {
+    return hints.changing().contains(query.get(index).name())
+        || (query.is(index, Token.Kind.SYMBOL) && !query.isAny(index, BUILT_IN_SYMBOLS))
+        || (query.is(index - 1, "::") && !query.isAny(index, BUILT_IN_TYPES));
   }
 }

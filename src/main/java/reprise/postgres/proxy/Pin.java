@@ -1,5 +1,6 @@
 package reprise.postgres.proxy;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import reprise.pgwire.Frontend;
 import reprise.postgres.raw.Exchange;
@@ -10,7 +11,8 @@ import reprise.postgres.raw.Snapshot;
  * on both sides of the Bind agree, that is the snapshot. If not, the query is bound again.
  *
  * <p>Waiting for the probes costs a round trip, so a {@link KeyLookup} runs ahead of them. Their
- * replies come before its row: if they differ, the row is dropped and the query starts over.
+ * replies come before its row: if they differ, the row is dropped and the query starts over. The
+ * second probe also confirms that the table is still plain, or else the row stands.
  */
 final class Pin {
   private static final int MAX_BINDS = 20;
@@ -22,9 +24,11 @@ final class Pin {
   private final Exchange exchange;
   private final Piece again;
   private final Piece close;
+  private @Nullable String lookedUp;
   private boolean mayRunAhead;
   private boolean ranAhead;
   private boolean missed;
+  private long planned;
   private int binds;
   private long bindingMicros;
 
@@ -36,8 +40,14 @@ final class Pin {
     close = new Piece(new Frontend.Close(true, portal), Piece.Audience.PROXY);
   }
 
-  void start(Piece bind, boolean repeatable) {
-    mayRunAhead = repeatable && bind.audience() != again.audience();
+  void start(Piece bind) {
+    if (execution.shape.keyLookup()
+        && tap.diary.syncCommitsNothing()
+        && bind.audience() != again.audience()) {
+      lookedUp = tap.recording.plainTables.readBy(execution.tokens());
+    }
+    mayRunAhead = lookedUp != null;
+    planned = tap.recording.planned;
     tap.binding = this;
     bind(bind);
   }
@@ -66,7 +76,7 @@ final class Pin {
   private void bind(Piece piece) {
     execution.probeBefore(piece);
     tap.pipe.send(piece.frame(), execution.relay(piece, _ -> {}));
-    execution.probe(piece, this::judge);
+    execution.probe(piece, mayRunAhead ? lookedUp : null, this::judge);
     if (!mayRunAhead) {
       tap.pipe.flush();
     }
@@ -76,11 +86,15 @@ final class Pin {
     Snapshot before = exchange.before;
     Snapshot bound = reading.snapshot();
     boolean pinned = before == null || before.finished() == bound.finished();
-    bindingMicros += before == null ? 0 : bound.clock() - before.clock();
+    long micros = before == null ? 0 : bound.clock() - before.clock();
+    bindingMicros += micros;
     exchange.set(Exchange.Flag.PINNED, pinned);
+    if (mayRunAhead && !reading.plainTable()) {
+      tap.recording.plainTables.distrust(execution.tokens());
+    }
     mayRunAhead = false;
     if (ranAhead) {
-      missed = !pinned;
+      missed = !pinned && reading.plainTable();
       execution.endsAt(reading);
     }
     if (tap.binding != this) {
@@ -90,9 +104,37 @@ final class Pin {
         || ++binds == MAX_BINDS
         || (binds >= LEAST_BINDS && bindingMicros > MAX_BINDING_MICROS)) {
       tap.binding = null;
+    } else if (micros > MAX_BINDING_MICROS) {
+      bindAgainIfPlanStands();
     } else {
-      tap.pipe.send(close.frame(), execution.relay(close, _ -> {}));
-      bind(again);
+      bindAgain();
     }
+  }
+
+  /**
+   * A slow Bind may have waited for a lock while it planned. Its plan is from before that wait, and
+   * another one would show the heirs and the code from after it.
+   */
+  private void bindAgainIfPlanStands() {
+    if (planned == 0) {
+      tap.binding = null;
+      return;
+    }
+    tap.probes.planned(
+        error -> execution.fail(again, error),
+        now -> {
+          tap.recording.planned = now;
+          if (now == planned) {
+            bindAgain();
+          } else {
+            tap.binding = null;
+          }
+        });
+    tap.pipe.flush();
+  }
+
+  private void bindAgain() {
+    tap.pipe.send(close.frame(), execution.relay(close, _ -> {}));
+    bind(again);
   }
 }

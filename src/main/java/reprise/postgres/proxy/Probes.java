@@ -1,5 +1,6 @@
 package reprise.postgres.proxy;
 
+import reprise.postgres.raw.Hazards;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -31,29 +32,45 @@ final class Probes {
   private static final Frontend EXECUTE = new Frontend.Execute(PORTAL, 0);
   private static final Frontend CLOSE = new Frontend.Close(true, PORTAL);
   private static final List<Integer> BINARY = List.of(1);
+  private static final String READING =
+      """
+      SELECT pg_catalog.pg_current_snapshot(), pg_catalog.pg_current_xact_id_if_assigned(),
+        pg_catalog.clock_timestamp(), pg_catalog.now(),
+        pg_catalog.current_setting('transaction_isolation')
+      """;
 
   /**
    * A session's count of a sequence's block reads goes up by one with each {@code nextval}. That
    * tells how many values a statement drew, and whether {@code currval} can be asked without error.
    */
   private enum Query {
-    SNAPSHOT(
-        """
-        SELECT pg_catalog.pg_current_snapshot(), pg_catalog.pg_current_xact_id_if_assigned(),
-          pg_catalog.clock_timestamp(), pg_catalog.now(),
-          pg_catalog.current_setting('transaction_isolation')
-        """),
+    SNAPSHOT(READING),
+    /** Also whether a name stands for a table, and reading that runs no policy. */
+    SNAPSHOT_AND_TABLE(
+        READING
+            + """
+            , (pg_catalog.pg_relation_filenode(pg_catalog.to_regclass($1)) IS NOT NULL
+                OR pg_catalog.pg_partition_root(pg_catalog.to_regclass($1)) IS NOT NULL)
+              AND NOT pg_catalog.row_security_active(pg_catalog.to_regclass($1)::pg_catalog.oid)
+            """),
+    PLANNED(Hazards.PLANNED),
+    /** Its constant is the start of the transaction in which it was parsed. */
+    SAME_TRANSACTION("SELECT 'now'::pg_catalog.timestamptz = pg_catalog.now()"),
     BEFORE_DRAW(
         """
-        SELECT CASE WHEN pg_catalog.has_sequence_privilege($1::pg_catalog.oid, 'SELECT, USAGE')
-            THEN pg_catalog.pg_sequence_last_value($1) END,
+        SELECT pg_catalog.set_config('reprise.last' || $1::pg_catalog.oid::text,
+            coalesce(CASE WHEN pg_catalog.has_sequence_privilege($1, 'SELECT, USAGE')
+              THEN pg_catalog.pg_sequence_last_value($1)::text END, ''), true),
           pg_catalog.set_config('reprise.reads' || $1::text,
             pg_catalog.pg_stat_get_xact_blocks_fetched($1)::text, true)
         """),
+    /** A {@code nextval} that failed has read the block too, but has not moved the sequence. */
     AFTER_DRAW(
         """
         SELECT n, CASE WHEN n > 0 AND pg_catalog.has_sequence_privilege(s, 'SELECT, USAGE')
-            THEN pg_catalog.currval(s) END
+            THEN CASE WHEN pg_catalog.pg_sequence_last_value(s)::text
+                <> pg_catalog.current_setting('reprise.last' || s::text, true)
+              THEN pg_catalog.currval(s) END END
         FROM (SELECT s, pg_catalog.pg_stat_get_xact_blocks_fetched(s) - nullif(
             pg_catalog.current_setting('reprise.reads' || s::text, true), '')::bigint AS n
           FROM (SELECT $1::pg_catalog.oid AS s) AS given) AS drawn
@@ -73,8 +90,6 @@ final class Probes {
             SELECT statement, pg_catalog.array_agg(name) AS names
             FROM pg_catalog.pg_prepared_statements WHERE from_sql GROUP BY statement) AS queries),
           'hidden', EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable)
-            OR EXISTS (SELECT FROM pg_catalog.pg_locks
-              WHERE locktype = 'advisory' AND pid = pg_catalog.pg_backend_pid())
             OR pg_catalog.pg_my_temp_schema() <> 0 AND EXISTS (SELECT FROM pg_catalog.pg_depend
               WHERE refclassid = 'pg_catalog.pg_namespace'::pg_catalog.regclass
                 AND refobjid = pg_catalog.pg_my_temp_schema()))::text, 'UTF8')
@@ -85,10 +100,19 @@ final class Probes {
     Query(String text) {
       this.text = text;
     }
+
+    String statement() {
+      return "reprise_" + ordinal();
+    }
   }
 
-  /** What a snapshot probe found. {@code xid} is 0 if the transaction has none. */
-  record Reading(Snapshot snapshot, long xid, long now, String isolation) {
+  /**
+   * What a snapshot probe found.
+   *
+   * @param xid 0 if the transaction has none
+   * @param plainTable whether it asked about a table, and reading that runs no code
+   */
+  record Reading(Snapshot snapshot, long xid, long now, String isolation, boolean plainTable) {
     boolean readCommitted() {
       return isolation.startsWith("read ");
     }
@@ -102,12 +126,10 @@ final class Probes {
   record Held(Map<String, String> settings, Map<String, List<String>> prepared, boolean hidden) {}
 
   private final Pipe pipe;
-  private final Recording recording;
   private final Set<Query> prepared = EnumSet.noneOf(Query.class);
 
-  Probes(Pipe pipe, Recording recording) {
+  Probes(Pipe pipe) {
     this.pipe = pipe;
-    this.recording = recording;
   }
 
   /** After the client has deallocated the session's statements. */
@@ -115,11 +137,18 @@ final class Probes {
     prepared.clear();
   }
 
-  void snapshot(Consumer<Frame> failed, Consumer<Reading> found) {
+  /** Parses ahead what a first recorded statement needs. */
+  void prepare() {
+    prepare(Query.SNAPSHOT, Pipe.UNHEARD);
+    prepare(Query.SNAPSHOT_AND_TABLE, Pipe.UNHEARD);
+  }
+
+  /** {@code table} is the name of one to ask about too. */
+  void snapshot(Recording recording, @Nullable String table, Consumer<Frame> failed, Consumer<Reading> found) {
     long floor = recording.clock.earliest(recording.env.nanoTime());
     ask(
-        Query.SNAPSHOT,
-        List.of(),
+        table == null ? Query.SNAPSHOT : Query.SNAPSHOT_AND_TABLE,
+        table == null ? List.of() : List.of(table),
         failed,
         row -> {
           long xid = number(row.get(1), 0);
@@ -130,8 +159,23 @@ final class Probes {
                   snapshot(new ByteReader(Objects.requireNonNull(row.get(0))), xid, clock),
                   xid,
                   number(row.get(3), 0) + EPOCH_MICROS,
-                  text(row.get(4))));
+                  text(row.get(4)), table != null && isTrue(row.get(5))));
         });
+  }
+
+  /** Asks for {@link Hazards#PLANNED}. */
+  void planned(Consumer<Frame> failed, LongConsumer found) {
+    ask(Query.PLANNED, List.of(), failed, row -> found.accept(number(row.getFirst(), 0)));
+  }
+
+  /** Notes the present transaction with no Execute, which would begin a pipeline. */
+  void markTransaction(Consumer<Frame> failed) {
+    prepared.remove(Query.SAME_TRANSACTION);
+    prepare(Query.SAME_TRANSACTION, listener(failed, _ -> {}));
+  }
+
+  void isMarkedTransaction(Consumer<Frame> failed, Consumer<Boolean> found) {
+    ask(Query.SAME_TRANSACTION, List.of(), failed, row -> found.accept(isTrue(row.getFirst())));
   }
 
   void beforeDraw(long sequence, Consumer<Frame> failed, LongConsumer lastValue) {
@@ -139,7 +183,10 @@ final class Probes {
         Query.BEFORE_DRAW,
         List.of(Long.toString(sequence)),
         failed,
-        row -> lastValue.accept(number(row.getFirst(), Long.MIN_VALUE)));
+        row -> {
+          String value = text(row.getFirst());
+          lastValue.accept(value.isEmpty() ? Long.MIN_VALUE : Long.parseLong(value));
+        });
   }
 
   void afterDraw(
@@ -169,47 +216,57 @@ final class Probes {
     ask(Query.CHECK_INTERVAL, List.of(), _ -> {}, row -> found.accept(text(row.getFirst())));
   }
 
-  /** The row is passed on once the whole probe has succeeded. */
   private void ask(
       Query query,
       List<String> arguments,
       Consumer<Frame> failed,
       Consumer<List<byte @Nullable []>> found) {
-    String name = "reprise_" + query.ordinal();
-    var row = new ArrayList<byte @Nullable []>();
-    Pipe.Listener listener =
-        Pipe.muted(
-            frame -> {
-              if (frame.type() == 'D') {
-                row.addAll(Fields.values(frame.body()));
-              } else if (frame.type() == 'E') {
-                prepared.clear();
-                failed.accept(frame);
-              } else if (frame.type() == '3' && !row.isEmpty()) {
-                found.accept(row);
-              }
-            });
-    if (prepared.add(query)) {
-      pipe.send(new Frontend.Close(false, name), listener);
-      pipe.send(
-          new Frontend.Parse(name, query.text, List.of()),
-          new Pipe.Listener() {
-            @Override
-            public void reply(Frame frame) {
-              listener.reply(frame);
-            }
-
-            @Override
-            public void skipped() {
-              prepared.remove(query);
-            }
-          });
-    }
+    Pipe.Listener listener = listener(failed, found);
+    prepare(query, listener);
     var values = new ArrayList<byte @Nullable []>();
     arguments.forEach(argument -> values.add(argument.getBytes(UTF_8)));
-    pipe.send(new Frontend.Bind(PORTAL, name, List.of(), values, BINARY), listener);
+    pipe.send(new Frontend.Bind(PORTAL, query.statement(), List.of(), values, BINARY), listener);
     pipe.send(EXECUTE, listener);
     pipe.send(CLOSE, listener);
+  }
+
+  /** The row is passed on once the whole probe has succeeded. */
+  private Pipe.Listener listener(Consumer<Frame> failed, Consumer<List<byte @Nullable []>> found) {
+    var row = new ArrayList<byte @Nullable []>();
+    return Pipe.muted(
+        frame -> {
+          if (frame.type() == 'D') {
+            row.addAll(Fields.values(frame.body()));
+          } else if (frame.type() == 'E') {
+            prepared.clear();
+            failed.accept(frame);
+          } else if (frame.type() == '3' && !row.isEmpty()) {
+            found.accept(row);
+          }
+        });
+  }
+
+  private void prepare(Query query, Pipe.Listener listener) {
+    if (!prepared.add(query)) {
+      return;
+    }
+    pipe.send(new Frontend.Close(false, query.statement()), listener);
+    pipe.send(
+        new Frontend.Parse(query.statement(), query.text, List.of()),
+        new Pipe.Listener() {
+          @Override
+          public void reply(Frame frame) {
+            if (frame.type() == 'E') {
+              prepared.remove(query);
+            }
+            listener.reply(frame);
+          }
+
+          @Override
+          public void skipped() {
+            prepared.remove(query);
+          }
+        });
   }
 
   /** A snapshot leaves out its own transaction, which has not ended either. */
@@ -226,6 +283,10 @@ final class Probes {
       running.sort(null);
     }
     return new Snapshot(xmax, running.toLongArray(), clock);
+  }
+
+  private static boolean isTrue(byte @Nullable [] value) {
+    return value != null && value[0] != 0;
   }
 
   private static String text(byte @Nullable [] value) {

@@ -56,6 +56,7 @@ public final class Proxy implements FrontDoor.Service {
   private final Map<String, Integer> abandoned = new HashMap<>();
 
   private List<RpcClient> peers = List.of();
+  private Control.@Nullable Survey survey;
   private @Nullable Hold hold;
   private @Nullable RawWriter recording;
   private @Nullable Stopped stopped;
@@ -99,6 +100,8 @@ public final class Proxy implements FrontDoor.Service {
             () -> holdsRunOut);
     control
         .on(Control.OLDEST, _ -> oldest().thenApply(Control.Oldest::new))
+        .answer(Control.SURVEY, this::survey)
+        .on(Control.UNSURVEYED, _ -> unsurveyed())
         .on(Control.CANCEL, this::cancelHere)
         .on(Control.HOLD, this::hold)
         .answer(Control.RECORD, this::record)
@@ -171,6 +174,17 @@ public final class Proxy implements FrontDoor.Service {
     return recording != null || (stopped != null && !stopped.sealed.isDone());
   }
 
+  private Done survey(Control.Survey next) {
+    survey = next;
+    tellAll(worker -> worker.survey(next));
+    return Done.DONE;
+  }
+
+  private CompletableFuture<Long> unsurveyed() {
+    return askAll(worker -> CompletableFuture.completedFuture(worker.unsurveyed()))
+        .thenApply(counts -> counts.stream().mapToLong(count -> count).sum());
+  }
+
   private CompletableFuture<String> hold(String folder) {
     if (recording != null) {
       throw Failure.badInput("another capture is recording: stop it first");
@@ -216,15 +230,15 @@ public final class Proxy implements FrontDoor.Service {
   }
 
   private Done record(Control.Start start) {
-    if (hold == null || !hold.folder.equals(start.folder())) {
+    if (survey == null || hold == null || !hold.folder.equals(start.folder())) {
       throw Failure.failed(Control.LAPSED);
     }
     LOG.info("recording into {}", start.folder());
     recording = new RawWriter(env, vault, start, stream(start.folder()));
-    ServerClock clock = recording.clock;
+    var shared = new Recording.Shared(survey, start, recording.clock);
     for (Worker worker : loads.keySet()) {
       RawWriter.Feed feed = recording.newFeed();
-      worker.env.execute(() -> worker.record(start.hints(), clock, feed));
+      worker.env.execute(() -> worker.record(shared, feed));
     }
     watchForMissedStop(recording);
     release();

@@ -1,5 +1,7 @@
 package reprise.postgres.proxy;
 
+import reprise.postgres.raw.Heard;
+import reprise.postgres.raw.Hazards;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,22 +25,43 @@ final class Recording {
   /** Ten seconds' worth. */
   private static final int MAX_BATCHES_UNTAKEN = 500;
 
+  /** What all of a gateway's workers have in common. */
+  record Shared(
+      Control.Survey survey, Set<Integer> advisoryLockers, ServerClock clock, PlainTables plainTables) {
+    Shared(Control.Survey survey, Control.Start start, ServerClock clock) {
+      this(survey, start.advisoryLockers(), clock, new PlainTables(survey.hazards().columns()));
+    }
+  }
+
   final Env env;
   final ServerClock clock;
   final Hints hints;
   final Shapes shapes;
+  final Heard heard;
+  final PlainTables plainTables;
+  final Set<String> answering;
+  final Set<Integer> advisoryLockers;
+
+  /** What {@link Hazards#PLANNED} gave last, or 0 if it cannot be asked. */
+  long planned;
+
   private final RawWriter.Feed feed;
   private final Set<Diary> diaries = new LinkedHashSet<>();
   private final ArrayDeque<CompletableFuture<Done>> untaken = new ArrayDeque<>();
   private List<Exchange> batch = new ArrayList<>();
   private boolean closed;
 
-  Recording(Env env, Hints hints, ServerClock clock, RawWriter.Feed feed) {
+  Recording(Env env, Shared shared, RawWriter.Feed feed) {
     this.env = env;
     this.feed = feed;
-    this.hints = hints;
-    shapes = new Shapes(hints);
-    this.clock = clock;
+    clock = shared.clock;
+    heard = new Heard(Long.toHexString(env.random().nextLong()), this::store);
+    hints = shared.survey.hints();
+    shapes = new Shapes(shared.survey);
+    plainTables = shared.plainTables;
+    answering = shared.survey.hazards().answering();
+    advisoryLockers = shared.advisoryLockers;
+    planned = shared.survey.hazards().planned();
     keepHandingOver();
   }
 
@@ -93,6 +116,7 @@ final class Recording {
                     .thenApply(_ -> !diaries.isEmpty() && env.nanoTime() - deadline < 0))
         .thenCompose(
             _ -> {
+              heard.flush();
               closed = true;
               return feed.append(batch, horizon());
             });

@@ -16,6 +16,7 @@ final class ReportedSettings {
       Set.of("SJIS", "SHIFT_JIS_2004", "BIG5", "GBK", "UHC", "GB18030", "JOHAB");
 
   private final Map<String, String> reported = new HashMap<>();
+  private int version;
   private String replaced = "";
   private String standardStrings = "on";
   private String clientEncoding = "";
@@ -27,6 +28,7 @@ final class ReportedSettings {
       replaced = Objects.requireNonNullElse(reported.put(status.name(), status.value()), "");
       switch (status.name()) {
         case "standard_conforming_strings" -> standardStrings = status.value();
+        case "server_version" -> version = Integer.parseInt("0" + status.value().split("\\D", 2)[0]);
         case "client_encoding" -> clientEncoding = status.value();
         case "server_encoding" -> serverEncoding = status.value();
         default -> {}
@@ -39,9 +41,9 @@ final class ReportedSettings {
     return replaced;
   }
 
-  /** Whether the server is PostgreSQL 14 or later, which added this setting. */
-  boolean isAtLeast14() {
-    return reported.containsKey("in_hot_standby");
+  /** Whether the server has this major version, or a later one. */
+  boolean isAtLeast(int major) {
+    return version >= major;
   }
 
   /** The settings by which the server reads the session's text. */

@@ -27,9 +27,19 @@ final class Rerun {
 
   /** Takes the error of an Execute. Returns whether the command runs again in its place. */
   boolean takes(Piece execute, Frame error) {
-    if (!tap.diary.hasOnlyProbed()
-        || !((Backend.Report) Backend.parse(error)).sqlState().equals(NOT_ALONE)
-        || tap.statement(statement) != prepared) {
+    return ((Backend.Report) Backend.parse(error)).sqlState().equals(NOT_ALONE) && restarts(execute);
+  }
+
+  /**
+   * Takes an Execute whose refusal would come after its effects, or put its text in the server's
+   * log. Returns whether it runs afresh instead.
+   */
+  boolean precludes(Piece execute) {
+    return restarts(execute.copy());
+  }
+
+  private boolean restarts(Piece execute) {
+    if (!tap.diary.hasOnlyProbed() || tap.statement(statement) != prepared) {
       return false;
     }
     tap.repeat(

@@ -29,8 +29,11 @@ final class Session {
   private final SessionMemory memory = new SessionMemory();
   private final ReportedSettings reported = new ReportedSettings();
   private final Backlog waiting = new Backlog();
+  private final CompletableFuture<Done> over = new CompletableFuture<>();
   private final Handshake handshake;
   private final PendingCancel cancel;
+  private final Probes probes;
+  private final KnownState known;
   private final @Nullable SessionState login;
   private @Nullable Tap tap;
 
@@ -39,10 +42,9 @@ final class Session {
 
   private long unreadBytes;
   private long busySince;
-  private boolean used;
+  private boolean surveyDue;
   private boolean clientDone;
   private boolean clientGone;
-  private boolean ended;
 
   /** {@code login} is null for a session that is never recorded, as one on another database. */
   Session(Worker worker, FrontDoor.Client client, Wire server, @Nullable SessionState login) {
@@ -55,12 +57,18 @@ final class Session {
         new Pipe(
             server,
             frame -> {
+              Recording recording = worker.recording();
+              if (frame.type() == 'A' && login != null && recording != null) {
+                recording.heard.add(frame, recording.now());
+              }
               if (tap == null || !tap.claims(frame)) {
                 toClient.reply(frame);
               }
             });
     handshake = new Handshake(client, server);
     cancel = new PendingCancel(pipe);
+    probes = new Probes(pipe);
+    known = new KnownState(probes, memory);
   }
 
   void start(Startup.Hello hello) {
@@ -95,8 +103,35 @@ final class Session {
     return arrived;
   }
 
+  /** Asks for its state now if it is idle, or else once it is. Completes when it is not asking. */
+  CompletableFuture<Done> survey() {
+    Control.Survey survey = worker.survey();
+    if (survey == null || login == null || tap != null || clientDone || over.isDone() || !handshake.isOver()) {
+      surveyDue = false;
+      return Futures.done();
+    }
+    surveyDue = !pipe.isIdle() || waiting.isAmidMessage() || worker.isHolding();
+    if (surveyDue) {
+      return Futures.done();
+    }
+    busySince = worker.env.nanoTime();
+    if (known.held() == null) {
+      known.ask(survey.hints(), _ -> {}, _ -> {});
+    }
+    if (reported.isAtLeast(14)) {
+      memory.checkInterval.ask(probes);
+    }
+    probes.prepare();
+    var answered = new CompletableFuture<Done>();
+    pipe.send(Frontend.Signal.SYNC, _ -> answered.complete(Done.DONE));
+    return answered.applyToEither(over, done -> done);
+  }
+
   /** Passes on what may go now. */
   void advance() {
+    if (surveyDue) {
+      survey();
+    }
     try {
       while (admits(waiting.peek())) {
         if (waiting.isAmidMessage()) {
@@ -137,7 +172,7 @@ final class Session {
 
   /** Sends what the gateway has to send first. Returns whether the client's next may go now. */
   private boolean admits(@Nullable Frame next) {
-    if (ended || cancel.isOnItsWay()) {
+    if (over.isDone() || cancel.isOnItsWay()) {
       return false;
     }
     if (waiting.isAmidMessage()) {
@@ -159,9 +194,9 @@ final class Session {
       return next != null;
     }
     if (tap == null && recording != null && recording != spoilt) {
-      tap = new Tap(recording, pipe, client.wire(), client.session(), memory, reported, cancel);
+      tap = new Tap(recording, pipe, probes, client.wire(), client.session(), memory, reported, cancel);
       busySince = worker.env.nanoTime();
-      Greeting.record(tap, memory, login, used);
+      Greeting.record(tap, known, login, handshake.process());
     }
     if (tap != null) {
       return admitsTapped(tap, next);
@@ -184,7 +219,7 @@ final class Session {
       return ready;
     }
     if (next.type() != 'X'
-        && reported.isAtLeast14()
+        && reported.isAtLeast(14)
         && pipe.isIdle()
         && tap.isQuiet()
         && memory.checkInterval.ask(tap.probes)) {
@@ -202,7 +237,6 @@ final class Session {
       server.forward(frame);
       return;
     }
-    used = true;
     memory.checkInterval.used();
     if (pipe.isIdle()) {
       busySince = worker.env.nanoTime();
@@ -218,6 +252,8 @@ final class Session {
         return;
       }
     }
+    Control.Survey survey = worker.survey();
+    known.passing(frame, survey == null || frame.missingBytes() > 0 ? null : survey.hazards().stateful());
     pipe.send(frame, memory.listener(frame, toClient));
   }
 
@@ -245,6 +281,7 @@ final class Session {
     if (tap != null) {
       tap.leave();
       tap = null;
+      known.forget();
     }
   }
 
@@ -345,7 +382,7 @@ final class Session {
     @Override
     public void closed() {
       dropTap();
-      ended = true;
+      over.complete(Done.DONE);
       waiting.clear();
       client.wire().close();
       worker.ended(Session.this);

@@ -111,6 +111,18 @@ final class SessionMemory {
     return pending != null ? pending : confirmed.get(name);
   }
 
+  /** The text of a Query or of a Bind's statement, if that can be told. */
+  @Nullable String textRunBy(Frame frame) {
+    try {
+      ByteReader in = frame.body();
+      String first = Fields.string(in);
+      Prepared bound = frame.type() == 'B' ? statement(Fields.string(in)) : null;
+      return frame.type() == 'Q' ? first : bound == null ? null : bound.sql.text();
+    } catch (Failure malformed) {
+      return null;
+    }
+  }
+
   /** Reads a Parse message, and notes its statement. */
   Parsing parsing(Frame parse) {
     ByteReader in = parse.body();

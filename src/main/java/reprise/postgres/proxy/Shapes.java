@@ -33,6 +33,7 @@ final class Shapes {
   private static final Set<String> AROUND_A_CTE = Tokens.words("( )");
   private static final Set<String> MAY_DRAW =
       Tokens.words("insert update delete merge copy call do execute nextval");
+  private static final Set<String> MAY_FILL = Tokens.words("insert merge copy default nextval");
 
   /**
    * What the proxy needs to know of a statement.
@@ -94,6 +95,11 @@ final class Shapes {
       return (verb.commitsUnseen() && !tokens.is(0, "checkpoint")) || tokens.is(0, "discard");
     }
 
+    /** Whether it stands alone, and may hold a connection's password. */
+    boolean standsAloneWithSecrets() {
+      return tokens.is(0, "alter", "system") || tokens.is(0, "create", "subscription");
+    }
+
     /** Whether it commits as it ends, even in a pipeline. */
     boolean commitsAtOnce() {
       return tokens.is(0, "vacuum")
@@ -115,12 +121,14 @@ final class Shapes {
   }
 
   private final Hints hints;
+  private final Set<String> drawOnInsert;
   private final Map<String, Shape> cache = new HashMap<>();
   private final LongOpenHashSet wellFormed = new LongOpenHashSet();
   private long cachedChars;
 
-  Shapes(Hints hints) {
-    this.hints = hints;
+  Shapes(Control.Survey survey) {
+    hints = survey.hints();
+    drawOnInsert = survey.hazards().drawOnInsert();
   }
 
   /** Whether the server has accepted the syntax of a query whose {@link Outline} has this hash. */
@@ -184,16 +192,17 @@ final class Shapes {
                     || (Repeatable.isBody(sql, i) && peeks(Tokens.of(sql.string(i)))));
   }
 
-  /** Every sequence that a name in the text could lead to. Too many cost only time. */
+  /** Every sequence that a name in the text could lead to. A probe locks its sequence. */
   private List<Long> sequences(Tokens sql) {
     var found = new TreeSet<Long>();
     boolean writes = sql.hasAny(MAY_DRAW);
+    boolean fills = sql.hasAny(MAY_FILL);
     for (int i = 0; i < sql.size(); i++) {
       if (Repeatable.isBody(sql, i)) {
         found.addAll(sequences(Tokens.of(sql.string(i))));
       }
       String name = sql.is(i, "nextval", "(") ? sql.sequenceAt(i + 2) : sql.name(i);
-      if (writes || sql.is(i + 1, "(")) {
+      if ((writes || sql.is(i + 1, "(")) && (fills || !drawOnInsert.contains(name))) {
         found.addAll(hints.sequences().getOrDefault(name, List.of()));
       }
     }

@@ -1,5 +1,6 @@
 package reprise.postgres.proxy;
 
+import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -43,6 +44,20 @@ final class SimpleQuery {
 
   boolean isSingle() {
     return parts.size() == 1;
+  }
+
+  boolean mayWriteTo(Set<String> tables) {
+    if (tables.isEmpty()) {
+      return false;
+    }
+    Tokens sql = Tokens.of(whole.text());
+    return IntStream.range(0, sql.size())
+        .anyMatch(
+            i ->
+                tables.contains(sql.name(i))
+                    && (sql.is(sql.lead(i), "update")
+                        || sql.is(sql.lead(i) - 1, "insert", "into")
+                        || sql.is(sql.lead(i) - 1, "delete", "from")));
   }
 
   /** Whether the server would read the parts, one by one, as it reads the whole at once. */

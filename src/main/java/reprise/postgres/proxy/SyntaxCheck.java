@@ -58,7 +58,7 @@ final class SyntaxCheck {
     boolean aborted = tap.diary.transaction.isAborted();
     boolean last = unseen == null && due.equals(List.of(whole.text()));
     if (unseen != null) {
-      boolean quietly = settings.isAtLeast14() && !aborted;
+      boolean quietly = settings.isAtLeast(14) && !aborted;
       due.addAll(quietly ? unseen.asSingleStatements() : List.of(unseen.text));
       unseen = null;
     }

@@ -34,6 +34,7 @@ final class Tap {
   final Probes probes;
   final Diary diary;
   final Secrets secrets;
+  final ReportedSettings reported;
 
   /** The query whose snapshot is being pinned. */
   @Nullable Pin binding;
@@ -43,7 +44,6 @@ final class Tap {
 
   private final Wire client;
   private final SessionMemory memory;
-  private final ReportedSettings reported;
   private final PendingCancel cancel;
   private final CopySyncs copySyncs;
   private final HeldSettings settings;
@@ -61,6 +61,7 @@ final class Tap {
   Tap(
       Recording recording,
       Pipe pipe,
+      Probes probes,
       Wire client,
       long session,
       SessionMemory memory,
@@ -73,7 +74,7 @@ final class Tap {
     this.memory = memory;
     this.reported = reported;
     this.cancel = cancel;
-    probes = new Probes(pipe, recording);
+    this.probes = probes;
     copySyncs = new CopySyncs(pipe);
     settings = new HeldSettings(reported);
     secrets = new Secrets(recording.shapes, memory);
@@ -312,7 +313,10 @@ final class Tap {
     ByteReader in = piece.frame().body();
     var query = new SimpleQuery(Sql.read(in));
     Fields.end(in);
-    if (query.canBeSplit(reported)) {
+    if (query.mayWriteTo(recording.answering)) {
+      // Only a Query gets the rows of a rule's SELECT.
+      passUnrecorded(piece, "a simple query wrote to a table whose rules return rows");
+    } else if (query.canBeSplit(reported)) {
       restatement = new Restatement(this, query, reported);
     } else {
       passUnrecorded(

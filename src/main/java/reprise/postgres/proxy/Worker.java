@@ -1,5 +1,6 @@
 package reprise.postgres.proxy;
 
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -25,11 +26,15 @@ import reprise.runtime.Futures;
 
 /** One of a gateway's event loops, with its share of the sessions. Call it on that loop only. */
 final class Worker {
+  /** How long statements are watched for a start that may never come. */
+  private static final Duration SURVEY_LIFE = Duration.ofMinutes(10);
+
   final Env env;
   private final ServerUrl url;
   private final Dialer dialer;
   private final Set<Session> sessions = new LinkedHashSet<>();
   private @Nullable Recording recording;
+  private @Nullable Surveyor surveyor;
   private boolean holding;
 
   Worker(Env env, ServerUrl url) {
@@ -116,8 +121,32 @@ final class Worker {
     advanceAll();
   }
 
-  void record(Hints hints, ServerClock clock, RawWriter.Feed feed) {
-    recording = new Recording(env, hints, clock, feed);
+  void survey(Control.Survey survey) {
+    endSurvey();
+    var mine = new Surveyor(env, survey, sessions);
+    surveyor = mine;
+    env.schedule(
+        SURVEY_LIFE,
+        () -> {
+          if (surveyor == mine) {
+            endSurvey();
+          }
+        });
+    mine.proceed();
+  }
+
+  /** The one that a start has asked for, until that start records. */
+  Control.@Nullable Survey survey() {
+    return surveyor == null ? null : surveyor.survey;
+  }
+
+  long unsurveyed() {
+    return surveyor == null ? 0 : surveyor.left();
+  }
+
+  void record(Recording.Shared shared, RawWriter.Feed feed) {
+    endSurvey();
+    recording = new Recording(env, shared, feed);
   }
 
   /** Completes once its last records have been handed over. */
@@ -126,6 +155,13 @@ final class Worker {
     recording = null;
     advanceAll();
     return ended;
+  }
+
+  private void endSurvey() {
+    if (surveyor != null) {
+      surveyor.stop();
+      surveyor = null;
+    }
   }
 
   private void advanceAll() {

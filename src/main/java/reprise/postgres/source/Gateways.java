@@ -26,6 +26,8 @@ import reprise.runtime.RpcClient;
 /** Production's gateways, from off the loop. The cluster's file lists all that can serve. */
 final class Gateways {
   private static final Duration ANSWER = Control.HOLD_LIMIT.multipliedBy(2);
+  private static final Duration SURVEY = Duration.ofMinutes(2);
+  private static final Duration POLL = Duration.ofMillis(10);
   private static final Duration SEAL = Duration.ofSeconds(60);
   private static final Duration PATIENCE = Duration.ofSeconds(5);
   private static final Duration PATIENCE_FOR_A_SEAL = Duration.ofSeconds(30);
@@ -37,6 +39,16 @@ final class Gateways {
     loop = new OffLoop(env);
     for (Node node : cluster.nodes(Node.Role.GATEWAY, Node.Side.PRODUCTION)) {
       clients.put(node.name(), new RpcClient(env, node.control()));
+    }
+  }
+
+  /** Returns once the gateways have asked their sessions, or have taken too long over it. */
+  void survey(Control.Survey survey) {
+    all(Control.SURVEY, survey);
+    long began = System.nanoTime();
+    while (all(Control.UNSURVEYED, Done.DONE).stream().anyMatch(left -> left > 0)
+        && System.nanoTime() - began < SURVEY.toNanos()) {
+      loop.call(() -> Futures.sleep(loop.env(), POLL));
     }
   }
 

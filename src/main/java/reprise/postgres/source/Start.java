@@ -1,5 +1,7 @@
 package reprise.postgres.source;
 
+import java.util.Set;
+import reprise.postgres.raw.Hazards;
 import java.time.Duration;
 import java.util.List;
 import org.slf4j.Logger;
@@ -54,8 +56,10 @@ final class Start {
     List<String> processes = Outset.processes(database);
     reader.freeze();
     Inventory earlier = reader.read(Inventory::of);
+    Hints hints = new Schema(earlier.catalog()).hints();
+    Hazards hazards = reader.read(it -> HazardFinder.find(it, earlier.catalog(), hints));
     reader.thaw();
-    Begun begun = beginRecording(new Schema(earlier.catalog()).hints(), patience);
+    Begun begun = beginRecording(new Control.Survey(hints, hazards), patience);
     long xid = begun.snapshot.xmax();
     var scans =
         new TableScans(
@@ -95,17 +99,19 @@ final class Start {
   }
 
   /** Production pauses here: from the hold until the gateways are told to record. */
-  private Begun beginRecording(Hints hints, Duration patience) {
+  private Begun beginRecording(Control.Survey survey, Duration patience) {
+    gateways.survey(survey);
     var lull = new Lull(loop, gateways, patience);
     for (int tried = 1; ; tried++) {
       try {
         lull.await();
-        // This fails after an abort, so that nobody pauses in vain.
-        reader.present().execute("SELECT");
+        // This rehearsal fails after an abort, so that nobody pauses in vain.
+        HazardFinder.advisoryLockers(reader.present());
         long began = System.nanoTime();
         List<String> held = gateways.hold(folder);
         Snapshot snapshot = reader.freeze();
-        gateways.record(new Control.Start(folder, snapshot.clock(), hints));
+        Set<Integer> lockers = HazardFinder.advisoryLockers(reader.present());
+        gateways.record(new Control.Start(folder, snapshot.clock(), lockers));
         LOG.info("production paused for {} ms", (System.nanoTime() - began) / 1_000_000);
         return new Begun(snapshot, held);
       } catch (Failure failure) {
@@ -116,6 +122,7 @@ final class Start {
         LOG.warn("trying again: {}", failure.getMessage());
         reader.thaw();
         loop.call(() -> Futures.sleep(loop.env(), BETWEEN_PAUSES));
+        gateways.survey(survey);
       }
     }
   }

@@ -1,5 +1,8 @@
 package reprise.postgres.proxy;
 
+import java.util.Set;
+import java.util.Map;
+import reprise.postgres.raw.Hazards;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -20,7 +23,8 @@ import reprise.runtime.RpcServer;
 import reprise.vault.MemoryVault;
 
 class ProxyTest {
-  static final Control.Start START = new Control.Start("folder", 1, KeyLookupTest.HINTS);
+  static final Control.Start START = new Control.Start("folder", 1, Set.of());
+  static final Control.Survey SURVEY = new Control.Survey(KeyLookupTest.HINTS, new Hazards(Set.of(), Map.of(), Set.of(), Set.of(), 0));
 
   private static final Duration LIMIT = Duration.ofMinutes(1);
 
@@ -45,6 +49,7 @@ class ProxyTest {
             gateway = new RpcClient(env, address);
             return control.listen(address);
           });
+      call(Control.SURVEY, SURVEY);
       String first = begin();
       call(Control.ABANDON, START.folder());
       String second = begin();

@@ -134,7 +134,7 @@ class SessionTest {
                 var worker = new Worker(env, URL);
                 var writer = new RawWriter(env, new MemoryVault(), ProxyTest.START, "gateway.1");
                 worker.record(
-                    ProxyTest.START.hints(), new ServerClock(1, env.nanoTime()), writer.newFeed());
+                    new Recording.Shared(ProxyTest.SURVEY, ProxyTest.START, writer.clock), writer.newFeed());
                 var client = new Peer(true);
                 var server =
                     connect(

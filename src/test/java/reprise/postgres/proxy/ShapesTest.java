@@ -17,7 +17,7 @@ class ShapesTest {
     "CLUSTER (VERBOSE) t, MAINTENANCE, false"
   })
   void aRewriteOfTablesGetsNoProbeAheadOfIt(String sql, Verb verb, boolean commitsAtOnce) {
-    Shapes.Shape shape = new Shapes(KeyLookupTest.HINTS).of(sql);
+    Shapes.Shape shape = new Shapes(ProxyTest.SURVEY).of(sql);
     assertThat(shape.verb()).isEqualTo(verb);
     assertThat(shape.mayStandAlone()).isTrue();
     assertThat(shape.commitsAtOnce()).isEqualTo(commitsAtOnce);

@@ -1,0 +1,28 @@
+package reprise.postgres.raw;
+
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * What gateways must know of the catalog so that their probes do no harm.
+ *
+ * @param stateful the names that may lead to a lasting change of a session's state
+ * @param columns those of each table that has {@link Hints#keys}
+ * @param drawOnInsert the tables that reach sequences only through their columns' defaults
+ * @param answering the tables and views whose rules may add a query's rows to a write
+ * @param planned what {@link #PLANNED} gave, or 0 if not every user may ask that
+ */
+public record Hazards(
+    Set<String> stateful,
+    Map<String, Set<String>> columns,
+    Set<String> drawOnInsert,
+    Set<String> answering,
+    long planned) {
+  /** A checksum of what the planner reads with no lock: which tables have which heirs, and code. */
+  public static final String PLANNED =
+      """
+      SELECT (1 + coalesce(pg_catalog.sum(xmin::text::bigint), 0))::bigint FROM (
+        SELECT xmin FROM pg_catalog.pg_inherits
+        UNION ALL SELECT xmin FROM pg_catalog.pg_proc WHERE oid >= 16384) AS versions
+      """;
+}
