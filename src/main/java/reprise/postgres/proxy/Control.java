@@ -1,13 +1,13 @@
 package reprise.postgres.proxy;
 
-import java.util.Set;
-import reprise.postgres.raw.Hazards;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import reprise.model.Codec;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.pgwire.Startup;
+import reprise.postgres.raw.Hazards;
 import reprise.postgres.raw.Hints;
 import reprise.runtime.Method;
 

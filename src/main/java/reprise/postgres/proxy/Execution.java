@@ -1,7 +1,6 @@
 package reprise.postgres.proxy;
 
 import java.util.List;
-import java.util.ArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Outcome;
@@ -135,7 +134,10 @@ final class Execution {
   }
 
   void execute(Piece sent, String portal) {
-    if (rerun != null && !executed && (mustComeFirst() || shape.standsAloneWithSecrets()) && rerun.precludes(sent)) {
+    if (rerun != null
+        && !executed
+        && (mustComeFirst() || shape.standsAloneWithSecrets())
+        && rerun.precludes(sent)) {
       return;
     }
     boolean ahead = pin != null && pin.executing();

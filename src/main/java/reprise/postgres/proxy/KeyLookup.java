@@ -1,9 +1,9 @@
 package reprise.postgres.proxy;
 
-import java.util.stream.IntStream;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import reprise.postgres.raw.Hints;
 import reprise.postgres.text.Tokens;
 import reprise.sqltext.Token;
@@ -21,8 +21,8 @@ final class KeyLookup {
       Tokens.words(", . ; :: [ ] = < > <= >= <> != + - * / || -> ->>");
   private static final Set<String> BUILT_IN_TYPES =
       Tokens.words(
-          "smallint int integer bigint int2 int4 int8 numeric boolean bool text varchar bpchar bytea"
-              + " uuid date timestamp timestamptz json jsonb");
+          "smallint int integer bigint int2 int4 int8 numeric boolean bool text varchar bpchar"
+              + " bytea uuid date timestamp timestamptz json jsonb");
 
   private KeyLookup() {}
 

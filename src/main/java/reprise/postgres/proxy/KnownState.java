@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import reprise.pgwire.Fields;
 import reprise.pgwire.Frame;
 import reprise.postgres.raw.Hints;
 import reprise.postgres.text.Tokens;

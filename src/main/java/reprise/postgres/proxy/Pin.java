@@ -1,7 +1,7 @@
 package reprise.postgres.proxy;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import reprise.pgwire.Frontend;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.Snapshot;

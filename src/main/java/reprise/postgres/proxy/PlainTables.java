@@ -29,7 +29,10 @@ final class PlainTables {
       return null;
     }
     for (int i = 1; i < lookup.size(); i++) {
-      if (lookup.is(i - 1, ".") && i != table && !lookup.is(i, "*") && !known.contains(lookup.name(i))) {
+      if (lookup.is(i - 1, ".")
+          && i != table
+          && !lookup.is(i, "*")
+          && !known.contains(lookup.name(i))) {
         return null;
       }
     }

@@ -1,6 +1,5 @@
 package reprise.postgres.proxy;
 
-import reprise.postgres.raw.Hazards;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -20,6 +19,7 @@ import reprise.pgwire.Fields;
 import reprise.pgwire.Frame;
 import reprise.pgwire.Frontend;
 import reprise.postgres.raw.Exchange;
+import reprise.postgres.raw.Hazards;
 import reprise.postgres.raw.Snapshot;
 import reprise.postgres.server.Pipe;
 
@@ -144,7 +144,11 @@ final class Probes {
   }
 
   /** {@code table} is the name of one to ask about too. */
-  void snapshot(Recording recording, @Nullable String table, Consumer<Frame> failed, Consumer<Reading> found) {
+  void snapshot(
+      Recording recording,
+      @Nullable String table,
+      Consumer<Frame> failed,
+      Consumer<Reading> found) {
     long floor = recording.clock.earliest(recording.env.nanoTime());
     ask(
         table == null ? Query.SNAPSHOT : Query.SNAPSHOT_AND_TABLE,
@@ -159,7 +163,8 @@ final class Probes {
                   snapshot(new ByteReader(Objects.requireNonNull(row.get(0))), xid, clock),
                   xid,
                   number(row.get(3), 0) + EPOCH_MICROS,
-                  text(row.get(4)), table != null && isTrue(row.get(5))));
+                  text(row.get(4)),
+                  table != null && isTrue(row.get(5))));
         });
   }
 

@@ -1,7 +1,5 @@
 package reprise.postgres.proxy;
 
-import reprise.postgres.raw.Heard;
-import reprise.postgres.raw.Hazards;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -12,6 +10,8 @@ import java.util.concurrent.CompletableFuture;
 import reprise.model.ByteWriter;
 import reprise.model.Done;
 import reprise.postgres.raw.Exchange;
+import reprise.postgres.raw.Hazards;
+import reprise.postgres.raw.Heard;
 import reprise.postgres.raw.Hints;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
@@ -27,7 +27,10 @@ final class Recording {
 
   /** What all of a gateway's workers have in common. */
   record Shared(
-      Control.Survey survey, Set<Integer> advisoryLockers, ServerClock clock, PlainTables plainTables) {
+      Control.Survey survey,
+      Set<Integer> advisoryLockers,
+      ServerClock clock,
+      PlainTables plainTables) {
     Shared(Control.Survey survey, Control.Start start, ServerClock clock) {
       this(survey, start.advisoryLockers(), clock, new PlainTables(survey.hazards().columns()));
     }

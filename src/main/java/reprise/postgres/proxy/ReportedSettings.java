@@ -28,7 +28,8 @@ final class ReportedSettings {
       replaced = Objects.requireNonNullElse(reported.put(status.name(), status.value()), "");
       switch (status.name()) {
         case "standard_conforming_strings" -> standardStrings = status.value();
-        case "server_version" -> version = Integer.parseInt("0" + status.value().split("\\D", 2)[0]);
+        case "server_version" ->
+            version = Integer.parseInt("0" + status.value().split("\\D", 2)[0]);
         case "client_encoding" -> clientEncoding = status.value();
         case "server_encoding" -> serverEncoding = status.value();
         default -> {}

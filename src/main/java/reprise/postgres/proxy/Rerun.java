@@ -27,7 +27,8 @@ final class Rerun {
 
   /** Takes the error of an Execute. Returns whether the command runs again in its place. */
   boolean takes(Piece execute, Frame error) {
-    return ((Backend.Report) Backend.parse(error)).sqlState().equals(NOT_ALONE) && restarts(execute);
+    return ((Backend.Report) Backend.parse(error)).sqlState().equals(NOT_ALONE)
+        && restarts(execute);
   }
 
   /**

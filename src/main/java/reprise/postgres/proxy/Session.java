@@ -106,7 +106,12 @@ final class Session {
   /** Asks for its state now if it is idle, or else once it is. Completes when it is not asking. */
   CompletableFuture<Done> survey() {
     Control.Survey survey = worker.survey();
-    if (survey == null || login == null || tap != null || clientDone || over.isDone() || !handshake.isOver()) {
+    if (survey == null
+        || login == null
+        || tap != null
+        || clientDone
+        || over.isDone()
+        || !handshake.isOver()) {
       surveyDue = false;
       return Futures.done();
     }
@@ -194,7 +199,9 @@ final class Session {
       return next != null;
     }
     if (tap == null && recording != null && recording != spoilt) {
-      tap = new Tap(recording, pipe, probes, client.wire(), client.session(), memory, reported, cancel);
+      tap =
+          new Tap(
+              recording, pipe, probes, client.wire(), client.session(), memory, reported, cancel);
       busySince = worker.env.nanoTime();
       Greeting.record(tap, known, login, handshake.process());
     }
@@ -253,7 +260,8 @@ final class Session {
       }
     }
     Control.Survey survey = worker.survey();
-    known.passing(frame, survey == null || frame.missingBytes() > 0 ? null : survey.hazards().stateful());
+    known.passing(
+        frame, survey == null || frame.missingBytes() > 0 ? null : survey.hazards().stateful());
     pipe.send(frame, memory.listener(frame, toClient));
   }
 

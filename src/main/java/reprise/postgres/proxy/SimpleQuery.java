@@ -1,9 +1,9 @@
 package reprise.postgres.proxy;
 
-import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import reprise.postgres.text.Sql;
 import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;

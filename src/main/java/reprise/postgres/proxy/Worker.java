@@ -17,7 +17,6 @@ import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.pgwire.Backend;
 import reprise.pgwire.Startup;
-import reprise.postgres.raw.Hints;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.server.Dialer;
 import reprise.postgres.server.ServerUrl;

@@ -23,7 +23,8 @@ final class HazardFinder {
 
   private static final Set<String> STATEFUL_COMMANDS =
       Tokens.words("set reset prepare deallocate discard close drop do");
-  private static final Set<String> KNOWN_LANGUAGES = Tokens.words("sql plpgsql aggregate c internal");
+  private static final Set<String> KNOWN_LANGUAGES =
+      Tokens.words("sql plpgsql aggregate c internal");
 
   private static final String ANSWERING =
       """

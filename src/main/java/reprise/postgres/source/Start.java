@@ -1,9 +1,8 @@
 package reprise.postgres.source;
 
-import java.util.Set;
-import reprise.postgres.raw.Hazards;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.capture.CaptureSource.Opening;
@@ -16,6 +15,7 @@ import reprise.postgres.base.Moment;
 import reprise.postgres.base.Shell;
 import reprise.postgres.objects.Schema;
 import reprise.postgres.proxy.Control;
+import reprise.postgres.raw.Hazards;
 import reprise.postgres.raw.Hints;
 import reprise.postgres.raw.Snapshot;
 import reprise.postgres.server.Database;

@@ -1,19 +1,19 @@
 package reprise.postgres.proxy;
 
-import java.util.Set;
-import java.util.Map;
-import reprise.postgres.raw.Hazards;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import reprise.capture.StreamWriter;
 import reprise.gateway.Incarnation;
 import reprise.gateway.Seat;
 import reprise.host.TestHosts;
+import reprise.postgres.raw.Hazards;
 import reprise.postgres.server.ServerUrl;
 import reprise.runtime.Address;
 import reprise.runtime.Env;
@@ -24,7 +24,9 @@ import reprise.vault.MemoryVault;
 
 class ProxyTest {
   static final Control.Start START = new Control.Start("folder", 1, Set.of());
-  static final Control.Survey SURVEY = new Control.Survey(KeyLookupTest.HINTS, new Hazards(Set.of(), Map.of(), Set.of(), Set.of(), 0));
+  static final Control.Survey SURVEY =
+      new Control.Survey(
+          KeyLookupTest.HINTS, new Hazards(Set.of(), Map.of(), Set.of(), Set.of(), 0));
 
   private static final Duration LIMIT = Duration.ofMinutes(1);
 

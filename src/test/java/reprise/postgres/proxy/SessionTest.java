@@ -134,7 +134,8 @@ class SessionTest {
                 var worker = new Worker(env, URL);
                 var writer = new RawWriter(env, new MemoryVault(), ProxyTest.START, "gateway.1");
                 worker.record(
-                    new Recording.Shared(ProxyTest.SURVEY, ProxyTest.START, writer.clock), writer.newFeed());
+                    new Recording.Shared(ProxyTest.SURVEY, ProxyTest.START, writer.clock),
+                    writer.newFeed());
                 var client = new Peer(true);
                 var server =
                     connect(
