@@ -46,8 +46,12 @@ class StoredPostgresCaptureIT {
     rig.cluster.json("capture", "verify", capture);
     assertThat(rig.cluster.run("capture", "export", capture).expect(0).out())
         .isEqualTo(Files.readString(CAPTURES.resolve(capture).resolve("export.jsonl")));
-    assertThat(rig.expectConsistent(capture).get("reads_compared").asLong())
-        .isGreaterThanOrEqualTo(30);
+    JsonNode result = rig.expectConsistent(capture);
+    assertThat(result.get("reads_compared").asLong()).isGreaterThanOrEqualTo(30);
+    int version = Integer.parseInt(capture.substring("postgres-".length()));
+    String reason = result.get("reason").asString();
+    assertThat(reason.contains("results' columns")).as(reason).isEqualTo(version < 2);
+    assertThat(reason.contains("raised messages")).as(reason).isEqualTo(version < 4);
   }
 
   @ParameterizedTest

@@ -17,14 +17,8 @@ public record Beginning(int version, Moment moment, Shell shell, List<String> ro
   public static final int VERSION = 4;
   public static final Codec<Beginning> CODEC = Codec.json(Beginning.class);
 
-  /** Whether its requests that reach outside the database are marked as such. */
-  public boolean marksOutsideCalls() {
-    return version > 1;
-  }
-
-  /** Whether its stop kept an {@link End}. */
-  public boolean hasEnd() {
-    return version > 1;
+  public Format format() {
+    return new Format(version);
   }
 
   public static Beginning read(OffLoop loop, Vault vault, String folder) {

@@ -15,6 +15,7 @@ import reprise.vault.Vault;
  * @param racedTables those that may differ if a write that raced comes out differently
  * @param racesFollowPlans whether a query's plan may decide such a write, so that no run speaks for
  *     another
+ * @param hasRaces whether any statement raced, even one that locks no table
  */
 public record Needs(
     int connections,
@@ -22,16 +23,18 @@ public record Needs(
     Boolean asItself,
     List<String> racedTables,
     Boolean racesFollowPlans,
-    Usage usage) {
+    Usage usage,
+    Boolean hasRaces) {
   public static final String KEY = "postgres/needs";
   public static final Codec<Needs> CODEC = Codec.json(Needs.class);
 
-  /** Captures from earlier releases lack the last four. */
+  /** Captures from earlier releases lack the last five. */
   public Needs {
     asItself = Objects.requireNonNullElse(asItself, false);
     racedTables = Objects.requireNonNullElse(racedTables, List.of());
     racesFollowPlans = Objects.requireNonNullElse(racesFollowPlans, false);
     usage = Objects.requireNonNullElse(usage, Usage.UNKNOWN);
+    hasRaces = Objects.requireNonNullElse(hasRaces, !racedTables.isEmpty());
   }
 
   public static Needs read(OffLoop loop, Vault vault, String folder) {

@@ -19,6 +19,8 @@ final class Aftermath {
   /** Whether one of those writes met a doubled key. */
   boolean followsPlans;
 
+  boolean hasRaces;
+
   private final Taints taints;
   private boolean advisoryLocks;
 
@@ -51,6 +53,7 @@ final class Aftermath {
     if (!transaction.afterRace) {
       taint(transaction.held());
     }
+    hasRaces = true;
     transaction.afterRace = true;
     transaction.client.afterRace = true;
     advisoryLocks |= transaction.client.advisoryLocks;

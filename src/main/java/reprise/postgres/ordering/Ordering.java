@@ -119,7 +119,8 @@ public final class Ordering {
             asItself,
             List.copyOf(doubts.aftermath.tables),
             doubts.aftermath.followsPlans,
-            usage);
+            usage,
+            doubts.aftermath.hasRaces);
     return new Summary(doubts.caveats(), needs, ledger);
   }
 

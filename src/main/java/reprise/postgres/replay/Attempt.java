@@ -8,7 +8,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import reprise.model.Codec;
 import reprise.model.Done;
 import reprise.model.Failure;
@@ -17,7 +16,6 @@ import reprise.model.Outcome;
 import reprise.model.Statement;
 import reprise.postgres.base.Beginning;
 import reprise.postgres.objects.Catalog;
-import reprise.postgres.objects.Schema;
 import reprise.postgres.raw.CopyData;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.server.Database;
@@ -46,7 +44,7 @@ public final class Attempt implements ReplayBackend.Sessions {
    * @param defaults the settings that each user's sessions start with
    * @param changes how those differ from production's, in words
    * @param changedCode as {@link AsRestored#changedCode} gives them
-   * @param screened whether the gateways must find the requests that reach outside
+   * @param earlierFormat whether the capture's steps need a {@link Migration}
    * @param user whom the sessions of production's URL's user become, or empty for the test URL's
    * @param added the tables and columns that production did not have at the start
    * @param changedDefaults as {@link ReplacedValues#untested} gives them
@@ -61,7 +59,7 @@ public final class Attempt implements ReplayBackend.Sessions {
       List<String> changes,
       String captureFolder,
       Set<String> changedCode,
-      Boolean screened,
+      Boolean earlierFormat,
       String user,
       Boolean racesSettled,
       Set<String> added,
@@ -75,7 +73,7 @@ public final class Attempt implements ReplayBackend.Sessions {
       captureFolder = Objects.requireNonNullElse(captureFolder, "");
       changes = Objects.requireNonNullElse(changes, List.of());
       changedCode = Objects.requireNonNullElse(changedCode, Set.of());
-      screened = Objects.requireNonNullElse(screened, true);
+      earlierFormat = Objects.requireNonNullElse(earlierFormat, true);
       user = Objects.requireNonNullElse(user, "");
       racesSettled = Objects.requireNonNullElse(racesSettled, true);
       added = Objects.requireNonNullElse(added, Set.of());
@@ -93,7 +91,7 @@ public final class Attempt implements ReplayBackend.Sessions {
   final Ticket ticket;
 
   /** Complete before any session has logged in. */
-  private final CompletableFuture<Optional<Screen>> screen;
+  private final CompletableFuture<Optional<Migration>> migration;
 
   private final Env env;
   private final Vault vault;
@@ -103,7 +101,6 @@ public final class Attempt implements ReplayBackend.Sessions {
   private final Watchdog watchdog;
   private final Set<ReplaySession> sessions = new LinkedHashSet<>();
   private final Map<String, Shape> shapes = new HashMap<>();
-  private @Nullable CompletableFuture<Schema> production;
 
   private Attempt(
       Env env, Vault vault, ServerUrl url, Login login, Holders holders, Ticket ticket) {
@@ -120,15 +117,17 @@ public final class Attempt implements ReplayBackend.Sessions {
             restored,
             holders,
             () -> sessions.stream().flatMap(ReplaySession::connection).toList());
-    screen =
-        ticket.screened
-            ? env.offload(() -> Optional.of(screenOf(restored)))
+    migration =
+        ticket.earlierFormat
+            ? outages.outlast(
+                Outages.RECORDERS, () -> env.offload(() -> Optional.of(migrationFor(restored))))
             : CompletableFuture.completedFuture(Optional.empty());
   }
 
-  private static Screen screenOf(ServerUrl url) {
-    try (var database = new Database(url)) {
-      return new Screen(Catalog.read(database));
+  private Migration migrationFor(ServerUrl restored) {
+    Beginning beginning = Beginning.read(new OffLoop(env), vault, ticket.captureFolder);
+    try (var database = new Database(restored)) {
+      return new Migration(beginning.moment().catalog(), Catalog.read(database));
     }
   }
 
@@ -168,7 +167,7 @@ public final class Attempt implements ReplayBackend.Sessions {
   }
 
   CompletableFuture<Login.Opened> logIn(SessionState state) {
-    return screen.thenCompose(
+    return migration.thenCompose(
         _ ->
             outages.outlast(
                 Outages.SERVER,
@@ -181,25 +180,8 @@ public final class Attempt implements ReplayBackend.Sessions {
         : outages.outlast(Outages.RECORDERS, () -> races.judge(race, expected, outcome));
   }
 
-  Optional<Screen> screen() {
-    return screen.join();
-  }
-
-  /** As the capture began. It is read when it is first needed, which in most runs is never. */
-  CompletableFuture<Schema> production() {
-    if (production == null) {
-      production =
-          outages.outlast(
-              Outages.RECORDERS,
-              () ->
-                  env.offload(
-                      () ->
-                          new Schema(
-                              Beginning.read(new OffLoop(env), vault, ticket.captureFolder)
-                                  .moment()
-                                  .catalog())));
-    }
-    return production;
+  Optional<Migration> migration() {
+    return migration.join();
   }
 
   /** The server infers the type of a parameter whose own was made during the capture. */

@@ -1,20 +1,25 @@
 package reprise.postgres.replay;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeSet;
 import reprise.capture.CaptureSource;
 import reprise.capture.Manifest;
 import reprise.model.Touch;
 import reprise.postgres.base.Beginning;
 import reprise.postgres.base.End;
+import reprise.postgres.base.Format;
 import reprise.postgres.base.Needs;
 import reprise.postgres.base.Sequences;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.OffLoop;
 import reprise.replay.TestDatabase.FinalState;
+import reprise.run.Finding;
 import reprise.run.Runs;
 import reprise.vault.Vault;
 
@@ -23,14 +28,13 @@ record Finish(OffLoop loop, Vault vault, Manifest capture, Attempt.Ticket ticket
   FinalState finalState(Database database) {
     CaptureSource.Closing closing = Objects.requireNonNull(capture.closing());
     Catalog catalog = Catalog.read(database);
+    Format format = Beginning.read(loop, vault, capture.folder()).format();
     Catalog last =
-        Beginning.read(loop, vault, capture.folder()).hasEnd()
-            ? End.read(loop, vault, capture.folder()).moment().catalog()
-            : catalog;
+        format.hasEnd() ? End.read(loop, vault, capture.folder()).moment().catalog() : catalog;
     var layout = new Layout(last, catalog);
     var contents = new Contents(database, closing.digests(), layout, ticket.added());
     contents.excuseStaleViews(capture.opening().digests());
-    var notes = new ArrayList<String>();
+    var notes = new ArrayList<>(format.caveat());
     var doubtful = new ArrayList<>(contents.views());
     long foreignWrites =
         database.number("SELECT count(DISTINCT xmin::text) FROM reprise.foreign_writes");
@@ -85,7 +89,20 @@ record Finish(OffLoop loop, Vault vault, Manifest capture, Attempt.Ticket ticket
         untested(positions));
   }
 
+  private Optional<Finding> firstMismatch() {
+    var found = new ArrayList<Finding>();
+    loop.call(
+        () ->
+            new Runs(loop.env(), vault)
+                .findings(ticket.run(), 1, first -> completedFuture(found.addAll(first))));
+    return found.stream().findFirst();
+  }
+
   private String doubt() {
+    return firstMismatch().flatMap(RowErrors::doubt).orElseGet(this::doubtAboutRestore);
+  }
+
+  private String doubtAboutRestore() {
     return ticket.unlike().isEmpty()
         ? ""
         : "a restore cannot copy %s, which may be why the replay differs. A consistent replay, as on an unchanged server, would settle that"

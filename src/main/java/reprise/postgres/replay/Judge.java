@@ -17,7 +17,6 @@ import reprise.plan.format.Step;
 import reprise.postgres.objects.ChangedCode;
 import reprise.postgres.objects.Difference;
 import reprise.postgres.objects.Doubt;
-import reprise.postgres.objects.Effects;
 import reprise.postgres.server.Pipe;
 import reprise.postgres.server.Raised;
 import reprise.postgres.text.Limit;
@@ -80,7 +79,7 @@ final class Judge {
                 ? Difference.CHANGED_CODE_ERROR
                 : Errors.ofReplay(outcome, answer.errorFields()));
       }
-      return judgeBadRow(outcome);
+      return completedFuture(judgeBadRow(outcome));
     }
     if (outcome.failed()) {
       // Captures before format 4 have no digest of an error, and one of the server's has none.
@@ -118,10 +117,6 @@ final class Judge {
   }
 
   private Set<Difference> excuses() {
-    if (work.check() == Request.Check.UNDECIDABLE && directions.excuses.isEmpty()) {
-      // Captures before format 4 do not say what their doubts can cause.
-      return EnumSet.allOf(Difference.class);
-    }
     Set<Difference> excuses = EnumSet.noneOf(Difference.class);
     excuses.addAll(directions.excuses);
     if (directions.is(Directions.Flag.MAY_MEET_BAD_ROW) && !usesChangedCode()) {
@@ -159,26 +154,12 @@ final class Judge {
         : outcome;
   }
 
-  /** A capture from an earlier release has not marked all that may meet a bad row. */
-  private CompletableFuture<Outcome> judgeBadRow(Outcome outcome) {
+  private Outcome judgeBadRow(Outcome outcome) {
     Set<String> changed = attempt.ticket.changedCode();
-    if (!RowErrors.mayExplain(work, outcome, answer, changed)) {
-      return completedFuture(outcome);
-    }
-    boolean stoodAlone = answer.alone && link.isIdle();
-    return attempt
-        .production()
-        .thenApply(
-            schema -> {
-              Effects effects = schema.effects(text);
-              if (stoodAlone && !effects.mayWrite()) {
-                directions.flags.add(Directions.Flag.LONE_READ);
-              }
-              return directions.is(Directions.Flag.MAY_MEET_BAD_ROW)
-                      || effects.badRows.mayDecide(work.call().statement(), work.expected())
-                  ? RowErrors.excuse(position, work, directions, outcome, changed)
-                  : outcome;
-            });
+    return directions.is(Directions.Flag.MAY_MEET_BAD_ROW)
+            && RowErrors.mayExplain(work, outcome, answer, changed)
+        ? RowErrors.excuse(position, work, directions, outcome, changed)
+        : outcome;
   }
 
   private boolean hasProductionsOrder() {

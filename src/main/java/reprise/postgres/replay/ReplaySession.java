@@ -120,7 +120,7 @@ final class ReplaySession implements ReplayBackend.Session {
       Answer answer) {
     String text = shape.meaning(work.call().statement(), prepared);
     try {
-      attempt.screen().ifPresent(screen -> screen.apply(position, work, text, directions));
+      attempt.migration().ifPresent(it -> it.apply(position, work, text, directions));
     } catch (Failure lostWrite) {
       followable = null;
       return CompletableFuture.failedFuture(lostWrite);

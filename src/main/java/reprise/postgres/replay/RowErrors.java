@@ -1,19 +1,26 @@
 package reprise.postgres.replay;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Optional;
 import java.util.Set;
 import reprise.model.Failure;
 import reprise.model.Outcome;
+import reprise.model.OutcomeBuilder;
 import reprise.model.Request;
 import reprise.plan.format.Step;
 import reprise.postgres.objects.BadRows;
 import reprise.postgres.objects.ChangedCode;
 import reprise.postgres.text.Tokens;
+import reprise.run.Finding;
 
 /**
  * Judges an error from a row's values that only one server came to, in a statement whose plan may
  * decide that. It is no regression, unless the statement's code has changed.
  */
 final class RowErrors {
+  private static final String MAYBE_SKIPPED = "on a row that production may have skipped: ";
+
   private RowErrors() {}
 
   /** Whether the two outcomes differ by such an error, in code that is production's. */
@@ -37,10 +44,20 @@ final class RowErrors {
     }
     if (!changed.isEmpty()) {
       // The changed code may have written the bad row, and its mismatches must get their verdict.
-      return outcome;
+      String message = MAYBE_SKIPPED + new String(outcome.sample(), UTF_8);
+      return OutcomeBuilder.failed(outcome.sqlState(), message, outcome.micros());
     }
     throw Failure.failed(
         "request %d failed with %s on a row that production may have skipped, and its transaction with it"
             .formatted(position, outcome.sqlState()));
+  }
+
+  /** Why a run that has this as its first mismatch proves nothing, if it is such an error. */
+  static Optional<String> doubt(Finding first) {
+    return Optional.of(
+            ("the first mismatch, request %d, failed on a row that production may have skipped or"
+                    + " that changed code wrote, and its transaction with it")
+                .formatted(first.request()))
+        .filter(_ -> new String(first.actual().sample(), UTF_8).startsWith(MAYBE_SKIPPED));
   }
 }

@@ -143,7 +143,7 @@ public final class TestServer implements TestDatabase {
     var columnDefaults = new ColumnDefaults(database, production, test, replaced);
     StandIns.install(database, asRestored, columnDefaults, replaced, run);
     // Without production's last catalog, the final state can only be compared by whole rows.
-    var layout = new Layout(beginning.hasEnd() ? captured : catalog, catalog);
+    var layout = new Layout(beginning.format().hasEnd() ? captured : catalog, catalog);
     requireBase(database, capture, layout);
     new Positions(database, run).checkStart(asRestored);
     var startups = new TreeMap<>(Map.of("", defaults.startupOf("")));
@@ -157,9 +157,9 @@ public final class TestServer implements TestDatabase {
         Stream.concat(defaults.differences(users).stream(), roles.differences().stream()).toList(),
         capture.folder(),
         asRestored.changedCode(),
-        !beginning.marksOutsideCalls(),
+        !beginning.format().isCurrent(),
         roles.own.orElse(""),
-        needs.racedTables().isEmpty()
+        !needs.hasRaces()
             || loop.call(() -> Races.areSettled(new Runs(env, vault), capture.folder())),
         layout.added(),
         replaced.untested(),

@@ -13,15 +13,16 @@ import reprise.model.Request.Check;
 import reprise.model.Statement;
 import reprise.plan.format.Step;
 import reprise.postgres.objects.Catalog;
+import reprise.postgres.objects.Difference;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.ServerUrl;
 import reprise.postgres.text.DatabaseName;
 import reprise.postgres.text.PreparedTexts;
 
-class ScreenIT {
+class MigrationIT {
   @Test
-  void stopsWhatActsOnTheServerAndNothingElse() {
+  void stopsWhatActsOnTheServerAndMarksWhatMayDiffer() {
     try (var server = PostgresServer.start();
         var database = new Database(ServerUrl.parse(server.url()))) {
       database.execute(
@@ -33,7 +34,8 @@ class ScreenIT {
           CREATE TABLE t (v int); CREATE VIEW kicks AS SELECT kick();
           CREATE TRIGGER fired AFTER INSERT ON t EXECUTE FUNCTION fired();
           """);
-      var screen = new Screen(Catalog.read(database));
+      Catalog catalog = Catalog.read(database);
+      var migration = new Migration(catalog, catalog);
       var session = new PreparedTexts(List.of("SELECT 1; PREPARE early AS SELECT kick()"));
 
       assertThat(
@@ -42,7 +44,7 @@ class ScreenIT {
                   "PREPARE late AS TABLE kicks",
                   "PREPARE plain AS TABLE t",
                   "EXECUTE plain"))
-          .noneMatch(text -> stops(screen, session, text, Check.UNDECIDABLE));
+          .noneMatch(text -> stops(migration, session, text, Check.UNDECIDABLE));
       assertThat(
               List.of(
                   "SELECT pg_reload_conf()",
@@ -51,34 +53,54 @@ class ScreenIT {
                   "DO 'BEGIN PERFORM kick(); END'",
                   "EXECUTE early",
                   "EXECUTE late"))
-          .allMatch(text -> stops(screen, session, text, Check.UNDECIDABLE));
+          .allMatch(text -> stops(migration, session, text, Check.UNDECIDABLE));
       assertThat(List.of("SELECT pg_cancel_backend(1)", "SELECT 1"))
           .filteredOn(
               text ->
-                  stops(screen, session, "SELECT run($1)", Check.UNDECIDABLE, text.getBytes(UTF_8)))
+                  stops(
+                      migration,
+                      session,
+                      "SELECT run($1)",
+                      Check.UNDECIDABLE,
+                      text.getBytes(UTF_8)))
           .containsExactly("SELECT pg_cancel_backend(1)");
       for (String write :
           List.of(
               "INSERT INTO t VALUES (1)",
               "CREATE FUNCTION wrap() RETURNS bool LANGUAGE sql AS 'SELECT kick()'")) {
-        assertThatThrownBy(() -> stops(screen, session, write, Check.EXACT))
+        assertThatThrownBy(() -> stops(migration, session, write, Check.EXACT))
             .hasMessageContaining("later requests need its writes");
       }
+
+      assertThat(migrated(migration, session, "TABLE t", Check.UNDECIDABLE).excuses)
+          .contains(Difference.VALUES, Difference.NAME_ERROR)
+          .doesNotContain(Difference.SYNTAX_ERROR);
+      Directions plain = migrated(migration, session, "TABLE t", Check.EXACT);
+      assertThat(plain.excuses).isEmpty();
+      assertThat(plain.flags).isEmpty();
+      String skipping = "SELECT EXISTS (SELECT FROM t WHERE sqrt(v) > 0)";
+      assertThat(migrated(migration, session, skipping, Check.EXACT).flags)
+          .containsExactly(Directions.Flag.MAY_MEET_BAD_ROW, Directions.Flag.LONE_READ);
     }
   }
 
   private static boolean stops(
-      Screen screen, PreparedTexts session, String text, Check check, byte[]... arguments) {
+      Migration migration, PreparedTexts session, String text, Check check, byte[]... arguments) {
+    return migrated(migration, session, text, check, arguments).action == Directions.Action.SKIP;
+  }
+
+  private static Directions migrated(
+      Migration migration, PreparedTexts session, String text, Check check, byte[]... arguments) {
     var directions = new Directions(Directions.Action.RUN);
     Statement statement = Statement.plain(text);
     var call = new Call(statement, List.of(arguments), directions.encode());
     var work =
         new Step.Work(Request.Kind.READ, true, true, false, 0, call, Exchange.NOTHING, check);
-    screen.apply(
+    migration.apply(
         1,
         work,
         new Shape(statement, DatabaseName.UNKNOWN).meaning(statement, session),
         directions);
-    return directions.action == Directions.Action.SKIP;
+    return directions;
   }
 }

@@ -1,0 +1,34 @@
+package reprise.postgres.base;
+
+import java.util.List;
+
+/** A version of a PostgreSQL capture's stored form, and what a replay cannot check in it. */
+public record Format(int version) {
+  /** What each version added to the one before, from the second on. */
+  private static final List<String> ADDED =
+      List.of(
+          "the names and types of results' columns",
+          "the roles and rights of production",
+          "raised messages, notifications, transactions' access modes, clients' timeouts, and the"
+              + " causes of doubts");
+
+  public boolean isCurrent() {
+    return version == Beginning.VERSION;
+  }
+
+  /** Whether its stop kept an {@link End}. */
+  public boolean hasEnd() {
+    return version > 1;
+  }
+
+  /** A sentence for a verdict, or none. */
+  public List<String> caveat() {
+    if (isCurrent()) {
+      return List.of();
+    }
+    return List.of(
+        ("The capture is from an earlier release, and lacks these, so they were not checked: %s."
+                + " It keeps that release's order of requests, and its choice of those in doubt.")
+            .formatted(String.join("; ", ADDED.subList(version - 1, Beginning.VERSION - 1))));
+  }
+}

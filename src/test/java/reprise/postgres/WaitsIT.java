@@ -1,0 +1,157 @@
+package reprise.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import reprise.harness.LocalCluster;
+import tools.jackson.databind.JsonNode;
+
+/** Statements whose wait for a lock leaves them with another state than that at their end. */
+class WaitsIT {
+  private static final String SCHEMA =
+      """
+      CREATE TABLE account (id int PRIMARY KEY, n int); INSERT INTO account VALUES (1, 0), (2, 0);
+      CREATE TABLE day1 (n int); CREATE TABLE day2 (n int);
+      CREATE FUNCTION shown(n int) RETURNS int LANGUAGE sql AS 'SELECT n';
+      """;
+  private static final String UPDATE = "UPDATE account SET n = n + 1 WHERE id = 1";
+
+  private static Rig rig;
+
+  @BeforeAll
+  static void start() {
+    rig = new Rig(true);
+  }
+
+  @AfterAll
+  static void stop() {
+    rig.close();
+  }
+
+  /** The waiters' gateway has no probe for 2.5 s, so its clock is behind the winner's. */
+  @Test
+  void failuresFollowTheCommitThatTheyWaitedFor() throws Exception {
+    rig.reset(SCHEMA);
+    int crowd = 12;
+    String capture =
+        rig.capture(
+            () -> {
+              try (Connection winner = rig.connect();
+                  Connection holder = rig.cluster.connect(Rig.OTHER_GATEWAY);
+                  var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+                Rig.execute(holder, "BEGIN; " + UPDATE);
+                Rig.execute(winner, "BEGIN");
+                var queued = threads.submit(() -> Rig.run(winner, UPDATE));
+                awaitWaiters(1);
+                rig.cluster.pause(Rig.GATEWAY);
+                Rig.execute(holder, "COMMIT");
+                awaitWaiters(0);
+                var losers = new ArrayList<Future<?>>();
+                for (int i = 0; i < crowd; i++) {
+                  losers.add(threads.submit(WaitsIT::loseConflict));
+                }
+                awaitWaiters(crowd);
+                Thread.sleep(2500);
+                rig.cluster.resume(Rig.GATEWAY);
+                queued.get();
+                for (int i = 0; i < 50; i++) {
+                  Rig.run(winner, "SELECT 1");
+                }
+                Rig.execute(winner, "COMMIT");
+                for (Future<?> loser : losers) {
+                  assertThatThrownBy(loser::get).hasMessageContaining("could not serialize");
+                }
+              }
+            });
+    rig.expectConsistent(capture);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {""})
+  void aQueryThatWaitedForAnAdvisoryLockKeepsItsSnapshot(String clause) throws Exception {
+    String capture =
+        captureWait(
+            "SELECT pg_advisory_lock(42)",
+            "SELECT n FROM account WHERE id = 1 AND pg_advisory_xact_lock(42) IS NOT NULL" + clause,
+            UPDATE,
+            "SELECT pg_advisory_unlock(42)");
+    expectOneUndecidable(capture);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"VACUUM ANALYZE day1, day2", "BEGIN; ANALYZE day1, day2; TABLE day1; END"})
+  void maintenanceSkipsATableThatWasDroppedWhileItWaited(String maintenance) throws Exception {
+    String capture =
+        captureWait("BEGIN; LOCK day1 IN SHARE MODE", maintenance, "DROP TABLE day2", "COMMIT");
+    expectOneUndecidable(capture);
+  }
+
+  @Test
+  void maintenanceThatMetAMigrationHidesNoRegression() throws Exception {
+    String capture =
+        captureWait("BEGIN; LOCK day1", "ANALYZE day1", "CREATE INDEX ON day1 (n)", "COMMIT");
+    String change =
+        "CREATE OR REPLACE FUNCTION shown(n int) RETURNS int LANGUAGE sql AS 'SELECT -1'";
+    JsonNode result = rig.replayAfter(capture, change).json();
+    assertThat(result.get("verdict").asString()).isEqualTo("regressions");
+    assertThat(result.get("mismatches").asLong()).isEqualTo(1);
+  }
+
+  private static void expectOneUndecidable(String capture) {
+    JsonNode result = rig.replay(capture).json();
+    assertThat(result.get("verdict").asString()).isEqualTo("inconclusive");
+    assertThat(result.get("reason").asString()).contains("undecidable");
+    assertThat(result.get("undecidable").asLong()).isEqualTo(1);
+    assertThat(result.get("mismatches").asLong()).isZero();
+    assertThat(result.get("final_state").asString()).isEqualTo("equal");
+  }
+
+  /** One session takes a lock, and goes on while the other waits for it. */
+  private static String captureWait(String lock, String waiting, String... meanwhile)
+      throws Exception {
+    rig.reset(SCHEMA);
+    return rig.capture(
+        () -> {
+          try (Connection holder = rig.connect();
+              Connection waiter = rig.connect();
+              var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            Rig.execute(holder, lock);
+            var waited =
+                threads.submit(
+                    () -> {
+                      Rig.execute(waiter, waiting);
+                      return Rig.run(waiter, "SELECT shown(n) FROM account WHERE id = 2");
+                    });
+            awaitWaiters(1);
+            for (String statement : meanwhile) {
+              Rig.execute(holder, statement);
+            }
+            waited.get();
+          }
+        });
+  }
+
+  private static Object loseConflict() throws SQLException {
+    try (Connection loser = rig.cluster.connect(Rig.OTHER_GATEWAY)) {
+      Rig.execute(loser, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+      return Rig.run(loser, UPDATE);
+    }
+  }
+
+  private static void awaitWaiters(int count) throws SQLException {
+    try (Connection watcher = rig.production.connect()) {
+      LocalCluster.awaitUntil(count + " wait", () -> RacesIT.waiting(watcher, "Lock") == count);
+    }
+  }
+}
