@@ -49,6 +49,7 @@ public final class Attempt implements ReplayBackend.Sessions {
    * @param added the tables and columns that production did not have at the start
    * @param changedDefaults as {@link ReplacedValues#untested} gives them
    * @param unlike what no restore has as production had, unless a run has shown it to be harmless
+   * @param unchanged whether the run restored the base itself, on production's version and settings
    */
   record Ticket(
       String database,
@@ -66,7 +67,8 @@ public final class Attempt implements ReplayBackend.Sessions {
       List<String> changedDefaults,
       List<String> unlike,
       Overrides overrides,
-      DatabaseName databaseName) {
+      DatabaseName databaseName,
+      Boolean unchanged) {
     /** A run that an earlier release began has only the first four. */
     Ticket {
       defaults = Objects.requireNonNullElse(defaults, Map.of());
@@ -78,6 +80,7 @@ public final class Attempt implements ReplayBackend.Sessions {
       racesSettled = Objects.requireNonNullElse(racesSettled, true);
       added = Objects.requireNonNullElse(added, Set.of());
       changedDefaults = Objects.requireNonNullElse(changedDefaults, List.of());
+      unchanged = Objects.requireNonNullElse(unchanged, false);
       unlike = Objects.requireNonNullElse(unlike, List.of());
       overrides = Objects.requireNonNullElse(overrides, Overrides.NONE);
       databaseName = Objects.requireNonNullElse(databaseName, DatabaseName.UNKNOWN);

@@ -14,7 +14,10 @@ import reprise.postgres.server.RowOrder;
  */
 final class Candidates implements Pipe.Listener {
   /** So many are looked at. */
-  static final int MOST = 100_000;
+  static final int MOST = 10_000;
+
+  /** A statement that had more than those so often is not asked about again. */
+  static final int MOST_OVERFLOWS = 16;
 
   /** How often each hash of a row has yet to come. */
   private final Int2IntOpenHashMap missing = new Int2IntOpenHashMap();
@@ -37,10 +40,14 @@ final class Candidates implements Pipe.Listener {
       int hash = (int) Hashes.of(frame.bytes(), frame.bodyOffset(), frame.bodyLength());
       missing.computeIfPresent(hash, (_, count) -> count == 1 ? null : count - 1);
     }
-    complete |= frame.type() == 'C' && heard < MOST;
+    complete |= frame.type() == 'C';
+  }
+
+  boolean overflowed() {
+    return heard == MOST;
   }
 
   boolean lackOneOfProductions() {
-    return complete && !missing.isEmpty();
+    return complete && !overflowed() && !missing.isEmpty();
   }
 }

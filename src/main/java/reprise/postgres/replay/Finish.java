@@ -24,7 +24,12 @@ import reprise.run.Runs;
 import reprise.vault.Vault;
 
 /** Ends a run on the test database, off the loop. */
-record Finish(OffLoop loop, Vault vault, Manifest capture, Attempt.Ticket ticket) {
+record Finish(
+    OffLoop loop,
+    Vault vault,
+    Manifest capture,
+    Attempt.Ticket ticket,
+    Notifications notifications) {
   FinalState finalState(Database database) {
     CaptureSource.Closing closing = Objects.requireNonNull(capture.closing());
     Catalog catalog = Catalog.read(database);
@@ -52,8 +57,8 @@ record Finish(OffLoop loop, Vault vault, Manifest capture, Attempt.Ticket ticket
             "Writes that raced in production may have come out differently."
                 + (needs.racesFollowPlans()
                     ? ""
-                    : " A replay in which all that depends on them matches, as on an unchanged"
-                        + " server, would settle that."));
+                    : " A replay without --no-restore in which all that depends on them matches"
+                        + " would settle that."));
       }
     }
     if (!ticket.added().isEmpty()) {
@@ -86,7 +91,7 @@ record Finish(OffLoop loop, Vault vault, Manifest capture, Attempt.Ticket ticket
         doubtful,
         String.join(" ", notes),
         doubt(),
-        untested(positions));
+        untested(positions, last, catalog));
   }
 
   private Optional<Finding> firstMismatch() {
@@ -105,12 +110,13 @@ record Finish(OffLoop loop, Vault vault, Manifest capture, Attempt.Ticket ticket
   private String doubtAboutRestore() {
     return ticket.unlike().isEmpty()
         ? ""
-        : "a restore cannot copy %s, which may be why the replay differs. A consistent replay, as on an unchanged server, would settle that"
+        : "a restore cannot copy %s, which may be why the replay differs. A consistent replay without --no-restore would settle that"
             .formatted(String.join(", or ", ticket.unlike()));
   }
 
-  private String untested(Positions positions) {
+  private String untested(Positions positions, Catalog production, Catalog test) {
     var untested = new ArrayList<>(positions.findings());
+    untested.addAll(notifications.findings(production, test, ticket.changedCode()));
     if (!ticket.changedDefaults().isEmpty()) {
       untested.addFirst(
           "the changed defaults of %s ran, but their values were replaced by production's and not compared"

@@ -125,8 +125,15 @@ final class Judge {
     return excuses;
   }
 
+  /**
+   * Other values can lead code to a branch that fails in any way. On a database that is unchanged,
+   * nothing else can have.
+   */
   private boolean areCausedBy(Set<Difference> causes) {
-    return !found.isEmpty() && causes.containsAll(found);
+    return (!found.isEmpty() && causes.containsAll(found))
+        || (causes.contains(Difference.DATA_ERROR)
+            && attempt.ticket.unchanged()
+            && !Errors.isInText(answer.errorFields()));
   }
 
   private boolean usesChangedCode() {
@@ -190,7 +197,7 @@ final class Judge {
 
   /** If not, rows may tie on the test server only. A function can change in many unseen ways. */
   private boolean hasProductionsSortKeys(Tokens sql) {
-    return !(usesChangedCode() || OrderBy.sortsOnCalls(sql));
+    return attempt.ticket.unchanged() || !(usesChangedCode() || OrderBy.sortsOnCalls(sql));
   }
 
   /** For as many other rows under a LIMIT that may leave a choice. */
@@ -198,12 +205,20 @@ final class Judge {
     Statement statement = work.call().statement();
     Optional<String> query =
         Limit.candidateQuery(Tokens.of(statement.text()), directions.rowLimit, Candidates.MOST);
-    if (query.isEmpty() || directions.chosenRows.length == 0 || !mayAskAgain(directions)) {
+    Shape shape = attempt.shapeOf(statement);
+    if (query.isEmpty()
+        || shape.overflows >= Candidates.MOST_OVERFLOWS
+        || directions.chosenRows.length == 0
+        || !mayAskAgain(directions)) {
       return completedFuture(outcome.undecided());
     }
     var candidates = new Candidates(directions.chosenRows, outcome.rowCount());
     return ask(query.get(), statement.resultFormats(), candidates)
-        .thenApply(_ -> candidates.lackOneOfProductions() ? outcome : outcome.undecided());
+        .thenApply(
+            _ -> {
+              shape.overflows += candidates.overflowed() ? 1 : 0;
+              return candidates.lackOneOfProductions() ? outcome : outcome.undecided();
+            });
   }
 
   /** The step is not over yet, so a second query sees the rows that the first saw. */

@@ -44,6 +44,9 @@ final class Shape {
   /** Whether what the session sends next depends on its answer. */
   final boolean needsAnswer;
 
+  /** How often its LIMIT had too many {@link Candidates} to tell anything. */
+  int overflows;
+
   final Sampling sampling = new Sampling();
 
   private final boolean prepares;

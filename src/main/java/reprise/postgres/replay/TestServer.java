@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -52,6 +53,7 @@ public final class TestServer implements TestDatabase {
   private final Vault vault;
   private final Restored restored;
   private final List<Node> gateways;
+  private final Map<String, Notifications> notificationsByRun = new ConcurrentHashMap<>();
   private Set<String> trusted = Set.of();
 
   public TestServer(Env env, Cluster cluster, Vault vault) {
@@ -119,6 +121,9 @@ public final class TestServer implements TestDatabase {
         server -> {
           try (var database = new Database(url.withDatabase(newest(server)))) {
             Attempt.Ticket ticket = prepare(database, capture, run);
+            var notifications = new Notifications(loop, vault, capture.folder());
+            notifications.listen(database.url());
+            notificationsByRun.put(run, notifications);
             return Json.MAPPER.writeValueAsString(ticket);
           }
         });
@@ -148,13 +153,15 @@ public final class TestServer implements TestDatabase {
     new Positions(database, run).checkStart(asRestored);
     var startups = new TreeMap<>(Map.of("", defaults.startupOf("")));
     users.forEach(user -> startups.put(user, defaults.startupOf(user)));
+    List<String> changes =
+        Stream.concat(defaults.differences(users).stream(), roles.differences().stream()).toList();
     return new Attempt.Ticket(
         database.url().database(),
         run,
         SessionSetup.ownSettings(database.url()),
         typeIds(captured, catalog),
         startups,
-        Stream.concat(defaults.differences(users).stream(), roles.differences().stream()).toList(),
+        changes,
         capture.folder(),
         asRestored.changedCode(),
         !beginning.format().isCurrent(),
@@ -165,7 +172,10 @@ public final class TestServer implements TestDatabase {
         replaced.untested(),
         unlike(capture, beginning, layout, asRestored),
         Overrides.of(defaults, roles, needs, asRestored.changed()),
-        StandIns.nameOf(database));
+        StandIns.nameOf(database),
+        changes.isEmpty()
+            && Objects.equals(captured.majorVersion(), catalog.majorVersion())
+            && loop.call(() -> new Runs(env, vault).info(run)).restore());
   }
 
   private static void requireBase(Database database, Manifest capture, Layout layout) {
@@ -208,7 +218,11 @@ public final class TestServer implements TestDatabase {
           Attempt.Ticket ticket = Attempt.Ticket.parse(attempt);
           try (var database = new Database(url.withDatabase(ticket.database()))) {
             database.execute("SET default_transaction_read_only = off");
-            return new Finish(loop, vault, capture, ticket).finalState(database);
+            Notifications notifications =
+                Objects.requireNonNullElseGet(
+                    notificationsByRun.remove(run),
+                    () -> new Notifications(loop, vault, capture.folder()));
+            return new Finish(loop, vault, capture, ticket, notifications).finalState(database);
           }
         });
   }
