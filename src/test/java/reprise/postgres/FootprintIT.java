@@ -35,6 +35,7 @@ class FootprintIT {
               + """
               CREATE TABLE t (id int PRIMARY KEY, v int, f float8);
               CREATE TABLE priced (id numeric PRIMARY KEY);
+              CREATE TABLE amounts (n numeric);
               CREATE TABLE index (v int);
               CREATE VIEW simple AS SELECT * FROM t;
               CREATE FUNCTION dynamic(q text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE q; END';
@@ -159,7 +160,7 @@ class FootprintIT {
           SELECT CASE WHEN v > 0 THEN revoke END FROM t   |
           SELECT a.v AS grant FROM t a JOIN t b ON role = 1 |
           SELECT max(a) FROM (SELECT id AS a FROM priced) s | ARBITRARY
-          WITH c (a) AS (TABLE priced) SELECT DISTINCT a FROM c | ARBITRARY
+          WITH c (a) AS (TABLE amounts) SELECT DISTINCT a FROM c | ARBITRARY
           SELECT sum(c)::text FROM (SELECT * FROM t) s (a, b, c) | ARBITRARY
           WITH d AS (DELETE FROM priced RETURNING old o) SELECT o FROM d UNION SELECT o FROM d | ARBITRARY
           SELECT sum(v) FROM (SELECT * FROM t) s          |

@@ -5,41 +5,49 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
 import reprise.postgres.raw.Hints;
-import reprise.postgres.text.Repeatable;
+import reprise.postgres.syntax.Expr;
 import reprise.postgres.text.Tokens;
-import reprise.sqltext.Token;
 
 /** What PostgreSQL's own functions and keywords mean for a replay. */
 final class Builtins {
   /** Volatile, but with results that a replay repeats. */
   private static final Set<String> HARMLESS =
       Tokens.words(
-          "setval pg_get_serial_sequence pg_sleep pg_sleep_for pg_typeof pg_size_pretty pg_notify");
+          "set_config setval pg_get_serial_sequence pg_sleep pg_sleep_for pg_typeof pg_size_pretty"
+              + " pg_notify");
 
   private static final Set<String> SERVER_STATE =
       Tokens.words(
           "version current_database inet_client_addr inet_client_port inet_server_addr"
               + " inet_server_port txid_current txid_current_if_assigned txid_current_snapshot"
-              + " to_regclass");
-  private static final Set<String> SERVER_NAMES =
-      Tokens.words(
-          "information_schema current_catalog system_user xmin xmax cmin cmax ctid tableoid oid");
+              + " current_catalog system_user has_database_privilege mxid_age txid_status"
+              + " format_type obj_description col_description shobj_description");
   private static final Set<String> USER =
       Tokens.words("user current_user session_user current_role");
   private static final Pattern ASKS_ABOUT_USER =
       Pattern.compile("has_.*_privilege|getpgusername|row_security_active");
-  private static final Pattern RELATIVE_TIME =
-      Pattern.compile("(?i)'?(now|today|tomorrow|yesterday)( [0-9:.+-]+| allballs)?'?");
   private static final Pattern TIMES_AND_IDS =
       Pattern.compile(
           ".*(timestamp|uuid|txid|xact_id|backend_pid).*|timeofday|age|inet_.*|current_query");
-  private static final Pattern SUMS =
-      Pattern.compile("sum|avg|corr|variance|(stddev|var_|covar_|regr_).*");
-  static final Set<String> MAKE_FLOATS =
-      Tokens.words("float float4 float8 real double sqrt cbrt exp ln log power pow date_part");
+  private static final Pattern RETURN_ROWS =
+      Pattern.compile(
+          "generate_s(erie|ubscript)s|unnest|regexp_matches|.*_?table|ts_(debug|parse|stat)"
+              + "|jsonb?_(each|array_elements|object_keys|.*_recordset|path_query)(_text|_tz)?");
+  private static final Set<String> CLOCKS =
+      Tokens.words(
+          "now transaction_timestamp current_timestamp localtimestamp current_date current_time"
+              + " localtime");
+  private static final Set<String> PICK_ONE =
+      Tokens.words("coalesce nullif greatest least min max");
+  private static final Set<String> MAKE_FLOATS =
+      Tokens.words("float4 float8 sqrt cbrt exp ln log power pow date_part random pi");
+  private static final Pattern MAKE_TEXT =
+      Pattern.compile("lower|upper|concat.*|to_char|format|md5|[blr]?trim|substr.*|left|right");
+  private static final Set<String> MAKE_INTEGERS =
+      Tokens.words("count length rank dense_rank row_number");
+  private static final Set<String> FIX_SCALE = Tokens.words("round trunc floor ceil ceiling");
   private static final Set<String> SESSION_SETTINGS =
       Tokens.words("application_name search_path timezone");
-  private static final Set<String> OBJECT_IDS = Tokens.words("regclass regtype regproc");
   private static final Set<String> RUNS_QUERIES =
       Tokens.words("query_to_xml table_to_xml schema_to_xml database_to_xml ts_stat");
   private static final Pattern EXTENSION_VALUES =
@@ -53,18 +61,13 @@ final class Builtins {
     this.schema = schema;
   }
 
-  /** Whether a string, cast to a time, means something else on another day. */
-  static boolean isRelativeTime(String text) {
-    return text.length() < 32 && RELATIVE_TIME.matcher(text).matches();
-  }
-
   /** Whether an extension's function is known to make up values, and to touch no table. */
-  boolean makesValues(String routine) {
+  static boolean makesValues(String routine) {
     return EXTENSION_VALUES.matcher(routine).matches();
   }
 
   /** Whether an extension's function is known to depend on no table, though it is not immutable. */
-  boolean isPure(String routine) {
+  static boolean isPure(String routine) {
     return routine.equals("unaccent");
   }
 
@@ -77,112 +80,110 @@ final class Builtins {
     }
   }
 
-  void token(Tokens sql, int index) {
-    String name = sql.name(index);
-    boolean call = sql.is(index + 1, "(");
-    effects.readsClock |= Repeatable.readsClock(sql, index);
-    effects.peeksAtSequences |= Hints.PEEKS.contains(name) || !schema.sequences(name).isEmpty();
-    effects.changesSession |= name.equals("set_config");
+  static boolean returnsRows(String function) {
+    return RETURN_ROWS.matcher(function).matches();
+  }
+
+  /** The type that a function gives, as far as that matters. */
+  static ValueType resultType(String name, List<Term> arguments) {
+    ValueType type = ValueType.from(arguments);
+    if (PICK_ONE.contains(name)) {
+      return arguments.stream().map(Term::type).reduce(ValueType.PLAIN, ValueType::or);
+    } else if (MAKE_FLOATS.contains(name)) {
+      return type.as(701);
+    } else if (CLOCKS.contains(name)) {
+      return type.as(name.equals("current_date") ? 1082 : name.startsWith("local") ? 1114 : 1184);
+    } else if (MAKE_INTEGERS.contains(name)) {
+      return type.as(ValueType.BIGINT);
+    } else if (name.startsWith("to_reg") || name.equals("pg_typeof")) {
+      return type.as(0).with(ValueType.Trait.OBJECT_ID);
+    }
+    boolean exact =
+        MAKE_TEXT.matcher(name).matches()
+            ? arguments.stream().noneMatch(it -> it.is(ValueType.Trait.LOOSE))
+            : FIX_SCALE.contains(name)
+                && !type.is(ValueType.Trait.FLOAT)
+                && !type.is(ValueType.Trait.UNTYPED);
+    return exact ? type.as(FIX_SCALE.contains(name) ? ValueType.NUMERIC : 25) : type;
+  }
+
+  void call(String name, List<Expr> arguments) {
+    effects.readsClock |= CLOCKS.contains(name);
+    effects.peeksAtSequences |= Hints.PEEKS.contains(name);
+    effects.changesSession |= name.equals("set_config") || name.equals("setval");
     effects.readsSettings |= name.equals("current_setting");
-    effects.readsUser |=
-        call
-            ? ASKS_ABOUT_USER.matcher(name).matches()
-            : sql.isAny(index, USER) && !sql.is(index - 1, ".");
+    effects.readsUser |= USER.contains(name) || ASKS_ABOUT_USER.matcher(name).matches();
     // The database's own routine may only overload a built-in one.
-    if (call && (schema.routines(name).isEmpty() || schema.volatileBuiltins.contains(name))) {
-      call(sql, index, name);
-    } else if (isServerName(name) || (index == 0 && sql.is(0, "explain"))) {
-      effects.doubts.add(Doubt.SERVER_STATE);
-    } else if (sql.is(index, "skip", "locked")) {
-      effects.doubts.add(Doubt.SKIPS_LOCKED);
-      effects.loose = true;
-    } else if (sql.is(index, "overriding", "user", "value")) {
-      // A replay's identity columns are plain defaults, which override nothing.
-      effects.doubts.add(Doubt.GENERATED);
-    } else if (sql.is(index, "tablesample") || isRelativeTime(sql.string(index))) {
-      effects.doubts.add(Doubt.VOLATILE);
-    } else if ((sql.isAny(index, OBJECT_IDS)
-            && sql.is(index + 1, "::")
-            && !sql.isAny(index + 2, Set.of("text", "name", "varchar")))
-        || (sql.is(index, "tg_relid") && !sql.is(index + 1, "::", "regclass"))) {
-      effects.doubts.add(Doubt.SERVER_STATE);
+    if (!schema.routines(name).isEmpty() && !schema.volatileBuiltins.contains(name)) {
+      return;
     }
-  }
-
-  /** A sum of floating-point numbers depends on the order of its rows. */
-  void sums(Tokens sql, List<Mention> tables) {
-    var labels = new Labels(sql, tables);
-    for (int i = 0; i < sql.size(); i++) {
-      if (sql.is(i + 1, "(") && SUMS.matcher(sql.name(i)).matches()) {
-        effects.sums = true;
-        Tokens summed = sql.inside(i + 1);
-        if (sql.hasAny(MAKE_FLOATS)
-            || tables.stream()
-                .anyMatch(
-                    m ->
-                        ((m.columnsIn(sql) | labels.columnsBehind(summed, m)) & m.table.floatMask())
-                            != 0)) {
-          effects.doubts.add(Doubt.ARBITRARY);
-        }
-      }
-    }
-  }
-
-  private boolean isServerName(String name) {
-    return (SERVER_NAMES.contains(name) && !schema.hasColumn(name))
-        || (name.startsWith("pg_")
-            && !name.equals("pg_catalog")
-            && !schema.hasTable(name)
-            && schema.routines(name).isEmpty())
-        || !schema.sequences(name).isEmpty();
-  }
-
-  private void call(Tokens sql, int index, String name) {
-    Tokens arguments = sql.inside(index + 1);
     if (name.equals("nextval")) {
       effects.generated.add(new Effects.Generated(null, "", sequenceIn(arguments)));
     } else if (name.equals("currval") || name.equals("lastval")) {
       askFor(name.equals("lastval") ? CurrentValues.LAST : sequenceIn(arguments));
     } else if (name.startsWith("pg_advisory_unlock")) {
       effects.advisoryUnlocks = true;
-    } else if (name.contains("advisory")) {
+    } else if (name.startsWith("pg_") && name.contains("advisory")) {
       effects.advisoryLocks = true;
       if (name.startsWith("pg_try")) {
         effects.loose = true;
         effects.doubts.add(Doubt.SKIPS_LOCKED);
       }
-    } else if (HARMLESS.contains(name) || name.equals("set_config")) {
-      effects.changesSession |= name.equals("setval");
     } else if (RUNS_QUERIES.contains(name) || name.startsWith("lo_")) {
       effects.opaque = true;
       effects.doubts.add(Doubt.SERVER_STATE);
-    } else if (SERVER_STATE.contains(name)
-        || name.startsWith("pg_")
-        || isServerSetting(name, arguments)) {
-      effects.erratic |= !TIMES_AND_IDS.matcher(name).matches();
-      effects.doubts.add(Doubt.SERVER_STATE);
-    } else if (schema.volatileBuiltins.contains(name)
-        || name.equals("statement_timestamp")
-        || (name.equals("age") && arguments.split(",").size() == 1)) {
-      effects.erratic |= !TIMES_AND_IDS.matcher(name).matches();
-      effects.doubts.add(Doubt.VOLATILE);
+    } else if (!HARMLESS.contains(name)) {
+      unrepeatable(name, arguments);
     }
   }
 
-  /** The sequence that a function's argument names, or empty. */
-  private String sequenceIn(Tokens argument) {
-    int call = argument.is(1, ".") ? 2 : 0;
-    if (!argument.is(call, "pg_get_serial_sequence", "(")) {
-      return argument.sequenceAt(argument.is(0, "(") ? 1 : 0);
+  private void unrepeatable(String name, List<Expr> arguments) {
+    if (SERVER_STATE.contains(name)
+        || name.startsWith("pg_")
+        || name.startsWith("to_reg")
+        || (name.equals("current_setting") && isServerSetting(string(arguments, 0)))) {
+      effects.doubts.add(Doubt.SERVER_STATE);
+    } else if (schema.volatileBuiltins.contains(name)
+        || name.equals("statement_timestamp")
+        || (name.equals("age") && arguments.size() == 1)) {
+      effects.doubts.add(Doubt.VOLATILE);
+    } else {
+      return;
     }
-    List<Tokens> names = argument.inside(call + 1).split(",");
+    effects.erratic |= !TIMES_AND_IDS.matcher(name).matches();
+  }
+
+  /** The sequence that a function's first argument names, or empty. */
+  private String sequenceIn(List<Expr> arguments) {
+    if (arguments.isEmpty()
+        || !(uncast(arguments.getFirst()) instanceof Expr.Call call)
+        || !call.name().equals("pg_get_serial_sequence")) {
+      return nameIn(string(arguments, 0));
+    }
     List<String> sequences =
-        schema.table(argument.sequenceAt(call + 2)).all(Catalog.Relation::columns).stream()
-            .filter(column -> names.size() == 2 && column.name().equals(names.get(1).string(0)))
+        schema.table(nameIn(string(call.arguments(), 0))).filled().stream()
+            .filter(column -> column.name().equals(string(call.arguments(), 1)))
             .map(column -> Writes.sequenceOf(column.fill()))
             .distinct()
             .toList();
     return sequences.size() == 1 ? sequences.getFirst() : "";
+  }
+
+  /** The name, without its schema. */
+  private static String nameIn(String qualified) {
+    Tokens name = Tokens.of(qualified);
+    return name.name(name.size() - 1);
+  }
+
+  /** An argument's value if it is a string, and otherwise empty. */
+  private static String string(List<Expr> arguments, int index) {
+    return index < arguments.size() && uncast(arguments.get(index)) instanceof Expr.Constant it
+        ? it.string()
+        : "";
+  }
+
+  private static Expr uncast(Expr value) {
+    return value instanceof Expr.Cast cast ? uncast(cast.operand()) : value;
   }
 
   private void askFor(String sequence) {
@@ -194,11 +195,10 @@ final class Builtins {
     (drawn ? effects.asksAfterDrawing : effects.asksBeforeDrawing).add(sequence);
   }
 
-  /** A setting's name may be an argument, and most built-in settings describe the server. */
-  private static boolean isServerSetting(String function, Tokens arguments) {
-    return function.equals("current_setting")
-        && arguments.is(0, Token.Kind.STRING)
-        && !arguments.string(0).contains(".")
-        && !SESSION_SETTINGS.contains(arguments.string(0).toLowerCase(Locale.ROOT));
+  /** Most built-in settings describe the server. A name that is not known may be a parameter. */
+  private static boolean isServerSetting(String name) {
+    return !name.isEmpty()
+        && !name.contains(".")
+        && !SESSION_SETTINGS.contains(name.toLowerCase(Locale.ROOT));
   }
 }

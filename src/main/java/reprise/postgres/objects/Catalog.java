@@ -1,6 +1,7 @@
 package reprise.postgres.objects;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -8,6 +9,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Json;
 import reprise.postgres.server.Database;
+import reprise.postgres.syntax.Code;
+import reprise.postgres.syntax.Parser;
 import reprise.postgres.text.Credentials;
 import reprise.postgres.text.Outside;
 import reprise.postgres.text.Tokens;
@@ -57,9 +60,34 @@ public record Catalog(
       String checks,
       boolean defers,
       boolean hasRules) {
+    /** The OID of what {@link WindowCatalog} reads from a definition, which may be only a part. */
+    static final long DEFINED_IN_WINDOW = 0;
+
+    /** The kind of such a one that is temporary. */
+    static final String TEMPORARY = "temporary";
+
     public Relation {
       onAccess = Credentials.maskIfOutgoing(onAccess);
       checks = Credentials.maskIfOutgoing(checks);
+    }
+
+    /** One that the capture made a partition or an heir. */
+    static Relation heir(String name, String parent) {
+      return new Relation(
+          DEFINED_IN_WINDOW,
+          name,
+          name,
+          "",
+          List.of(parent),
+          List.of(),
+          List.of(),
+          List.of(),
+          List.of(),
+          List.of(),
+          "",
+          "",
+          false,
+          false);
     }
   }
 
@@ -75,9 +103,21 @@ public record Catalog(
     }
   }
 
-  /** {@code acts} is true if a change to the parent changes its children. */
+  /**
+   * @param acts true if a change to the parent changes its children
+   * @param setsDefault true if that may give them their defaults
+   */
   public record ForeignKey(
-      String parent, List<String> columns, List<String> parentColumns, boolean acts) {}
+      String parent,
+      List<String> columns,
+      List<String> parentColumns,
+      boolean acts,
+      Boolean setsDefault) {
+    /** Captures before format 4 do not say. */
+    public ForeignKey {
+      setsDefault = Objects.requireNonNullElse(setsDefault, false);
+    }
+  }
 
   /** {@code type} holds the bits of {@code pg_trigger.tgtype}. */
   public record Trigger(String routine, int type, String definition) {
@@ -98,9 +138,21 @@ public record Catalog(
     }
 
     /** Its WHEN clause, or nothing. */
-    Tokens condition() {
+    String condition() {
       Tokens sql = Tokens.of(definition);
-      return sql.inside(sql.find(0, Set.of("when")) + 1);
+      return sql.inside(sql.find(0, Set.of("when")) + 1).text();
+    }
+
+    /** Whether it may run at its transaction's commit. */
+    boolean isDeferrable() {
+      Tokens sql = Tokens.of(definition);
+      return sql.has("initially", "deferred")
+          || (sql.has("deferrable") && !sql.has("not", "deferrable"));
+    }
+
+    /** Whether its routine gets the changed rows as a table. */
+    boolean seesAllRows() {
+      return Tokens.of(definition).has("referencing");
     }
 
     /** The strings that its routine is given. */
@@ -127,6 +179,10 @@ public record Catalog(
 
     boolean isReadable() {
       return language.equals("sql") || language.equals("plpgsql") || isAggregate();
+    }
+
+    Code parse(Parser parser) {
+      return language.equals("plpgsql") ? parser.plPgSql(body) : parser.sql(body);
     }
 
     boolean mayReturnRows() {
@@ -175,7 +231,7 @@ public record Catalog(
   }
 
   /** Everything that either catalog has, for a window in which the schema may have changed. */
-  public Catalog union(Catalog later) {
+  Catalog union(Catalog later) {
     return new Catalog(
         user,
         union(relations, later.relations),
@@ -186,6 +242,28 @@ public record Catalog(
         settings,
         volatileBuiltins,
         majorVersion);
+  }
+
+  /** With more definitions. */
+  Catalog with(List<Relation> moreRelations, List<Routine> moreRoutines) {
+    return union(
+        new Catalog(
+            user,
+            moreRelations,
+            moreRoutines,
+            List.of(),
+            List.of(),
+            List.of(),
+            settings,
+            volatileBuiltins,
+            majorVersion));
+  }
+
+  /**
+   * One for its server's version. Where that is not known, no word is taken as reserved in error.
+   */
+  Parser parser() {
+    return new Parser(Objects.requireNonNullElse(majorVersion, 0));
   }
 
   private static <T> List<T> union(List<T> first, List<T> second) {

@@ -1,98 +1,155 @@
 package reprise.postgres.objects;
 
+import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.stream.IntStream;
+import reprise.postgres.raw.Hints;
+import reprise.postgres.syntax.Clause;
+import reprise.postgres.syntax.Command;
 import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
 
-/** The effects of statements that define, empty, lock or maintain tables. */
+/** Follows the statements that define, empty, lock or maintain things. */
 final class Definitions {
-  private static final Set<String> CODE =
-      Tokens.words(
-          "view function procedure trigger rule policy sequence extension serial bigserial"
-              + " smallserial identity nextval rename aggregate operator");
-  private static final Set<String> KEEPS_ROWS =
-      Tokens.words("lock vacuum analyze analyse cluster reindex comment refresh");
+  /** What {@link WindowCatalog} cannot add to a catalog. */
+  private static final Set<String> UNLEARNED =
+      Tokens.words("rule extension aggregate operator cast");
+
+  private static final Set<String> OF_IDENTITIES = Tokens.words("identity generated restart");
   private static final Set<String> TEMPORARY = Tokens.words("temp temporary");
   private static final Set<String> BEFORE_TEMPORARY =
       Tokens.words("create replace local global into");
-  private static final Set<String> BEFORE_NEW_TABLE =
-      Tokens.words("table exists into temp temporary unlogged");
+  private static final Set<String> KEEP_TABLES =
+      Tokens.words("notify listen unlisten commit rollback close deallocate prepare analyze");
 
   private final Analysis analysis;
   private final Effects effects;
   private final Schema schema;
-  private final Writes writes;
-  private final Builtins builtins;
 
-  Definitions(Analysis analysis, Effects effects, Schema schema, Writes writes) {
+  Definitions(Analysis analysis) {
     this.analysis = analysis;
-    this.effects = effects;
-    this.schema = schema;
-    this.writes = writes;
-    builtins = new Builtins(effects, schema);
+    effects = analysis.effects;
+    schema = analysis.schema;
   }
 
-  void of(Tokens sql) {
-    effects.exclusive = IntStream.range(0, sql.size()).noneMatch(i -> makesTemporary(sql, i));
-    if (effects.verb == Verb.SCHEMA && !sql.is(0, "truncate")) {
-      schema.catalog().eventTriggers().forEach(name -> analysis.routine(name, null));
-    }
-    if (sql.is(0, "refresh")) {
-      refresh(schema.table(sql.name(sql.find(0, Set.of("with", ";")) - 1)));
-    }
-    if (sql.isAny(0, KEEPS_ROWS)
-        || (sql.is(1, "index") && !sql.is(0, "truncate") && !sql.is(0, "select"))) {
-      return;
-    }
-    if (sql.hasAny(CODE) && !sql.is(0, "truncate") && !sql.is(0, "drop")) {
+  static boolean makesTemporary(Tokens sql) {
+    return IntStream.range(0, sql.size())
+        .anyMatch(i -> sql.isAny(i, TEMPORARY) && sql.isAny(i - 1, BEFORE_TEMPORARY));
+  }
+
+  void of(Command.Definition definition, Scope scope) {
+    Tokens sql = definition.words();
+    changesSchema(sql, scope);
+    if (hidesCode(definition)) {
       effects.doubts.add(Doubt.SCHEMA_CHANGE);
     }
-    effects.opaque |= sql.has("cascade");
-    boolean runsCode = !sql.hasAny(CODE);
-    if (runsCode && sql.has("select")) {
-      analysis.statement(sql);
-    }
-    if (sql.has("including")) {
+    boolean alters = sql.is(0, "alter");
+    if (sql.has("including")
+        || (alters && definition.clauses().stream().anyMatch(Definitions::draws))) {
       effects.doubts.add(Doubt.GENERATED);
     }
-    long validated = sql.is(0, "alter") || sql.is(1, "unique") ? Table.ALL : 0;
-    for (int i = 0; i < sql.size(); i++) {
-      builtins.token(sql, i);
-      if (runsCode && sql.is(i + 1, "(")) {
-        analysis.routine(sql.name(i), null);
-      }
-      if (schema.hasTable(sql.name(i)) || sql.isAny(sql.lead(i), BEFORE_NEW_TABLE)) {
-        Table table = schema.table(sql.name(i));
-        boolean source =
-            sql.is(sql.lead(i), "like")
-                || (sql.isAny(sql.lead(i), Set.of("from", "join", ",")) && sql.has("select"));
-        effects.accesses.add(
-            source
-                ? new Effects.Access(
-                    table, Effects.Mode.READ, Rows.ANY, Table.ALL, Table.ALL, 0, false)
-                : new Effects.Access(
-                    table, Effects.Mode.DELETE, Rows.ANY, validated, 0, Table.ALL, false));
-        if (sql.is(0, "truncate")) {
-          writes.follow(table, Catalog.Trigger.TRUNCATE);
-        }
-      }
+    if (alters || sql.slice(0, 3).has("index")) {
+      analysis.terms.all(definition.expressions(), scope);
     }
-    if (effects.doubts.contains(Doubt.VOLATILE)) {
+    Command query = definition.query();
+    if (query != null && (!sql.slice(0, 6).has("view") || sql.is(1, "materialized"))) {
+      analysis.run(query, scope, Command.Locking.NONE);
+    }
+    definition.tables().forEach(name -> replaces(name, alters ? Table.ALL : 0));
+    var others = new LinkedHashSet<>(definition.names());
+    definition.tables().forEach(others::remove);
+    for (String name : others.stream().filter(schema::hasTable).toList()) {
+      analysis.add(
+          new Effects.Access(
+              schema.table(name), Effects.Mode.READ, Rows.ANY, Table.ALL, Table.ALL, 0, false));
+    }
+    if (sql.is(0, "truncate")) {
+      definition
+          .tables()
+          .forEach(it -> analysis.writes.follow(schema.table(it), Catalog.Trigger.TRUNCATE));
+    }
+  }
+
+  void selectInto(String table, Scope scope) {
+    changesSchema(effects.command, scope);
+    replaces(table, 0);
+  }
+
+  void utility(Tokens sql, Scope scope) {
+    if (sql.is(0, "refresh")) {
+      refresh(schema.table(sql.name(sql.find(0, Set.of("with")) - 1)));
+    }
+    if (sql.is(0, "explain") || sql.is(0, "show")) {
+      effects.doubts.add(Doubt.SERVER_STATE);
+    } else if (sql.is(0, "set") || sql.is(0, "reset")) {
+      effects.changesSession = true;
+    } else if (scope.context.nested() ? !sql.isAny(0, KEEP_TABLES) : effects.verb != Verb.DATA) {
+      changesSchema(sql, scope);
+    }
+  }
+
+  /** It may do whatever a statement that starts as it does can. */
+  void unknown(Tokens sql) {
+    Verb verb = Verb.of(sql);
+    analysis.unreadable(verb == Verb.QUERY);
+    if (verb == Verb.SCHEMA) {
+      effects.exclusive = true;
       effects.doubts.add(Doubt.SCHEMA_CHANGE);
     }
   }
 
-  /** Elsewhere the word is a name, as of a column. */
-  private static boolean makesTemporary(Tokens sql, int index) {
-    return sql.isAny(index, TEMPORARY) && sql.isAny(index - 1, BEFORE_TEMPORARY);
+  private void changesSchema(Tokens sql, Scope scope) {
+    effects.opaque |= scope.context.nested() || cascades(sql);
+    effects.exclusive |= !scope.context.nested() && !makesTemporary(sql);
+    effects.peeksAtSequences |=
+        sql.hasAny(Hints.PEEKS)
+            || IntStream.range(0, sql.size())
+                .anyMatch(i -> !schema.sequences(sql.name(i)).isEmpty());
+    if (Verb.of(sql) == Verb.SCHEMA && !sql.is(0, "truncate")) {
+      schema.catalog().eventTriggers().forEach(analysis.routines::call);
+    }
+  }
+
+  /** Whether later statements may do more, through what it defines, than the schema shows. */
+  private boolean hidesCode(Command.Definition definition) {
+    Tokens sql = definition.words();
+    if (sql.is(0, "drop") || sql.is(0, "truncate")) {
+      return false;
+    }
+    int kind = sql.is(1, "or", "replace") ? 3 : 1;
+    return sql.isAny(kind, UNLEARNED)
+        || (sql.is(kind, "domain") && !definition.expressions().isEmpty() && callsRoutine(sql))
+        || (sql.is(0, "alter") && sql.has("rename") && !sql.is(kind, "index"))
+        || (sql.is(0, "alter", "table") && sql.hasAny(OF_IDENTITIES))
+        || (!definition.clauses().stream().allMatch(Clause.Column.class::isInstance)
+            && !schema.knows(definition));
+  }
+
+  private boolean callsRoutine(Tokens sql) {
+    return sql.has("default")
+        || IntStream.range(0, sql.size()).anyMatch(i -> !schema.routines(sql.name(i)).isEmpty());
+  }
+
+  private static boolean cascades(Tokens sql) {
+    return IntStream.range(0, sql.size())
+        .anyMatch(i -> sql.is(i, "cascade") && !sql.is(i - 2, "on"));
+  }
+
+  /** A new serial column gets values for the rows that are there. */
+  private static boolean draws(Clause clause) {
+    return clause instanceof Clause.Fill fill && !Writes.sequenceOf(fill.expression()).isEmpty();
+  }
+
+  private void replaces(String table, long uses) {
+    analysis.add(
+        new Effects.Access(
+            schema.table(table), Effects.Mode.DELETE, Rows.ANY, uses, 0, Table.ALL, false));
   }
 
   /** The view's query has no stand-in for the clock. */
   private void refresh(Table view) {
-    effects.accesses.add(
-        new Effects.Access(view, Effects.Mode.DELETE, Rows.ANY, 0, 0, Table.ALL, false));
-    writes.follow(view, Catalog.Trigger.TRUNCATE);
+    replaces(view.name, 0);
+    analysis.writes.follow(view, Catalog.Trigger.TRUNCATE);
     if (effects.readsClock) {
       effects.doubts.add(Doubt.VOLATILE);
     }

@@ -5,11 +5,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.server.Database;
+import reprise.postgres.syntax.Code;
+import reprise.postgres.syntax.Expr;
 import reprise.postgres.text.Tokens;
-import reprise.sqltext.Token;
 
 /** Works out what PL/pgSQL's EXECUTE runs, where only its values are left to run time. */
 record DynamicSql(@Nullable Table triggeredBy) {
@@ -21,56 +21,63 @@ record DynamicSql(@Nullable Table triggeredBy) {
               + " nextval");
 
   /** Whether the strings that code builds its dynamic SQL from are parts of plain queries. */
-  static boolean runsOnlyQueries(Tokens code) {
+  static boolean runsOnlyQueries(Code code) {
     List<Tokens> parts =
-        IntStream.range(0, code.size()).mapToObj(i -> Tokens.of(code.string(i))).toList();
+        code.leaves().stream()
+            .map(leaf -> Tokens.of(leaf instanceof Expr.Constant it ? it.string() : ""))
+            .toList();
     return parts.stream().anyMatch(part -> part.is(0, "select"))
         && parts.stream().noneMatch(part -> part.hasAny(NOT_IN_QUERIES));
   }
 
-  /** The command of a statement's EXECUTE. What a SET names does not matter. */
-  Optional<String> commandOf(Tokens statement) {
-    int start = statement.find(0, Set.of("execute")) + 1;
-    Tokens text = statement.slice(start, statement.find(start, Set.of("into", "using", "loop")));
-    Tokens first = Tokens.of(text.string(text.is(0, "format", "(") ? 2 : 0));
+  /** The command that an expression gives. What a SET names does not matter. */
+  Optional<String> commandOf(Expr text) {
+    Tokens first = Tokens.of(start(text));
     return first.is(0, "set") && !first.has(";") ? Optional.of("SET") : value(text);
   }
 
-  private Optional<String> value(Tokens expression) {
-    Optional<String> text = expression.size() == 0 ? Optional.empty() : Optional.of("");
-    for (Tokens part : expression.unwrapped().split("||")) {
-      text = text.flatMap(head -> term(part).map(head::concat));
-    }
-    return text;
+  private static String start(Expr text) {
+    return switch (text) {
+      case Expr.Constant constant -> constant.string();
+      case Expr.Operator operator -> start(operator.operands().getFirst());
+      case Expr.Call call when call.name().equals("format") -> start(call.arguments().getFirst());
+      default -> "";
+    };
   }
 
-  private Optional<String> term(Tokens term) {
-    if (term.size() == 1 && term.is(0, Token.Kind.STRING)) {
-      return Optional.of(term.string(0));
-    }
-    if (term.size() != 1 && !(term.is(1, "(") && term.inside(1).size() == term.size() - 3)) {
-      return Optional.empty();
-    }
-    List<Tokens> arguments = term.inside(1).split(",");
-    return switch (term.name(0)) {
-      case "tg_table_name", "tg_relname" ->
-          Optional.ofNullable(triggeredBy).filter(it -> it.parts.size() == 1).map(Table::name);
-      case "quote_ident" -> identifier(term.inside(1));
+  private Optional<String> value(Expr expression) {
+    return switch (expression) {
+      case Expr.Constant constant when constant.isString() -> Optional.of(constant.string());
+      case Expr.Operator(String symbol, List<Expr> parts) when symbol.equals("||") ->
+          value(parts.getFirst()).flatMap(head -> value(parts.getLast()).map(head::concat));
+      case Expr.Name name when isVariable(name, "tg_table_name|tg_relname") ->
+          Optional.ofNullable(triggeredBy).filter(Table::isOneRelation).map(Table::name);
+      case Expr.Call call when !call.arguments().isEmpty() -> call(call.name(), call.arguments());
+      default -> Optional.empty();
+    };
+  }
+
+  private Optional<String> call(String function, List<Expr> arguments) {
+    return switch (function) {
+      case "quote_ident" -> identifier(arguments.getFirst());
       case "quote_literal", "quote_nullable" -> Optional.of(ANY_VALUE);
-      case "format" ->
-          arguments.stream().findFirst().flatMap(this::value).flatMap(it -> format(it, arguments));
+      case "format" -> value(arguments.getFirst()).flatMap(pattern -> format(pattern, arguments));
       default -> Optional.empty();
     };
   }
 
   /** Tables that share a name are one object, so any schema will do. */
-  private Optional<String> identifier(Tokens expression) {
-    return expression.canonical().equals("tg_table_schema")
+  private Optional<String> identifier(Expr expression) {
+    return expression instanceof Expr.Name name && isVariable(name, "tg_table_schema")
         ? Optional.of("public")
         : value(expression).map(Database::quote);
   }
 
-  private Optional<String> format(String pattern, List<Tokens> arguments) {
+  private static boolean isVariable(Expr.Name name, String pattern) {
+    return name.parts().size() == 1 && name.parts().getFirst().matches(pattern);
+  }
+
+  private Optional<String> format(String pattern, List<Expr> arguments) {
     var out = new StringBuilder();
     Matcher specifier = SPECIFIER.matcher(pattern);
     for (int used = 0; specifier.find(); ) {
@@ -78,7 +85,7 @@ record DynamicSql(@Nullable Table triggeredBy) {
       if (!kind.equals("%")) {
         used = specifier.group(1) == null ? used + 1 : Integer.parseInt(specifier.group(1));
       }
-      Tokens argument = used < arguments.size() ? arguments.get(used) : Tokens.of("");
+      Expr argument = used < arguments.size() ? arguments.get(used) : Expr.DEFAULT;
       Optional<String> text =
           switch (kind) {
             case "%" -> Optional.of(kind);

@@ -63,6 +63,10 @@ public final class Effects {
   final Set<String> asksBeforeDrawing = new HashSet<>(0);
 
   final Set<String> asksAfterDrawing = new HashSet<>(0);
+
+  /** The indexes of the parameters that become dates or times. */
+  final Set<Integer> timeParameters = new HashSet<>(0);
+
   public final BadRows badRows = new BadRows();
   Verb verb = Verb.QUERY;
   Tokens command = new Tokens(List.of());
@@ -104,6 +108,8 @@ public final class Effects {
   boolean exclusive;
 
   boolean changesSession;
+
+  boolean commandsServer;
 
   /** Only the number of its rows is defined. */
   boolean anyRows;
@@ -248,6 +254,11 @@ public final class Effects {
   /** Whether it is a query with an ORDER BY, and not the EXECUTE of one. */
   public boolean sortsItself() {
     return !command.has(";", "execute") && !OrderBy.items(command).isEmpty();
+  }
+
+  /** Whether it, or code that it reaches, has a command on roles, databases or the server. */
+  public boolean commandsServer() {
+    return commandsServer;
   }
 
   public boolean changesSession() {

@@ -19,6 +19,7 @@ import reprise.postgres.text.Verb;
 public final class Footprint {
   private static final Touch ADVISORY = Touch.row(Touch.Mode.WRITE, "#advisory locks", 0);
   static final Touch EVERYTHING = Touch.wholeTable(Touch.Mode.WRITE, Touch.EVERY_TABLE);
+  private static final int MAX_WORDS = 64;
   private static final String NOT_ALLOWED = "42501";
   private static final String NOT_IN_STATE = "55000";
   private static final Set<String> CUTS = Tokens.words("limit offset fetch");
@@ -258,17 +259,30 @@ public final class Footprint {
     if (call.is(Exchange.Flag.BLANKED) || effects.reachesOutside(call.arguments)) {
       doubts.add(Doubt.UNREPLAYED);
     }
-    for (byte[] argument : call.arguments) {
-      if (argument != null && argument.length < 32 && argument.length > 2 && argument[1] >= 'A') {
-        String text = new String(argument, ISO_8859_1);
-        if (Builtins.isRelativeTime(text)) {
-          doubts.add(Doubt.VOLATILE);
-        } else if (SERVER_SETTING.matcher(text).matches()
-            || (text.contains("_timeout") && effects.command.has("current_setting"))) {
-          doubts.add(Doubt.SERVER_STATE);
-        }
+    for (int i = 0; i < call.arguments.size(); i++) {
+      byte[] argument = call.arguments.get(i);
+      boolean isTime = !effects.timeParameters.isEmpty() && effects.timeParameters.contains(i);
+      if (argument == null || !mayBeWord(argument, isTime)) {
+        continue;
+      }
+      String text = new String(argument, ISO_8859_1);
+      if (isTime ? RelativeTimes.isInTime(text) : RelativeTimes.isAlone(text)) {
+        doubts.add(Doubt.VOLATILE);
+      } else if (effects.readsSettings
+          && (SERVER_SETTING.matcher(text).matches() || text.contains("_timeout"))) {
+        doubts.add(Doubt.SERVER_STATE);
       }
     }
+  }
+
+  /** A quick test that most arguments fail. Each word that is looked for has one of the letters. */
+  private static boolean mayBeWord(byte[] argument, boolean anyLength) {
+    for (int i = 0; i < argument.length && (anyLength || argument.length < MAX_WORDS); i++) {
+      if ((argument[i] | ' ') == 'o' || (argument[i] | ' ') == 'y') {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void add(Effects.Access access) {

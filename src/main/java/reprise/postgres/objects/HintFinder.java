@@ -1,6 +1,5 @@
 package reprise.postgres.objects;
 
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -11,11 +10,9 @@ import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reprise.postgres.raw.Hints;
 import reprise.postgres.server.Database;
-import reprise.postgres.text.OrderBy;
 import reprise.postgres.text.Tokens;
 
 /** Works out the {@link Hints} that tell a gateway which probes a statement needs. */
@@ -53,7 +50,10 @@ final class HintFinder {
                 (first, more) -> Stream.concat(first.stream(), more.stream()).distinct().toList());
     BiConsumer<String, String> note = noteDraws.andThen(notePeeks);
     for (String name : schema.tables.keySet()) {
-      note.accept(name, "MERGE INTO " + Database.quote(name));
+      note.accept(
+          name,
+          "MERGE INTO %s USING (SELECT) ON true WHEN MATCHED THEN DELETE"
+              .formatted(Database.quote(name)));
     }
     for (String name : schema.routines.keySet()) {
       String call = "SELECT " + Database.quote(name) + "()";
@@ -79,7 +79,6 @@ final class HintFinder {
         peeking,
         atomicRoutines(),
         outgoing,
-        sortedSources(),
         plainText,
         plainKeys(),
         catalog.routines().stream()
@@ -110,28 +109,6 @@ final class HintFinder {
       }
     }
     return keys;
-  }
-
-  private Set<String> sortedSources() {
-    var code = new ArrayList<Map.Entry<String, String>>();
-    catalog.relations().forEach(view -> code.add(Map.entry(view.name(), view.onAccess())));
-    catalog.routines().forEach(routine -> code.add(Map.entry(routine.name(), routine.body())));
-    var sorted = new TreeSet<String>();
-    while (sorted.addAll(
-        code.stream()
-            .filter(it -> returnsSorted(it.getValue(), sorted))
-            .map(Map.Entry::getKey)
-            .toList())) {
-      // Each may be the source of another.
-    }
-    return sorted;
-  }
-
-  private static boolean returnsSorted(String text, Set<String> sorted) {
-    Tokens code = Tokens.of(text);
-    return IntStream.range(0, code.size())
-        .filter(i -> i == 0 ? !code.has("begin") : code.is(i - 2, "return", "query"))
-        .anyMatch(i -> OrderBy.isSorted(code.from(i), sorted));
   }
 
   private Set<String> atomicRoutines() {

@@ -2,7 +2,6 @@ package reprise.postgres.objects;
 
 import java.util.Collections;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 
 /**
@@ -14,7 +13,6 @@ final class Repeats {
   private final Set<Table> orderDependent = new HashSet<>();
   private final Set<Table> firedByOwnRows = new HashSet<>();
   private final Set<Table> firedByOtherRows = new HashSet<>();
-  private int orderedWrites;
   private boolean orderedValues;
   private boolean manyOtherRows;
 
@@ -32,42 +30,20 @@ final class Repeats {
     }
   }
 
-  /** Notes an update, and whether several like it leave the same in any order. */
-  void write(boolean commutes) {
-    orderedWrites += commutes ? 0 : 1;
-  }
-
   /** Notes a default or an assignment that calls code whose runs depend on each other. */
   void orderedValue() {
     orderedValues = true;
   }
 
-  /** Follows a trigger. One that runs before its row also sees the rows that came earlier. */
-  void fire(Table table, Catalog.Trigger trigger, Runnable follow) {
-    int before = effects.accesses.size();
+  /** Notes a trigger. One that runs before its row also sees the rows that came earlier. */
+  void fire(Table table, Catalog.Trigger trigger, Trace trace) {
     boolean depends =
-        dependsOnOrder(follow)
+        trace.dependsOnOrder()
             || (trigger.is(Catalog.Trigger.BEFORE)
-                && since(before).stream().anyMatch(it -> reads(it) && it.table() == table));
+                && trace.reads().stream().anyMatch(it -> it.table() == table));
     if (depends && trigger.is(Catalog.Trigger.ROW)) {
       orderDependent.add(table);
     }
-  }
-
-  /** Follows code, and tells whether one run of it may overwrite, or read, what another wrote. */
-  boolean dependsOnOrder(Runnable follow) {
-    int writesBefore = orderedWrites;
-    int before = effects.accesses.size();
-    follow.run();
-    List<Effects.Access> made = since(before);
-    return orderedWrites > writesBefore
-        || made.stream()
-            .filter(Repeats::reads)
-            .anyMatch(
-                read ->
-                    made.stream()
-                        .anyMatch(
-                            it -> it.table() == read.table() && (it.changes() & read.uses()) != 0));
   }
 
   /** Once all of the statement has been followed. */
@@ -79,13 +55,5 @@ final class Repeats {
         || !Collections.disjoint(firedByOtherRows, orderDependent)) {
       effects.doubts.add(Doubt.ARBITRARY);
     }
-  }
-
-  private List<Effects.Access> since(int count) {
-    return effects.accesses.subList(count, effects.accesses.size());
-  }
-
-  private static boolean reads(Effects.Access access) {
-    return access.mode() == Effects.Mode.READ || access.mode() == Effects.Mode.LOCK;
   }
 }

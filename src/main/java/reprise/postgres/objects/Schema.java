@@ -8,8 +8,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import reprise.postgres.raw.Hints;
-import reprise.postgres.text.Tokens;
+import reprise.postgres.syntax.Code;
+import reprise.postgres.syntax.Command;
+import reprise.postgres.syntax.Parser;
 
 /**
  * A catalog, indexed by the names that statements use, and the effects of statements under it.
@@ -26,8 +29,22 @@ public final class Schema {
   final Map<String, List<Catalog.Sequence>> sequences;
   private final Map<String, Effects> cache = new ConcurrentHashMap<>();
 
+  /** The trees of the catalog's code. */
+  private final Map<Object, Code> parsed = new ConcurrentHashMap<>();
+
+  /** The texts of the capture's definitions whose effects the catalog shows. */
+  private final Set<String> learned;
+
+  final Parser parser;
+
   public Schema(Catalog catalog) {
+    this(catalog, Set.of());
+  }
+
+  private Schema(Catalog catalog, Set<String> learned) {
     this.catalog = catalog;
+    this.learned = learned;
+    parser = catalog.parser();
     volatileBuiltins = Set.copyOf(catalog.volatileBuiltins());
     routines = catalog.routines().stream().collect(Collectors.groupingBy(Catalog.Routine::name));
     sequences = catalog.sequences().stream().collect(Collectors.groupingBy(Catalog.Sequence::name));
@@ -45,11 +62,23 @@ public final class Schema {
       table.add(relation);
       tables.put(relation.name(), table);
     }
+    Set<Long> scalars =
+        catalog.types().stream()
+            .filter(Catalog.Type::scalar)
+            .map(Catalog.Type::oid)
+            .collect(Collectors.toSet());
     for (Table child : new LinkedHashSet<>(tables.values())) {
+      child.complete(type -> type >= Catalog.FIRST_USER_OID && !scalars.contains(type));
       for (Catalog.ForeignKey key : child.all(Catalog.Relation::foreignKeys)) {
-        table(key.parent()).children.add(new Table.Child(child, key));
+        tables.computeIfAbsent(key.parent(), Table::new).children.add(new Table.Child(child, key));
       }
     }
+  }
+
+  /** That of a capture, from its catalogs at both ends and the texts of its statements. */
+  public static Schema during(Catalog start, Catalog end, Stream<String> statements) {
+    WindowCatalog window = DeepStack.call(() -> new WindowCatalog(start, end, statements));
+    return new Schema(window.catalog(), window.learned);
   }
 
   public Catalog catalog() {
@@ -65,7 +94,7 @@ public final class Schema {
     String key = foreign ? "\0" + text : text;
     Effects effects = cache.get(key);
     if (effects == null) {
-      effects = new Analysis(this).of(Tokens.of(text), foreign);
+      effects = DeepStack.call(() -> new Analysis(this).of(text, foreign));
       if (cache.size() > MAX_CACHED) {
         cache.clear();
       }
@@ -84,7 +113,7 @@ public final class Schema {
    * Whether an expression makes up a value, other than from a sequence or the transaction's clock.
    */
   public boolean isVolatile(String expression) {
-    return effects("SELECT " + expression).onlyMakesUpAValue();
+    return !expression.isEmpty() && effects("SELECT " + expression).onlyMakesUpAValue();
   }
 
   /** Whether an expression runs code that a restore cuts off. */
@@ -108,8 +137,28 @@ public final class Schema {
     return tables.containsKey(name);
   }
 
-  boolean hasColumn(String name) {
-    return tables.values().stream().anyMatch(table -> table.hasColumn(name));
+  Effects effectsWithoutAfterTriggers(String text, boolean foreign) {
+    var analysis = new Analysis(this);
+    analysis.writes.followsAfterTriggers = false;
+    return DeepStack.call(() -> analysis.of(text, foreign));
+  }
+
+  Code code(Catalog.Routine routine) {
+    return parsed.computeIfAbsent(routine, _ -> routine.parse(parser));
+  }
+
+  /** The tree of a view's query, or of policies, checks or conditions. */
+  Code sql(String text) {
+    return parsed.computeIfAbsent(text, _ -> parser.sql(text));
+  }
+
+  boolean knows(Command.Definition definition) {
+    return learned.contains(definition.words().text());
+  }
+
+  boolean isAggregate(String name) {
+    return Choices.isAggregate(name)
+        || routines(name).stream().anyMatch(Catalog.Routine::isAggregate);
   }
 
   List<Catalog.Routine> routines(String name) {

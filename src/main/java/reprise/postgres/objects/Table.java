@@ -3,12 +3,15 @@ package reprise.postgres.objects;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import reprise.model.Touch;
 import reprise.postgres.text.Tokens;
 
@@ -30,33 +33,86 @@ public final class Table {
   /** What comes before the name of a materialized view in digests. */
   public static final String MATERIALIZED = "materialized view ";
 
-  static final Set<Long> FLOATS = Set.of(700L, 701L);
-
   /** A foreign key from another table to this one. */
   record Child(Table table, Catalog.ForeignKey key) {}
 
   final String name;
+
+  /** The relations that a catalog showed. */
   final List<Catalog.Relation> parts = new ArrayList<>();
+
+  /** Those, and what the capture's own statements defined under their names. */
+  final List<Catalog.Relation> definitions = new ArrayList<>();
+
   final List<Child> children = new ArrayList<>();
   private final Map<String, Long> bits = new HashMap<>();
   private List<Catalog.Column> key = List.of();
+  private final Set<String> derived = new HashSet<>();
   private long uniqueMask;
   private long checkMask;
+  private List<List<String>> uniqueKeys = List.of();
+  private Result rows = Result.unlisted(Result.Order.OPEN);
+
+  /** Whether at some time it had other columns or keys than the catalogs show. */
+  private boolean reshaped;
+
+  /** The columns that got their defaults during the capture. */
+  private final Set<String> refilled = new HashSet<>();
 
   Table(String name) {
     this.name = name;
   }
 
+  /** Relations from a catalog must come before those that the capture defined. */
   void add(Catalog.Relation relation) {
-    parts.add(relation);
+    definitions.add(relation);
+    if (relation.oid() != Catalog.Relation.DEFINED_IN_WINDOW) {
+      parts.add(relation);
+    } else {
+      reshaped |= relation.kind().equals(Catalog.Relation.TEMPORARY);
+      for (Catalog.Column column : relation.columns()) {
+        reshaped |= !bits.containsKey(column.name());
+        if (!column.fill().isEmpty()) {
+          refilled.add(column.name());
+        }
+      }
+    }
+    relation.columns().stream()
+        .filter(Catalog.Column::derived)
+        .forEach(it -> derived.add(it.name()));
     relation.columns().forEach(column -> bits.putIfAbsent(column.name(), 1L << (bits.size() % 62)));
+    uniqueMask |= mentioned(String.join(" ", relation.uniques()));
+    checkMask |= mentioned(relation.checks());
+  }
+
+  /** Works out its keys and columns, once all its relations have been added. */
+  void complete(Predicate<Long> isComposite) {
+    Optional<Catalog.Relation> root = root().filter(_ -> !reshaped);
     key =
-        root().stream()
-            .flatMap(root -> root.key().stream().flatMap(name -> column(root, name).stream()))
+        root.stream()
+            .flatMap(it -> it.key().stream().flatMap(name -> column(it, name).stream()))
             .toList();
-    key = key.isEmpty() || !KeyValues.canPlace(key.getFirst()) ? List.of() : key;
-    uniqueMask |= mentioned(Tokens.of(String.join(" ", relation.uniques())));
-    checkMask |= mentioned(Tokens.of(relation.checks()));
+    boolean placed =
+        !key.isEmpty()
+            && KeyValues.canPlace(key.getFirst())
+            && key.stream().allMatch(column -> hasStandIn(column.name()));
+    key = placed ? key : List.of();
+    // A unique index does not cover a table's heirs.
+    root = root.filter(it -> parts.size() == 1 || it.kind().equals("p"));
+    uniqueKeys = root.map(Table::uniqueKeysOf).orElse(List.of());
+    var columns = new LinkedHashMap<String, ValueType>();
+    for (Catalog.Column column : parts.stream().flatMap(it -> it.columns().stream()).toList()) {
+      columns.merge(
+          column.name(), ValueType.of(column, isComposite.test(column.type())), ValueType::or);
+    }
+    rows =
+        new Result(
+            columns,
+            !reshaped && parts.stream().map(Table::columnNames).distinct().count() == 1,
+            Result.Order.OPEN,
+            root.map(Catalog.Relation::key).filter(it -> !it.isEmpty()).orElse(null),
+            false,
+            0);
   }
 
   public String name() {
@@ -84,20 +140,54 @@ public final class Table {
 
   /** The columns of its primary key, and of each unique index that is just a list of columns. */
   List<List<String>> uniqueKeys() {
-    var keys = new ArrayList<List<String>>();
-    root()
-        .ifPresent(
-            root -> {
-              keys.add(root.key());
-              for (String definition : root.uniques()) {
-                Tokens index = Tokens.of(definition);
-                if (index.is(0, "using", "btree", "(") && !index.has("where")) {
-                  keys.add(index.inside(2).split(",").stream().map(Tokens::canonical).toList());
-                }
-              }
-            });
-    keys.removeIf(List::isEmpty);
-    return keys;
+    return uniqueKeys;
+  }
+
+  Result rows() {
+    return rows;
+  }
+
+  ValueType typeOf(String column) {
+    return rows.columns().getOrDefault(column, ValueType.PLAIN);
+  }
+
+  /** The columns of the relation with that name, in their order, or none if that is not known. */
+  List<String> columnsOf(String relation) {
+    List<List<String>> lists =
+        parts.stream()
+            .filter(it -> it.name().equals(relation))
+            .map(Table::columnNames)
+            .distinct()
+            .toList();
+    return lists.size() == 1 && !reshaped ? lists.getFirst() : List.of();
+  }
+
+  /** The columns that have a default or a generating expression. */
+  List<Catalog.Column> filled() {
+    return all(Catalog.Relation::columns).stream().filter(it -> !it.fill().isEmpty()).toList();
+  }
+
+  /** Whether a replay can give the column's default production's values. */
+  boolean hasStandIn(String column) {
+    return !refilled.contains(column);
+  }
+
+  boolean isDerived(String column) {
+    return derived.contains(column);
+  }
+
+  /** {@code kind} is as in {@code pg_class}. */
+  boolean hasKind(String kind) {
+    return definitions.stream().anyMatch(it -> it.kind().equals(kind));
+  }
+
+  boolean isOneRelation() {
+    return parts.size() <= 1;
+  }
+
+  /** Its definitions that have code which any access runs. */
+  List<Catalog.Relation> withCode() {
+    return definitions.stream().filter(it -> !it.onAccess().isEmpty()).toList();
   }
 
   boolean hasPrimaryKey() {
@@ -106,7 +196,7 @@ public final class Table {
 
   /** Whether it is at either end of a foreign key. */
   boolean isLinked() {
-    return !children.isEmpty() || parts.stream().anyMatch(part -> !part.foreignKeys().isEmpty());
+    return !children.isEmpty() || !all(Catalog.Relation::foreignKeys).isEmpty();
   }
 
   /** Whether a CHECK or a partition's bounds may turn a value of the column away. */
@@ -137,20 +227,25 @@ public final class Table {
   }
 
   <T> List<T> all(Function<Catalog.Relation, List<T>> items) {
-    return parts.stream().flatMap(part -> items.apply(part).stream()).distinct().toList();
+    return definitions.stream().flatMap(part -> items.apply(part).stream()).distinct().toList();
   }
 
   long mask(Collection<String> columns) {
     return columns.stream().mapToLong(c -> bits.getOrDefault(c, 0L)).reduce(0, (a, b) -> a | b);
   }
 
-  /** The columns that the tokens name. All, for a table that the catalog does not know. */
-  long mentioned(Tokens sql) {
-    long mask = parts.isEmpty() ? ALL : 0;
-    for (int i = 0; i < sql.size(); i++) {
-      mask |= bits.getOrDefault(sql.name(i), 0L);
-    }
-    return mask;
+  /** As {@link #mask}, but a name that the catalogs lack may be any column. */
+  long maskOrAll(Collection<String> columns) {
+    return columns.isEmpty()
+            || (!parts.isEmpty() && !reshaped && bits.keySet().containsAll(columns))
+        ? mask(columns)
+        : ALL;
+  }
+
+  /** The columns whose names occur in the definitions of constraints. */
+  private long mentioned(String constraints) {
+    Tokens sql = Tokens.of(constraints);
+    return mask(IntStream.range(0, sql.size()).mapToObj(sql::name).toList());
   }
 
   long keyMask() {
@@ -171,17 +266,24 @@ public final class Table {
         all(Catalog.Relation::columns).stream().filter(test).map(Catalog.Column::name).toList());
   }
 
-  /** Whether equal values of any of these columns may look different. */
-  boolean isLoose(long columns) {
-    return (columns & maskWhere(column -> !column.deterministic())) != 0;
-  }
-
   static boolean hasFloat(List<Integer> types) {
-    return types.stream().anyMatch(type -> FLOATS.contains((long) type));
+    return types.stream().anyMatch(type -> ValueType.FLOATS.contains((long) type));
   }
 
-  long floatMask() {
-    return maskWhere(column -> FLOATS.contains(column.type()));
+  private static List<String> columnNames(Catalog.Relation relation) {
+    return relation.columns().stream().map(Catalog.Column::name).toList();
+  }
+
+  private static List<List<String>> uniqueKeysOf(Catalog.Relation table) {
+    var keys = new ArrayList<>(List.of(table.key()));
+    for (String definition : table.uniques()) {
+      Tokens index = Tokens.of(definition);
+      if (index.is(0, "using", "btree", "(") && !index.has("where")) {
+        keys.add(index.inside(2).split(",").stream().map(Tokens::canonical).toList());
+      }
+    }
+    keys.removeIf(List::isEmpty);
+    return keys;
   }
 
   private static Optional<Catalog.Column> column(Catalog.Relation relation, String name) {

@@ -16,7 +16,6 @@ import reprise.postgres.text.Tokens;
  * @param peeking the names that may lead to reading or setting a sequence, rather than drawing
  * @param atomic the routines that never end their caller's transaction
  * @param outgoing the routines that may reach outside the database, and are not replayed
- * @param sorted the views and routines that sort their rows
  * @param plainText false if a column's collation counts different strings as equal
  * @param keys the unique keys of each table that can be read without running any code
  * @param changing the routines and operators that are volatile
@@ -28,7 +27,6 @@ public record Hints(
     Set<String> peeking,
     Set<String> atomic,
     Set<String> outgoing,
-    Set<String> sorted,
     boolean plainText,
     Map<String, List<List<String>>> keys,
     Set<String> changing,

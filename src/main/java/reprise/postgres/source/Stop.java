@@ -165,7 +165,11 @@ final class Stop {
 
   private CaptureSource.Closing order(
       Beginning beginning, Ending ending, List<RawBlocks> streams, Consumer<String> gap) {
-    var schema = new Schema(beginning.moment().catalog().union(ending.moment().catalog()));
+    var schema =
+        Schema.during(
+            beginning.moment().catalog(),
+            ending.moment().catalog(),
+            streams.stream().flatMap(RawBlocks::statements));
     var draft = new Draft(loop, vault, folder);
     Snapshot first = beginning.moment().snapshot();
     Supplier<Set<String>> statements =

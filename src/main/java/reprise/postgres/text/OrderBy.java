@@ -16,7 +16,6 @@ import reprise.pgwire.Backend;
  */
 public record OrderBy(List<Integer> shown, boolean hides) {
   private static final Set<String> AFTER_ORDER = Tokens.words("limit offset fetch for ;");
-  private static final Set<String> REORDERS = Tokens.words(", join group union intersect except");
   private static final Set<String> DIRECTION = Tokens.words("asc desc nulls");
 
   /** Types whose values look the same whenever they sort as equal. */
@@ -78,23 +77,6 @@ public record OrderBy(List<Integer> shown, boolean hides) {
         && (item.name(0).isEmpty()
             || column.list().stream()
                 .anyMatch(token -> token.isName() && token.name().equals(item.name(0))));
-  }
-
-  /** Whether a query sorts its rows, or only passes on those of something that does. */
-  public static boolean isSorted(Tokens sql, Set<String> sorted) {
-    Tokens query = query(sql);
-    if (!directedItems(query).isEmpty()) {
-      return true;
-    }
-    Tokens source = query.from(query.is(0, "table") ? 1 : endOfSelectList(query) + 1);
-    if (!query.isAny(0, Set.of("select", "table"))
-        || query.is(1, "distinct")
-        || source.find(0, REORDERS) < source.size()) {
-      return false;
-    }
-    return source.is(0, "(")
-        ? isSorted(source.inside(0), sorted)
-        : sorted.contains(source.name(source.is(1, ".") ? 2 : 0));
   }
 
   /** The items of the outermost ORDER BY, without their directions. */

@@ -69,7 +69,8 @@ WITH RECURSIVE spaces AS (
           WHERE attrelid = conrelid AND attnum = ANY (conkey)),
         'parent_columns', ARRAY(SELECT attname FROM pg_attribute
           WHERE attrelid = confrelid AND attnum = ANY (confkey)),
-        'acts', confdeltype IN ('c', 'n', 'd') OR confupdtype IN ('c', 'n', 'd'))), '[]')
+        'acts', confdeltype IN ('c', 'n', 'd') OR confupdtype IN ('c', 'n', 'd'),
+        'sets_default', 'd' IN (confdeltype, confupdtype))), '[]')
       FROM pg_constraint WHERE conrelid = c.oid AND contype = 'f') AS foreign_keys,
     (SELECT coalesce(json_agg(json_build_object('routine', proname, 'type', tgtype,
         'definition', pg_get_triggerdef(g.oid))), '[]')
@@ -105,7 +106,7 @@ WITH RECURSIVE spaces AS (
         AND proname NOT LIKE '%validator' THEN 'unknown c'
       ELSE lanname END AS language,
     provolatile::text AS volatility, lanname = 'sql' AND NOT proretset AS first_row,
-    concat_ws(';',
+    concat_ws(E'\n;',
       CASE WHEN prokind = 'a' THEN (SELECT string_agg(format('SELECT %I()', s.proname), ';')
           FROM pg_aggregate JOIN pg_proc s ON s.oid IN (aggtransfn, aggfinalfn, aggcombinefn,
             aggmtransfn, aggminvtransfn, aggmfinalfn) WHERE aggfnoid = p.oid)

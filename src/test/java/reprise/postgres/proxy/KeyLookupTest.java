@@ -18,7 +18,6 @@ class KeyLookupTest {
           Set.of(),
           Set.of(),
           Set.of(),
-          Set.of(),
           true,
           Map.of("t", List.of(List.of("id"), List.of("a", "b"))),
           Set.of("bump", "@@@"),

@@ -1,0 +1,109 @@
+package reprise.postgres.objects;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import reprise.postgres.objects.ValueType.Trait;
+import reprise.postgres.syntax.Expr;
+
+/** Follows an expression's calls: of functions, aggregates and the database's own operators. */
+record Calls(Analysis analysis) {
+  private static final List<String> COMPARISONS = List.of("=", "<>", "<", "<=", ">", ">=");
+
+  Term of(Expr.Call call, Scope scope) {
+    String name = call.name();
+    List<Term> arguments = analysis.terms.all(call.arguments(), scope);
+    List<Term> order = analysis.terms.all(call.order(), scope);
+    List<Term> filter = analysis.terms.all(call.filter(), scope);
+    Result returned = run(name, scope);
+    analysis.routines.call("::" + name);
+    if (name.equals("nullif")) {
+      operator("=", scope);
+    }
+    analysis.builtins.call(name, call.arguments());
+
+    var operands = new ArrayList<>(arguments);
+    operands.addAll(order);
+    ValueType type = Builtins.resultType(name, operands);
+    type = analysis.schema.routines(name).isEmpty() ? type : type.with(Trait.UNTYPED);
+    if (type.is(Trait.TIME)) {
+      ValueType common = type;
+      arguments.forEach(argument -> analysis.terms.convert(argument, common, scope));
+    }
+    operands.addAll(filter);
+    Term term = Term.of(call, name + call.distinct(), operands, type);
+    analysis.effects.badRows.call(name, term, scope);
+
+    Expr.Window window = call.window();
+    if (window != null) {
+      scope.hasWindows = true;
+      window(call, window, scope);
+    }
+    if (window != null || call.withinGroup() || analysis.schema.isAggregate(name)) {
+      scope.aggregates |= window == null;
+      scope.checks.add(() -> analysis.choices.aggregate(call, arguments, order, scope));
+      String spelling = window == null ? "" : "window " + analysis.nextNumber();
+      return Term.of(call, spelling, List.of(term), type).over(scope.bits());
+    }
+    if (!returned.isOneRow()) {
+      scope.sets = scope.sets == null ? returned.order() : scope.sets.then(returned.order());
+    }
+    return term;
+  }
+
+  /** A field of a row, which may be a call of a function that takes the row. */
+  Term field(Expr expr, String name, Term row, Scope scope) {
+    run(name, scope);
+    ValueType type = ValueType.from(List.of(row)).with(Trait.UNTYPED);
+    Term term = Term.of(expr, "." + name, List.of(row), type);
+    if (!analysis.schema.routines(name).isEmpty()) {
+      BadRows.mayFail(term, scope);
+    }
+    return term;
+  }
+
+  /** Follows the database's own operators that a symbol may mean, and tells if there are any. */
+  boolean operator(String symbol, Scope scope) {
+    List<String> own =
+        (Terms.COMPARES.matcher(symbol).matches()
+                ? COMPARISONS.stream()
+                : Stream.of(symbol.split(" ", 2)[0]).filter(it -> !it.matches("[a-z]+")))
+            .filter(it -> !analysis.schema.routines(it).isEmpty())
+            .toList();
+    own.forEach(it -> run(it, scope));
+    return !own.isEmpty();
+  }
+
+  /** Follows a routine that may run for each row of this level and of the outer ones. */
+  private Result run(String name, Scope scope) {
+    List<Catalog.Routine> routines = analysis.schema.routines(name);
+    if (routines.isEmpty()) {
+      return Builtins.returnsRows(name) ? Result.unlisted(Result.Order.FIXED) : Result.ONE_ROW;
+    }
+    Trace trace = analysis.routines.call(name);
+    boolean inOrder = trace.dependsOnOrder();
+    boolean isVolatile = routines.stream().anyMatch(it -> it.volatility().equals("v"));
+    for (Scope level : scope.levels()) {
+      level.callsInOrder |= inOrder;
+      level.readByCalls.addAll(isVolatile ? trace.reads() : List.of());
+    }
+    return routines.stream().anyMatch(Catalog.Routine::mayReturnRows)
+        ? Result.unlisted(trace.rows.order())
+        : Result.ONE_ROW;
+  }
+
+  private void window(Expr.Call call, Expr.Window window, Scope scope) {
+    var keys = new ArrayList<Term>();
+    boolean countsRows = false;
+    Expr.Window part = window;
+    for (int depth = 0; part != null && depth <= scope.windows.size(); depth++) {
+      keys.addAll(analysis.terms.all(part.partition(), scope));
+      keys.addAll(analysis.terms.all(part.order(), scope));
+      analysis.terms.all(part.bounds(), scope);
+      countsRows |= part.countsRows();
+      part = scope.windows.get(part.base());
+    }
+    boolean byRows = countsRows;
+    scope.checks.add(() -> analysis.choices.window(call.name(), byRows, keys, scope));
+  }
+}

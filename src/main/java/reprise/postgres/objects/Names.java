@@ -1,0 +1,100 @@
+package reprise.postgres.objects;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import reprise.postgres.objects.ValueType.Trait;
+import reprise.postgres.syntax.Expr;
+import reprise.postgres.text.Tokens;
+
+/**
+ * Resolves a name to a column, a whole row or a variable. It means what the innermost level has for
+ * it. Every outer column that it could mean counts as read too, since tables that share a name are
+ * one here.
+ */
+record Names(Analysis analysis) {
+  private static final Set<String> SYSTEM_COLUMNS =
+      Tokens.words("xmin xmax cmin cmax ctid tableoid");
+  private static final String WHOLE_ROW = "*";
+  private static final ValueType VARIABLE = ValueType.PLAIN.with(Trait.VARIES).with(Trait.UNTYPED);
+
+  Term resolve(Expr.Name name, Scope scope) {
+    List<String> parts = name.parts();
+    if (name.star()) {
+      List<Term> columns = expand(name, scope).stream().map(it -> it.term(WHOLE_ROW)).toList();
+      return columns.isEmpty()
+          ? variable(name)
+          : Term.of(name, "*", columns, ValueType.from(columns));
+    }
+    String column = parts.getLast();
+    Term found =
+        parts.size() == 1
+            ? column(column, _ -> true, scope)
+            : column(column, it -> it.aliases.contains(parts.get(parts.size() - 2)), scope);
+    if (found != null && found.field() != null) {
+      return scope.context.prefersVariables() ? found.over(0) : found;
+    }
+    // The name of a whole row, or a function of one that is called as if it were a column.
+    var row = new Expr.Name(parts.subList(0, Math.max(1, parts.size() - 1)), true);
+    if (!expand(row, scope).isEmpty()) {
+      Term whole = resolve(row, scope);
+      return parts.size() == 1 ? whole : analysis.calls.field(name, column, whole, scope);
+    }
+    return found != null ? found : variable(name);
+  }
+
+  /** The sources that a star stands for, all of whose columns now count as read. */
+  List<Source> expand(Expr.Name star, Scope scope) {
+    for (Scope level : star.parts().isEmpty() ? List.of(scope) : scope.levels()) {
+      List<Source> named =
+          level.sources.stream()
+              .filter(it -> star.parts().isEmpty() || it.aliases.contains(star.parts().getLast()))
+              .toList();
+      for (Source source : named) {
+        source.use(WHOLE_ROW, level.picksRows());
+        scope.refersTo(level, source);
+      }
+      if (!named.isEmpty()) {
+        return named;
+      }
+    }
+    return List.of();
+  }
+
+  private @Nullable Term column(String column, Predicate<Source> named, Scope scope) {
+    var meant = new ArrayList<Term>();
+    boolean settled = false;
+    for (Scope level : scope.levels()) {
+      List<Source> sources = level.sources.stream().filter(named).toList();
+      boolean listed = sources.stream().anyMatch(it -> it.has(column));
+      if (!settled && !listed && SYSTEM_COLUMNS.contains(column) && !sources.isEmpty()) {
+        analysis.effects.doubts.add(Doubt.SERVER_STATE);
+      }
+      for (Source source : sources) {
+        if (source.mayHave(column)) {
+          source.use(column, level.picksRows());
+          if (!settled && (source.has(column) || !listed)) {
+            meant.add(source.term(column));
+            scope.refersTo(level, source);
+          }
+        }
+      }
+      settled |= listed;
+    }
+    if (meant.size() < 2) {
+      return meant.isEmpty() ? null : meant.getFirst();
+    }
+    // A column of USING, or one of a table whose columns are not known.
+    Term first = meant.getFirst();
+    ValueType type = meant.stream().map(Term::type).reduce(first.type(), ValueType::or);
+    return new Term(
+        first.expr(), first.id(), List.of(), Term.sourcesOf(meant), first.field(), type);
+  }
+
+  private static Term variable(Expr.Name name) {
+    boolean isTableId = name.parts().equals(List.of("tg_relid"));
+    return Term.fixed(name, name.toString(), isTableId ? VARIABLE.with(Trait.OBJECT_ID) : VARIABLE);
+  }
+}

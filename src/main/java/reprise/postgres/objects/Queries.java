@@ -1,0 +1,262 @@
+package reprise.postgres.objects;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import reprise.postgres.objects.Result.Order;
+import reprise.postgres.syntax.Command;
+import reprise.postgres.syntax.Command.Locking;
+import reprise.postgres.syntax.Command.Query;
+import reprise.postgres.syntax.Command.Select;
+import reprise.postgres.syntax.Expr;
+import reprise.postgres.syntax.From;
+
+/** Follows a query: what it reads and locks, and what can be proved of its rows and their order. */
+record Queries(Analysis analysis) {
+  private static final Select ALL_COLUMNS =
+      Select.of(List.of(new Expr.Name(List.of(), true)), List.of());
+
+  /** {@code inherited} is a FOR UPDATE outside it that applies to its tables. */
+  Result of(Query query, Scope outer, Locking inherited) {
+    Scope scope = outer.inner();
+    scope.mayStop = !query.limits().isEmpty() || !analysis.isOwn(query);
+    with(query.with(), scope);
+    Locking locking = query.locking().and(inherited);
+    Select select =
+        switch (query.body()) {
+          case Select own -> own;
+          case Command.Values values -> selectAll(values(values, scope), scope);
+          case Command.Combination both -> selectAll(combine(both, scope, locking), scope);
+        };
+    Result rows = select(query, select, scope, locking);
+    noteReads(scope, locking, analysis.isOwn(query));
+    if (!select.into().isEmpty()) {
+      new Definitions(analysis).selectInto(select.into(), scope);
+    }
+    return rows;
+  }
+
+  void with(Command.With with, Scope scope) {
+    if (with.recursive()) {
+      with.queries()
+          .forEach(it -> scope.queries.put(it.alias().name(), Result.unlisted(Order.FIXED)));
+    }
+    for (Command.NamedQuery named : with.queries()) {
+      Result rows = analysis.run(named.query(), scope, Locking.NONE);
+      scope.queries.put(named.alias().name(), rows.renamed(named.alias().columns()));
+    }
+  }
+
+  /** Notes the access to each table of a level, once all its clauses have been read. */
+  private void noteReads(Scope scope, Locking locking, boolean outermost) {
+    boolean alone = scope.sources.size() == 1;
+    scope.sources.forEach(source -> noteRead(source, scope, locking, alone, outermost));
+  }
+
+  void noteRead(Source source, Scope scope, Locking locking, boolean alone, boolean outermost) {
+    Table table = source.table;
+    if (table == null) {
+      return;
+    }
+    var keys = new Keys(source, scope.context);
+    Rows rows = alone ? keys.selected() : Rows.ANY;
+    if (locking.locks()) {
+      boolean own = alone && outermost;
+      long exposed = alone ? keys.exposed(rows, own) : source.used;
+      analysis.add(
+          new Effects.Access(table, Effects.Mode.LOCK, rows, source.used, exposed, 0, own));
+    }
+    // FOR KEY SHARE gives its snapshot's version of a row whose key has not changed.
+    if (!locking.locks() || locking.keyOnly()) {
+      analysis.add(
+          new Effects.Access(table, Effects.Mode.READ, rows, source.used, source.used, 0, false));
+    }
+    if (locking.skipsLocked()) {
+      analysis.effects.doubts.add(Doubt.SKIPS_LOCKED);
+      analysis.effects.loose = true;
+    }
+  }
+
+  /** The order of a level's rows as they come from its sources. */
+  static Order orderOfSources(Scope scope) {
+    var all = new Proofs(scope, List.of());
+    if (all.hasOneOrder()) {
+      return Order.FIXED;
+    }
+    boolean open = all.openSources().stream().anyMatch(it -> it.rows.order() == Order.OPEN);
+    return open ? Order.OPEN : Order.UNKNOWN;
+  }
+
+  private Select selectAll(Result rows, Scope scope) {
+    analysis.sources.derived(rows, From.Alias.NONE, scope);
+    return ALL_COLUMNS;
+  }
+
+  private Result values(Command.Values values, Scope scope) {
+    var types = new ArrayList<ValueType>();
+    for (List<Expr> row : values.rows()) {
+      List<Term> terms = analysis.terms.all(row, scope);
+      for (int i = 0; i < terms.size(); i++) {
+        if (i == types.size()) {
+          types.add(ValueType.PLAIN);
+        }
+        types.set(i, types.get(i).or(terms.get(i).type()));
+      }
+    }
+    List<String> names =
+        IntStream.rangeClosed(1, types.size()).mapToObj(i -> "column" + i).toList();
+    List<String> key = values.rows().size() == 1 ? List.of() : null;
+    return new Result(Result.columns(names, types), true, Order.FIXED, key, true, 0);
+  }
+
+  private Result combine(Command.Combination both, Scope scope, Locking locking) {
+    Result left = analysis.run(both.left(), scope, locking);
+    Result right = analysis.run(both.right(), scope, locking);
+    List<ValueType> ours = List.copyOf(left.columns().values());
+    List<ValueType> theirs = List.copyOf(right.columns().values());
+    boolean aligned = left.complete() && right.complete() && ours.size() == theirs.size();
+    var types = new ArrayList<ValueType>();
+    for (int i = 0; i < ours.size(); i++) {
+      ValueType other = aligned ? theirs.get(i) : right.anyType();
+      types.add(ours.get(i).or(other));
+      if (BadRows.mayNotUnify(List.of(ours.get(i), other))) {
+        scope.risk.mayFail(true);
+      }
+    }
+    List<String> names = List.copyOf(left.columns().keySet());
+    boolean listed = left.listed() && right.listed();
+    var rows =
+        new Result(Result.columns(names, types), left.complete(), Order.OPEN, null, listed, 0);
+    if (both.appends()) {
+      // A parallel plan mixes the rows of both.
+      boolean open =
+          Stream.of(left, right).allMatch(it -> it.isOneRow() || it.order() == Order.OPEN);
+      return rows.ordered(
+          listed ? left.order().then(right.order()) : open ? Order.OPEN : Order.UNKNOWN, null);
+    }
+    analysis.choices.openUnless(!rows.anyType().is(ValueType.Trait.LOOSE));
+    return rows;
+  }
+
+  private Result select(Query query, Select select, Scope scope, Locking locking) {
+    analysis.sources.from(select.from(), select.where(), scope, locking);
+    scope.windows = select.windows();
+    var shown = new SelectList(analysis, select.targets(), mergesColumns(select.from()), scope);
+    scope.groups = select.groups().stream().map(shown::groupItem).toList();
+    if (select.having() != null) {
+      analysis.terms.test(select.having(), scope);
+      analysis.effects.badRows.shield();
+    }
+    List<Term> distinctOn = select.distinctOn().stream().map(shown::sortItem).toList();
+    List<Term> sorted = sortItems(query.order(), shown, scope);
+    analysis.terms.all(query.limits(), scope).forEach(it -> BadRows.specifies(it, scope));
+
+    scope.checks.forEach(Runnable::run);
+    analysis.effects.badRows.conclude(scope);
+    analysis.choices.merge(scope.groups, scope);
+    analysis.choices.merge(
+        select.distinct() && distinctOn.isEmpty() ? shown.terms : List.of(), scope);
+    var ties = new Proofs(scope, sorted);
+    analysis.choices.openUnless(!scope.callsInOrder || ties.hasOneOrder());
+
+    Order order = order(select, shown, sorted, ties, scope, locking);
+    analysis.choices.openUnless(distinctOn.isEmpty() || order == Order.FIXED);
+    if (query.cutsTies() && order != Order.FIXED) {
+      analysis.cutsOpenOrder(query);
+    }
+    if (analysis.isOwn(query)) {
+      analysis.effects.leavesNoChoice = new Proofs(scope, List.of()).hasOneOrder();
+    }
+    SequencedMap<String, ValueType> columns = shown.columns();
+    List<String> key = scope.sets == null ? key(select, shown, columns, distinctOn, scope) : null;
+    boolean listed = scope.sources.stream().allMatch(it -> it.rows.listed());
+    return new Result(columns, shown.complete, order, key, listed, scope.correlated);
+  }
+
+  /** What a query sorts by decides which rows it locks first. */
+  private static List<Term> sortItems(List<Expr> items, SelectList shown, Scope scope) {
+    scope.sorting = true;
+    List<Term> sorted = items.stream().map(shown::sortItem).toList();
+    scope.sorting = false;
+    return sorted;
+  }
+
+  private static Order order(
+      Select select,
+      SelectList shown,
+      List<Term> sorted,
+      Proofs ties,
+      Scope scope,
+      Locking locking) {
+    boolean grouped = Choices.isGrouped(scope) || select.groupingSets();
+    boolean reorders = select.distinct() || scope.hasWindows;
+    boolean fixed =
+        (grouped
+                ? !select.groupingSets() && ties.isOneGroup()
+                : reorders ? ties.isOneRow() : ties.hasOneOrder())
+            || (!locking.locks() && ties.looksAlike(shown.terms));
+    if (fixed && (scope.sets == null || scope.sets == Order.FIXED)) {
+      return Order.FIXED;
+    }
+    if (fixed && sorted.isEmpty() && ties.isOneRow() && scope.sets == Order.OPEN) {
+      return Order.OPEN;
+    }
+    if (!sorted.isEmpty()) {
+      return Order.UNKNOWN;
+    }
+    Order rows = grouped || select.distinct() ? Order.OPEN : orderOfSources(scope);
+    return rows == Order.FIXED ? Order.UNKNOWN : rows;
+  }
+
+  /** The shown columns that tell its rows apart, if the one likely choice of them does. */
+  private static @Nullable List<String> key(
+      Select select,
+      SelectList shown,
+      SequencedMap<String, ValueType> columns,
+      List<Term> distinctOn,
+      Scope scope) {
+    if (select.groupingSets()) {
+      return null;
+    }
+    boolean grouped = Choices.isGrouped(scope);
+    var none = new Proofs(scope, List.of());
+    if (grouped ? none.isOneGroup() : none.isOneRow()) {
+      return List.of();
+    }
+    List<Long> merged =
+        (distinctOn.isEmpty() ? scope.groups : distinctOn).stream().map(Term::id).toList();
+    List<Integer> places =
+        IntStream.range(0, shown.terms.size())
+            .filter(
+                i ->
+                    merged.isEmpty()
+                        ? isKey(shown.terms.get(i))
+                        : merged.contains(shown.terms.get(i).id()))
+            .boxed()
+            .toList();
+    List<Term> items = places.stream().map(shown.terms::get).toList();
+    boolean unique =
+        merged.isEmpty()
+            ? new Proofs(scope, items).isOneRow()
+            : items.stream().map(Term::id).toList().containsAll(merged);
+    List<String> names = List.copyOf(columns.keySet());
+    return unique ? places.stream().map(names::get).toList() : null;
+  }
+
+  private static boolean isKey(Term term) {
+    return term.field() instanceof Term.Field(Source source, String column) && source.isKey(column);
+  }
+
+  private static boolean mergesColumns(List<From> items) {
+    return items.stream()
+        .anyMatch(
+            item ->
+                item instanceof From.Join join
+                    && (join.natural()
+                        || !join.using().isEmpty()
+                        || mergesColumns(List.of(join.left(), join.right()))));
+  }
+}

@@ -1,0 +1,26 @@
+package reprise.postgres.objects;
+
+import java.util.regex.Pattern;
+
+/** Finds the strings that read the clock when they become dates or times, such as '[now,)'. */
+final class RelativeTimes {
+  private static final int MAX_ALONE = 64;
+  private static final String WORD = "(?<![a-z])(now|today|tomorrow|yesterday)(?![a-z])";
+  private static final String FILLER =
+      "([\\s0-9:.,+\\-()\\[\\]{}\"'$]|^e'|allballs|infinity|null|utc|gmt|[ap]m)";
+  private static final Pattern IN_TIME = Pattern.compile("(?i)" + WORD);
+  private static final Pattern ALONE =
+      Pattern.compile("(?i)%2$s*+%1$s(%2$s|%1$s)*+".formatted(WORD, FILLER));
+
+  private RelativeTimes() {}
+
+  /** For a string that is known to become a time, or something that holds one. */
+  static boolean isInTime(String text) {
+    return IN_TIME.matcher(text).find();
+  }
+
+  /** For a string of any type: whether it has such a word, and no other that a time lacks. */
+  static boolean isAlone(String text) {
+    return text.length() < MAX_ALONE && ALONE.matcher(text).matches();
+  }
+}

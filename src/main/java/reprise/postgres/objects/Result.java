@@ -1,0 +1,95 @@
+package reprise.postgres.objects;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is known of the rows that a table, a query or a function gives.
+ *
+ * @param complete false if there may be other columns, or if their order is not known
+ * @param key columns in which no two rows are equal, so none if there is one row at most
+ * @param listed true if its rows come from no table, as those of VALUES do
+ * @param correlated the bits of the outer {@link Source}s that it depends on
+ */
+record Result(
+    SequencedMap<String, ValueType> columns,
+    boolean complete,
+    Order order,
+    @Nullable List<String> key,
+    boolean listed,
+    long correlated) {
+  static final Result UNKNOWN = unlisted(Order.UNKNOWN);
+  static final Result ONE_ROW = UNKNOWN.ordered(Order.FIXED, List.of());
+
+  /** In what order rows come. */
+  enum Order {
+    /** In any: nothing promises one. */
+    OPEN,
+    /** In one only, but for rows that look the same. */
+    FIXED,
+    /** Some of it may be promised. */
+    UNKNOWN;
+
+    /** That of these rows, and then the others. */
+    Order then(Order other) {
+      return this == other ? this : UNKNOWN;
+    }
+  }
+
+  static Result unlisted(Order order) {
+    return new Result(new LinkedHashMap<>(), false, order, null, false, 0);
+  }
+
+  /** Names made distinct. No statement can use one that is repeated. */
+  static SequencedMap<String, ValueType> columns(List<String> names, List<ValueType> types) {
+    var columns = new LinkedHashMap<String, ValueType>();
+    for (int i = 0; i < names.size(); i++) {
+      String name = names.get(i);
+      columns.put(columns.containsKey(name) ? name + "\0" + i : name, types.get(i));
+    }
+    return columns;
+  }
+
+  boolean isOneRow() {
+    return key != null && key.isEmpty();
+  }
+
+  Result ordered(Order order, @Nullable List<String> key) {
+    return new Result(columns, complete, order, key, listed, correlated);
+  }
+
+  /** The type of a column that is not listed, or of a whole row. */
+  ValueType anyType() {
+    ValueType any = ValueType.PLAIN.with(ValueType.Trait.VARIES);
+    any = complete ? any : any.with(ValueType.Trait.UNTYPED);
+    return new ValueType(0, columns.values().stream().reduce(any, ValueType::or).traits());
+  }
+
+  /** With other names for its first columns. */
+  Result renamed(List<String> aliases) {
+    if (aliases.isEmpty()) {
+      return this;
+    }
+    if (!complete || aliases.size() > columns.size()) {
+      List<ValueType> any = aliases.stream().map(_ -> anyType()).toList();
+      return new Result(
+          columns(aliases, any), false, order, isOneRow() ? key : null, listed, correlated);
+    }
+    List<String> old = List.copyOf(columns.keySet());
+    var names = new ArrayList<>(aliases);
+    names.addAll(old.subList(aliases.size(), old.size()));
+    var renamed = columns(names, List.copyOf(columns.values()));
+    List<String> now = renamed.entrySet().stream().map(Map.Entry::getKey).toList();
+    return new Result(
+        renamed,
+        true,
+        order,
+        key == null ? null : key.stream().map(name -> now.get(old.indexOf(name))).toList(),
+        listed,
+        correlated);
+  }
+}

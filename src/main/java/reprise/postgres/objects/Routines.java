@@ -1,0 +1,235 @@
+package reprise.postgres.objects;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import reprise.postgres.objects.Result.Order;
+import reprise.postgres.syntax.Code;
+import reprise.postgres.syntax.Command;
+import reprise.postgres.syntax.Command.Locking;
+import reprise.postgres.text.Outside;
+import reprise.postgres.text.Repeatable;
+import reprise.postgres.text.Tokens;
+
+/** Follows the database's own code: routines, views, policies and checks. Each is read once. */
+final class Routines {
+  /** What an access to a table or a view gives, and which columns its policies read. */
+  record Access(Result rows, long usedByPolicies) {}
+
+  private static final Trace NOTHING = new Trace();
+
+  private final Analysis analysis;
+  private final Effects effects;
+  private final Schema schema;
+  private final Map<List<Object>, Trace> traces = new HashMap<>();
+  private final Map<Table, Long> usedByPolicies = new HashMap<>();
+
+  Routines(Analysis analysis) {
+    this.analysis = analysis;
+    effects = analysis.effects;
+    schema = analysis.schema;
+  }
+
+  /** Follows every routine that has the name. */
+  Trace call(String name) {
+    return call(name, null);
+  }
+
+  Trace call(String name, @Nullable Table triggeredBy) {
+    List<Catalog.Routine> routines = schema.routines(name);
+    if (routines.isEmpty()) {
+      return NOTHING;
+    }
+    return once(
+        List.of("routine", name, triggeredBy == null ? "" : triggeredBy),
+        () ->
+            Result.unlisted(
+                routines.stream()
+                    .map(it -> follow(it, triggeredBy))
+                    .reduce(Order::then)
+                    .orElseThrow()));
+  }
+
+  void block(Command.Block block) {
+    effects.manySnapshots = true;
+    if (block.language().equals("plpgsql")) {
+      follow(block.body(), schema.parser.plPgSql(block.body()), null, false);
+    } else {
+      analysis.unreadable(false);
+    }
+  }
+
+  /** Follows SQL from the catalog, such as a table's checks. */
+  void sql(String text, @Nullable Table triggeredBy) {
+    if (!text.isEmpty()) {
+      once(
+          List.of("sql", text, triggeredBy == null ? "" : triggeredBy),
+          () -> Result.unlisted(follow(text, schema.sql(text), triggeredBy, false)));
+    }
+  }
+
+  Access onAccess(Table table, Locking locking) {
+    Trace trace = accessTrace(table, locking);
+    Result rows = table.hasKind("v") ? trace.rows : table.rows();
+    return new Access(rows, usedByPolicies.getOrDefault(table, 0L));
+  }
+
+  /** The tables that a view reads, through other views too. */
+  List<Table> tablesBehind(Table view) {
+    return view.hasKind("v")
+        ? accessTrace(view, Locking.NONE).accesses.stream()
+            .map(Effects.Access::table)
+            .filter(table -> table != view)
+            .distinct()
+            .toList()
+        : List.of();
+  }
+
+  private Trace accessTrace(Table table, Locking locking) {
+    return once(List.of("access", table, locking), () -> followAccess(table, locking));
+  }
+
+  /** A view's query comes first in its code. The rest are conditions on the table's rows. */
+  private Result followAccess(Table table, Locking locking) {
+    var scope = new Scope(new Scope.Context(true, null, false));
+    var rows = new Source(analysis.nextNumber(), table.name, table, table.rows(), true);
+    scope.sources.add(rows);
+    scope.mayStop = !table.withCode().isEmpty();
+    var queries = new ArrayList<Result>();
+    for (Catalog.Relation part : table.withCode()) {
+      noteText(part.onAccess());
+      List<Code.Step> steps = schema.sql(part.onAccess()).steps();
+      int first = part.kind().equals("v") && !steps.isEmpty() ? 1 : 0;
+      if (first == 1) {
+        queries.add(analysis.run(steps.getFirst().command(), new Scope(scope.context), locking));
+      }
+      steps.stream().skip(first).forEach(it -> analysis.run(it.command(), scope, Locking.NONE));
+    }
+    effects.badRows.conclude(scope);
+    usedByPolicies.put(table, rows.used & ~Table.EXISTENCE);
+    return queries.size() == 1 && table.isOneRelation()
+        ? viewRows(table, queries.getFirst())
+        : table.rows().ordered(Order.UNKNOWN, null);
+  }
+
+  private static Result viewRows(Table view, Result query) {
+    Result listed = view.rows();
+    if (!listed.complete()) {
+      return Result.unlisted(query.order());
+    }
+    List<String> names = List.copyOf(listed.columns().keySet());
+    return listed.ordered(query.order(), query.renamed(names).key());
+  }
+
+  private Trace once(List<Object> key, Supplier<Result> follow) {
+    Trace known = traces.get(key);
+    if (known != null) {
+      return analysis.trace(known, () -> {});
+    }
+    var trace = new Trace();
+    traces.put(key, trace);
+    return analysis.trace(trace, () -> trace.rows = follow.get());
+  }
+
+  /** Gives the order of the rows that the routine returns. */
+  private Order follow(Catalog.Routine routine, @Nullable Table triggeredBy) {
+    String name = routine.name();
+    boolean isVolatile = routine.volatility().equals("v");
+    boolean immutable = routine.volatility().equals("i");
+    if (routine.isReadable()) {
+      var order = new Order[1];
+      Trace trace =
+          analysis.trace(
+              () ->
+                  order[0] =
+                      follow(
+                          routine.body(), schema.code(routine), triggeredBy, routine.firstRow()));
+      boolean accesses = !trace.accesses.isEmpty();
+      effects.manySnapshots |= isVolatile && (accesses || effects.opaque);
+      effects.indirect |= isVolatile && accesses && triggeredBy == null;
+      return order[0];
+    }
+    if (Outside.REMOTE_ROUTINES.matcher(name).matches()) {
+      effects.doubts.add(Doubt.UNREPLAYED);
+    } else if (routine.isCutOff()) {
+      effects.opaque |= !immutable;
+      effects.doubts.add(Doubt.REMOTE);
+    } else if (Builtins.makesValues(name)) {
+      effects.doubts.add(Doubt.VOLATILE);
+    } else if (!immutable && !Builtins.isPure(name)) {
+      effects.opaque |= isVolatile;
+      effects.readsAnything = true;
+      effects.erratic = true;
+      effects.doubts.add(Doubt.VOLATILE);
+    }
+    return Order.UNKNOWN;
+  }
+
+  /**
+   * @param firstRow true if only the first row of its result is taken
+   * @return the order of its result's rows
+   */
+  private Order follow(String text, Code code, @Nullable Table triggeredBy, boolean firstRow) {
+    noteText(text);
+    effects.maySubcommit |= code.catches();
+    effects.loose |= code.catches();
+    var context = new Scope.Context(true, triggeredBy, code.prefersVariables());
+    var results = new ArrayList<Order>();
+    for (Code.Step step : code.steps()) {
+      Order order =
+          step.command() instanceof Command.Dynamic dynamic
+              ? execute(dynamic, code, new Scope(context))
+              : analysis.run(step.command(), new Scope(context), Locking.NONE).order();
+      boolean hasRows = Changes.returnsRows(step.command());
+      switch (step.use()) {
+        case FIRST_ROW -> analysis.choices.openUnless(order == Order.FIXED);
+        case EACH_ROW -> {
+          analysis.choices.openUnless(order == Order.FIXED);
+          effects.unordered |= order != Order.FIXED;
+        }
+        case RESULT -> {
+          analysis.choices.openUnless(!firstRow || !hasRows || order == Order.FIXED);
+          results.addAll(hasRows ? List.of(order) : List.of());
+        }
+        case RETURN_NEXT -> results.add(order == Order.FIXED ? order : Order.UNKNOWN);
+        case NONE, RETURN -> {}
+      }
+    }
+    return results.stream().allMatch(Order.FIXED::equals)
+        ? Order.FIXED
+        : results.size() == 1 ? results.getFirst() : Order.UNKNOWN;
+  }
+
+  private void noteText(String code) {
+    if (Outside.isInCode(code)) {
+      effects.doubts.add(Doubt.UNREPLAYED);
+    }
+    boolean commandsServer = Outside.hasServerCommand(Tokens.of(code));
+    effects.commandsServer |= commandsServer;
+    effects.opaque |= commandsServer;
+  }
+
+  private Order execute(Command.Dynamic dynamic, Code code, Scope scope) {
+    analysis.terms.of(dynamic.text(), scope);
+    analysis.terms.all(dynamic.arguments(), scope);
+    String command =
+        new DynamicSql(scope.context.triggeredBy()).commandOf(dynamic.text()).orElse(null);
+    if (command == null) {
+      analysis.unreadable(DynamicSql.runsOnlyQueries(code));
+      // The doubt covers the order too.
+      return Order.FIXED;
+    }
+    // No stand-in reaches into a string.
+    if (!Repeatable.rewrite(command).equals(command)) {
+      effects.doubts.add(Doubt.VOLATILE);
+    }
+    return once(
+            List.of("command", command),
+            () -> Result.unlisted(follow(command, schema.parser.statements(command), null, false)))
+        .rows
+        .order();
+  }
+}

@@ -1,0 +1,103 @@
+package reprise.postgres.objects;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import reprise.postgres.syntax.Expr;
+
+/** One level of a statement: the names that its expressions see, and what those have shown. */
+final class Scope {
+  /**
+   * The code that a statement is in.
+   *
+   * @param nested true for code in the catalog or in a DO block
+   * @param triggeredBy the table whose trigger it is in
+   */
+  record Context(boolean nested, @Nullable Table triggeredBy, boolean prefersVariables) {
+    static final Context CLIENT = new Context(false, null, false);
+  }
+
+  final @Nullable Scope outer;
+  final Context context;
+  final List<Source> sources = new ArrayList<>();
+
+  /** Its WITH queries. */
+  final Map<String, Result> queries = new HashMap<>();
+
+  Map<String, Expr.Window> windows = Map.of();
+  List<Term> groups = List.of();
+
+  /** The bits of the outer sources that it depends on. */
+  long correlated;
+
+  /** Whether the clause that is being read picks rows, as WHERE does. */
+  boolean testing;
+
+  /** Whether that clause is ORDER BY, which picks the rows that are locked first. */
+  boolean sorting;
+
+  /** Whether a plan may leave some of its rows out before it has computed on them. */
+  boolean mayStop;
+
+  /** Whether its conditions hold a subquery, which a plan may join. */
+  boolean joinsSubquery;
+
+  boolean aggregates;
+  boolean hasWindows;
+
+  /** The order of the rows that its select list's functions return, or null if none does. */
+  Result.@Nullable Order sets;
+
+  /** Whether it calls code whose runs depend on each other. */
+  boolean callsInOrder;
+
+  /** What volatile routines read that it calls. They see what their statement has written. */
+  final List<Effects.Access> readByCalls = new ArrayList<>(0);
+
+  final BadRows.Risk risk = new BadRows.Risk();
+
+  /** Checks that need all of its clauses. */
+  final List<Runnable> checks = new ArrayList<>(0);
+
+  Scope(Context context) {
+    this(null, context);
+  }
+
+  private Scope(@Nullable Scope outer, Context context) {
+    this.outer = outer;
+    this.context = context;
+  }
+
+  Scope inner() {
+    return new Scope(this, context);
+  }
+
+  /** This one, and then each outer one. */
+  List<Scope> levels() {
+    var levels = new ArrayList<Scope>();
+    for (Scope level = this; level != null; level = level.outer) {
+      levels.add(level);
+    }
+    return levels;
+  }
+
+  boolean picksRows() {
+    return testing || sorting;
+  }
+
+  long bits() {
+    return sources.stream().mapToLong(source -> source.bit).reduce(0, (a, b) -> a | b);
+  }
+
+  @Nullable Result query(String name) {
+    Result own = queries.get(name);
+    return own != null || outer == null ? own : outer.query(name);
+  }
+
+  /** Notes that it depends on a source of that level. */
+  void refersTo(Scope level, Source source) {
+    levels().stream().takeWhile(it -> it != level).forEach(it -> it.correlated |= source.bit);
+  }
+}

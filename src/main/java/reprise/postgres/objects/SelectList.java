@@ -1,0 +1,123 @@
+package reprise.postgres.objects;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+import reprise.postgres.syntax.Command;
+import reprise.postgres.syntax.Expr;
+
+/** The columns that a query or a RETURNING shows, which ORDER BY and GROUP BY may refer to. */
+final class SelectList {
+  final List<Term> terms = new ArrayList<>();
+
+  /** Whether all its columns are known, in their places. */
+  boolean complete = true;
+
+  private final List<String> names = new ArrayList<>();
+  private final Analysis analysis;
+  private final Scope scope;
+
+  /** How many of its first columns are known to be in their places. */
+  private int placed;
+
+  /** {@code merges} is true if a join shows each of some pairs of columns once. */
+  SelectList(Analysis analysis, List<Command.Target> targets, boolean merges, Scope scope) {
+    this.analysis = analysis;
+    this.scope = scope;
+    for (Command.Target target : targets) {
+      if (target.value() instanceof Expr.Name name && name.star()) {
+        List<Source> sources = new Names(analysis).expand(name, scope);
+        complete &= !sources.isEmpty() && !(merges && sources.size() > 1);
+        sources.forEach(this::addAll);
+      } else {
+        Term term = analysis.terms.of(target.value(), scope);
+        complete &= !term.symbol().equals(".*");
+        add(target.label().isEmpty() ? nameOf(target.value()) : target.label(), term);
+      }
+    }
+  }
+
+  SequencedMap<String, ValueType> columns() {
+    return Result.columns(names, terms.stream().map(Term::type).toList());
+  }
+
+  /** An item of ORDER BY or DISTINCT ON, in which a bare name means a shown column first. */
+  Term sortItem(Expr item) {
+    Term shown = shown(item);
+    if (shown == null) {
+      return analysis.terms.of(item, scope);
+    }
+    // What picks a locked row is read before its lock, though it is shown too.
+    for (Source source : scope.sources) {
+      if (shown.field() instanceof Term.Field(Source own, String column) && own == source) {
+        source.use(column, true);
+      } else if ((shown.sources() & source.bit) != 0) {
+        source.tested |= source.used;
+      }
+    }
+    return shown;
+  }
+
+  /** An item of GROUP BY, in which a bare name means a source's column first. */
+  Term groupItem(Expr item) {
+    boolean isColumn =
+        item instanceof Expr.Name name
+            && scope.sources.stream().anyMatch(it -> it.has(name.parts().getLast()));
+    return isColumn ? analysis.terms.of(item, scope) : sortItem(item);
+  }
+
+  private @Nullable Term shown(Expr item) {
+    if (item instanceof Expr.Constant(String source) && source.matches("[0-9]{1,4}")) {
+      int position = Integer.parseInt(source);
+      return position > 0 && position <= placed ? terms.get(position - 1) : anyOf(item);
+    }
+    if (!(item instanceof Expr.Name(List<String> parts, _)) || parts.size() != 1) {
+      return null;
+    }
+    int index = names.indexOf(parts.getFirst());
+    return index < 0 ? null : terms.get(index);
+  }
+
+  private Term anyOf(Expr item) {
+    return Term.of(item, "position " + item, terms, ValueType.from(terms)).over(0);
+  }
+
+  private void addAll(Source source) {
+    complete &= source.rows.complete();
+    source.rows.columns().keySet().forEach(column -> add(column, source.term(column)));
+    if (!source.rows.complete()) {
+      add("*", source.term("*"));
+    }
+  }
+
+  private void add(String name, Term term) {
+    names.add(name);
+    terms.add(term);
+    placed += complete ? 1 : 0;
+  }
+
+  /** The name that the server gives a column with no label. */
+  private static String nameOf(Expr value) {
+    return switch (value) {
+      case Expr.Name name -> name.parts().isEmpty() ? "" : name.parts().getLast();
+      case Expr.Call call -> call.name();
+      case Expr.Cast cast -> {
+        String inner = nameOf(cast.operand());
+        yield inner.isEmpty() ? cast.type() : inner;
+      }
+      case Expr.Operator(String symbol, _) when symbol.startsWith(".") -> symbol.substring(1);
+      case Expr.Operator(String symbol, List<Expr> operands)
+          when symbol.startsWith("[") || symbol.startsWith("collate") ->
+          nameOf(operands.getFirst());
+      case Expr.Operator(String symbol, List<Expr> operands) when symbol.endsWith("else end") ->
+          nameOf(operands.getLast());
+      case Expr.Subquery(_, Command.Query(_, Command.Select select, _, _, _, _))
+          when !select.targets().isEmpty() -> {
+        Command.Target first = select.targets().getFirst();
+        yield first.label().isEmpty() ? nameOf(first.value()) : first.label();
+      }
+      default -> "";
+    };
+  }
+}

@@ -1,0 +1,101 @@
+package reprise.postgres.objects;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Hashes;
+import reprise.postgres.syntax.Expr;
+
+/** One item of a FROM clause, or a write's target, and what its statement does with it. */
+final class Source {
+  /** A condition that all its rows in the result meet, as in {@code column = value}. */
+  record Constraint(String column, String operator, List<Term> values) {}
+
+  /** Stands for it in sets. Sources that share one only make each other's proofs fail. */
+  final long bit;
+
+  final Set<String> aliases = new HashSet<>();
+  final List<Constraint> constraints = new ArrayList<>();
+  final @Nullable Table table;
+  final Result rows;
+
+  /** The table's columns that the statement reads. */
+  long used = Table.EXISTENCE;
+
+  /** Those of them that decide which rows it takes. */
+  long tested;
+
+  private final int number;
+
+  /** Whether its names for the table's columns are the catalog's. */
+  private boolean plain;
+
+  Source(int number, String alias, @Nullable Table table, Result rows, boolean plain) {
+    this.number = number;
+    this.table = table;
+    this.rows = rows;
+    this.plain = plain;
+    bit = 1L << number;
+    aliases.add(alias);
+  }
+
+  /** Its columns may now go by any names. */
+  void obscure() {
+    plain = false;
+  }
+
+  boolean has(String column) {
+    return rows.columns().containsKey(column);
+  }
+
+  boolean mayHave(String column) {
+    return has(column) || !rows.complete() || (table != null && !plain);
+  }
+
+  /** Notes that a column is read. One that is not listed stands for all. */
+  void use(String column, boolean testing) {
+    long mask = table != null && plain ? table.maskOrAll(List.of(column)) : Table.ALL;
+    used |= mask;
+    tested |= testing ? mask : 0;
+  }
+
+  /** A column. One that is not listed stands for anything that depends on the whole row. */
+  Term term(String column) {
+    ValueType type = rows.columns().get(column);
+    return new Term(
+        new Expr.Name(List.of(column), false),
+        Hashes.of(number, Hashes.of(column)),
+        List.of(),
+        bit,
+        type == null ? null : new Term.Field(this, column),
+        type == null ? rows.anyType() : type.with(ValueType.Trait.VARIES));
+  }
+
+  /** The primary key, if its rows are objects of their own. */
+  List<Catalog.Column> rowKey() {
+    return table != null && plain ? table.key() : List.of();
+  }
+
+  boolean isKey(String column) {
+    List<String> key = key();
+    return key != null && key.contains(column);
+  }
+
+  /** Columns in which its rows differ, even as ORDER BY compares them, or null. */
+  private @Nullable List<String> key() {
+    return table == null || plain ? rows.key() : null;
+  }
+
+  /**
+   * Whether one row at most has given values. Sorting fixes none by a unique key, which may be NULL
+   * many times.
+   */
+  boolean isFixedBy(Collection<String> equal, Collection<String> sorted) {
+    List<String> key = key();
+    return (key != null && key.stream().allMatch(it -> equal.contains(it) || sorted.contains(it)))
+        || (table != null && plain && table.uniqueKeys().stream().anyMatch(equal::containsAll));
+  }
+}

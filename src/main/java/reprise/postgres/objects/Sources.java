@@ -1,0 +1,192 @@
+package reprise.postgres.objects;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import reprise.postgres.raw.Hints;
+import reprise.postgres.syntax.Command.Locking;
+import reprise.postgres.syntax.Expr;
+import reprise.postgres.syntax.From;
+
+/** Adds the items of a FROM clause to their level, with the conditions that their rows meet. */
+record Sources(Analysis analysis) {
+  private static final Set<String> SERVER_SCHEMAS = Set.of("pg_catalog", "information_schema");
+  private static final Map<String, String> REVERSED =
+      Map.of("=", "=", "<", ">", "<=", ">=", ">", "<", ">=", "<=");
+
+  void from(List<From> items, @Nullable Expr where, Scope scope, Locking locking) {
+    items.forEach(item -> add(item, scope, locking));
+    if (where != null) {
+      constrain(analysis.terms.test(where, scope), scope.sources);
+    }
+  }
+
+  /** A table or a view, with the code that any access to it runs. */
+  Source table(From.Relation item, Scope scope, Locking locking) {
+    Table table = analysis.schema.table(item.name());
+    noteKind(item, table);
+    Routines.Access code = analysis.routines.onAccess(table, locking);
+    boolean plain = item.alias().columns().isEmpty();
+    Source source = add(item.name(), item.alias(), table, code.rows(), plain, scope);
+    source.used |= code.usedByPolicies();
+    source.tested |= code.usedByPolicies();
+    return source;
+  }
+
+  Source derived(Result rows, From.Alias alias, Scope scope) {
+    return add("", alias, null, rows, false, scope);
+  }
+
+  private Source add(
+      String name,
+      From.Alias alias,
+      @Nullable Table table,
+      Result rows,
+      boolean plain,
+      Scope scope) {
+    var source =
+        new Source(
+            analysis.nextNumber(),
+            alias.name().isEmpty() ? name : alias.name(),
+            table,
+            rows.renamed(alias.columns()),
+            plain);
+    scope.sources.add(source);
+    return source;
+  }
+
+  private List<Source> add(From item, Scope scope, Locking locking) {
+    return switch (item) {
+      case From.Relation relation -> {
+        Result query = relation.schema().isEmpty() ? scope.query(relation.name()) : null;
+        yield List.of(
+            query == null
+                ? table(relation, scope, locking)
+                : add(relation.name(), relation.alias(), null, query, false, scope));
+      }
+      case From.Derived(var query, From.Alias alias) ->
+          List.of(derived(analysis.run(query, scope, locking), alias, scope));
+      case From.Functions functions -> List.of(functions(functions, scope));
+      case From.Join join -> join(join, scope, locking);
+    };
+  }
+
+  private void noteKind(From.Relation item, Table table) {
+    Effects effects = analysis.effects;
+    boolean isSequence = !analysis.schema.sequences(item.name()).isEmpty();
+    effects.peeksAtSequences |= isSequence || Hints.PEEKS.contains(item.name());
+    if (isSequence
+        || SERVER_SCHEMAS.contains(item.schema())
+        || (item.name().startsWith("pg_") && !analysis.schema.hasTable(item.name()))) {
+      effects.doubts.add(Doubt.SERVER_STATE);
+    }
+    if (item.sampled()) {
+      effects.doubts.add(Doubt.VOLATILE);
+    }
+    if (table.hasKind("f")) {
+      effects.doubts.add(Doubt.REMOTE);
+    }
+    if (table.hasKind("m")) {
+      effects.doubts.add(Doubt.MATERIALIZED);
+    }
+  }
+
+  /** They run once, unless their arguments come from other sources. */
+  private Source functions(From.Functions item, Scope scope) {
+    boolean calledInOrder = scope.callsInOrder;
+    List<Term> calls = analysis.terms.all(item.calls(), scope);
+    long correlated = Term.sourcesOf(calls);
+    scope.callsInOrder &= calledInOrder || (correlated & scope.bits()) != 0;
+    String name = item.calls().getFirst() instanceof Expr.Call call ? call.name() : "";
+    Result.Order order = scope.sets;
+    scope.sets = null;
+    if (order == null
+        && !analysis.schema.routines(name).stream().allMatch(Catalog.Routine::isReadable)) {
+      order = Result.Order.UNKNOWN;
+    }
+    analysis.choices.openUnless(!item.numbered() || order == null || order == Result.Order.FIXED);
+    var rows =
+        new Result(
+            Result.columns(List.of(""), List.of(ValueType.from(calls))),
+            false,
+            order == null ? Result.Order.FIXED : order,
+            order == null ? List.of() : null,
+            analysis.schema.routines(name).isEmpty(),
+            correlated);
+    return add(name, item.alias(), null, rows, false, scope);
+  }
+
+  private List<Source> join(From.Join join, Scope scope, Locking locking) {
+    List<Source> left = add(join.left(), scope, locking);
+    List<Source> right = add(join.right(), scope, locking);
+    var both = new ArrayList<>(left);
+    both.addAll(right);
+    List<Source> constrained =
+        switch (join.kind()) {
+          case INNER -> both;
+          case LEFT -> right;
+          case RIGHT -> left;
+          case FULL -> List.of();
+        };
+    if (join.on() != null) {
+      constrain(analysis.terms.test(join.on(), scope), constrained);
+    }
+    join.using().forEach(column -> using(column, left, right, constrained, scope));
+    if (join.natural()) {
+      analysis.calls.operator("=", scope);
+      both.forEach(source -> source.use("*", true));
+    }
+    for (Source source : join.alias().name().isEmpty() ? List.<Source>of() : both) {
+      source.aliases.add(join.alias().name());
+      if (!join.alias().columns().isEmpty()) {
+        source.obscure();
+      }
+    }
+    return both;
+  }
+
+  private void using(
+      String column, List<Source> left, List<Source> right, List<Source> constrained, Scope scope) {
+    analysis.calls.operator("=", scope);
+    var sides = new ArrayList<Term>();
+    for (List<Source> side : List.of(left, right)) {
+      List<Source> having = side.stream().filter(it -> it.mayHave(column)).toList();
+      having.forEach(source -> source.use(column, true));
+      if (having.size() == 1) {
+        sides.add(having.getFirst().term(column));
+      }
+    }
+    if (sides.size() == 2) {
+      compare("=", sides.getFirst(), sides.subList(1, 2), constrained);
+      compare("=", sides.getLast(), sides.subList(0, 1), constrained);
+    }
+  }
+
+  /** Notes the parts of a condition that compare a column of those sources with something. */
+  private static void constrain(Term condition, List<Source> sources) {
+    List<Term> operands = condition.operands();
+    String symbol = condition.symbol();
+    if (symbol.equals("and")) {
+      operands.forEach(part -> constrain(part, sources));
+    } else if (REVERSED.containsKey(symbol) && operands.size() == 2) {
+      compare(symbol, operands.getFirst(), operands.subList(1, 2), sources);
+      compare(REVERSED.get(symbol), operands.getLast(), operands.subList(0, 1), sources);
+    } else if (symbol.equals("between and")) {
+      compare(">=", operands.getFirst(), operands.subList(1, 2), sources);
+      compare("<=", operands.getFirst(), operands.subList(2, 3), sources);
+    } else if (symbol.equals("in") && !(operands.getLast().expr() instanceof Expr.Subquery)) {
+      compare("=", operands.getFirst(), operands.subList(1, operands.size()), sources);
+    }
+  }
+
+  private static void compare(
+      String operator, Term column, List<Term> values, List<Source> sources) {
+    if (column.field() instanceof Term.Field(Source source, String name)
+        && column.sources() == source.bit
+        && sources.contains(source)) {
+      source.constraints.add(new Source.Constraint(name, operator, values));
+    }
+  }
+}

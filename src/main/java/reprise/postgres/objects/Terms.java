@@ -1,0 +1,171 @@
+package reprise.postgres.objects;
+
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import reprise.postgres.objects.ValueType.Trait;
+import reprise.postgres.syntax.Command;
+import reprise.postgres.syntax.Expr;
+import reprise.postgres.text.Tokens;
+
+/** Follows an expression: resolves it, and notes what it reads, calls and may fail on. */
+final class Terms {
+  /** The operators and the syntax that give a truth value, whatever their operands are. */
+  static final Pattern TESTS =
+      Pattern.compile(
+          "(=|<>|[<>]=?|!?~~?\\*?|escape|and|or|not|in|between|is|isnull|notnull)( .*)?");
+
+  /** Syntax that applies the database's own comparisons, if it has any for the types. */
+  static final Pattern COMPARES =
+      Pattern.compile("(not )?(in|between.*)|is.* distinct from|case.*");
+
+  private static final Set<String> GIVE_TEXT = Tokens.words("->> #>>");
+
+  private final Analysis analysis;
+  private final Effects effects;
+  private final Names names;
+
+  Terms(Analysis analysis) {
+    this.analysis = analysis;
+    effects = analysis.effects;
+    names = new Names(analysis);
+  }
+
+  List<Term> all(List<Expr> expressions, Scope scope) {
+    return expressions.stream().map(it -> of(it, scope)).toList();
+  }
+
+  /** A condition, or anything else that picks rows. */
+  Term test(Expr condition, Scope scope) {
+    boolean before = scope.testing;
+    scope.testing = true;
+    Term term = of(condition, scope);
+    scope.testing = before;
+    scope.joinsSubquery |= term.is(Trait.QUERY);
+    return term;
+  }
+
+  Term of(Expr expr, Scope scope) {
+    return switch (expr) {
+      case Expr.Constant constant -> constant(constant);
+      case Expr.Parameter(int number) ->
+          Term.fixed(
+              expr,
+              "$" + number,
+              scope.context.nested() ? ValueType.PLAIN.with(Trait.VARIES) : ValueType.PLAIN);
+      case Expr.Name name -> column(names.resolve(name, scope), scope);
+      case Expr.Cast cast -> cast(cast, scope);
+      case Expr.Operator operator -> operator(operator, scope);
+      case Expr.Call call -> analysis.calls.of(call, scope);
+      case Expr.Subquery subquery -> subquery(subquery, scope);
+    };
+  }
+
+  /** Notes that a value is given a type: by a cast, or as it is stored or compared. */
+  void convert(Term value, ValueType to, Scope scope) {
+    if (value.is(Trait.OBJECT_ID) && (to.isInteger() || to.oid() == ValueType.OID)) {
+      effects.doubts.add(Doubt.SERVER_STATE);
+    }
+    if (to.is(Trait.TIME)) {
+      asTime(value, scope);
+    }
+  }
+
+  private void asTime(Term value, Scope scope) {
+    if (value.expr() instanceof Expr.Parameter(int number) && !scope.context.nested()) {
+      effects.timeParameters.add(number - 1);
+    } else if (value.expr() instanceof Expr.Constant constant) {
+      if (RelativeTimes.isInTime(constant.source())) {
+        effects.doubts.add(Doubt.VOLATILE);
+      }
+    } else if (!value.is(Trait.VARIES)
+        && (value.symbol().matches("row|array") || value.type().isText())) {
+      value.operands().forEach(operand -> asTime(operand, scope));
+    }
+  }
+
+  private Term constant(Expr.Constant constant) {
+    if (constant.isString() && RelativeTimes.isAlone(constant.source())) {
+      effects.doubts.add(Doubt.VOLATILE);
+    }
+    return Term.fixed(constant, constant.source(), ValueType.PLAIN);
+  }
+
+  /** A generated column may be computed as it is read. */
+  private Term column(Term term, Scope scope) {
+    if (term.field() instanceof Term.Field(Source source, String column)
+        && source.table != null
+        && source.table.isDerived(column)) {
+      BadRows.mayFail(term, scope);
+    }
+    return term;
+  }
+
+  private Term cast(Expr.Cast cast, Scope scope) {
+    Term operand = of(cast.operand(), scope);
+    ValueType type = operand.type().as(cast);
+    analysis.routines.call("::" + cast.type());
+    analysis.routines.call("::" + cast.spelling());
+    convert(operand, type, scope);
+    Term term = Term.of(cast, cast.spelling(), List.of(operand), type);
+    if (!type.isText()) {
+      BadRows.mayFail(term, scope);
+    }
+    return term;
+  }
+
+  private Term operator(Expr.Operator operator, Scope scope) {
+    List<Term> operands = all(operator.operands(), scope);
+    String symbol = operator.symbol();
+    if (symbol.startsWith(".")) {
+      return analysis.calls.field(operator, symbol.substring(1), operands.getFirst(), scope);
+    }
+    boolean own = analysis.calls.operator(symbol, scope);
+    boolean isTest = TESTS.matcher(symbol).matches();
+    ValueType type = ValueType.from(operands);
+    if (type.is(Trait.TIME)) {
+      operands.forEach(operand -> asTime(operand, scope));
+    }
+    if (!isTest
+        && !symbol.equals("||")
+        && operands.stream().anyMatch(it -> it.is(Trait.OBJECT_ID))) {
+      effects.doubts.add(Doubt.SERVER_STATE);
+    }
+    if (own) {
+      type = type.with(Trait.UNTYPED);
+    } else if (isTest) {
+      type = type.as(16);
+    } else if (GIVE_TEXT.contains(symbol)) {
+      type = type.as(25);
+    } else if (symbol.startsWith("collate") && !symbol.matches("collate.* (C|POSIX|default)")) {
+      type = type.with(Trait.LOOSE);
+    } else if (symbol.equals("/") && !operands.stream().allMatch(Terms::mayBeInteger)) {
+      type = type.with(Trait.LOOSE);
+    }
+    Term term = Term.of(operator, symbol, operands, type);
+    effects.badRows.operator(term, own, scope);
+    return term;
+  }
+
+  private static boolean mayBeInteger(Term term) {
+    return term.type().oid() != ValueType.NUMERIC;
+  }
+
+  private Term subquery(Expr.Subquery subquery, Scope scope) {
+    Result rows = analysis.run(subquery.query(), scope, Command.Locking.NONE);
+    ValueType type =
+        rows.columns().size() == 1 ? rows.columns().firstEntry().getValue() : rows.anyType();
+    switch (subquery.kind()) {
+      case ONE_VALUE -> {
+        if (!rows.isOneRow()) {
+          scope.risk.mayFail(true);
+        }
+      }
+      case ARRAY -> analysis.choices.openUnless(rows.order() == Result.Order.FIXED);
+      case EXISTS -> type = type.as(16);
+      case SET -> {}
+    }
+    return Term.fixed(subquery, "subquery " + analysis.nextNumber(), type.with(Trait.QUERY))
+        .over(rows.correlated());
+  }
+}

@@ -1,0 +1,41 @@
+package reprise.postgres.objects;
+
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** What one piece of the database's code does, with all that it calls. */
+final class Trace {
+  final Set<Effects.Access> accesses = new LinkedHashSet<>();
+
+  /** Whether it has an update that leaves other values if its runs come in another order. */
+  boolean overwrites;
+
+  /** What it returns. */
+  Result rows = Result.UNKNOWN;
+
+  void include(Trace inner) {
+    if (inner != this) {
+      accesses.addAll(inner.accesses);
+      overwrites |= inner.overwrites;
+    }
+  }
+
+  List<Effects.Access> reads() {
+    return accesses.stream()
+        .filter(it -> it.mode() == Effects.Mode.READ || it.mode() == Effects.Mode.LOCK)
+        .toList();
+  }
+
+  /** Whether one run of it may overwrite, or read, what another wrote. */
+  boolean dependsOnOrder() {
+    return overwrites || changesAnyOf(reads());
+  }
+
+  boolean changesAnyOf(List<Effects.Access> reads) {
+    var changes = new HashMap<Table, Long>();
+    accesses.forEach(it -> changes.merge(it.table(), it.changes(), (a, b) -> a | b));
+    return reads.stream().anyMatch(it -> (changes.getOrDefault(it.table(), 0L) & it.uses()) != 0);
+  }
+}

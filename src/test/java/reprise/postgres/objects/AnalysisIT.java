@@ -1,0 +1,268 @@
+package reprise.postgres.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import reprise.host.PostgresServer;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.server.Database;
+import reprise.postgres.server.ServerUrl;
+import reprise.sqltext.Template;
+
+/** What the analysis makes of statements, under a real server's catalog. */
+final class AnalysisIT {
+  private static final String SCHEMA =
+      """
+      SET search_path = public;
+      CREATE TABLE job (id int PRIMARY KEY, weight int, price numeric, doc jsonb, at timestamptz,
+        note text, "where" text, code text UNIQUE, xs int[]);
+      CREATE TABLE part (id int PRIMARY KEY, job int REFERENCES job, n int, f float8);
+      CREATE TABLE event (at timestamp PRIMARY KEY, who text, open tstzrange);
+      CREATE TABLE stdin (n int); CREATE TABLE rate (n int); CREATE TABLE other (n int);
+      CREATE TABLE ref (id oid);
+      CREATE VIEW bounds AS SELECT id, weight AS xmin FROM job;
+      CREATE VIEW queue AS SELECT id FROM job ORDER BY weight;
+      CREATE VIEW price AS SELECT id, id * 2 AS tax FROM job;
+      CREATE VIEW tax AS SELECT id, price FROM job;
+      CREATE FUNCTION n(job) RETURNS int LANGUAGE sql STABLE AS 'SELECT max(n) FROM rate';
+      CREATE FUNCTION peek(int, text) RETURNS bool LANGUAGE sql STABLE
+        AS 'SELECT count(*) > 0 FROM other';
+      CREATE OPERATOR <> (leftarg = int, rightarg = text, function = peek);
+      CREATE OPERATOR ~~* (leftarg = int, rightarg = text, function = peek);
+      CREATE FUNCTION sorted() RETURNS SETOF int LANGUAGE sql STABLE
+        AS 'SELECT id FROM job ORDER BY weight';
+      CREATE FUNCTION unsorted() RETURNS SETOF int LANGUAGE plpgsql STABLE
+        AS 'BEGIN RETURN QUERY SELECT id FROM job; END';
+      CREATE FUNCTION heaviest() RETURNS int LANGUAGE sql AS 'SELECT max(weight) FROM job';
+      CREATE FUNCTION any_job() RETURNS int LANGUAGE plpgsql
+        AS 'DECLARE j int; BEGIN SELECT id INTO j FROM job; RETURN j; END';
+      CREATE TABLE shelf (id int PRIMARY KEY); CREATE SEQUENCE next_shelf;
+      CREATE TABLE box (shelf int DEFAULT nextval('next_shelf') REFERENCES shelf ON DELETE SET DEFAULT);
+      CREATE TABLE secret (id int PRIMARY KEY, owner text); ALTER TABLE secret ENABLE ROW LEVEL SECURITY;
+      CREATE POLICY own ON secret USING (EXISTS (SELECT FROM rate WHERE n = length(owner)));
+      """;
+
+  private static Catalog catalog;
+  private static Schema schema;
+
+  @BeforeAll
+  static void readCatalog() {
+    try (var server = PostgresServer.start();
+        var database = new Database(ServerUrl.parse(server.url()))) {
+      database.execute(SCHEMA);
+      catalog = Catalog.read(database);
+      schema = new Schema(catalog);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELECT j.n FROM job j                                           | job rate
+          SELECT (j).n FROM job j                                         | job rate
+          SELECT p.n FROM part p                                          | part
+          SELECT 1 FROM job a JOIN job b ON a.where = b.where, rate       | job rate
+          SELECT n FROM stdin                                             | stdin
+          SELECT 1 != 'a'::text                                           | other
+          SELECT 1 ILIKE 'a'::text                                        | other
+          SELECT 1 NOT IN ('a'::text)                                     | other
+          SELECT 1 OPERATOR(public.<>) ANY (ARRAY['a'::text])             | other
+          SELECT price, tax FROM tax, price                               | job price tax
+          WITH job AS (SELECT 1) SELECT * FROM job                        |
+          WITH job AS (SELECT * FROM job) SELECT * FROM job               | job
+          WITH job AS (SELECT 1) SELECT * FROM public.job                 | job
+          SELECT rate, 1 AS other FROM (SELECT 1 AS rate) part            |
+          SELECT 1 "select", 2 select FROM (SELECT FROM rate), LATERAL (TABLE other) | other rate
+          SELECT id FROM secret                                           | rate secret
+          SELECT xmlelement(NAME a, (SELECT n FROM rate LIMIT 0))         | rate
+          SELECT sum(1) OVER w FROM other WINDOW w AS (ORDER BY (SELECT max(n) FROM rate)) | other rate
+          COPY (SELECT * FROM rate) TO STDOUT (FORMAT csv)                | rate
+          EXPLAIN (ANALYZE, TIMING off) TABLE rate                        | rate
+          EXPLAIN TABLE rate                                              |
+          """)
+  void tables(String sql, String tables) {
+    assertThat(tablesOf(schema, sql)).isEqualTo(Objects.requireNonNullElse(tables, ""));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELECT id FROM job                                              | open
+          SELECT * FROM bounds JOIN part USING (id)                       | open
+          SELECT weight, count(*) FROM job GROUP BY 1                     | open
+          SELECT * FROM unsorted()                                        | open
+          SELECT id FROM job UNION ALL SELECT 1                           | open
+          SELECT id FROM job WHERE id IN (SELECT id FROM queue)           | open
+          UPDATE job SET weight = 1 RETURNING id                          | open
+          COPY job TO STDOUT                                              | open
+          SELECT id FROM job ORDER BY weight                              | unknown
+          (SELECT id FROM job ORDER BY weight) LIMIT ALL                  | unknown
+          WITH j AS (TABLE job) (SELECT id FROM j ORDER BY weight)        | unknown
+          SELECT * FROM ONLY queue                                        | unknown
+          SELECT sorted()                                                 | unknown
+          SELECT * FROM ROWS FROM (sorted())                              | unknown
+          SELECT * FROM (SELECT 1) one, LATERAL sorted()                  | unknown
+          WITH s AS (TABLE queue) SELECT * FROM s WHERE id > (SELECT 0)   | unknown
+          (TABLE queue) UNION ALL (TABLE queue)                           | unknown
+          SELECT at::date, who FROM event ORDER BY at                     | unknown
+          SELECT price FROM job ORDER BY price                            | unknown
+          SELECT id FROM job ORDER BY code                                | unknown
+          SELECT p.id FROM job j RIGHT JOIN part p ON p.job = j.id ORDER BY j.id | unknown
+          SELECT * FROM job j, LATERAL (SELECT max(n) FROM part WHERE job = j.id) m ORDER BY j.id | fixed
+          SELECT at::date, who FROM event ORDER BY event.at               | fixed
+          SELECT weight + 1 FROM job ORDER BY weight                      | fixed
+          SELECT * FROM part p LEFT JOIN job j ON j.id = p.job ORDER BY p.id | fixed
+          SELECT * FROM bounds ORDER BY id                                | fixed
+          SELECT * FROM (SELECT job, sum(n) FROM part GROUP BY job) s (a, b) ORDER BY b, a | fixed
+          SELECT * FROM unnest(ARRAY[2, 1])                               | fixed
+          SELECT unnest(xs) FROM job WHERE id = 1                         | fixed
+          SELECT * FROM job WHERE code = 'a'                              | fixed
+          INSERT INTO rate VALUES (2), (1) RETURNING n                    | fixed
+          """)
+  void orderOfRows(String sql, String order) {
+    Effects effects = footprint(schema, sql).effects;
+    assertThat(effects.leavesOrderOpen() ? "open" : effects.totallyOrdered ? "fixed" : "unknown")
+        .isEqualTo(order);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELECT xmin FROM bounds                                         |
+          SELECT id, xmin FROM job WHERE id = 1                           | SERVER_STATE
+          SELECT (SELECT xmin FROM job WHERE id = 1) FROM bounds          | SERVER_STATE
+          SELECT j.ctid FROM job j                                        | SERVER_STATE
+          SELECT CAST('job'::regclass AS bigint)                          | SERVER_STATE
+          INSERT INTO ref VALUES ('job'::regclass)                        | SERVER_STATE
+          SELECT 'job'::regclass::text                                    |
+          SELECT price FROM job ORDER BY price LIMIT 1                    | any rows
+          SELECT array_agg(price ORDER BY price) FROM job                 | ARBITRARY
+          SELECT array_agg(price ORDER BY id) FROM job                    |
+          SELECT sum(DISTINCT price) FROM job                             | ARBITRARY
+          SELECT count(DISTINCT price), sum(price) FROM job               |
+          SELECT mode() WITHIN GROUP (ORDER BY price) FROM job            | ARBITRARY
+          SELECT percentile_disc(0) WITHIN GROUP (ORDER BY weight) FROM job |
+          SELECT DISTINCT doc FROM job                                    | ARBITRARY
+          SELECT DISTINCT doc -> 'a' FROM job                             | ARBITRARY
+          SELECT DISTINCT doc ->> 'a' FROM job                            |
+          SELECT DISTINCT j.* FROM job j JOIN part p ON p.job = j.id      |
+          SELECT max(weight) FROM (SELECT price AS weight FROM job) s     | ARBITRARY
+          SELECT price FROM job UNION SELECT 1                            | ARBITRARY
+          `SELECT string_agg(weight::text || note, ',' ORDER BY weight) FROM job` | ARBITRARY
+          SELECT string_agg(weight::text, ',' ORDER BY weight) FROM job   |
+          SELECT json_agg(s) FROM (SELECT * FROM job ORDER BY id) s       |
+          SELECT json_agg(s) FROM (SELECT * FROM job ORDER BY weight) s   | ARBITRARY
+          SELECT row_number() OVER w FROM job WINDOW w AS (ORDER BY id)   |
+          SELECT row_number() OVER (w ORDER BY weight) FROM job WINDOW w AS () | ARBITRARY
+          SELECT avg(f * 2) FROM part                                     | ARBITRARY
+          SELECT sum(n) FROM part WHERE f > 0                             |
+          SELECT any_job()                                                | ARBITRARY
+          UPDATE job SET weight = n FROM part WHERE part.job = job.id     | ARBITRARY
+          UPDATE part SET n = weight FROM job WHERE part.job = job.id     |
+          INSERT INTO event VALUES ('now()')                              | VOLATILE
+          INSERT INTO event (at, open) VALUES ('2020-01-01', '[now,)')    | VOLATILE
+          SELECT ' now'::timestamp, 1                                     | VOLATILE
+          SELECT '{now}'::date[]                                          | VOLATILE
+          SELECT id FROM job WHERE at > 'today 10:00 America/Lima'        | VOLATILE
+          UPDATE job SET note = 'buy now' WHERE id = 1                    |
+          DELETE FROM shelf WHERE id = 1                                  | GENERATED
+          SELECT U&"n" FROM rate                                          | UNREADABLE
+          """)
+  void doubts(String sql, String doubts) {
+    Footprint footprint = footprint(schema, sql);
+    String found = footprint.doubts.stream().map(Doubt::name).collect(Collectors.joining(" "));
+    assertThat((found + (footprint.takesAnyRows() ? " any rows" : "")).strip())
+        .isEqualTo(Objects.requireNonNullElse(doubts, ""));
+  }
+
+  @Test
+  void aVolatileRoutineSeesTheRowsThatItsStatementHasWritten() {
+    assertThat(schema.effects("UPDATE job SET weight = heaviest() + 1").orderMatters).isTrue();
+    assertThat(schema.effects("UPDATE job SET xs = ARRAY[(SELECT heaviest())]").orderMatters)
+        .isFalse();
+    assertThat(schema.effects("UPDATE part SET n = heaviest()").orderMatters).isFalse();
+  }
+
+  @Test
+  void whatTheGrammarRejectsTouchesEverything() {
+    assertThat(schema.effects("UPDATE job SET weight = 1 WITH NEW SYNTAX").isOpaque()).isTrue();
+    assertThat(schema.effects("DO $$BEGIN IF true THEN $$").isOpaque()).isTrue();
+    assertThat(schema.effects("CREATE GRAPH g").doubts).contains(Doubt.SCHEMA_CHANGE);
+  }
+
+  @Test
+  void followsWhatTheCaptureDefinedAndDropped() {
+    List<String> definitions =
+        List.of(
+            "CREATE VIEW brief AS SELECT * FROM rate",
+            "CREATE TABLE team (id int PRIMARY KEY)",
+            "CREATE TABLE member (team int REFERENCES team ON DELETE SET NULL)",
+            "CREATE TEMP TABLE scratch (id serial, at date DEFAULT now())",
+            "CREATE FUNCTION log() RETURNS trigger LANGUAGE 'plpgsql'"
+                + " AS $$BEGIN INSERT INTO other VALUES (1); RETURN NULL; END$$",
+            "DO $$BEGIN CREATE TRIGGER log AFTER DELETE ON stdin EXECUTE FUNCTION log(); END$$");
+    Schema during = Schema.during(catalog, catalog, definitions.stream());
+    assertThat(tablesOf(during, "TABLE brief")).isEqualTo("brief rate");
+    assertThat(tablesOf(during, "DELETE FROM team")).isEqualTo("member team");
+    assertThat(tablesOf(during, "DELETE FROM stdin")).isEqualTo("other stdin");
+    assertThat(during.effects("INSERT INTO scratch DEFAULT VALUES").generated).hasSize(1);
+    for (String definition : definitions) {
+      assertThat(during.effects(definition).doubts).as(definition).isEmpty();
+    }
+    assertThat(schema.effects(definitions.getFirst()).doubts).containsExactly(Doubt.SCHEMA_CHANGE);
+  }
+
+  @Test
+  void readsStatementsOfAnyLengthAndDepth() {
+    int n = 20_000;
+    Stream.of(
+            "SELECT id FROM job WHERE " + "(".repeat(n) + "id = 0" + " OR id = 1)".repeat(n),
+            "SELECT id FROM job WHERE id = 0" + " OR note LIKE 'a'".repeat(n),
+            "SELECT " + "abs(1 + ".repeat(n) + "id" + ")".repeat(n) + " FROM job",
+            "TABLE job" + " UNION ALL TABLE job".repeat(n / 10),
+            "SELECT * FROM " + "(SELECT * FROM ".repeat(n / 100) + "job" + ") s".repeat(n / 100),
+            IntStream.range(0, n)
+                .mapToObj(i -> "(" + i + ")")
+                .collect(
+                    Collectors.joining(",", "INSERT INTO job VALUES ", " ON CONFLICT DO NOTHING")))
+        .forEach(sql -> assertThat(tablesOf(schema, sql)).isEqualTo("job"));
+  }
+
+  private static String tablesOf(Schema schema, String sql) {
+    Effects effects = schema.effects(Template.of(sql).statement().text());
+    return effects.isOpaque()
+        ? "everything"
+        : effects.accesses.stream()
+            .map(access -> access.table().name())
+            .distinct()
+            .sorted()
+            .collect(Collectors.joining(" "));
+  }
+
+  private static Footprint footprint(Schema schema, String sql) {
+    var call = new Exchange(Exchange.Type.STATEMENT, 1);
+    Template template = Template.of(sql);
+    call.statement = template.statement();
+    call.arguments = template.arguments();
+    var writer = new Writer(new Survivors(schema, _ -> List.of(), Set::of), 0, false, List.of());
+    return new Footprint(schema, schema.effects(call.statement.text()), call, writer);
+  }
+}
