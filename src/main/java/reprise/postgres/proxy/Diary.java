@@ -42,8 +42,9 @@ final class Diary {
     return busySince;
   }
 
-  long statements() {
-    return statements;
+  /** When the latest statement since a Sync ended, or 0 if there is none. */
+  long lastEnd() {
+    return last == null ? 0 : last.end;
   }
 
   Exchange newExchange(Exchange.Type type) {

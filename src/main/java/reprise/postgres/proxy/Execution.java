@@ -24,6 +24,7 @@ final class Execution {
   private final Pipe pipe;
   private final Prepared prepared;
   private final Transcript transcript;
+  private final ProbeRules rules;
   private Exchange exchange;
   private long startedNanos;
   private Draws draws = Draws.NONE;
@@ -42,12 +43,17 @@ final class Execution {
   private boolean spoilt;
   private long boundAfter;
 
+  /** Whether it shares its round trip with others of a {@link Batch}. */
+  private boolean batched;
+
   Execution(Tap tap, Prepared prepared) {
     this.tap = tap;
     this.prepared = prepared;
     diary = tap.diary;
     pipe = tap.pipe;
     shape = tap.recording.shapes.of(prepared.shapeText());
+    rules = new ProbeRules(shape, diary, tap.reported);
+    batched = tap.running != null;
     transcript = new Transcript(prepared, shape, tap.recording.hints);
     exchange = diary.newExchange(Exchange.Type.STATEMENT);
     startedNanos = tap.recording.env.nanoTime();
@@ -81,7 +87,7 @@ final class Execution {
         prepared.template != null
             && !prepared.template.statement().inline()
             && shape.wantsArguments();
-    return !isProbed() || strayParameter;
+    return !rules.isProbed() || strayParameter;
   }
 
   /**
@@ -90,7 +96,7 @@ final class Execution {
    */
   void parse(Piece piece, SessionMemory.Parsing parsing) {
     boolean takesSnapshot = verb() == Verb.QUERY || shape.tokens().isAny(0, Shapes.ROW_STATEMENTS);
-    if (isProbed() && takesSnapshot && diary.transaction.needsFirstProbe()) {
+    if (rules.isProbed() && takesSnapshot && diary.transaction.needsFirstProbe()) {
       if (!diary.inBlock && diary.syncCommitsNothing()) {
         diary.transaction.parsing(exchange.start);
       } else {
@@ -104,14 +110,14 @@ final class Execution {
     displaced = earlier;
     exchange.arguments = bind.arguments();
     transcript.bound(bind);
-    boundAfter = diary.statements();
-    rerun = shape.mayStandAlone() || mustComeFirst() ? new Rerun(tap, prepared, bind) : null;
-    if (isProbed() && !diary.transaction.hasOneSnapshot() && verb() == Verb.QUERY) {
+    boundAfter = tap.statementsSent;
+    rerun = shape.mayStandAlone() || rules.mustComeFirst() ? new Rerun(tap, prepared, bind) : null;
+    if (rules.isProbed() && !diary.transaction.hasOneSnapshot() && verb() == Verb.QUERY) {
       pin = new Pin(tap, this, exchange, piece, bind.portal());
       pin.start(piece);
       return;
     }
-    if (isProbed() && !diary.transaction.hasOneSnapshot() && bindTakesASnapshot()) {
+    if (rules.isProbed() && !diary.transaction.hasOneSnapshot() && bindTakesASnapshot()) {
       probeBefore(piece);
     }
     pipe.send(piece.frame(), relay(piece, _ -> {}));
@@ -136,12 +142,17 @@ final class Execution {
   void execute(Piece sent, String portal) {
     if (rerun != null
         && !executed
-        && (mustComeFirst() || shape.standsAloneWithSecrets())
+        && (rules.mustComeFirst() || shape.standsAloneWithSecrets())
         && rerun.precludes(sent)) {
       return;
     }
     boolean ahead = pin != null && pin.executing();
     Piece piece = ahead || rerun != null ? sent.copy() : sent;
+    tap.batch.executing();
+    if (tap.running != null) {
+      batched = true;
+      tap.running.batched = true;
+    }
     tap.binding = null;
     tap.running = this;
     if (executed) {
@@ -150,8 +161,8 @@ final class Execution {
       exchange.number = number;
       startedNanos = tap.recording.env.nanoTime();
     } else {
-      exchange.set(Exchange.Flag.BOUND_EARLY, boundAfter != diary.statements());
-      if (isProbed() && !diary.transaction.hasOneSnapshot() && !bindTakesASnapshot()) {
+      exchange.set(Exchange.Flag.BOUND_EARLY, boundAfter != tap.statementsSent++);
+      if (rules.isProbed() && !diary.transaction.hasOneSnapshot() && !bindTakesASnapshot()) {
         probeBefore(piece);
       }
       if (prepared.columns == null
@@ -163,16 +174,16 @@ final class Execution {
     }
     executed = true;
     probeIfFirstToTakeASnapshot(piece);
-    draws = isProbed() && !mustComeFirst() ? new Draws(shape.sequences()) : Draws.NONE;
+    draws = rules.isProbed() && !rules.mustComeFirst() ? new Draws(shape.sequences()) : Draws.NONE;
     draws.probeBefore(tap.probes, failed(piece));
-    if (isProbed() && mustComeFirst()) {
+    if (rules.isProbed() && rules.mustComeFirst()) {
       tap.probes.markTransaction(failed(piece));
     }
     if (verb() == Verb.SCHEMA) {
       tap.recording.plainTables.distrust(tokens());
     }
     boolean probed =
-        isProbed() ? !ahead : (diary.transaction.owesProbe() && shape.keepsTransaction());
+        rules.isProbed() ? !ahead : (diary.transaction.owesProbe() && shape.keepsTransaction());
     pipe.send(piece.frame(), results(piece, probed));
     if (shape.mayDeallocate()) {
       tap.probes.forget();
@@ -192,6 +203,7 @@ final class Execution {
 
   /** Sends a simple query as it is. */
   void query(Piece piece) {
+    tap.statementsSent++;
     tap.running = this;
     if (diary.inBlock) {
       probeIfFirstToTakeASnapshot(piece);
@@ -257,22 +269,8 @@ final class Execution {
     };
   }
 
-  private boolean isProbed() {
-    return (verb().isProbed()
-            || (verb() == Verb.MAINTENANCE && diary.inBlock)
-            || (shape.setsConstraints() && diary.transaction.hasWritten()))
-        && !diary.transaction.isAborted()
-        && !isStrayCursor();
-  }
-
-  /** Some commands read nothing, and still fix a REPEATABLE READ transaction's snapshot. */
   private void probeIfFirstToTakeASnapshot(Piece piece) {
-    OpenTransaction transaction = diary.transaction;
-    boolean takes =
-        (shape.mayStandAlone() || transaction.owesProbe())
-            ? diary.inBlock
-            : shape.onlyTakesASnapshot();
-    if (takes && transaction.needsFirstProbe() && !transaction.isAborted()) {
+    if (rules.fixesSnapshotUnprobed()) {
       probe(piece, _ -> {});
     }
   }
@@ -281,18 +279,8 @@ final class Execution {
     return shape.mayBeAnalysed() || !exchange.arguments.isEmpty();
   }
 
-  /** It fails for want of a block, unless a probe has opened an implicit one. */
-  private boolean isStrayCursor() {
-    return !diary.inBlock && shape.tokens().is(0, "declare") && !shape.tokens().has("with", "hold");
-  }
-
-  /** From PostgreSQL 18 on, a probe ahead of such a call would make its COMMIT an error. */
-  private boolean mustComeFirst() {
-    return shape.mayCommit() && !diary.inBlock && tap.reported.isAtLeast(18);
-  }
-
   void probeBefore(Piece piece) {
-    if (mustComeFirst()) {
+    if (rules.mustComeFirst()) {
       return;
     }
     long start = tap.recording.now();
@@ -308,7 +296,7 @@ final class Execution {
 
   private void probeAfter(Piece piece) {
     List<Exchange.Draw> drawn = draws.probeAfter(tap.probes, failed(piece));
-    if (mustComeFirst()) {
+    if (rules.mustComeFirst()) {
       tap.probes.isMarkedTransaction(failed(piece), this::requireSameTransaction);
     }
     probe(
@@ -435,11 +423,22 @@ final class Execution {
 
   private void finish(Outcome outcome) {
     transcript.complete(exchange, outcome, tap.secrets.follow(shape, outcome));
+    if (batched && !exchange.is(Exchange.Flag.BOUND_EARLY)) {
+      exchange.start = batchedStart();
+    }
     tap.release(this);
     diary.finished(exchange);
   }
 
+  /** A batch's replies come together, so only the server's clock tells its statements apart. */
   private long micros() {
-    return (tap.recording.env.nanoTime() - startedNanos) / 1000;
+    if (!batched) {
+      return (tap.recording.env.nanoTime() - startedNanos) / 1000;
+    }
+    return Math.max(0, (exchange.end == 0 ? tap.recording.now() : exchange.end) - batchedStart());
+  }
+
+  private long batchedStart() {
+    return Math.max(exchange.start, diary.lastEnd());
   }
 }

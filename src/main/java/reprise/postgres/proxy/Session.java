@@ -232,7 +232,7 @@ final class Session {
         && memory.checkInterval.ask(tap.probes)) {
       pipe.send(Frontend.Signal.SYNC, Pipe.UNHEARD);
     }
-    return tap.isReadyFor(next.type());
+    return (!tap.isRestating() && tap.batch.admits(next)) || tap.isReadyFor(next.type());
   }
 
   private void send(Frame frame) {

@@ -18,8 +18,9 @@ import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
 
 /**
- * Stands between a recorded session's client and its server. It lets one statement through at a
- * time, so that it always knows the state of the transaction that it sends a probe into.
+ * Stands between a recorded session's client and its server. It lets one statement or {@link Batch}
+ * through at a time, so that it always knows the state of the transaction that it sends a probe
+ * into.
  */
 final class Tap {
   static final Piece OWN_SYNC = new Piece(Frontend.Signal.SYNC, Piece.Audience.PROXY);
@@ -34,13 +35,16 @@ final class Tap {
   final Probes probes;
   final Diary diary;
   final Secrets secrets;
+  final Batch batch = new Batch(this);
   final ReportedSettings reported;
 
   /** The query whose snapshot is being pinned. */
   @Nullable Pin binding;
 
-  /** The statement whose replies are due. */
+  /** The last of the statements whose replies are due. */
   @Nullable Execution running;
+
+  long statementsSent;
 
   private final Wire client;
   private final SessionMemory memory;

@@ -152,6 +152,38 @@ class SessionTest {
     }
   }
 
+  @Test
+  void aCancelReachesAQueryThatAHoldKeepsBack(@TempDir Path folder) {
+    try (var hosts = new TestHosts()) {
+      Env env = hosts.loop(folder);
+      var client = new Peer(true);
+      var server = new Peer(true);
+      TestHosts.on(
+          env,
+          () -> {
+            var worker = new Worker(env, URL);
+            var hello = new Startup.Hello(Startup.VERSION_3, Map.of("user", "postgres"));
+            var session =
+                new Session(
+                    worker,
+                    new FrontDoor.Client(client.wire, hello, true, 1, () -> {}),
+                    server.wire,
+                    new SessionState("", Map.of(), Map.of(), List.of(), false));
+            session.start(hello);
+            server.say(new Backend.Ready('I'));
+            worker.hold();
+            client.say(new Frontend.Query("DELETE FROM t"));
+            session.cancel(Futures.done());
+            worker.release();
+            session.advance();
+            server.say(Backend.Report.error("26000", "no such statement"));
+            return Futures.done();
+          });
+      assertThat(server.heard).doesNotContain("DELETE");
+      assertThat(client.heard).contains("57014").doesNotContain("26000");
+    }
+  }
+
   private static Peer logIn(Peer client) {
     Peer server = connect(client);
     server.say(WELCOME);
