@@ -13,4 +13,4 @@ TABLE visit
 \expect inconclusive
 \counts mismatches=0
 \says
-undecidable
+cannot be repeated exactly may be why these tables differ: public.coupon, public.visit
