@@ -34,8 +34,11 @@ final class Passwords {
       UNION ALL
       SELECT rtrim(pg_get_viewdef(oid), ';'), 'sql' FROM pg_class WHERE oid >= 16384 AND relkind IN ('v', 'm')
       UNION ALL
-      SELECT substring(pg_get_triggerdef(g.oid) FROM ' EXECUTE FUNCTION .*'), 'trigger ' || prosrc
+      SELECT substring(pg_get_triggerdef(g.oid) FROM ' EXECUTE FUNCTION .*'), 'given to ' || prosrc
       FROM pg_trigger g JOIN pg_proc p ON p.oid = tgfoid WHERE tgnargs > 0
+      UNION ALL
+      SELECT pg_get_function_arguments(oid), 'given to ' || prosrc FROM pg_proc
+      WHERE oid >= 16384 AND pronargdefaults > 0
       UNION ALL
       SELECT code, 'sql' FROM (
         SELECT pg_get_ruledef(oid) FROM pg_rewrite WHERE oid >= 16384 AND rulename <> '_RETURN'
@@ -81,13 +84,13 @@ final class Passwords {
     return new Passwords(replacements);
   }
 
-  /** {@code kind} is that of an option, the code's language, or a trigger's with its routine. */
+  /** {@code kind} is that of an option, the code's language, or the code that arguments go to. */
   private static String blanked(String text, String kind) {
     if (kind.equals("secret")) {
       int value = text.indexOf('\'') + 1;
       return text.substring(0, value) + "x".repeat(text.length() - value - 1) + "'";
     }
-    if (kind.startsWith("trigger ")) {
+    if (kind.startsWith("given to ")) {
       return Outside.isInCode(kind) ? Credentials.mask(text) : text;
     }
     return Outside.SAFE_LANGUAGES.contains(kind)

@@ -7,12 +7,15 @@ import reprise.sqltext.Token;
 
 /** Masks the passwords in code that a replay never runs, and keeps its syntax. */
 public final class Credentials {
-  /** As an option or a keyword argument, in a connection string, or in a URL. */
+  /**
+   * As an option or a keyword argument, in a connection string, or in a URL. It ends before a
+   * quote, escaped or not, a dollar quote, or the next parameter.
+   */
   private static final Pattern PASSWORD =
       Pattern.compile(
-          "(?i)(password(?:['\"]*\\s*[=:]\\s*|\\s+)['\"]+)([^'\"|\\n]+)(?=['\"])"
-              + "|(password=)([^\\s'\"&;$%]+)"
-              + "|(://[^\\s:/@'\"]+:)([^\\s@'\"]+)(?=@)");
+          "(?i)(password(?:[\\\\'\"]*\\s*[=:]\\s*|\\s+)(?:\\\\*['\"])+)((?:[^'\"|\\n"
+              + "\\\\]++|\\\\++(?!['\"]))++)(?=\\\\*['\"])|(password=)(?![$%])((?:[^\\s'\"&;$\\\\]++|\\\\++(?!['\"])"
+              + " ?|\\$(?!\\w*\\$)|[&;](?=\\w++(?!=)))++)|(://[^\\s:/@'\"]+:)([^\\s@'\"]+)(?=@)");
 
   /** A string after these is a value by itself, and not a part of a type's constant or a clause. */
   private static final Set<String> BEFORE_VALUE =

@@ -30,6 +30,17 @@ class PasswordsTest {
     }
   }
 
+  @Test
+  void masksAllOfAnAwkwardPasswordAndKeepsTheSyntax() {
+    Map.of(
+            "'password=a$b%c;d\\ e port=1'", "'password=xxxxxxxxxx port=1'",
+            "E'password=\\'a\\\\b\\''", "E'password=\\'xxxx\\''",
+            "$q$password=abc$q$", "$q$password=xxx$q$",
+            "'?password=a&b&user=me'", "'?password=xxx&user=me'",
+            "format('password=%s', $1)", "format('password=%s', $1)")
+        .forEach((code, masked) -> assertThat(Credentials.mask(code)).isEqualTo(masked));
+  }
+
   private static void assertBlanks(Map<String, String> replacements, String dump, String blanked) {
     for (int cut = 1; cut < dump.length(); cut++) {
       var passwords = new Passwords(replacements);
