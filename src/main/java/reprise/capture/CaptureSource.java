@@ -39,6 +39,9 @@ public interface CaptureSource {
    */
   CompletableFuture<Done> abandon(String folder);
 
+  /** The folders that are being recorded into, as far as it can tell without the recorders. */
+  CompletableFuture<List<String>> recording();
+
   /**
    * @param backend {@code store} or {@code postgres}, or {@code import} for stamps alone
    * @param database identifies the production database, so that replay can refuse it

@@ -112,14 +112,7 @@ public final class Captures {
    * is kept.
    */
   public CompletableFuture<Boolean> abort(String name, CaptureSource source) {
-    return catalog
-        .named(name)
-        .thenCompose(
-            folders ->
-                folders.isEmpty()
-                    ? failedFuture(noSuchCapture(name))
-                    : Futures.all(folders.stream().map(it -> Catalog.abort(it, source)).toList()))
-        .thenApply(aborted -> aborted.contains(true));
+    return new Abort(catalog, name, source).run();
   }
 
   /**
@@ -371,7 +364,7 @@ public final class Captures {
     };
   }
 
-  private static Failure noSuchCapture(String name) {
+  static Failure noSuchCapture(String name) {
     return Failure.badInput("there is no capture named " + name + ": see 'reprise capture list'");
   }
 }

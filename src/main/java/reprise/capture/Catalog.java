@@ -99,15 +99,6 @@ final class Catalog {
         : source.abandon(folder.path).thenCompose(_ -> folder.delete());
   }
 
-  /** Completes with false if the capture has its verdict, and so is kept. */
-  static CompletableFuture<Boolean> abort(CaptureFolder folder, CaptureSource source) {
-    return Refusals.orElse(folder.manifest(), Optional.empty())
-        .thenCompose(
-            verdict ->
-                (verdict.isPresent() ? source.abandon(folder.path) : discard(folder, source))
-                    .thenApply(_ -> verdict.isEmpty()));
-  }
-
   private CompletableFuture<Done> clearIfUnfinished(
       CaptureFolder folder, @Nullable CaptureSource source) {
     return folder

@@ -123,6 +123,11 @@ final class FakeProduction {
   CaptureSource source(Env env, Vault vault) {
     return new CaptureSource() {
       @Override
+      public CompletableFuture<List<String>> recording() {
+        return CompletableFuture.completedFuture(List.of());
+      }
+
+      @Override
       public CompletableFuture<Opening> start(String folder) {
         if (window != null) {
           return failedFuture(Failure.refused("a window is open"));

@@ -172,7 +172,10 @@ class NodesIT {
       assertThat(cluster.run("down").expect(3).err()).contains("production-gateway-1 is recording");
       cluster.restartStopped();
       cluster.run("capture", "stop", "kept").expect(0);
+      cluster.run("capture", "start", "aborted").expect(0);
       recorders.forEach(cluster::kill);
+      assertThat(cluster.run("capture", "abort", "aborted").expect(4).err())
+          .contains("production has stopped recording aborted");
       cluster.run("down").expect(0);
     }
   }

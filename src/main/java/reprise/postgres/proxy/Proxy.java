@@ -107,6 +107,7 @@ public final class Proxy implements FrontDoor.Service {
         .answer(Control.RECORD, this::record)
         .answer(Control.EARLIEST, this::earliest)
         .on(Control.STOP, folder -> stop(folder).thenApply(_ -> stream(folder)))
+        .answer(Control.FOLDER, _ -> recording == null ? "" : recording.folder)
         .answer(Control.ABANDON, this::abandon);
   }
 

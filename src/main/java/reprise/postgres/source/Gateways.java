@@ -76,6 +76,14 @@ final class Gateways {
             client.call(Watch.START, new Watch.Start(folder, name.equals(leader)), ANSWER));
   }
 
+  /** The folders that those that can be reached are recording into. */
+  List<String> folders() {
+    return each((_, client) -> client.call(Control.FOLDER, Done.DONE, ANSWER)).values().stream()
+        .filter(folder -> !folder.isEmpty())
+        .distinct()
+        .toList();
+  }
+
   /** Tells those that can be reached. A hold ends by itself. */
   void abandon(String folder) {
     each((_, client) -> client.call(Control.ABANDON, folder, ANSWER));

@@ -1,6 +1,7 @@
 package reprise.postgres.source;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import reprise.capture.CaptureSource;
@@ -69,6 +70,11 @@ public final class Production implements CaptureSource {
   @Override
   public CompletableFuture<Closing> stop(String folder, Opening opening, Progress progress) {
     return env.offload(() -> new Stop(loop, url, vault, gateways, folder, opening, progress).run());
+  }
+
+  @Override
+  public CompletableFuture<List<String>> recording() {
+    return env.offload(gateways::folders);
   }
 
   @Override

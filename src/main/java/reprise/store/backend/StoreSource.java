@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import reprise.capture.CaptureSource;
 import reprise.capture.Gap;
 import reprise.model.Codec;
@@ -24,6 +25,7 @@ import reprise.store.kv.Snapshot;
 import reprise.store.kv.SnapshotTooOld;
 import reprise.store.kv.Storage;
 import reprise.store.kv.StoreAdmin;
+import reprise.store.kv.Window;
 import reprise.vault.Agreement;
 import reprise.vault.Vault;
 
@@ -114,6 +116,17 @@ public final class StoreSource implements CaptureSource {
         .exceptionallyCompose(
             error ->
                 Failure.is(Failure.Kind.REFUSED, error) ? Futures.done() : failedFuture(error));
+  }
+
+  @Override
+  public CompletableFuture<List<String>> recording() {
+    return storage
+        .snapshot(null)
+        .thenApply(
+            snapshot -> {
+              storage.release(snapshot);
+              return Stream.ofNullable(snapshot.window()).map(Window::folder).toList();
+            });
   }
 
   private CompletableFuture<Opening> saveBase(String folder, String identity, Snapshot base) {
