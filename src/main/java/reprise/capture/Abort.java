@@ -41,7 +41,9 @@ record Abort(Catalog catalog, String name, CaptureSource source) {
     return Refusals.orElse(folder.manifest(), Optional.empty())
         .thenCompose(
             verdict ->
-                (verdict.isPresent() ? source.abandon(folder.path) : Catalog.discard(folder, source))
+                (verdict.isPresent()
+                        ? source.abandon(folder.path)
+                        : Catalog.discard(folder, source))
                     .thenApply(_ -> verdict.isEmpty()));
   }
 

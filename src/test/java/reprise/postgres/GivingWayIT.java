@@ -5,6 +5,10 @@ import static reprise.postgres.SetbacksIT.awaitRow;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -120,6 +124,40 @@ class GivingWayIT {
     }
     LocalCluster.awaitUntil("the other learns of it", () -> !isRecording(Rig.OTHER_GATEWAY));
     cluster.run("capture", "show", name).expect(2);
+  }
+
+  @Test
+  void aCaptureStartsAndStopsBesideSteadyTruncation() throws Exception {
+    Rig.execute(
+        direct,
+        """
+        CREATE TABLE "Staging" (id serial PRIMARY KEY, token uuid DEFAULT gen_random_uuid());
+        CREATE VIEW recent AS TABLE "Staging";
+        CREATE MATERIALIZED VIEW counted AS SELECT count(*) FROM parted;
+        SELECT lo_from_bytea(0, 'kept');
+        """);
+    var over = new AtomicBoolean();
+    String name;
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      Future<?> truncating =
+          threads.submit(
+              () -> {
+                while (!over.get()) {
+                  Rig.execute(client, "TABLE recent");
+                  Rig.execute(client, "TRUNCATE \"Staging\"");
+                  Rig.execute(client, "INSERT INTO \"Staging\" DEFAULT VALUES RETURNING *");
+                  Running.sleep(Duration.ofMillis(20));
+                }
+                return true;
+              });
+      try {
+        name = rig.capture(() -> {});
+      } finally {
+        over.set(true);
+      }
+      truncating.get();
+    }
+    expectWholeAndConsistent(name);
   }
 
   private void whilePaused(String verb, String change) throws Exception {

@@ -49,6 +49,11 @@ public record Archive(int count, IntFunction<byte[]> parts) {
         DATABASE.matcher(listed).results().findFirst().orElseThrow().group(1), entries);
   }
 
+  /** One of several dumps that lie one after another. */
+  Archive slice(int from, int length) {
+    return new Archive(length, part -> parts.apply(from + part));
+  }
+
   /** The SQL that restores an entry. */
   String script(ServerUrl url, Entry entry) {
     return print(url, List.of(entry), List.of());

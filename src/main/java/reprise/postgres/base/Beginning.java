@@ -1,6 +1,7 @@
 package reprise.postgres.base;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import reprise.capture.Captures;
 import reprise.model.Codec;
 import reprise.model.Failure;
@@ -11,8 +12,15 @@ import reprise.vault.Vault;
  * How a capture began. It is the first part of the base, and the dump makes up the rest.
  *
  * @param roster the incarnation of each gateway that began to record
+ * @param rowDumps how many parts each dump of rows alone has. They come ahead of the main dump.
+ *     Null before format 4.
  */
-public record Beginning(int version, Moment moment, Shell shell, List<String> roster) {
+public record Beginning(
+    int version,
+    Moment moment,
+    Shell shell,
+    List<String> roster,
+    @Nullable List<Integer> rowDumps) {
   public static final String BACKEND = "postgres";
   public static final int VERSION = 4;
   public static final Codec<Beginning> CODEC = Codec.json(Beginning.class);

@@ -3,6 +3,7 @@ package reprise.postgres.base;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -20,6 +21,7 @@ public final class Restore {
   private static final Logger LOG = LoggerFactory.getLogger(Restore.class);
   private static final String REFRESH = "MATERIALIZED VIEW DATA";
   private static final String EVENT_TRIGGER = "(COMMENT - )?EVENT TRIGGER";
+  private static final String BUILDING = "-c " + Remotes.BUILDING + "=on";
   private static final String FOREIGN_KEY = "FK CONSTRAINT";
 
   /** Some need a superuser. None sends anything, since a restore makes no replication slot. */
@@ -32,6 +34,7 @@ public final class Restore {
   private final Shell shell;
   private final Catalog production;
   private final Archive archive;
+  private final List<Archive> rowDumps = new ArrayList<>();
   private final List<String> leftOut = new ArrayList<>();
 
   /** Whether the capture has put in doubt the requests that call such code by its name. */
@@ -39,9 +42,14 @@ public final class Restore {
 
   private boolean hasRows;
 
-  public Restore(Database server, String name, Beginning beginning, Archive archive) {
+  public Restore(Database server, String name, Beginning beginning, Archive base) {
     this.server = server;
-    this.archive = archive;
+    int from = 0;
+    for (int count : Objects.requireNonNullElse(beginning.rowDumps(), List.<Integer>of())) {
+      rowDumps.add(base.slice(from, count));
+      from += count;
+    }
+    archive = base.slice(from, base.count() - from);
     url = server.url().withDatabase(name);
     shell = beginning.shell();
     production = beginning.moment().catalog();
@@ -162,6 +170,9 @@ public final class Restore {
 
   private void load(Database database, List<Entry> entries) {
     hasRows = true;
+    for (Archive rows : rowDumps) {
+      restore(rows, rows.list(url).entries(), List.of(), _ -> false, BUILDING);
+    }
     build(entries, List.of("--section=data", "--section=post-data"))
         .forEach(
             (entry, reason) -> {
@@ -177,7 +188,7 @@ public final class Restore {
         entries.stream().filter(it -> !it.is(REFRESH + "|" + EVENT_TRIGGER)).toList(),
         sections,
         it -> it.is(PUBLICATION) || (hasRows && it.is(FOREIGN_KEY + "|COMMENT")),
-        "-c " + Remotes.BUILDING + "=on");
+        BUILDING);
   }
 
   /** Rows that were written while a foreign key's triggers were off may break it. */
@@ -249,6 +260,15 @@ public final class Restore {
 
   private Map<Entry, String> restore(
       List<Entry> entries, List<String> sections, Predicate<Entry> mayFail, String... settings) {
+    return restore(archive, entries, sections, mayFail, settings);
+  }
+
+  private Map<Entry, String> restore(
+      Archive dump,
+      List<Entry> entries,
+      List<String> sections,
+      Predicate<Entry> mayFail,
+      String... settings) {
     if (entries.isEmpty()) {
       return Map.of();
     }
@@ -260,7 +280,7 @@ public final class Restore {
     var session = new ArrayList<>(List.of(settings));
     session.add("-c default_transaction_read_only=off");
     server.timeouts().forEach(timeout -> session.add("-c " + timeout + "=0"));
-    return archive.restore(
+    return dump.restore(
         url,
         entries,
         options,

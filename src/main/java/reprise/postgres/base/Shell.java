@@ -1,18 +1,14 @@
 package reprise.postgres.base;
 
-import java.io.IOException;
-import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ObjIntConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import reprise.model.Failure;
 import reprise.postgres.server.Database;
 
 /**
- * What a dump leaves out of a database, and the copying of the dump itself.
+ * What a dump leaves out of a database.
  *
  * @param options its encoding and locale, as CREATE DATABASE takes them
  * @param user who dumped it
@@ -32,8 +28,6 @@ public record Shell(
     @Nullable Rights rights,
     @Nullable List<Role> accounts,
     @Nullable List<String> omissions) {
-  private static final int PART_BYTES = 4 << 20;
-
   /** Settings that the catalog holds as lists of SQL names. */
   private static final Pattern LISTS =
       Pattern.compile("search_path|temp_tablespaces|.*_preload_libraries");
@@ -75,55 +69,6 @@ public record Shell(
         Rights.of(database),
         Role.all(database),
         Omissions.of(database));
-  }
-
-  /** Dumps the database as of an exported snapshot, and returns how many parts that took. */
-  public static int dump(Database source, String snapshot, ObjIntConsumer<byte[]> parts) {
-    requireEveryRow(source);
-    List<String> command =
-        List.of(
-            "pg_dump",
-            "--format=custom",
-            "--compress=1",
-            "--no-password",
-            "--quote-all-identifiers",
-            "--no-subscriptions",
-            "--exclude-schema=reprise",
-            "--snapshot=" + snapshot);
-    Passwords passwords = Passwords.of(source);
-    try (var dump = new Program(source.url(), command);
-        InputStream in = dump.process.getInputStream()) {
-      int count = 0;
-      byte[] read;
-      do {
-        read = in.readNBytes(PART_BYTES);
-        byte[] part = passwords.blank(read);
-        if (part.length > 0) {
-          parts.accept(part, count++);
-        }
-      } while (read.length > 0);
-      dump.await();
-      return count;
-    } catch (IOException error) {
-      throw Failure.failed("could not read from pg_dump: " + error.getMessage());
-    }
-  }
-
-  private static void requireEveryRow(Database source) {
-    List<String> filtered =
-        source.column(
-            """
-            SELECT oid::regclass FROM pg_class c
-            WHERE relrowsecurity AND relpersistence <> 't' AND row_security_active(oid)
-              AND NOT EXISTS (SELECT FROM pg_depend
-                WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')
-            ORDER BY 1
-            """);
-    if (!filtered.isEmpty()) {
-      throw Failure.badInput(
-          "row-level security hides rows of %s from the user of production's URL: ALTER ROLE %s BYPASSRLS"
-              .formatted(String.join(", ", filtered), Database.quote(source.url().user())));
-    }
   }
 
   /** The command that gives a database one of the settings. */

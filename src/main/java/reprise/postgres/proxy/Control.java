@@ -60,7 +60,8 @@ public final class Control {
       Method.of("postgres.stop", Codec.STRING, Codec.STRING);
 
   /** Answers with the folder that is being recorded into, or with nothing. */
-  public static final Method<Done, String> FOLDER = Method.of("postgres.folder", Codec.DONE, Codec.STRING);
+  public static final Method<Done, String> FOLDER =
+      Method.of("postgres.folder", Codec.DONE, Codec.STRING);
 
   /** Ends a hold or recording for the folder, and keeps nothing. */
   public static final Method<String, Done> ABANDON = Method.of("postgres.abandon", Codec.STRING);

@@ -63,7 +63,7 @@ public final class Production implements CaptureSource {
 
   private Opening open(String folder, Tries tries) {
     try (var reader = new SnapshotReader(url, folder, tries.contended)) {
-      return new Start(loop, vault, gateways, folder, reader).run(patience);
+      return new Start(loop, vault, gateways, folder, reader, tries).run(patience);
     }
   }
 

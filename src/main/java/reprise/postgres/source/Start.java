@@ -2,11 +2,15 @@ package reprise.postgres.source;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.capture.CaptureSource.Opening;
 import reprise.capture.Captures;
+import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.model.TableDigests;
 import reprise.postgres.base.Beginning;
@@ -14,6 +18,7 @@ import reprise.postgres.base.Digests;
 import reprise.postgres.base.Moment;
 import reprise.postgres.base.Shell;
 import reprise.postgres.objects.Schema;
+import reprise.postgres.objects.Survivors;
 import reprise.postgres.proxy.Control;
 import reprise.postgres.raw.Hazards;
 import reprise.postgres.raw.Hints;
@@ -32,20 +37,38 @@ final class Start {
   private static final int PAUSES = 3;
   private static final Duration BETWEEN_PAUSES = Duration.ofSeconds(1);
 
-  private record Begun(Snapshot snapshot, List<String> roster) {}
+  private static final int TRIES_BEFORE_PIECES = 2;
+  private static final int TRIES_BEFORE_LONG_PAUSE = 3;
+
+  /** Clients that truncate a table all the time are held back, this long at most, for its copy. */
+  private static final Duration LONG_PAUSE = Duration.ofMillis(500);
+
+  /** {@code resumed} completes once the gateways record, and let their clients go on. */
+  private record Begun(Snapshot snapshot, List<String> roster, CompletableFuture<?> resumed) {}
 
   private final OffLoop loop;
   private final Vault vault;
   private final Gateways gateways;
   private final String folder;
   private final SnapshotReader reader;
+  private final Tries tries;
 
-  Start(OffLoop loop, Vault vault, Gateways gateways, String folder, SnapshotReader reader) {
+  /** Completes once nothing is left to read that needs a lock on a contended table. */
+  private final CompletableFuture<Done> urgentWork = new CompletableFuture<>();
+
+  Start(
+      OffLoop loop,
+      Vault vault,
+      Gateways gateways,
+      String folder,
+      SnapshotReader reader,
+      Tries tries) {
     this.loop = loop;
     this.vault = vault;
     this.gateways = gateways;
     this.folder = folder;
     this.reader = reader;
+    this.tries = tries;
   }
 
   /** Waits this long, at most, for a moment with no long transaction. */
@@ -59,6 +82,8 @@ final class Start {
     Hints hints = new Schema(earlier.catalog()).hints();
     Hazards hazards = reader.read(it -> HazardFinder.find(it, earlier.catalog(), hints));
     reader.thaw();
+    Set<Long> contended = TableScans.families(database, tries.contended);
+    Map<String, Survivors.Wanted> wanted = Survivors.wanted(new Schema(earlier.catalog()));
     Begun begun = beginRecording(new Control.Survey(hints, hazards), patience);
     long xid = begun.snapshot.xmax();
     var scans =
@@ -67,24 +92,47 @@ final class Start {
             new WrittenRows(loop, vault, Control.rawFolder(folder)),
             new TableScans.Writers(
                 xid, WrittenRows.haveWrapped(xid) ? WrittenRows.LOOK_AHEAD : 0, TableDigests.NONE));
-    Inventory inventory = reader.read(Inventory::of);
+    var base = new BaseCopy(loop, vault, folder, reader);
+    boolean inPieces = tries.failures() >= TRIES_BEFORE_PIECES;
+    Inventory inventory;
+    try {
+      if (inPieces) {
+        base.dumpRowsOf(contended);
+        scans.first(earlier, wanted, contended, Start::isRefreshed);
+      }
+      inventory = reader.read(Inventory::of);
+      if (inPieces) {
+        base.dumpSchema();
+      }
+    } finally {
+      endPause(begun);
+    }
     Shell shell = reader.read(Shell::of);
-    int parts =
-        reader.readOnce(
-            it ->
-                Shell.dump(
-                    it,
-                    reader.exported(),
-                    (bytes, part) -> loop.put(vault, folder, Captures.baseKey(part + 1), bytes)));
-    // The scans check the tables' files.
-    reader.requireUnchanged(change -> !change.ofFile());
-    TableDigests digests = scans.all(inventory, source -> source.name().startsWith(Digests.VIEW));
+    if (inPieces) {
+      base.dumpOtherRows();
+    } else {
+      base.dumpWhole();
+    }
+    TableDigests digests = scans.all(inventory, Start::isRefreshed);
     new Outset(processes, reader.read(HeirFlags::parents), scans.saved()).save(loop, vault, folder);
     var moment = new Moment(begun.snapshot, inventory.catalog());
-    var beginning = new Beginning(Beginning.VERSION, moment, shell, begun.roster);
+    var beginning = new Beginning(Beginning.VERSION, moment, shell, begun.roster, base.rowDumps());
     loop.put(vault, folder, Captures.baseKey(0), Beginning.CODEC.encode(beginning));
     return new Opening(
-        Beginning.BACKEND, database.serverIdentity(), begun.snapshot.clock(), parts + 1, digests);
+        Beginning.BACKEND,
+        database.serverIdentity(),
+        begun.snapshot.clock(),
+        base.parts(),
+        digests);
+  }
+
+  private void endPause(Begun begun) {
+    urgentWork.complete(Done.DONE);
+    try {
+      OffLoop.await(begun.resumed);
+    } catch (Failure failure) {
+      throw Control.mayPass(failure) ? new Overtaken(Failure.describe(failure)) : failure;
+    }
   }
 
   private void followLog(Database database) {
@@ -111,9 +159,22 @@ final class Start {
         List<String> held = gateways.hold(folder);
         Snapshot snapshot = reader.freeze();
         Set<Integer> lockers = HazardFinder.advisoryLockers(reader.present());
-        gateways.record(new Control.Start(folder, snapshot.clock(), lockers));
-        LOG.info("production paused for {} ms", (System.nanoTime() - began) / 1_000_000);
-        return new Begun(snapshot, held);
+        Runnable resume =
+            () -> {
+              gateways.record(new Control.Start(folder, snapshot.clock(), lockers));
+              LOG.info("production paused for {} ms", (System.nanoTime() - began) / 1_000_000);
+            };
+        if (tries.failures() < TRIES_BEFORE_LONG_PAUSE) {
+          resume.run();
+          return new Begun(snapshot, held, Futures.done());
+        }
+        long left = began + LONG_PAUSE.toNanos() - System.nanoTime();
+        return new Begun(
+            snapshot,
+            held,
+            urgentWork
+                .completeOnTimeout(Done.DONE, left, TimeUnit.NANOSECONDS)
+                .thenRunAsync(resume, Thread::startVirtualThread));
       } catch (Failure failure) {
         gateways.abandon(folder);
         if (tried == PAUSES || !Control.mayPass(failure)) {
@@ -125,6 +186,11 @@ final class Start {
         gateways.survey(survey);
       }
     }
+  }
+
+  /** A restore fills materialized views afresh, so a base can do without their digests. */
+  private static boolean isRefreshed(Digests.Source source) {
+    return source.name().startsWith(Digests.VIEW);
   }
 
   private static void requireFit(Database database) {

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import reprise.capture.CaptureSource;
 import reprise.capture.Gap;
 import reprise.model.Codec;
@@ -125,7 +124,8 @@ public final class StoreSource implements CaptureSource {
         .thenApply(
             snapshot -> {
               storage.release(snapshot);
-              return Stream.ofNullable(snapshot.window()).map(Window::folder).toList();
+              Window window = snapshot.window();
+              return window == null ? List.of() : List.of(window.folder());
             });
   }
 

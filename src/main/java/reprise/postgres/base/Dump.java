@@ -1,0 +1,112 @@
+package reprise.postgres.base;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import reprise.model.Failure;
+import reprise.postgres.server.Database;
+
+/** A run of pg_dump, on a whole database or on a piece of it. */
+public final class Dump {
+  private static final int PART_BYTES = 4 << 20;
+
+  /**
+   * The first keeps pg_dump from locking what it only describes, and the second from listing it.
+   */
+  private static final List<String> ROWS = List.of("--data-only", "--section=data");
+
+  private final List<String> selection;
+
+  private Dump(List<String> selection) {
+    this.selection = selection;
+  }
+
+  public static Dump whole() {
+    return new Dump(List.of());
+  }
+
+  public static Dump schema() {
+    return new Dump(List.of("--section=pre-data", "--section=post-data"));
+  }
+
+  /** Takes qualified names, quoted as in SQL. */
+  public static Dump rowsOf(List<String> tables) {
+    return rows("--table=", tables);
+  }
+
+  /** With sequences' values and large objects. It does not lock the tables that it leaves out. */
+  public static Dump rowsExcept(List<String> tables) {
+    return rows("--exclude-table=", tables);
+  }
+
+  /**
+   * Dumps as of an exported snapshot, which {@code source} has too. Returns how many parts it took.
+   */
+  public int run(Database source, String snapshot, Consumer<byte[]> parts) {
+    requireEveryRow(source);
+    var command =
+        new ArrayList<>(
+            List.of(
+                "pg_dump",
+                "--format=custom",
+                "--compress=1",
+                "--no-password",
+                "--quote-all-identifiers",
+                "--no-subscriptions",
+                "--exclude-schema=reprise",
+                "--snapshot=" + snapshot));
+    command.addAll(selection);
+    Passwords passwords = selection.containsAll(ROWS) ? new Passwords(Map.of()) : passwords(source);
+    try (var dump = new Program(source.url(), command);
+        InputStream in = dump.process.getInputStream()) {
+      int count = 0;
+      byte[] read;
+      do {
+        read = in.readNBytes(PART_BYTES);
+        byte[] part = passwords.blank(read);
+        if (part.length > 0) {
+          parts.accept(part);
+          count++;
+        }
+      } while (read.length > 0);
+      dump.await();
+      return count;
+    } catch (IOException error) {
+      throw Failure.failed("could not read from pg_dump: " + error.getMessage());
+    }
+  }
+
+  private static void requireEveryRow(Database source) {
+    List<String> filtered =
+        source.column(
+            """
+            SELECT oid::regclass FROM pg_class c
+            WHERE relrowsecurity AND relpersistence <> 't' AND row_security_active(oid)
+              AND NOT EXISTS (SELECT FROM pg_depend
+                WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')
+            ORDER BY 1
+            """);
+    if (!filtered.isEmpty()) {
+      throw Failure.badInput(
+          "row-level security hides rows of %s from the user of production's URL: ALTER ROLE %s BYPASSRLS"
+              .formatted(String.join(", ", filtered), Database.quote(source.url().user())));
+    }
+  }
+
+  private static Dump rows(String option, List<String> tables) {
+    var selection = new ArrayList<>(ROWS);
+    tables.forEach(table -> selection.add(option + table));
+    return new Dump(selection);
+  }
+
+  /** Lets go of the locks that this takes on the tables under views. */
+  private static Passwords passwords(Database source) {
+    source.execute("SAVEPOINT passwords");
+    Passwords passwords = Passwords.of(source);
+    source.execute("ROLLBACK TO passwords");
+    return passwords;
+  }
+}
