@@ -70,7 +70,8 @@ public final class Control {
   static final Method<Startup.Cancel, Boolean> CANCEL =
       Method.of("postgres.cancel", Codec.json(Startup.Cancel.class), Codec.json(Boolean.class));
 
-  public record Survey(Hints hints, Hazards hazards) {}
+  /** {@code rehearsal} is like the start that will follow. */
+  public record Survey(Hints hints, Hazards hazards, Start rehearsal) {}
 
   /**
    * @param clock a reading of the server's, from before this was sent

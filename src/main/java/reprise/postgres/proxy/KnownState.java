@@ -49,17 +49,20 @@ final class KnownState {
     probes.state(names, failed, found.andThen(answer -> held = answer));
   }
 
-  /** Takes a message that no tap records. With no names to go by, any may change the state. */
+  /**
+   * Takes a client's message. With no names to go by, any statement may change the state, which
+   * includes the probes' statements.
+   */
   void passing(Frame frame, @Nullable Set<String> stateful) {
     if ("QBF".indexOf(frame.type()) >= 0 && !leavesAlone(frame, stateful)) {
-      forget();
+      outdate();
+      probes.forget();
     }
   }
 
-  /** The probes' statements are part of that state. */
-  void forget() {
+  /** For a recorded message, whose tap follows what becomes of the probes' statements. */
+  void outdate() {
     current = false;
-    probes.forget();
   }
 
   private boolean leavesAlone(Frame frame, @Nullable Set<String> stateful) {

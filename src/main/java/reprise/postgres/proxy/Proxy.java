@@ -63,6 +63,10 @@ public final class Proxy implements FrontDoor.Service {
   private long holdsRunOut;
   private boolean retired;
 
+  private interface Part {
+    void give(Worker worker, Recording.Shared shared, RawWriter.Feed feed);
+  }
+
   private record Hold(String folder, Env.Timer end) {}
 
   private record Stopped(RawWriter writer, CompletableFuture<Done> sealed) {}
@@ -148,14 +152,13 @@ public final class Proxy implements FrontDoor.Service {
             });
   }
 
-  /** Only a capture makes a gateway hold work back, so that its session must hear of a cancel. */
+  /** The session's own gateway passes it on, since that may hold some of its work back. */
   @Override
   public CompletableFuture<Done> cancel(Startup.Cancel request) {
-    List<RpcClient> others = hold != null || isRecording() ? peers : List.of();
     return cancelHere(request)
         .thenCompose(
             here ->
-                here ? CompletableFuture.completedFuture(true) : Cancels.toPeers(others, request))
+                here ? CompletableFuture.completedFuture(true) : Cancels.toPeers(peers, request))
         .thenCompose(taken -> taken ? Futures.done() : Cancels.toServer(dialer, request));
   }
 
@@ -177,7 +180,9 @@ public final class Proxy implements FrontDoor.Service {
 
   private Done survey(Control.Survey next) {
     survey = next;
-    tellAll(worker -> worker.survey(next));
+    var writer = new RawWriter(env, vault, next.rehearsal(), "rehearsal");
+    writer.discard();
+    shareOut(new Recording.Shared(next, next.rehearsal(), writer.clock), writer, Worker::survey);
     return Done.DONE;
   }
 
@@ -236,11 +241,7 @@ public final class Proxy implements FrontDoor.Service {
     }
     LOG.info("recording into {}", start.folder());
     recording = new RawWriter(env, vault, start, stream(start.folder()));
-    var shared = new Recording.Shared(survey, start, recording.clock);
-    for (Worker worker : loads.keySet()) {
-      RawWriter.Feed feed = recording.newFeed();
-      worker.env.execute(() -> worker.record(shared, feed));
-    }
+    shareOut(new Recording.Shared(survey, start, recording.clock), recording, Worker::record);
     watchForMissedStop(recording);
     release();
     if (retired) {
@@ -312,6 +313,13 @@ public final class Proxy implements FrontDoor.Service {
       hold.end.cancel();
       hold = null;
       tellAll(Worker::release);
+    }
+  }
+
+  private void shareOut(Recording.Shared shared, RawWriter writer, Part part) {
+    for (Worker worker : loads.keySet()) {
+      RawWriter.Feed feed = writer.newFeed();
+      worker.env.execute(() -> part.give(worker, shared, feed));
     }
   }
 

@@ -110,6 +110,11 @@ final class Recording {
     }
   }
 
+  /** Keeps nothing from now on. */
+  void discard() {
+    closed = true;
+  }
+
   /** Waits a little for the replies that are due. Completes once the stream has all records. */
   CompletableFuture<Done> end() {
     long deadline = env.nanoTime() + LAST_REPLIES.toNanos();

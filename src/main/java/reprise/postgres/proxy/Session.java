@@ -43,6 +43,7 @@ final class Session {
   private long unreadBytes;
   private long busySince;
   private boolean surveyDue;
+  private boolean surveyed;
   private boolean clientDone;
   private boolean clientGone;
 
@@ -80,7 +81,7 @@ final class Session {
 
   /** Whether it keeps a capture from starting. */
   boolean isBusy() {
-    return login != null && !pipe.isIdle();
+    return login != null && (!pipe.isIdle() || (tap != null && tap.isRestating()));
   }
 
   /** When its open transaction began, in the loop's nanoseconds. */
@@ -120,6 +121,7 @@ final class Session {
       return Futures.done();
     }
     busySince = worker.env.nanoTime();
+    surveyed = true;
     if (known.held() == null) {
       known.ask(survey.hints(), _ -> {}, _ -> {});
     }
@@ -189,6 +191,9 @@ final class Session {
       return type == 'p' || type == 'X';
     }
     Recording recording = worker.recording();
+    if (recording == null && surveyed && (tap != null || pipe.isIdle())) {
+      recording = worker.rehearsal();
+    }
     if (tap != null) {
       tap.proceed();
       if (tap.recording != recording && tap.isQuiet()) {
@@ -248,6 +253,13 @@ final class Session {
     if (pipe.isIdle()) {
       busySince = worker.env.nanoTime();
     }
+    Control.Survey survey = worker.survey();
+    if (tap == null || survey != null) {
+      known.passing(
+          frame, survey == null || frame.missingBytes() > 0 ? null : survey.hazards().stateful());
+    } else {
+      known.outdate();
+    }
     if (tap != null) {
       tap.take(frame);
       return;
@@ -259,9 +271,6 @@ final class Session {
         return;
       }
     }
-    Control.Survey survey = worker.survey();
-    known.passing(
-        frame, survey == null || frame.missingBytes() > 0 ? null : survey.hazards().stateful());
     pipe.send(frame, memory.listener(frame, toClient));
   }
 
@@ -289,7 +298,6 @@ final class Session {
     if (tap != null) {
       tap.leave();
       tap = null;
-      known.forget();
     }
   }
 

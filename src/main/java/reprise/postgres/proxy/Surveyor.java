@@ -3,23 +3,30 @@ package reprise.postgres.proxy;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import org.jspecify.annotations.Nullable;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 
 /**
  * Asks one worker's sessions for their state ahead of a start. It asks one at a time and rests as
  * long as each answer took, so it keeps half a server process busy at most.
+ *
+ * <p>A session that has been asked joins a rehearsal: a recording that keeps nothing. So the code
+ * that records is compiled before all sessions need it at once.
  */
 final class Surveyor {
   private static final Duration LEAST_REST = Duration.ofMillis(1);
+  private static final Duration REHEARSAL_LINGERS = Duration.ofSeconds(2);
 
   final Control.Survey survey;
   private final Env env;
   private final ArrayDeque<Session> due;
+  private @Nullable Recording rehearsal;
 
-  Surveyor(Env env, Control.Survey survey, Collection<Session> sessions) {
+  Surveyor(Env env, Control.Survey survey, Recording rehearsal, Collection<Session> sessions) {
     this.env = env;
     this.survey = survey;
+    this.rehearsal = rehearsal;
     due = new ArrayDeque<>(sessions);
   }
 
@@ -27,8 +34,13 @@ final class Surveyor {
     return due.size();
   }
 
+  @Nullable Recording rehearsal() {
+    return rehearsal;
+  }
+
   void proceed() {
     if (due.isEmpty()) {
+      env.schedule(REHEARSAL_LINGERS, this::stop);
       return;
     }
     long began = env.nanoTime();
@@ -36,19 +48,21 @@ final class Surveyor {
         env,
         due.element()
             .survey()
+            .thenCompose(
+                _ -> {
+                  long took = env.nanoTime() - began;
+                  return Futures.sleep(env, Duration.ofNanos(Math.max(took, LEAST_REST.toNanos())));
+                })
             .thenRun(
                 () -> {
-                  long took = env.nanoTime() - began;
-                  env.schedule(
-                      Duration.ofNanos(Math.max(took, LEAST_REST.toNanos())),
-                      () -> {
-                        due.poll();
-                        proceed();
-                      });
+                  due.poll();
+                  proceed();
                 }));
   }
 
+  /** Statements are still watched for changes of state. */
   void stop() {
     due.clear();
+    rehearsal = null;
   }
 }

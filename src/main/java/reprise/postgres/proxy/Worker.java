@@ -102,6 +102,9 @@ final class Worker {
   /** Holds new transactions back. */
   void hold() {
     holding = true;
+    if (surveyor != null) {
+      surveyor.stop();
+    }
   }
 
   /** The oldest of the transactions that keep a capture from starting. */
@@ -120,9 +123,11 @@ final class Worker {
     advanceAll();
   }
 
-  void survey(Control.Survey survey) {
+  void survey(Recording.Shared shared, RawWriter.Feed feed) {
     endSurvey();
-    var mine = new Surveyor(env, survey, sessions);
+    var rehearsal = new Recording(env, shared, feed);
+    rehearsal.discard();
+    var mine = new Surveyor(env, shared.survey(), rehearsal, sessions);
     surveyor = mine;
     env.schedule(
         SURVEY_LIFE,
@@ -137,6 +142,10 @@ final class Worker {
   /** The one that a start has asked for, until that start records. */
   Control.@Nullable Survey survey() {
     return surveyor == null ? null : surveyor.survey;
+  }
+
+  @Nullable Recording rehearsal() {
+    return surveyor == null ? null : surveyor.rehearsal();
   }
 
   long unsurveyed() {

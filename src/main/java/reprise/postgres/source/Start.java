@@ -84,7 +84,11 @@ final class Start {
     reader.thaw();
     Set<Long> contended = TableScans.families(database, tries.contended);
     Map<String, Survivors.Wanted> wanted = Survivors.wanted(new Schema(earlier.catalog()));
-    Begun begun = beginRecording(new Control.Survey(hints, hazards), patience);
+    Begun begun =
+        beginRecording(
+            new Control.Survey(
+                hints, hazards, new Control.Start(folder, Moment.clock(database), Set.of())),
+            patience);
     long xid = begun.snapshot.xmax();
     var scans =
         new TableScans(
