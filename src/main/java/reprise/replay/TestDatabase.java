@@ -59,6 +59,13 @@ public interface TestDatabase {
     return false;
   }
 
+  /**
+   * Whether nothing but a regression can explain the mismatches of an attempt that was cut short.
+   */
+  default CompletableFuture<Boolean> vouchesForMismatches(Manifest capture, String attempt) {
+    return CompletableFuture.completedFuture(false);
+  }
+
   /** Ends the run. It may be repeated. */
   CompletableFuture<FinalState> finish(Manifest capture, String run, String attempt);
 

@@ -41,8 +41,7 @@ record Finish(
     contents.excuseStaleViews(capture.opening().digests());
     var notes = new ArrayList<>(format.caveat());
     var doubtful = new ArrayList<>(contents.views());
-    long foreignWrites =
-        database.number("SELECT count(DISTINCT xmin::text) FROM reprise.foreign_writes");
+    long foreignWrites = foreignWrites(database);
     if (!ticket.racesSettled() && foreignWrites == 0) {
       Needs needs = Needs.read(loop, vault, capture.folder());
       List<String> raced = needs.racedTables();
@@ -101,6 +100,14 @@ record Finish(
             new Runs(loop.env(), vault)
                 .findings(ticket.run(), 1, first -> completedFuture(found.addAll(first))));
     return found.stream().findFirst();
+  }
+
+  boolean vouchesForMismatches(Database database) {
+    return foreignWrites(database) == 0 && doubt().isEmpty();
+  }
+
+  private static long foreignWrites(Database database) {
+    return database.number("SELECT count(DISTINCT xmin::text) FROM reprise.foreign_writes");
   }
 
   private String doubt() {

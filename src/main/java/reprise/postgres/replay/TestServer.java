@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -212,7 +213,17 @@ public final class TestServer implements TestDatabase {
   }
 
   @Override
+  public CompletableFuture<Boolean> vouchesForMismatches(Manifest capture, String attempt) {
+    return atEnd(capture, attempt, Finish::vouchesForMismatches);
+  }
+
+  @Override
   public CompletableFuture<FinalState> finish(Manifest capture, String run, String attempt) {
+    return atEnd(capture, attempt, Finish::finalState);
+  }
+
+  private <T> CompletableFuture<T> atEnd(
+      Manifest capture, String attempt, BiFunction<Finish, Database, T> work) {
     return env.offload(
         () -> {
           Attempt.Ticket ticket = Attempt.Ticket.parse(attempt);
@@ -220,9 +231,9 @@ public final class TestServer implements TestDatabase {
             database.execute("SET default_transaction_read_only = off");
             Notifications notifications =
                 Objects.requireNonNullElseGet(
-                    notificationsByRun.remove(run),
+                    notificationsByRun.remove(ticket.run()),
                     () -> new Notifications(loop, vault, capture.folder()));
-            return new Finish(loop, vault, capture, ticket, notifications).finalState(database);
+            return work.apply(new Finish(loop, vault, capture, ticket, notifications), database);
           }
         });
   }

@@ -149,7 +149,9 @@ final class Attempt {
     List<String> unreached =
         Stream.concat(report.silentPeers().stream(), report.outOfReach().stream()).toList();
     Broken broken = report.broken();
-    if (broken != null) {
+    if (broken != null && !broken.cutOff() && !job.database().canRepeat()) {
+      ended.complete(new Ending.CutShort(broken.why()));
+    } else if (broken != null) {
       ended.complete(
           new Ending.Lost(
               link.gateway + ": " + broken.why(),

@@ -166,7 +166,8 @@ final class Coordinator {
                 switch (ending) {
                   case Ending.Complete _ -> finish();
                   case Ending.Lost lost -> conclude(recover(lost));
-                  case Ending.Stopped stopped -> stop(stopped);
+                  case Ending.Stopped stopped -> stop(stopped).thenCompose(this::save);
+                  case Ending.CutShort cut -> cutShort(cut).thenCompose(this::save);
                 });
   }
 
@@ -242,14 +243,33 @@ final class Coordinator {
                     : job.gateways()
                         .askAll(GateControl.LEAVE, job.claim())
                         .thenApply(_ -> Done.DONE))
-        .thenCompose(
+        .thenApply(
             _ ->
-                save(
-                    Verdicts.ofStopped(
-                        job.capture(),
-                        ledger.standing(),
-                        stopped.why(),
-                        stopped.keepSessions() || job.database().canRepeat())));
+                Verdicts.ofStopped(
+                    job.capture(),
+                    ledger.standing(),
+                    stopped.why(),
+                    stopped.keepSessions() || job.database().canRepeat()));
+  }
+
+  /** A regression may itself be what cut the run short. */
+  private CompletableFuture<RunResult> cutShort(Ending.CutShort cut) {
+    return stop(new Ending.Stopped(cut.why(), false))
+        .thenCompose(
+            stopped ->
+                stopped.counts().mismatches() == 0
+                        || job.info().unordered()
+                        || !job.doubt().isEmpty()
+                    ? completedFuture(stopped)
+                    : job.database()
+                        .vouchesForMismatches(job.capture(), ledger.standing().attempt())
+                        .exceptionally(_ -> false)
+                        .thenApply(
+                            real ->
+                                real
+                                    ? Verdicts.ofRegressionsBefore(
+                                        stopped, job.capture(), ledger.standing())
+                                    : stopped));
   }
 
   private CompletableFuture<RunResult> save(RunResult result) {

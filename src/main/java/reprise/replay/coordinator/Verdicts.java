@@ -34,6 +34,19 @@ final class Verdicts {
         resumable);
   }
 
+  /** For a run that found real mismatches before it stopped. */
+  static RunResult ofRegressionsBefore(
+      RunResult stopped, Manifest capture, Checkpoint.Standing standing) {
+    return result(
+        Verdict.REGRESSIONS,
+        stopped.reason(),
+        capture,
+        standing,
+        FinalState.UNKNOWN,
+        List.of(),
+        false);
+  }
+
   static RunResult ofFinished(
       Job job,
       Checkpoint.Standing standing,
