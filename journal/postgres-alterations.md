@@ -23,14 +23,16 @@ lists all of them, found by reading `Sender`, `SessionSetup`, `Assembler`, `Acti
 | The defaults of all timeouts are overridden | A changed default | Checked before the run, [below](#changed-defaults). |
 | A role gets production's defaults where the test server has none | `ALTER ROLE … RESET` | A default that was there at the restore and is gone now is not lent. |
 | Sessions log in as the test URL's user | A lost `LOGIN` or `CONNECT`; a connection limit; an expired password | The first two were refused already. The others are never `consistent`. |
-| A commit that failed runs `SET CONSTRAINTS ALL IMMEDIATE`, and rolls back | Nothing: the error is compared | But only errors of class 23 and P0 were. Now all that are not from outside the data are. |
+| A commit that failed runs `SET CONSTRAINTS ALL IMMEDIATE`, and rolls back | A check that is gone | The error is compared if a constraint or a `RAISE` gave it. |
 | `COPY` got data only if it said `FROM STDIN` | `FROM STDOUT` hung | Every `COPY` gets its data, which a server ignores unless it asked. |
+| A session is a new process, whose counter for unnamed cursors starts at 1 | Nothing, but a pooled session's `FETCH` and all after it were false mismatches: 8 in 2 transactions | The two servers' names are paired in results and in later statements. |
 | A statement that failed in production fails its transaction here too | Nothing: its own result is compared first | |
 | One statement at a time, in either protocol, with our names for prepared ones | Nothing that we found | |
 
 Still hidden:
 
 - A statement that production lost to a deadlock, a cancel, a timeout, a serialization failure or a misplaced command is not run. It counts as `interrupted`, not as matched.
+- A commit that failed otherwise is `interrupted` too. A held cursor can fail it, which `SET CONSTRAINTS` would not repeat.
 - A try that matched before the last one is undone. If the last one differs, what changed code wrote in that one execution is lost.
 - A `LOCK` of several tables stops at the first busy one.
 - A dropped index can widen SERIALIZABLE's predicate locks.
@@ -75,5 +77,15 @@ A wait that was seen in changed code ends the run even if the statement succeeds
 
 Ending there had been rejected before ([postgres-races.md](postgres-races.md#table-locks)), because a real mismatch may have come first and caused the wait. So a run that a gateway cuts short keeps
 `regressions` if it has mismatches, and nothing casts doubt on them.
+
+Five changes to pgbench with 6 clients, on a loaded machine. None gave a mismatch, and each reason named the lock.
+
+| The added trigger | The run ended after |
+|---|---|
+| updates one counter row | 3.9 s |
+| takes an advisory lock, at production's pace | 3.8 s |
+| inserts one unique key | 3.2 s |
+| locks a table with `NOWAIT` | 0.3 s |
+| locks a table under its own `lock_timeout = 0` | 60.8 s, as an endless statement |
 
 A statement that is in doubt may lock other rows on an unchanged server too. Its timeout stays undecidable, unless it uses changed code.

@@ -116,6 +116,32 @@ class OverridesIT {
             }));
   }
 
+  @Test
+  void aPooledSessionsUnnamedCursorsAreComparedUnderOtherNames() throws Exception {
+    String open =
+        """
+        CREATE OR REPLACE FUNCTION items() RETURNS refcursor LANGUAGE plpgsql AS
+          'DECLARE c refcursor; BEGIN OPEN c FOR SELECT id * %d FROM t ORDER BY id; RETURN c; END';
+        """;
+    rig.reset("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1);" + open.formatted(1));
+    try (Connection client = rig.connect()) {
+      client.setAutoCommit(false);
+      // The driver fetches from the cursor and closes it.
+      Rig.Work read =
+          () -> {
+            Rig.run(client, "SELECT items()");
+            Rig.run(client, "UPDATE t SET id = id + 1");
+            client.commit();
+          };
+      read.run();
+      String capture = rig.capture(read);
+      rig.expectConsistent(capture);
+      assertThat(reasonOfInconclusive(rig.replayAfter(capture, open.formatted(2))))
+          .as("the FETCH alone differs")
+          .startsWith("1 request");
+    }
+  }
+
   private static String reasonOfInconclusive(Ran replay) {
     JsonNode result = replay.expect(4).json();
     assertThat(result.get("mismatches").asLong()).isZero();

@@ -13,6 +13,7 @@ import reprise.postgres.objects.Doubt;
 import reprise.postgres.objects.Footprint;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.replay.Directions;
+import reprise.postgres.replay.UnnamedPortals;
 import reprise.postgres.server.Raised;
 import reprise.postgres.server.RowOrder;
 import reprise.postgres.text.Tokens;
@@ -286,6 +287,7 @@ final class Action {
       directions.flags.add(Directions.Flag.NEWLY_PREPARED);
     }
     directions.now = footprint.effects.readsClock() ? call.now : 0;
+    directions.portals = UnnamedPortals.returnedBy(call.statement, call.outcome);
     directions.rowLimit = call.is(Exchange.Flag.SUSPENDED) ? (int) call.outcome.rowCount() : 0;
     directions.given = footprint.values.given;
     directions.sortColumns = call.sortColumns;

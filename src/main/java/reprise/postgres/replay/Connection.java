@@ -43,6 +43,7 @@ final class Connection implements Wire.Handler {
   final int process;
 
   final ClientTimeouts timeouts;
+  final UnnamedPortals portals = new UnnamedPortals();
 
   /** The step that batches are being sent for. */
   Batch.Owner owner;
@@ -118,7 +119,9 @@ final class Connection implements Wire.Handler {
         && named.description.columns.isEmpty()) {
       pipe.send(new Frontend.Describe(true, ""), answer);
     }
-    pipe.send(new Frontend.Execute("", directions.rowLimit), answer);
+    pipe.send(
+        new Frontend.Execute("", directions.rowLimit),
+        directions.portals.isEmpty() ? answer : portals.renaming(directions.portals, answer));
   }
 
   /** Whether no transaction was open after the last batch. */

@@ -105,7 +105,8 @@ public final class Directions {
           .with(Codecs.setOf(Difference.class), d -> d.excuses, (d, v) -> d.excuses.addAll(v))
           .with(Codecs.DIGEST, d -> d.orderHash, (d, v) -> d.orderHash = v)
           .with(Codec.BYTES, d -> d.chosenRows, (d, v) -> d.chosenRows = v)
-          .with(Codecs.DIGEST, d -> d.notices, (d, v) -> d.notices = v);
+          .with(Codecs.DIGEST, d -> d.notices, (d, v) -> d.notices = v)
+          .with(Codecs.listOf(Codec.STRING), d -> d.portals, (d, v) -> d.portals = v);
 
   public Action action;
   public Race race = Race.NONE;
@@ -125,6 +126,9 @@ public final class Directions {
 
   /** Production's {@link ResultColumns#hashOfNames}. */
   public int columnNames = ResultColumns.UNKNOWN;
+
+  /** The {@link UnnamedPortals} that it returned in production. */
+  public List<String> portals = List.of();
 
   public List<Values.Given> given = List.of();
   public List<Integer> sortColumns = List.of();
@@ -179,6 +183,7 @@ public final class Directions {
         && rollBackTo.isEmpty()
         && now == 0
         && rowLimit == 0
+        && portals.isEmpty()
         && given.isEmpty();
   }
 

@@ -107,7 +107,8 @@ final class ReplaySession implements ReplayBackend.Session {
   private static boolean needsAnswer(Directions directions, Shape shape) {
     return switch (directions.action) {
       case TRY, LAST_TRY, CONNECT, DISCONNECT -> true;
-      default -> shape.needsAnswer || Judge.mayAskAgain(directions);
+      default ->
+          shape.needsAnswer || !directions.portals.isEmpty() || Judge.mayAskAgain(directions);
     };
   }
 

@@ -71,7 +71,9 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
   }
 
   private Sql sql(Shape shape, Call call) {
-    return new Sql(shape.text.apply(call.arguments()), directions.is(Directions.Flag.FOREIGN_TEXT));
+    return new Sql(
+        link.portals.translate(shape.text.apply(call.arguments())),
+        directions.is(Directions.Flag.FOREIGN_TEXT));
   }
 
   private void open(Answer answer) {
