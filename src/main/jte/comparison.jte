@@ -22,9 +22,10 @@
     </tr>
   @endfor
 </table>
-@template.changes("Slower", comparison.slower())
-@template.changes("Faster", comparison.faster())
-@template.changes("Maybe slower, but within noise", comparison.maybeSlower())
+@template.changes(title = "Slower", changes = comparison.slower())
+@template.changes(title = "Faster", changes = comparison.faster())
+@template.changes(title = "Maybe slower, but within noise", changes = comparison.maybeSlower())
+@template.changes(title = "Too noisy to judge", changes = comparison.unjudged(), order = "the most frequent first")
 <h2>Over time</h2>
 @template.charts(List.of(new HtmlPage.Series("A ", comparison.a().timeline()), new HtmlPage.Series("B ", comparison.b().timeline())))
 `)

@@ -23,6 +23,7 @@ import reprise.run.Timings;
  *
  * @param noiseRatio the least change that would stand out in the best measured statement
  * @param maybeSlower slower by more than chance, but not by more than the machine's noise
+ * @param unjudged the rest of those in which noise would hide a slowdown of 20%
  */
 record Changes(
     double overallRatio,
@@ -30,11 +31,12 @@ record Changes(
     int compared,
     List<Change> slower,
     List<Change> faster,
-    List<Change> maybeSlower) {
+    List<Change> maybeSlower,
+    List<Change> unjudged) {
   private static final int MIN_REQUESTS = 50;
 
   /** How far identical runs move a statement away from the drift, with no wobble to show it. */
-  private static final double SCATTER = 0.06;
+  private static final double SCATTER = 0.05;
 
   /** The same for one that follows the drift only in part, or not at all. */
   private static final double SCATTER_OF_UNLIKE = 0.6;
@@ -42,14 +44,14 @@ record Changes(
   /** A busier machine does not slow all statements alike: this share of the drift is in doubt. */
   private static final double UNEVEN_DRIFT = 0.3;
 
-  /**
-   * The allowance is this times the square of the others' median distance from the drift. A little
-   * scatter is usual, but a machine that scatters most statements throws a few very far.
-   */
-  private static final double SCATTER_MARGIN = 80;
+  /** A change must exceed the others' median distance from the drift so many times over. */
+  private static final double SCATTER_MARGIN = 2;
 
   /** Beyond this the scatter is itself a change, of many statements. */
-  private static final double MOST_SCATTER = 0.5;
+  private static final double MOST_SCATTER = 0.3;
+
+  /** The later run finds caches warm and code compiled, which makes some statements faster. */
+  private static final double FASTER_MARGIN = 1.5;
 
   /** A drift beyond the allowance must exceed its own wobble so many times over. */
   private static final double DRIFT_MARGIN = 4;
@@ -136,6 +138,7 @@ record Changes(
     double sigmas = Math.sqrt(2 * Math.log(Math.max(1, pairs.size()) / FALSE_ALARMS));
     double leastNoise = pairs.isEmpty() ? 0 : Double.MAX_VALUE;
     var changes = new ArrayList<Change>();
+    var unjudged = new ArrayList<Change>();
     var maybeSlower = new ArrayList<Change>();
     for (Pair pair : pairs) {
       List<Pair> others =
@@ -167,28 +170,33 @@ record Changes(
                   pair.after.rounding(),
                   // The wobble of a rare statement is its sampling error over again.
                   Math.max(chance, Math.min(MOST_WOBBLE, wobble)));
+      boolean wholeRunChanged = Math.abs(drift - excused) > unexcused;
       leastNoise = Math.min(leastNoise, noise);
-      if (Math.abs(change) > noise) {
+      if (change > noise || -change > noise * (wholeRunChanged ? 1 : FASTER_MARGIN)) {
         changes.add(pair.asChange(change, noise, shapeText));
       } else if (change > Math.max(WORTH_A_MENTION, Math.max(chance, noise / 2))) {
         maybeSlower.add(pair.asChange(change, noise, shapeText));
+      } else if (noise >= Math.log(Comparison.TOO_NOISY)) {
+        unjudged.add(pair.asChange(change, noise, shapeText));
       }
     }
     Comparator<Change> byTime = Comparator.comparingLong(change -> -Math.abs(change.lostMicros()));
     changes.sort(byTime);
     maybeSlower.sort(byTime);
+    unjudged.sort(Comparator.comparingLong(change -> -change.a().count()));
     return new Changes(
         Math.exp(overall),
         Math.exp(leastNoise),
         pairs.size(),
         changes.stream().filter(change -> change.ratio() > 1).toList(),
         changes.stream().filter(change -> change.ratio() < 1).toList(),
-        maybeSlower);
+        maybeSlower,
+        unjudged);
   }
 
   private static double scatter(List<Pair> others, double drift) {
     double distance = median(others.stream().mapToDouble(it -> Math.abs(it.shift() - drift)));
-    return Math.min(MOST_SCATTER, SCATTER_MARGIN * distance * distance);
+    return Math.min(MOST_SCATTER, SCATTER_MARGIN * distance);
   }
 
   private static double driftIn(int stretch, List<Pair> others) {

@@ -12,8 +12,10 @@ import reprise.run.RunResult.Verdict;
  * @param tooNoisy true if noise would hide a slowdown of 20% in every statement
  * @param inDoubt true if all of B is slower by over half of what is allowed for a busy machine
  * @param compared the statement shapes that ran often enough in both runs to be judged
- * @param slower ranked by total time, as are the other lists
+ * @param slower ranked by total time, as are the next two lists
  * @param maybeSlower those that seem slower, but by no more than noise could make them
+ * @param unjudged the other statements in which noise would hide a slowdown of 20%, the most
+ *     frequent first
  */
 public record Comparison(
     int version,
@@ -26,7 +28,8 @@ public record Comparison(
     int compared,
     List<Change> slower,
     List<Change> faster,
-    List<Change> maybeSlower) {
+    List<Change> maybeSlower,
+    List<Change> unjudged) {
   static final int VERSION = 1;
   static final double TOO_NOISY = 1.2;
 
@@ -90,7 +93,13 @@ public record Comparison(
         + "."
         + (compared == 0
             ? ""
-            : " Noise hides a change of up to " + Words.change(noiseRatio) + " in one statement.")
+            : " Noise hides a change of up to "
+                + Words.change(noiseRatio)
+                + " even in the steadiest statement.")
+        + (unjudged.isEmpty()
+            ? ""
+            : " It would hide a slowdown of 20% in "
+                + Words.count(unjudged.size(), "statement.", "statements."))
         + (tooNoisy || !maybeSlower.isEmpty()
             ? " To see more, use a quieter machine, or replay several times on each side and join"
                 + " the names with commas."

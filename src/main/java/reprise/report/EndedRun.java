@@ -52,18 +52,20 @@ record EndedRun(RunInfo info, RunResult result, Timings timings) {
   static Comparison compare(
       List<EndedRun> a, List<EndedRun> b, double noisePercent, Decoder decoder) {
     Changes changes = Changes.between(shapes(a), shapes(b), noisePercent, decoder::label);
+    boolean sameRun = a.getFirst().info.equals(b.getFirst().info) && a.size() + b.size() == 2;
     return new Comparison(
         Comparison.VERSION,
         a.getFirst().side(a.size()),
         b.getFirst().side(b.size()),
         changes.overallRatio(),
         changes.noiseRatio(),
-        changes.noiseRatio() >= Comparison.TOO_NOISY && !a.equals(b),
+        changes.noiseRatio() >= Comparison.TOO_NOISY && !sameRun,
         changes.overallRatio() > 1 + noisePercent / 200 && noisePercent > 0,
         changes.compared(),
         changes.slower(),
         changes.faster(),
-        changes.maybeSlower());
+        changes.maybeSlower(),
+        changes.unjudged());
   }
 
   private static List<List<Timings.Shape>> shapes(List<EndedRun> runs) {

@@ -134,6 +134,16 @@ public final class TerminalText {
     changes(out, "Slower", comparison.slower());
     changes(out, "Faster", comparison.faster());
     changes(out, "Maybe slower, but within noise", comparison.maybeSlower());
+    if (!comparison.unjudged().isEmpty()) {
+      line(out, "%nToo noisy to judge, the most frequent first:");
+    }
+    for (Comparison.Change it : comparison.unjudged().stream().limit(SHOWN_MISMATCHES).toList()) {
+      line(
+          out,
+          "  noise %6s  %s",
+          Words.change(it.noiseRatio()),
+          Words.label(it.statement(), WIDTH));
+    }
     return out.toString();
   }
 

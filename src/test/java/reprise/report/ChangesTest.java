@@ -88,6 +88,35 @@ class ChangesTest {
   }
 
   @Test
+  void aLoneStatementInUnsteadyRunsIsNotJudgedUnlessTheMachineIsSaidToBeQuiet() {
+    List<Timings.Shape> before = run(1, 1, _ -> 1);
+    List<Timings.Shape> busy = run(1, 1, _ -> 1, stretch -> stretch < 6 ? 1.2 : 1.5);
+    assertThat(between(before, busy).slower()).isEmpty();
+    assertThat(between(before, busy).noiseRatio()).isGreaterThan(Comparison.TOO_NOISY);
+    assertThat(Changes.between(List.of(before), List.of(busy), 0, text -> text).slower())
+        .hasSize(1);
+  }
+
+  @Test
+  void aMachineThatIsOverloadedInSpellsFlagsNothing() {
+    var busy = new ArrayList<Timings.Shape>();
+    for (String name : List.of("s1", "s2", "s3")) {
+      Timings.Shape shape = run(2, 1, _ -> 1, stretch -> stretch < 6 ? 2 : 12).getFirst();
+      busy.add(new Timings.Shape(name, shape.production(), shape.replay(), shape.course()));
+    }
+    Changes changes = between(run(1, 3, _ -> 1), busy);
+    assertThat(changes.slower()).isEmpty();
+    assertThat(changes.noiseRatio()).isGreaterThan(Comparison.TOO_NOISY);
+  }
+
+  @Test
+  void aStatementThatWarmedUpIsNotListedButOneThatIsAFifthFasterIs() {
+    List<Timings.Shape> before = run(1, 3, _ -> 1);
+    assertThat(between(before, run(1, 3, shape -> shape == 1 ? 0.93 : 1)).faster()).isEmpty();
+    assertThat(between(before, run(1, 3, shape -> shape == 1 ? 0.8 : 1)).faster()).hasSize(1);
+  }
+
+  @Test
   void runsWithNothingInCommonCompareNothing() {
     assertThat(between(run(1, 5, _ -> 1), List.of()).compared()).isZero();
   }

@@ -250,14 +250,37 @@ class OutputsTest {
         .isEqualTo(RunResult.Verdict.CONSISTENT);
   }
 
-  private static EndedRun timed(long latency) {
+  @Test
+  void everyOutputSaysWhenNoiseForbidsAJudgement() {
+    Comparison noisy =
+        EndedRun.compare(
+            List.of(timed(20, 400, 8000)), List.of(timed(21, 410, 8100)), 100, new Decoder(true));
+    assertThat(noisy.verdict(10)).isEqualTo(RunResult.Verdict.INCONCLUSIVE);
+    assertThat(List.of(TerminalText.of(noisy), HtmlPage.render("comparison.jte", noisy)))
+        .allSatisfy(
+            output -> assertThat(output).contains("too noisy to judge", "20% in 3 statements"));
+    assertThat(Json.MAPPER.writeValueAsString(noisy))
+        .contains("\"too_noisy\":true", "\"unjudged\":[{");
+  }
+
+  private static EndedRun timed(long... latencies) {
     EndedRun run = run(0, "", "t");
     List<Timings.Shape> shapes =
         List.of("a", "b", "c").stream()
-            .map(it -> new Timings.Shape(it, micros(1), micros(latency)))
+            .map(it -> new Timings.Shape(it, micros(1), micros(latencies)))
             .toList();
     return new EndedRun(
-        run.info(),
+        new RunInfo(
+            "r" + latencies[0],
+            "peak",
+            run.info().plan(),
+            Instant.EPOCH,
+            true,
+            0,
+            false,
+            false,
+            "",
+            0),
         run.result(),
         new Timings(shapes, List.of(), 1, 0, 0, micros(1), Timings.histogram()));
   }
@@ -307,9 +330,9 @@ class OutputsTest {
     return new Trace(id, request, path, false, id, 1);
   }
 
-  private static Histogram micros(long value) {
+  private static Histogram micros(long... values) {
     Histogram histogram = Timings.histogram();
-    histogram.recordValueWithCount(value, 100);
+    Arrays.stream(values).forEach(value -> histogram.recordValueWithCount(value, 100));
     return histogram;
   }
 
