@@ -86,7 +86,7 @@ public final class Restore {
       analyze(database);
       paths.takeBack();
       restore(only(entries, EVENT_TRIGGER), List.of(), _ -> false);
-      applySettings(_ -> true);
+      applySettings(name -> !name.contains("."));
       return leftOut;
     } catch (RuntimeException failure) {
       drop();
@@ -232,7 +232,7 @@ public final class Restore {
     }
   }
 
-  /** A server may not know a setting, or keep it for superusers. Its error may quote the value. */
+  /** A setting that the server's version no longer has is a part of what a replay tests. */
   private void applySettings(Predicate<String> names) {
     for (List<String> setting : shell.settings()) {
       String name = setting.getFirst();
@@ -240,9 +240,10 @@ public final class Restore {
         if (names.test(name)) {
           server.execute(Shell.alterDatabase(url.database(), setting));
         }
-      } catch (Failure refused) {
-        if (!leftOut.contains("the setting " + name)) {
-          LOG.warn("the test server does not take the database's setting {}", name);
+      } catch (Failure mayQuoteASecret) {
+        LOG.warn("the test server does not take the database's setting {}", name);
+        if (!server.rows("SELECT FROM pg_settings WHERE name = ?", name).isEmpty()
+            || name.contains(".")) {
           leftOut.add("the setting " + name);
         }
       }

@@ -61,10 +61,16 @@ record Rehearsal(OffLoop loop, Vault vault, ServerUrl test) {
           throw failure;
         }
         throw Failure.refused(
-            "the capture was not started, since %s could not restore it: %s"
-                .formatted(test, failure.getMessage()));
+            "the capture was not started, since %s could not restore it: %s%s"
+                .formatted(test, failure.getMessage(), adviceOn(failure)));
       }
     }
+  }
+
+  private static String adviceOn(Failure failure) {
+    return Failure.describe(failure).contains("syntax error")
+        ? ". If pg_dump is newer than that server, put an older one first on the PATH"
+        : "";
   }
 
   private Optional<Database> connect() {
