@@ -37,4 +37,4 @@ their errors instead would have missed an index on an empty table, which builds 
 ## Saying it at the start
 
 Queries could compare extensions, locales and versions, but each new cause would need another. So the start restores the schema itself, from the
-base that it has just stored, and holds nothing on production meanwhile. Its price is a scratch database, and the checkpoint that dropping one forces on the test server.
+base that it has just stored, and holds nothing on production meanwhile. Its price is about 2 s on an overloaded machine (medians of five starts: 5.6 s, against 3.3 s with the test server stopped), a scratch database, and the checkpoint that dropping one forces on the test server.

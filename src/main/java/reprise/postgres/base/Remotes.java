@@ -47,7 +47,7 @@ public final class Remotes {
         database.rows(
             Database.script(Remotes.class, "cut-off.sql"),
             "^(" + Outside.REMOTE_ROUTINES.pattern() + ")$",
-            Catalog.read(database).unknownCompiledCode().toArray(String[]::new),
+            unknownCompiledCode().toArray(String[]::new),
             Outside.SAFE_LANGUAGES.toArray(String[]::new),
             trusted.toArray(String[]::new),
             BUILDING,
@@ -57,6 +57,14 @@ public final class Remotes {
         immutable.add(routine.get(1));
       }
     }
+  }
+
+  /** Most databases have no compiled code of their own, and are spared reading the catalog. */
+  private List<String> unknownCompiledCode() {
+    String own =
+        "SELECT FROM pg_proc p JOIN pg_language l ON l.oid = prolang"
+            + " WHERE lanname = 'c' AND p.oid >= 16384 LIMIT 1";
+    return database.rows(own).isEmpty() ? List.of() : Catalog.read(database).unknownCompiledCode();
   }
 
   /** The immutable functions that are cut off. */
