@@ -156,6 +156,11 @@ class NodesIT {
       assertThat(cluster.json("capture", "stop", "aborted").get("requests").asLong()).isOne();
       assertThat(cluster.json("capture", "abort", "aborted").get("aborted").asBoolean()).isFalse();
       cluster.run("capture", "verify", "aborted").expect(0);
+
+      cluster.run("capture", "start", "cut-off").expect(0);
+      recorders.forEach(cluster::kill);
+      assertThat(cluster.run("capture", "abort", "cut-off").expect(4).err())
+          .contains("production has stopped recording cut-off");
     }
   }
 

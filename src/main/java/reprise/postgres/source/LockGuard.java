@@ -120,12 +120,11 @@ final class LockGuard implements AutoCloseable {
         .toList();
   }
 
-  /** A guard ends by itself, and so leaves its text out of the server's log. */
   private static void end(ServerUrl url, String prefix) {
     try (var database = new Database(url)) {
       database.rows(
           "SELECT pg_terminate_backend(pid) FROM pg_stat_activity"
-              + " WHERE starts_with(application_name, ?) AND application_name NOT LIKE '% guard %'",
+              + " WHERE starts_with(application_name, ?)",
           prefix);
     } catch (Failure failure) {
       LOG.warn("could not end the capture's sessions, if any are left: {}", failure.getMessage());

@@ -24,7 +24,6 @@ import reprise.store.kv.Snapshot;
 import reprise.store.kv.SnapshotTooOld;
 import reprise.store.kv.Storage;
 import reprise.store.kv.StoreAdmin;
-import reprise.store.kv.Window;
 import reprise.vault.Agreement;
 import reprise.vault.Vault;
 
@@ -119,14 +118,7 @@ public final class StoreSource implements CaptureSource {
 
   @Override
   public CompletableFuture<List<String>> recording() {
-    return storage
-        .snapshot(null)
-        .thenApply(
-            snapshot -> {
-              storage.release(snapshot);
-              Window window = snapshot.window();
-              return window == null ? List.of() : List.of(window.folder());
-            });
+    return admin.openFolder().thenApply(folder -> folder.isEmpty() ? List.of() : List.of(folder));
   }
 
   private CompletableFuture<Opening> saveBase(String folder, String identity, Snapshot base) {

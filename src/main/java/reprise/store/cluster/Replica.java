@@ -63,6 +63,7 @@ final class Replica implements Voter.Listener {
     tell(SequencerCalls.ADVANCE_SEQUENCES, Ledger::advanceSequences);
     ask(SequencerCalls.IDENTITY, (it, _) -> it.identity());
     ask(SequencerCalls.OPEN_WINDOW, (it, folder) -> it.openWindow(folder, env.wallMicros()));
+    ask(SequencerCalls.OPEN_FOLDER, (it, _) -> it.openFolder());
     ask(SequencerCalls.CLOSE_WINDOW, Ledger::closeWindow);
     ask(SequencerCalls.BEGIN_ATTEMPT, (it, a) -> it.beginAttempt(a.run(), a.first(), a.fault()));
     ask(SequencerCalls.END_RUN, (it, end) -> it.endRun(end.run(), end.attempt()));

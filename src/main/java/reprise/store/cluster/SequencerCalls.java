@@ -89,6 +89,8 @@ final class SequencerCalls {
       Method.of("store.identity", Codec.DONE, Codec.STRING);
   static final Method<String, Snapshot> OPEN_WINDOW =
       Method.of("store.openWindow", Codec.STRING, SNAPSHOT_CODEC);
+  static final Method<Done, String> OPEN_FOLDER =
+      Method.of("store.openFolder", Codec.DONE, Codec.STRING);
   static final Method<String, ClosedWindow> CLOSE_WINDOW =
       Method.of(
           "store.closeWindow",

@@ -117,6 +117,11 @@ public final class StoreClient implements Storage, StoreAdmin {
   }
 
   @Override
+  public CompletableFuture<String> openFolder() {
+    return sequencer.call(SequencerCalls.OPEN_FOLDER, Done.DONE);
+  }
+
+  @Override
   public CompletableFuture<String> identity() {
     return sequencer.call(SequencerCalls.IDENTITY, Done.DONE);
   }

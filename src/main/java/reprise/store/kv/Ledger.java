@@ -159,6 +159,11 @@ public final class Ledger {
     return snapshotAt(windows.latest().window.timestamp());
   }
 
+  public String openFolder() {
+    Windows.Span open = windows.current();
+    return open == null ? "" : open.window.folder();
+  }
+
   /** Logs the age of the open window, if there is one. */
   public void logWindowAge(LongUnaryOperator microsOfWindow) {
     Windows.Span open = windows.current();

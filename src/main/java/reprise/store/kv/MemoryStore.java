@@ -90,6 +90,11 @@ public final class MemoryStore implements Storage, StoreAdmin {
   }
 
   @Override
+  public CompletableFuture<String> openFolder() {
+    return answer(ledger::openFolder);
+  }
+
+  @Override
   public CompletableFuture<String> identity() {
     return answer(ledger::identity);
   }

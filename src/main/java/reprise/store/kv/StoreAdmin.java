@@ -23,6 +23,9 @@ public interface StoreAdmin {
    */
   CompletableFuture<Snapshot> openWindow(String folder);
 
+  /** The folder of the window that is open, or nothing. */
+  CompletableFuture<String> openFolder();
+
   /** Closes the window. Its end is pinned too. */
   CompletableFuture<ClosedWindow> closeWindow(String folder);
 
