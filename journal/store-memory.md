@@ -50,7 +50,10 @@ The machine was shared, at load averages of 45 to 80.
 |---|---|
 | The three faults above | No node stopped, and no update of 14,000 to 20,000 failed. The paused replay was `consistent` in its first attempt. |
 | This code on the data that the three left | Every node started, and production answered within 8 s. A fresh replay was `consistent`. |
-| The simulator with `tools/mutants/history.patch` | A node runs out of heap within the first seeds. |
+| The simulator with `tools/mutants/history.patch` | A node runs out of heap at seed 18. |
+| `tools/simulate 1 4000`, a third with small heaps | No failure. 214 seeds took a checkpoint in production, and 1,369 statements lost their snapshot. |
+| `TransactionsUnderFaultsTest` once with a limit of 1,500 bytes, 800 seeds | About 10,000 snapshots were given up. 640 seeds ran to their checks, with no wrong read. The others ended at a repeated commit whose outcome could no longer be told. |
+| 600,000 requests of `hot-row` at full speed, load average 75 to 100 | 12.8, 12.6 and 9.3 s before; 26.4, 9.1 and 9.2 s after, and 14.5 s on another new cluster. That is too noisy to show a small cost. |
 
 ## A sequencer that no gateway reaches
 
