@@ -48,6 +48,9 @@ present, and any fact that has stopped holding calls for a later snapshot. A sta
   another the schema. A third copies the other rows, and does not lock the contended tables. This begins only after plain tries have failed, as the longer pause costs every client.
 - Reading the catalog locks the tables under views, and can take longer than 20 ms. So a read that has given way twice gets a grace of 50, 150 and then 300 ms.
 
+`bench/postgres-locks` truncates a table every 20 ms beside one of 3 million rows, and pauses each command three times for 2 s. In two runs on a loaded machine the start succeeded at its fourth
+try and the stop at its second. The longest wait was 263 ms during a start, and 26 ms during a stop.
+
 ## Nothing held while ordering
 
 The ordering pass read generated values from the stop's snapshot, whenever a statement needed them. Now the stop copies them to the vault beside each digest. That costs a second scan of each changed table that has

@@ -58,7 +58,8 @@ final class CaptureCommands {
         names = "--wait",
         paramLabel = "SECONDS",
         description =
-            "On PostgreSQL, how long to wait for a moment with no long transaction. The default is "
+            "On PostgreSQL, how long to wait for a moment with no long transaction, and to try"
+                + " again after giving way to clients. The default is "
                 + CaptureSource.PATIENCE_SECONDS
                 + ".")
     int patience = CaptureSource.PATIENCE_SECONDS;
