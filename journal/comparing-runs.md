@@ -157,3 +157,36 @@ two rounds each, so half of the identical pairs begin with a cluster's cold firs
 Nine finds in ten now holds in every row. **One false alarm in ten is missed on `hot-table` with 32 cores**, where the old rule had none in
 ten. Each alarm was one statement, and three slowed runs also flagged one statement of another table. Twelve pairs cannot tell a
 rate of 17% from one of 10%. The rule was not changed after seeing these.
+
+## Fewer false alarms, and saying what cannot be judged
+
+The target became one false alarm in twenty. Paced pgbench replays had never been tried, and two of two identical pairs were flagged.
+
+A patched coordinator saved every latency of twelve series of 8 to 18 runs: pgbench, `hot-table` and `hot-row`, paced and flat out, two of them on PostgreSQL. Load averages were 10 to 100
+on 32 cores, and three series had four cores at a higher priority. Runs were paired with those up to four places away, so the pairs are not independent. On the first five series the old
+rule flagged 19, 24, 43, 48 and 43% of identical pairs.
+
+| Tried | Result |
+|---|---|
+| Only wider allowances, on the 10th to 70th percentile | At 2% false alarms it found 14% of the slowdowns. |
+| The change must show in each of five bands of percentiles | 19% at the same rate. |
+| The mean of nearly all requests | Good on pgbench, whose waits come in two sizes, and poor on `hot-table`. At 1% false alarms it found 22%. |
+| The smaller of that change and the change of the fastest fifth | 28% |
+| **The mean of those two** | 38%. A busy machine often moves them in opposite ways, and a slowdown moves both. |
+| The wobble, less its sampling error | No better. |
+
+The scatter between statements came back as an allowance. On the store a starved node slows all of its tables for a whole run, which no wobble shows.
+
+The first try, "Make compare flag less noise, and say when noise forbids a judgement", let that allowance grow with the square of the scatter. On 32 idle AMD EPYC cores it then flagged
+2 of 12 identical `hot-table` pairs and found only 9 of 12 slowdowns. Both alarms were a range scan that was 15 to 21% *faster* in a cluster's third run, most likely because its code had been compiled by then.
+On the busy machine, too, all but one or two alarms were of faster statements. So the allowance is linear again, the fixed part is 5%, and a faster statement must exceed one and a half times its noise. That costs no slowdown.
+A fixed 6% for warming up did worse: 9 alarms against 7 in 228 pairs.
+
+Two more kinds of alarm came from changes of the whole run. Identical runs on an overloaded machine differed tenfold, far beyond `--noise`, and a capture with one statement has nothing to take a drift from.
+Both must now exceed four times their own wobble. A lone statement then raised no alarm in 90 pairs, and was too noisy to judge in all of them.
+
+On the idle machine the slowdown of `hot-row`'s hot table was missed five times in five, while the summary spoke of 10% noise. That read is far faster than most and has the wide allowance. So `compare` now lists
+the statements that it could not judge.
+
+With the final rule, the twelve series had 7 alarms in 228 pairs. The slowdown was found in 24 of 25 pairs in both flat-out series with cores of their own, and in 72 to 88% of paced pgbench pairs. The rule was then frozen, and
+[the manual](../docs/reports.md#how-well-it-does) has the counts on fresh runs.
