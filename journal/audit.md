@@ -123,6 +123,8 @@ has found legal syntax that fools it. More is likely. A real parser's tree would
 
 ## Left open
 
+This is the list as the audit ended. [The last section](#closing-the-list) says what became of each item.
+
 - From reading only: a foreign key's `SET DEFAULT` to a serial or random value is not followed; a subquery's label that is also a column's name escapes the doubt on `max` of equal values that look different; a bare `select` as a label
   is not understood; a resumed run can lose one second of its timeline; a log layout that the decoder cannot read may fail the stop, where a doubt is meant; the store's command tags for a resumed portal may differ from PostgreSQL's.
 - One lock timeout in about 600 random rounds is not explained ([postgres-races.md](postgres-races.md#table-locks)). It makes a run `inconclusive`.
@@ -141,3 +143,30 @@ has found legal syntax that fools it. More is likely. A real parser's tree would
 Six more were open at the audit's end and were closed later: errors from implicit casts and patterns, and lost writes in 0.1.0 captures
 ([postgres-bad-rows.md](postgres-bad-rows.md)); a schema change beside the drop of a temporary table ([postgres-bypass.md](postgres-bypass.md)); unknown C extensions
 ([postgres-surroundings.md](postgres-surroundings.md)); and passwords in routines and in statements prepared before the start.
+
+## Closing the list
+
+Each item was put to one question: can it make a verdict wrong, or harm anyone?
+
+| Item | Outcome |
+|---|---|
+| A foreign key's `SET DEFAULT` to a made-up value; a subquery's label that hides a column from `max` | Followed, now that the analysis has a parse tree (`AnalysisIT`). |
+| A bare `select` as a label | Statements are now parsed, and one that cannot be parsed touches everything. |
+| `IMMUTABLE` code in an untrusted language, and C functions that are not volatile | Cut off, unless `--trust` names them ([postgres-restore.md](postgres-restore.md)). |
+| A write's error on a row that production skipped | It could be wrong: beside any changed code, even unrelated, it was a mismatch. A run whose first mismatch is one is now `inconclusive` (`bad-rows-write-beside-change`). The price is the same verdict if changed code did write that row, and no earlier request shows it. |
+| A log layout that the decoder cannot read | A doubt, and no longer a failed stop. |
+| No timeout for the answer to a request for TLS; `REPACK` | There is one, and `REPACK` is treated like `CLUSTER`. |
+| A second of a resumed run's timeline; the store's tags for a resumed portal | Both were real, and are fixed (`TallyTest`, `PortalsIT`). |
+| The unexplained lock timeout | Still unexplained. It is not the failure that was dated before its cause ([postgres-failure-times.md](postgres-failure-times.md)). A lock wait is never a mismatch. |
+| Fast-path calls and two-phase commit | Still gaps, so their replay is refused. |
+| A write past the gateways where the log cannot be read; dynamic SQL that taints every table | Still doubts. They can turn `regressions` into `inconclusive`, and never into `consistent`. |
+| A clock's jump during a login; a transaction that is always open; the two steps of `certs`; an unconfirmed blob listed as damaged; the routine named in one error on 15 | None has a part in a verdict. Not changed here. |
+
+### Captures from earlier releases
+
+A capture's marks are made at its stop, so it keeps the rules of the build that stopped it. Only format 1 was screened for calls that reach outside, though that list had grown since formats 2 and 3.
+The judge also had branches of its own for old captures.
+
+Ordering an old capture again would give it every new rule, but its raw streams are deleted at the stop. Refusing it would break stored captures. So one class, `Migration`, gives each old step
+the marks that follow from its text as a test gateway reads it: what reaches outside is left out, errors on skipped rows are foreseen, and a doubt of unknown cause excuses all but a syntax error. `Format` lists what each
+version did not record, and the verdict's reason says so. An old capture keeps its order and its choice of requests in doubt, so it can still give a false mismatch that a new capture would not.

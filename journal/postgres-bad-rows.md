@@ -57,4 +57,4 @@ A capture by that release had four such calls: direct, through a function, throu
 they ended a session that was waiting on the test server. Replayed now, the session lives, the four are undecidable, and nothing mismatches.
 
 Leaving a call out also leaves out what its statement wrote, and that release had not always doubted it. Later reads would then mismatch. Such a run now ends
-as `inconclusive` at that request (`ScreenIT`).
+as `inconclusive` at that request (`MigrationIT`).

@@ -74,7 +74,7 @@ twelve runs, as a holder may also roll back. The real fault was that those tries
 
 `RacesIT` has both crowds, and each failed before its fix. But the fault test's rate stayed: 4 runs of 24 had one to three undecidable requests. So those two causes were real and were not the
 common one. What is left fits a failure that is dated before the release that it waited for, since a gateway's clock is 5 ms behind after 10 s with no probe. That was not proved, and is
-not fixed: it needs the session's later steps held back too. The stop no longer waits there, so that test's window ends inside the pause again. Such a request is undecidable, and never a mismatch.
+not fixed: it needs the session's later steps held back too. The stop no longer waits there, so that test's window ends inside the pause again. Such a request is undecidable, and never a mismatch. It was later proved and fixed ([postgres-failure-times.md](postgres-failure-times.md)).
 
 ## A failure that is dated before its cause
 

@@ -77,7 +77,7 @@ class WaitsIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {""})
+  @ValueSource(strings = {"", " FOR KEY SHARE"})
   void aQueryThatWaitedForAnAdvisoryLockKeepsItsSnapshot(String clause) throws Exception {
     String capture =
         captureWait(

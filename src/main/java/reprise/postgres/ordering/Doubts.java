@@ -149,6 +149,7 @@ final class Doubts {
     if (!doubts.isEmpty() && !action.failed()) {
       noteLostObjects(action, doubts);
       if (unreplayed.upsetsAll(action)) {
+        action.transaction.doubtful = true;
         taintAll(doubts.iterator().next(), statement);
       }
     }

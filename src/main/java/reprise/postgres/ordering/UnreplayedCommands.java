@@ -3,6 +3,7 @@ package reprise.postgres.ordering;
 import java.util.Set;
 import java.util.regex.Pattern;
 import reprise.postgres.objects.Effects;
+import reprise.postgres.objects.Footprint;
 import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
 
@@ -29,9 +30,13 @@ final class UnreplayedCommands {
 
   private boolean objectsDiffer;
 
-  /** Whether a statement may name a role, a tablespace or a server that was made or dropped. */
+  /** Whether a statement may name a role, a tablespace or a server that a replay has otherwise. */
   boolean mayNameTheirObjects(Action action) {
-    return objectsDiffer && (mayActOnOne(action) || action.footprint.dependsOnUser());
+    Footprint footprint = action.footprint;
+    return objectsDiffer
+        && (mayActOnOne(action)
+            || footprint.dependsOnUser()
+            || footprint.effects.command().has("regrole"));
   }
 
   /** Takes the next statement, and tells whether anything after it may differ in a replay. */
@@ -42,12 +47,13 @@ final class UnreplayedCommands {
     }
     if (action.verb == Verb.UNREPLAYED) {
       String words = action.call.statement.text();
-      boolean named = MAKES_OR_DROPS.matcher(words).matches();
-      objectsDiffer |= named;
-      return !named && !HARMLESS.matcher(words).matches();
+      boolean harmless = HARMLESS.matcher(words).matches();
+      objectsDiffer |= !harmless;
+      return !harmless && !MAKES_OR_DROPS.matcher(words).matches();
     }
     if (action.isSkipped()) {
-      return action.verb == Verb.SCHEMA || effects.command().is(0, "do");
+      objectsDiffer |= effects.commandsServer();
+      return action.verb == Verb.SCHEMA || effects.commandsServer();
     }
     return objectsDiffer && mayActOnOne(action);
   }

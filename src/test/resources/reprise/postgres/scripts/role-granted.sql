@@ -1,15 +1,17 @@
 -- A membership that was granted in the capture decides what a later session may do.
 \servers
-CREATE ROLE clerk; CREATE ROLE writers;
+CREATE ROLE clerk; CREATE ROLE readers;
 \schema
 GRANT USAGE ON SCHEMA public TO clerk;
-CREATE TABLE item (id int PRIMARY KEY); GRANT INSERT ON item TO writers;
+CREATE TABLE item (id int PRIMARY KEY); GRANT SELECT ON item TO readers;
 \clients 1 1
-GRANT writers TO clerk
+GRANT readers TO clerk
 \clients 1 1
 SET ROLE clerk
-INSERT INTO item VALUES (1)
+TABLE item
+RESET ROLE
+REVOKE readers FROM clerk
 \expect inconclusive
-\counts mismatches=0 undecidable=2
+\counts mismatches=0 undecidable=3
 \says
 undecidable
