@@ -1,6 +1,7 @@
 package reprise.postgres.objects;
 
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import reprise.postgres.raw.Hints;
@@ -15,7 +16,7 @@ final class Definitions {
   private static final Set<String> UNLEARNED =
       Tokens.words("rule extension aggregate operator cast");
 
-  private static final Set<String> OF_IDENTITIES = Tokens.words("identity generated restart");
+  private static final Set<String> BEFORE_COLUMN = Tokens.words("alter column");
   private static final Set<String> TEMPORARY = Tokens.words("temp temporary");
   private static final Set<String> BEFORE_TEMPORARY =
       Tokens.words("create replace local global into");
@@ -120,9 +121,25 @@ final class Definitions {
     return sql.isAny(kind, UNLEARNED)
         || (sql.is(kind, "domain") && !definition.expressions().isEmpty() && callsRoutine(sql))
         || (sql.is(0, "alter") && sql.has("rename") && !sql.is(kind, "index"))
-        || (sql.is(0, "alter", "table") && sql.hasAny(OF_IDENTITIES))
+        || (sql.is(0, "alter", "table") && altersIdentity(definition))
         || (!definition.clauses().stream().allMatch(Clause.Column.class::isInstance)
             && !schema.knows(definition));
+  }
+
+  /**
+   * A replay has turned each identity into a default, which takes other changes. Only the fill of
+   * an identity has no cast.
+   */
+  private boolean altersIdentity(Command.Definition definition) {
+    Tokens sql = definition.words();
+    List<String> identities =
+        schema.table(definition.tables().getFirst()).filled().stream()
+            .filter(column -> column.fill().matches("nextval\\('.*'\\)") && column.number() > 0)
+            .map(Catalog.Column::name)
+            .toList();
+    return sql.has("add", "generated")
+        || IntStream.range(0, sql.size())
+            .anyMatch(i -> sql.isAny(i - 1, BEFORE_COLUMN) && identities.contains(sql.name(i)));
   }
 
   private boolean callsRoutine(Tokens sql) {

@@ -40,9 +40,6 @@ final class Action {
   private static final Set<String> KEEPS_ROWS =
       Tokens.words("create alter drop grant revoke comment security reindex cluster repack");
 
-  private static final Set<String> HAVE_NO_FILE =
-      Tokens.words("view function procedure aggregate type domain");
-
   final Transaction transaction;
   final Exchange call;
   final Footprint footprint;
@@ -134,15 +131,6 @@ final class Action {
 
   boolean mayDrop() {
     return verb == Verb.SCHEMA ? footprint.effects.isExclusive() : footprint.effects.isOpaque();
-  }
-
-  /** Whether it makes a lasting object whose drop looks like that of a temporary one. */
-  boolean createsWithoutFile() {
-    Tokens sql = footprint.effects.command();
-    return sql.is(0, "create")
-        && footprint.effects.isExclusive()
-        && !sql.has("pg_temp", ".")
-        && sql.slice(0, 5).hasAny(HAVE_NO_FILE);
   }
 
   /** What it leaves its transaction holding. */

@@ -27,6 +27,8 @@ public final class Ledger {
   /** {@code until} is the server's clock when the transaction had ended. */
   private record Claim(Unseen work, long lowest, long until) {}
 
+  public final Fileless fileless = new Fileless();
+
   private final Snapshot first;
   private final long base;
   private final BitSet recorded = new BitSet();
@@ -39,7 +41,6 @@ public final class Ledger {
   private long notedAt;
   private Snapshot latest;
   private boolean drops;
-  private boolean createsWithoutFile;
 
   Ledger(Snapshot first) {
     this.first = first;
@@ -79,17 +80,14 @@ public final class Ledger {
     return drops;
   }
 
-  /** Whether a recorded transaction made a lasting view, routine or type. */
-  public boolean createsWithoutFile() {
-    return createsWithoutFile;
-  }
-
   /** Takes a transaction as it ends. */
   void account(Transaction transaction) {
     if (transaction.committed && transaction.xid != 0) {
       recorded.set(bit(transaction.xid));
       drops |= transaction.mayDrop;
-      createsWithoutFile |= transaction.createsWithoutFile;
+      if (transaction.mayDrop) {
+        fileless.note(transaction);
+      }
       if (transaction.nests) {
         claims.add(new Claim(Unseen.SUBTRANSACTIONS, transaction.xid, 0));
       }

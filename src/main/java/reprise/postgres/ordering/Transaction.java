@@ -36,7 +36,6 @@ final class Transaction {
   boolean oneSnapshot;
   boolean dependsOnUser;
   boolean mayDrop;
-  boolean createsWithoutFile;
 
   /** Whether it has one snapshot, and may give a unique key to a row. */
   boolean takesKeys;
@@ -98,7 +97,6 @@ final class Transaction {
       endCounts |= committed && action.isCommittedWrite();
       dependsOnUser |= action.footprint.dependsOnUser();
       mayDrop |= action.mayDrop();
-      createsWithoutFile |= action.createsWithoutFile();
       takesKeys = takesKeys || (oneSnapshot && !UniqueKeys.taken(action.footprint).isEmpty());
       reads.add(action.footprint.reads);
       releases.add(action.locks());

@@ -1,9 +1,7 @@
 package reprise.postgres.source;
 
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -62,7 +60,9 @@ final class Bypass {
   }
 
   Finding find(Trail trail, Catalog first) {
-    boolean dropped = !new HashSet<>(ids(ending.moment().catalog())).containsAll(ids(first));
+    Map<Object, String> gone = fileless(first);
+    gone.keySet().removeAll(fileless(ending.moment().catalog()).keySet());
+    boolean dropped = !ledger.fileless.accountsFor(List.copyOf(gone.values()));
     trail.forEach(writer -> judge(writer, dropped));
     judgeAnalyses();
     String unread = ending.unread();
@@ -113,7 +113,7 @@ final class Bypass {
       } else {
         gap = "a transaction " + (catalog ? "changed the catalog" : wrote(writer.file())) + PAST;
       }
-    } else if (writer.has(Mark.CATALOG) && (dropped || ledger.createsWithoutFile())) {
+    } else if (writer.has(Mark.CATALOG) && dropped) {
       if (ledger.drops()) {
         doubt(
             "dropping a view or a routine would look like the end of a session with temporary"
@@ -227,20 +227,18 @@ final class Bypass {
     return Digests.storedTables(database);
   }
 
-  /**
-   * Of the things that have no file. A routine is known by its code, and so are a domain's checks.
-   */
-  private static List<Object> ids(Catalog catalog) {
-    var ids = new ArrayList<Object>();
+  /** Their names by their IDs. A routine is known by its code, and so are a domain's checks. */
+  private static Map<Object, String> fileless(Catalog catalog) {
+    var names = new HashMap<Object, String>();
     var copies = new HashMap<Catalog.Routine, Integer>();
     for (Catalog.Routine routine : catalog.routines()) {
-      ids.add(Map.entry(routine, copies.merge(routine, 1, Integer::sum)));
+      names.put(Map.entry(routine, copies.merge(routine, 1, Integer::sum)), routine.name());
     }
     catalog.relations().stream()
         .filter(relation -> !relation.kind().matches("[rm]"))
-        .forEach(relation -> ids.add(relation.oid()));
-    catalog.types().forEach(type -> ids.add(type.oid()));
-    return ids;
+        .forEach(relation -> names.put(relation.oid(), relation.name()));
+    catalog.types().forEach(type -> names.put(type.oid(), type.qualified()));
+    return names;
   }
 
   private LongStream xids(BitSet bits) {
