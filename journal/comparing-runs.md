@@ -179,8 +179,8 @@ The scatter between statements came back as an allowance. On the store a starved
 
 The first try, "Make compare flag less noise, and say when noise forbids a judgement", let that allowance grow with the square of the scatter. On 32 idle AMD EPYC cores it then flagged
 2 of 12 identical `hot-table` pairs and found only 9 of 12 slowdowns. Both alarms were a range scan that was 15 to 21% *faster* in a cluster's third run, most likely because its code had been compiled by then.
-On the busy machine, too, all but one or two alarms were of faster statements. So the allowance is linear again, the fixed part is 5%, and a faster statement must exceed one and a half times its noise. That costs no slowdown.
-A fixed 6% for warming up did worse: 9 alarms against 7 in 228 pairs.
+On the busy machine, too, all but two alarms were of faster statements. So the allowance is linear again, the fixed part is 5%, and a faster statement must exceed one and a half times its noise. That costs no slowdown.
+A fixed 6% for warming up did worse: 9 alarms against 7 in 249 pairs.
 
 Two more kinds of alarm came from changes of the whole run. Identical runs on an overloaded machine differed tenfold, far beyond `--noise`, and a capture with one statement has nothing to take a drift from.
 Both must now exceed four times their own wobble. A lone statement then raised no alarm in 90 pairs, and was too noisy to judge in all of them.
@@ -188,5 +188,5 @@ Both must now exceed four times their own wobble. A lone statement then raised n
 On the idle machine the slowdown of `hot-row`'s hot table was missed five times in five, while the summary spoke of 10% noise. That read is far faster than most and has the wide allowance. So `compare` now lists
 the statements that it could not judge.
 
-With the final rule, the twelve series had 7 alarms in 228 pairs. The slowdown was found in 24 of 25 pairs in both flat-out series with cores of their own, and in 72 to 88% of paced pgbench pairs. The rule was then frozen, and
+With the final rule, the twelve series had 7 alarms in 249 pairs. The slowdown was found in 24 of 25 pairs in both flat-out series with cores of their own, and in 72 to 88% of paced pgbench pairs. The rule was then frozen, and
 [the manual](../docs/reports.md#how-well-it-does) has the counts on fresh runs.

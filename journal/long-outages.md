@@ -20,3 +20,6 @@ Reading for the same mistake found two more:
   give up. Longer limits would only move the fault. They now try for as long as they hold the run, and tell the coordinator what they cannot reach.
 
 `LongOutagesTest` runs these in simulated time, in seconds.
+
+At the real durations, with paced pgbench on PostgreSQL 15, a pause of one gateway for 135 s and a cut between two for 150 s each stopped the run, and `--resume` ended as
+`consistent`. A test server that was frozen for 150 s did not stop the run at all, since its connections only waited. To cut local gateways apart, set `poll_micros = 0`: gateways that poll talk over Unix sockets.
