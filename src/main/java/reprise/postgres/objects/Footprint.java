@@ -243,8 +243,8 @@ public final class Footprint {
   }
 
   /**
-   * A restore has no publications. A policy may have turned away a value from a sequence, for which
-   * a replay has only a spare one.
+   * A restore may have to leave a publication out. A policy may have turned away a value from a
+   * sequence, for which a replay has only a spare one.
    */
   private void noteError() {
     String state = call.outcome.sqlState();

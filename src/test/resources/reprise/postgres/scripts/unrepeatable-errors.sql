@@ -1,4 +1,4 @@
--- A restore has no publications, and its stand-ins for sequences know no rights and no identity.
+-- Errors from a publication and from a sequence's rights, and an identity that overrides its value.
 \servers
 CREATE ROLE drawer
 \schema
