@@ -327,7 +327,7 @@ class Cases(Staged):
                          rows=self.sql(COUNTERS, url=self.urls["test"][0]))
 
     def set_back_in_a_wait(self):
-        """A regression makes a statement wait for a lock, and the clock goes back by a day in that wait."""
+        """A change makes a statement wait for a lock, and the clock goes back by a day in that wait."""
         def set_back(done):
             waiters = "SELECT count(*) FROM pg_locks WHERE NOT granted"
             with connect(self.test_server()) as server:
@@ -342,7 +342,7 @@ class Cases(Staged):
                 second.execute("UPDATE counters SET n = n + 1 WHERE id = 2")
                 first.execute("SELECT n FROM counters WHERE id = 2")
         with beside(set_back):
-            self.observe("regressions", run=self.replay(change=lambda _: SHARED_LOCK))
+            self.observe("lock wait", run=self.replay(change=lambda _: SHARED_LOCK))
         self.command("cancel")
 
     def set_back_in_tries(self):

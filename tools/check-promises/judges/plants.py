@@ -263,6 +263,7 @@ WRONG_FACTS = {
     "no noise": {"run": {"code": 1, "mismatches": 1}},
     "no regression": {"run": {"code": 1, "mismatches": 1}},
     "regressions": {"run": {"code": 0}},
+    "lock wait": {"run": {"code": 1, "mismatches": 1}},
     "resumed": {"run": {"code": 4}},
     "gap": {"verdict": {"code": 0}},
     "refused": {"answer": {"code": 0}},

@@ -39,6 +39,10 @@ def has_no_noise(_, it):
     return it["run"]["code"] in (0, 4) and it["run"].get("mismatches") == 0 and it["run"]["final_state"] != "unknown"
 
 
+def names_a_lock_wait(_, it):
+    return it["run"]["code"] == 4 and it["run"].get("mismatches") == 0 and "waited for a lock" in it["run"]["reason"]
+
+
 RULES = {
     "whole": (captures.EXACT, is_whole),
     "paced": (scenes.CLOCKS, is_paced),
@@ -46,6 +50,7 @@ RULES = {
     "no noise": (replays.NO_NOISE, has_no_noise),
     "no regression": (replays.NO_NOISE, lambda _, it: it["run"]["code"] in (0, 4) and it["run"].get("mismatches") == 0),
     "regressions": (replays.REPORTED, lambda _, it: it["run"]["code"] == 1 and it["run"]["mismatches"] > 0),
+    "lock wait": (replays.NO_NOISE, names_a_lock_wait),
     "resumed": (RESUMED, lambda run, it: is_consistent(run, it) and it["rows"] == it["production"]),
     "gap": (captures.GAPS, lambda _, it: it["verdict"]["code"] == it["run"]["code"] == 3 and it["verdict"]["gaps"]),
     "refused": (REFUSED, lambda _, it: it["answer"]["code"] == it["code"]),
