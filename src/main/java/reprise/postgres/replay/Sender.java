@@ -228,7 +228,7 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
     Shape shape = attempt.shapeOf(call.statement());
     link.send(sql(shape, call), attempt.typesOf(call.statement()), call, directions, answer);
     answer.resetsUser = shape.resetsUser;
-    if (shape.copies) {
+    if (shape.verb == Verb.COPY) {
       link.sendCopy(CopyData.decode(directions.copyData), attempt::copyPiece);
     }
     if (shape.setsByName) {

@@ -20,18 +20,12 @@ final class Shape {
   /** Gives the text to send for an execution's arguments. */
   final Function<List<byte @Nullable []>, String> text;
 
-  /** Whether it is a COPY. Only the server knows for sure if that takes data. */
-  final boolean copies;
-
   final Verb verb;
 
   /** The one that it names, if it is a command on savepoints. */
   final String savepoint;
 
   final boolean resetsUser;
-
-  /** Whether it is a command such as VACUUM, which changes no row. */
-  final boolean maintains;
 
   /** For a LOCK, the same command with NOWAIT. */
   final @Nullable String lockCheck;
@@ -65,14 +59,15 @@ final class Shape {
             : whole;
     verb = Verb.of(sql);
     savepoint = sql.name(sql.size() - (sql.is(sql.size() - 1, ";") ? 2 : 1));
-    copies = verb == Verb.COPY;
     lockCheck = verb == Verb.LOCK ? withoutWaiting(sql) : null;
     setting = SetCommand.of(sql).orElse(null);
     resetsUser = SessionSetup.resetsUser(sql);
     setsByName = sql.has("set_config") || sql.is(0, "do");
-    maintains = verb == Verb.MAINTENANCE;
     needsAnswer =
-        maintains || copies || resetsUser || sql.isAny(0, Set.of("deallocate", "discard"));
+        verb == Verb.MAINTENANCE
+            || verb == Verb.COPY
+            || resetsUser
+            || sql.isAny(0, Set.of("deallocate", "discard"));
     prepares = sql.is(0, "prepare");
     executes = sql.is(0, "execute");
   }

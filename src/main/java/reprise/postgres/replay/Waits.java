@@ -15,6 +15,7 @@ import reprise.plan.format.Step;
 import reprise.postgres.objects.ChangedCode;
 import reprise.postgres.objects.Difference;
 import reprise.postgres.text.Tokens;
+import reprise.postgres.text.Verb;
 
 /**
  * Keeps a lock wait, a cancel or a delay from passing for one step's result.
@@ -64,7 +65,7 @@ record Waits(
       return completedFuture(work.expected());
     }
     // A try is undone. A command that commits by itself has no probe behind it either.
-    if (batch.brief || (shape.maintains && link.isIdle())) {
+    if (batch.brief || (shape.verb == Verb.MAINTENANCE && link.isIdle())) {
       return completedFuture(outcome.undecided());
     }
     if (usesChangedCode() || (seen != null && !seen.isWithinReplay())) {
