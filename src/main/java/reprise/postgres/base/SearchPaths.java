@@ -2,8 +2,6 @@ package reprise.postgres.base;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Collectors;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.server.Database;
@@ -45,9 +43,7 @@ final class SearchPaths {
             .filter(it -> it.role().isEmpty() && it.name().equals("search_path"))
             .map(Catalog.Setting::value)
             .reduce((_, later) -> later)
-            .orElse(
-                Objects.requireNonNullElse(shell.server(), Map.<String, String>of())
-                    .getOrDefault("search_path", "public"));
+            .orElse(shell.server().getOrDefault("search_path", "public"));
   }
 
   /** A SQL function that is not marked immutable can be in an index only while it is inlined. */

@@ -2,6 +2,7 @@ package reprise.postgres.base;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -14,25 +15,32 @@ import reprise.postgres.server.Database;
  * @param user who dumped it
  * @param roles the other roles that own or may use something in it
  * @param settings its own defaults, as ALTER DATABASE takes them, after those of ALTER ROLE ALL
- * @param server the server's defaults, or null in a capture that did not record them
- * @param rights null likewise
- * @param accounts the server's roles, or null likewise
- * @param omissions what no restore has as it was, in words, or null likewise
+ * @param server the server's defaults
+ * @param rights null in a capture that did not record them
+ * @param accounts the server's roles
+ * @param omissions what no restore has as it was, in words
  */
 public record Shell(
     String options,
     String user,
     List<String> roles,
     List<List<String>> settings,
-    @Nullable Map<String, String> server,
+    Map<String, String> server,
     @Nullable Rights rights,
-    @Nullable List<Role> accounts,
-    @Nullable List<String> omissions) {
+    List<Role> accounts,
+    List<String> omissions) {
   /** Settings that the catalog holds as lists of SQL names. */
   private static final Pattern LISTS =
       Pattern.compile("search_path|temp_tablespaces|.*_preload_libraries");
 
   private static final Pattern NAME = Pattern.compile("\"((?:[^\"]|\"\")*)\"|[^\\s,]+");
+
+  /** What a capture from an earlier release did not record is empty. */
+  public Shell {
+    server = Objects.requireNonNullElse(server, Map.of());
+    accounts = Objects.requireNonNullElse(accounts, List.of());
+    omissions = Objects.requireNonNullElse(omissions, List.of());
+  }
 
   public static Shell of(Database database) {
     return new Shell(

@@ -84,7 +84,8 @@ final class Defaults {
     var overridden = new LinkedHashSet<String>();
     for (OverriddenDefault setting : OverriddenDefault.values()) {
       String name = setting.settingName();
-      String common = of(production, EVERYONE).getOrDefault(name, productionServer().get(name));
+      String common =
+          of(production, EVERYONE).getOrDefault(name, beginning.shell().server().get(name));
       for (String role : roles(needs.users())) {
         String before = of(production, role).get(name);
         String after = own(role).get(name);
@@ -103,10 +104,6 @@ final class Defaults {
             "a replay does not apply these changed defaults: " + String.join(", ", overridden));
   }
 
-  private Map<String, String> productionServer() {
-    return Objects.requireNonNullElse(beginning.shell().server(), Map.of());
-  }
-
   private List<String> roles(List<String> users) {
     return Stream.concat(Stream.of(production.user()), users.stream()).toList();
   }
@@ -118,7 +115,7 @@ final class Defaults {
 
   /** Each setting that the test database has otherwise than production, in words. */
   List<String> differences(List<String> users) {
-    var before = new TreeMap<>(productionServer());
+    var before = new TreeMap<>(beginning.shell().server());
     before.keySet().retainAll(ALTER_RESULTS);
     var after = new TreeMap<>(testServer);
     after.keySet().retainAll(before.keySet());

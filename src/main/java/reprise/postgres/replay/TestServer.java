@@ -193,8 +193,7 @@ public final class TestServer implements TestDatabase {
 
   private List<String> unlike(
       Manifest capture, Beginning beginning, Layout layout, AsRestored asRestored) {
-    var unlike =
-        new ArrayList<>(Objects.requireNonNullElse(beginning.shell().omissions(), List.of()));
+    var unlike = new ArrayList<>(beginning.shell().omissions());
     unlike.addAll(asRestored.leftOut());
     layout.reorderedHeirs().forEach(table -> unlike.add("the order of the columns of " + table));
     return unlike.isEmpty() || loop.call(() -> new Runs(env, vault).anyConsistent(capture.folder()))

@@ -39,10 +39,7 @@ final class Users {
     var all = new TreeSet<>(needs.users());
     own.ifPresent(all::add);
     names = all;
-    captured =
-        Objects.requireNonNullElse(shell.accounts(), List.<Role>of()).stream()
-            .filter(role -> all.contains(role.name()))
-            .toList();
+    captured = shell.accounts().stream().filter(role -> all.contains(role.name())).toList();
   }
 
   void requireRoles() {
