@@ -33,6 +33,9 @@ final class Analysis {
   /** The defaults that are being followed, in this analysis and those that led to it. */
   final Set<String> filling;
 
+  /** Whether it reaches code that calls itself. */
+  boolean recurses;
+
   /** The statement whose rows and row count the client gets. */
   private @Nullable Command own;
 
@@ -146,12 +149,26 @@ final class Analysis {
 
   /** Adds to a trace what is followed, which also counts for the code that led to it. */
   Trace trace(Trace inner, Runnable follow) {
-    Trace outer = trace;
+    Trace outer = cut();
+    boolean wasOpen = inner.open;
+    recurses |= wasOpen;
+    inner.open = true;
     trace = inner;
     follow.run();
+    cut().open = wasOpen;
     trace = outer;
     outer.include(inner);
+    effects.doubts.addAll(outer.doubts);
     return inner;
+  }
+
+  /** Ends the current trace, moves the doubts so far into it, and gives it. */
+  Trace cut() {
+    Trace ended = trace;
+    ended.doubts.addAll(effects.doubts);
+    effects.doubts.clear();
+    trace = new Trace();
+    return ended;
   }
 
   int nextNumber() {

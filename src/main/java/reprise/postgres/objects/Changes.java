@@ -161,7 +161,9 @@ final class Changes {
     if (scope.context.triggeredBy() == null) {
       target.aliases.addAll(returning.aliases());
     }
-    var shown = new SelectList(analysis, returning.targets(), false, scope);
+    var shown =
+        new SelectList(
+            analysis, returning.targets(), false, scope, new PartFinder(analysis, scope, false));
     shownSources = Term.sourcesOf(shown.terms);
     return new Result(shown.columns(), shown.complete, order, null, false, 0);
   }

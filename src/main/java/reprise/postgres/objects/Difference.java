@@ -28,7 +28,9 @@ public enum Difference {
   NAME_ERROR,
   SYNTAX_ERROR,
   /** A data exception, such as a division by zero, in a statement that uses changed code. */
-  CHANGED_CODE_ERROR;
+  CHANGED_CODE_ERROR,
+  /** Other rows, or other values in columns that are in no doubt, though some columns are. */
+  STEADY_VALUES;
 
   public static final Set<Difference> OF_MESSAGES = Set.of(MESSAGE_NUMBERS, MESSAGE_WORDS);
 

@@ -153,6 +153,9 @@ public final class Effects {
 
   boolean orderOpen;
 
+  /** Null unless it is a query whose columns have no say in which rows it has. */
+  @Nullable ResultParts parts;
+
   /** How many rows its own INSERT lists. */
   int listedRows;
 

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import reprise.model.Statement;
@@ -65,6 +66,10 @@ public final class Footprint {
 
   private final Exchange call;
   private final boolean argumentsInDoubt;
+
+  /** Whether it has a doubt that its text alone does not give. */
+  private final boolean executionInDoubt;
+
   private boolean allKeysHit;
 
   public Footprint(Schema schema, Effects effects, Exchange call, Writer writer) {
@@ -73,7 +78,6 @@ public final class Footprint {
     values = new Values(schema, effects, call, writer);
     noteArguments();
     argumentsInDoubt = !doubts.isEmpty();
-    doubts.addAll(effects.doubts);
     effects.accesses.forEach(this::add);
     // Of several bad rows, the first decides the error.
     if (call.outcome.failed()
@@ -119,6 +123,8 @@ public final class Footprint {
         doubts.add(Doubt.GENERATED);
       }
     }
+    executionInDoubt = !doubts.isEmpty();
+    doubts.addAll(effects.doubts);
   }
 
   /** What a session frees as it ends, if it took advisory locks. */
@@ -194,6 +200,30 @@ public final class Footprint {
 
   private boolean wasRaised() {
     return call.outcome.failed() && call.outcome.digest() != Raised.NONE;
+  }
+
+  /**
+   * The columns of its result to which its own doubts, and the taints that it meets, are confined.
+   * None if they may reach further.
+   */
+  public List<Integer> doubtedColumns(Predicate<List<Cells>> isTainted) {
+    ResultParts parts = effects.parts;
+    if (parts == null
+        || effects.verb != Verb.QUERY
+        || executionInDoubt
+        || call.outcome.failed()
+        || call.is(Exchange.Flag.SUSPENDED)
+        || effects.anyRows
+        || effects.readsAnything
+        || !changesNothing()) {
+      return List.of();
+    }
+    return parts.doubtedColumns(
+        read ->
+            isTainted.test(
+                values.rows(read.table(), read.rows()).stream()
+                    .map(rows -> new Cells(rows, read.uses()))
+                    .toList()));
   }
 
   /** Whether another user might get another answer. */

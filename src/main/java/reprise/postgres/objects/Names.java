@@ -17,13 +17,15 @@ import reprise.postgres.text.Tokens;
 record Names(Analysis analysis) {
   private static final Set<String> SYSTEM_COLUMNS =
       Tokens.words("xmin xmax cmin cmax ctid tableoid");
-  private static final String WHOLE_ROW = "*";
+  static final String WHOLE_ROW = "*";
   private static final ValueType VARIABLE = ValueType.PLAIN.with(Trait.VARIES).with(Trait.UNTYPED);
 
   Term resolve(Expr.Name name, Scope scope) {
     List<String> parts = name.parts();
     if (name.star()) {
-      List<Term> columns = expand(name, scope).stream().map(it -> it.term(WHOLE_ROW)).toList();
+      List<Source> sources = starredIn(name, scope);
+      sources.forEach(source -> source.use(WHOLE_ROW, scope.picksRows()));
+      List<Term> columns = sources.stream().map(it -> it.term(WHOLE_ROW)).toList();
       return columns.isEmpty()
           ? variable(name)
           : Term.of(name, "*", columns, ValueType.from(columns));
@@ -38,21 +40,21 @@ record Names(Analysis analysis) {
     }
     // The name of a whole row, or a function of one that is called as if it were a column.
     var row = new Expr.Name(parts.subList(0, Math.max(1, parts.size() - 1)), true);
-    if (!expand(row, scope).isEmpty()) {
+    if (!starredIn(row, scope).isEmpty()) {
       Term whole = resolve(row, scope);
       return parts.size() == 1 ? whole : analysis.calls.field(name, column, whole, scope);
     }
     return found != null ? found : variable(name);
   }
 
-  /** The sources that a star stands for, all of whose columns now count as read. */
-  List<Source> expand(Expr.Name star, Scope scope) {
+  /** The sources that a star stands for. Those of an outer level count as read whole. */
+  static List<Source> starredIn(Expr.Name star, Scope scope) {
     for (Scope level : star.parts().isEmpty() ? List.of(scope) : scope.levels()) {
       List<Source> named =
           level.sources.stream()
               .filter(it -> star.parts().isEmpty() || it.aliases.contains(star.parts().getLast()))
               .toList();
-      for (Source source : named) {
+      for (Source source : level == scope ? List.<Source>of() : named) {
         source.use(WHOLE_ROW, level.picksRows());
         scope.refersTo(level, source);
       }

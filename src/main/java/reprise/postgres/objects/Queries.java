@@ -144,7 +144,10 @@ record Queries(Analysis analysis) {
   private Result select(Query query, Select select, Scope scope, Locking locking) {
     analysis.sources.from(select.from(), select.where(), scope, locking);
     scope.windows = select.windows();
-    var shown = new SelectList(analysis, select.targets(), mergesColumns(select.from()), scope);
+    var parts = new PartFinder(analysis, scope, analysis.isOwn(query));
+    parts.decidesRows();
+    var shown =
+        new SelectList(analysis, select.targets(), mergesColumns(select.from()), scope, parts);
     scope.groups = select.groups().stream().map(shown::groupItem).toList();
     if (select.having() != null) {
       analysis.terms.test(select.having(), scope);
@@ -167,6 +170,7 @@ record Queries(Analysis analysis) {
     if (query.cutsTies() && order != Order.FIXED) {
       analysis.cutsOpenOrder(query);
     }
+    parts.finish(shown.complete && !select.distinct() && scope.sets == null);
     if (analysis.isOwn(query)) {
       analysis.effects.leavesNoChoice = new Proofs(scope, List.of()).hasOneOrder();
     }

@@ -17,17 +17,24 @@ final class SelectList {
   private final List<String> names = new ArrayList<>();
   private final Analysis analysis;
   private final Scope scope;
+  private final PartFinder parts;
 
   /** How many of its first columns are known to be in their places. */
   private int placed;
 
   /** {@code merges} is true if a join shows each of some pairs of columns once. */
-  SelectList(Analysis analysis, List<Command.Target> targets, boolean merges, Scope scope) {
+  SelectList(
+      Analysis analysis,
+      List<Command.Target> targets,
+      boolean merges,
+      Scope scope,
+      PartFinder parts) {
     this.analysis = analysis;
+    this.parts = parts;
     this.scope = scope;
     for (Command.Target target : targets) {
       if (target.value() instanceof Expr.Name name && name.star()) {
-        List<Source> sources = new Names(analysis).expand(name, scope);
+        List<Source> sources = Names.starredIn(name, scope);
         complete &= !sources.isEmpty() && !(merges && sources.size() > 1);
         sources.forEach(this::addAll);
       } else {
@@ -53,7 +60,7 @@ final class SelectList {
       if (shown.field() instanceof Term.Field(Source own, String column) && own == source) {
         source.use(column, true);
       } else if ((shown.sources() & source.bit) != 0) {
-        source.tested |= source.used;
+        source.tested = Table.ALL;
       }
     }
     return shown;
@@ -70,13 +77,18 @@ final class SelectList {
   private @Nullable Term shown(Expr item) {
     if (item instanceof Expr.Constant(String source) && source.matches("[0-9]{1,4}")) {
       int position = Integer.parseInt(source);
-      return position > 0 && position <= placed ? terms.get(position - 1) : anyOf(item);
+      return position > 0 && position <= placed ? picking(position - 1) : anyOf(item);
     }
-    if (!(item instanceof Expr.Name(List<String> parts, _)) || parts.size() != 1) {
+    if (!(item instanceof Expr.Name(List<String> name, _)) || name.size() != 1) {
       return null;
     }
-    int index = names.indexOf(parts.getFirst());
-    return index < 0 ? null : terms.get(index);
+    int index = names.indexOf(name.getFirst());
+    return index < 0 ? null : picking(index);
+  }
+
+  private Term picking(int index) {
+    parts.columnDecidesRows(index);
+    return terms.get(index);
   }
 
   private Term anyOf(Expr item) {
@@ -85,13 +97,16 @@ final class SelectList {
 
   private void addAll(Source source) {
     complete &= source.rows.complete();
-    source.rows.columns().keySet().forEach(column -> add(column, source.term(column)));
-    if (!source.rows.complete()) {
-      add("*", source.term("*"));
+    var columns = new ArrayList<>(source.rows.columns().keySet());
+    columns.addAll(source.rows.complete() ? List.of() : List.of(Names.WHOLE_ROW));
+    for (String column : columns) {
+      source.use(column, false);
+      add(column, source.term(column));
     }
   }
 
   private void add(String name, Term term) {
+    parts.isColumn();
     names.add(name);
     terms.add(term);
     placed += complete ? 1 : 0;

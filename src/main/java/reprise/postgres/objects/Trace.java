@@ -1,5 +1,6 @@
 package reprise.postgres.objects;
 
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -8,6 +9,11 @@ import java.util.Set;
 /** What one piece of the database's code does, with all that it calls. */
 final class Trace {
   final Set<Effects.Access> accesses = new LinkedHashSet<>();
+
+  final Set<Doubt> doubts = EnumSet.noneOf(Doubt.class);
+
+  /** Whether it is being followed, so that code which calls it again learns only a part of it. */
+  boolean open;
 
   /** Whether it has an update that leaves other values if its runs come in another order. */
   boolean overwrites;
@@ -18,6 +24,7 @@ final class Trace {
   void include(Trace inner) {
     if (inner != this) {
       accesses.addAll(inner.accesses);
+      doubts.addAll(inner.doubts);
       overwrites |= inner.overwrites;
     }
   }

@@ -13,11 +13,13 @@ import reprise.model.Request;
 import reprise.model.Statement;
 import reprise.model.Touch;
 import reprise.postgres.objects.Doubt;
+import reprise.postgres.objects.Effects;
 import reprise.postgres.objects.Footprint;
 import reprise.postgres.objects.Schema;
 import reprise.postgres.objects.Table;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.replay.Directions;
+import reprise.postgres.server.SteadyColumns;
 import reprise.postgres.text.Verb;
 
 /**
@@ -32,6 +34,11 @@ final class Doubts {
   /** With no doubts but these, a definition makes the same objects as in production. */
   private static final Set<Doubt> REPEATED_DEFINITIONS =
       EnumSet.of(Doubt.SCHEMA_CHANGE, Doubt.VOLATILE, Doubt.GENERATED);
+
+  /** The doubts that may be about some of a result's columns only. */
+  private static final Set<Doubt> OF_COLUMNS =
+      EnumSet.of(
+          Doubt.VOLATILE, Doubt.SERVER_STATE, Doubt.ARBITRARY, Doubt.MATERIALIZED, Doubt.INHERITED);
 
   private static final class Tally {
     final String example;
@@ -84,10 +91,7 @@ final class Doubts {
       // Even under one snapshot, it misses its transaction's writes since its Bind.
       doubts.add(Doubt.CURSOR);
     }
-    if (action.transaction.doubtful
-        || taints.reach(footprint.uses)
-        || (action.transaction.client.settingsInDoubt && footprint.effects.readsSettings())
-        || (advisoryLocksInDoubt && footprint.effects.usesAdvisoryLocks())) {
+    if (inheritsFromSession(action) || taints.reach(footprint.uses)) {
       doubts.add(Doubt.INHERITED);
     }
     boolean repeated = doubts.isEmpty() || Collections.disjoint(doubts, UPSETTING);
@@ -95,6 +99,28 @@ final class Doubts {
       doubts.add(Doubt.CURRENT_VALUE);
     }
     return doubts;
+  }
+
+  private boolean inheritsFromSession(Action action) {
+    Effects effects = action.footprint.effects;
+    return action.transaction.doubtful
+        || (action.transaction.client.settingsInDoubt && effects.readsSettings())
+        || (advisoryLocksInDoubt && effects.usesAdvisoryLocks());
+  }
+
+  /** Has the other columns of a read compared, if its doubts can reach only some. */
+  void confine(Step step, Action action, Set<Doubt> doubts) {
+    if (doubts.isEmpty()
+        || !OF_COLUMNS.containsAll(doubts)
+        || !aboutObjects.isEmpty()
+        || inheritsFromSession(action)) {
+      return;
+    }
+    List<Integer> doubted = action.footprint.doubtedColumns(taints::reach);
+    if (!doubted.isEmpty()) {
+      step.directions.doubtedColumns = doubted;
+      step.directions.steadyRows = SteadyColumns.hashes(doubted, action.call.outcome.sample());
+    }
   }
 
   /** Says what a step's doubts excuse, and counts it under the first. */
@@ -114,9 +140,11 @@ final class Doubts {
    */
   void relateToRaces(Step step, Action action, Directions.Race own) {
     boolean raced = own != Directions.Race.NONE;
-    if (aftermath.follow(action, raced)
-        && step.check != Request.Check.UNDECIDABLE
-        && step.kind != Request.Kind.AUXILIARY) {
+    boolean follows = aftermath.follow(action, raced);
+    if (follows) {
+      step.directions.doubtedColumns = List.of();
+    }
+    if (follows && step.check != Request.Check.UNDECIDABLE && step.kind != Request.Kind.AUXILIARY) {
       step.directions.race = raced ? own : Directions.Race.AFTER;
       Doubt cause = action.metDoubledKey ? Doubt.DOUBLED_KEY : Doubt.RACED_WRITE;
       tally(raced ? cause : Doubt.AFTER_RACE, action.call.statement).requests++;

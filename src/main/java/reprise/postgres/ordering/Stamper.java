@@ -300,6 +300,7 @@ final class Stamper {
     Step step = counted(action, action.step(action.isSkipped() ? Directions.Action.SKIP : how));
     if (step.kind != Request.Kind.AUXILIARY) {
       doubts.judge(step, reasons, action.call.statement);
+      doubts.confine(step, action, reasons);
     }
     if (step.check == Request.Check.EXACT && footprint.takesAnyRows() && !action.failed()) {
       step.check = Request.Check.ROW_COUNT;

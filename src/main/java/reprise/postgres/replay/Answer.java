@@ -10,6 +10,7 @@ import reprise.pgwire.Fields;
 import reprise.pgwire.Frame;
 import reprise.postgres.server.Pipe;
 import reprise.postgres.server.ResultDigest;
+import reprise.postgres.server.SteadyColumns;
 
 /** Gathers a step's outcome. The first error counts, also one from the replay's own statements. */
 final class Answer implements Pipe.Listener {
@@ -33,7 +34,10 @@ final class Answer implements Pipe.Listener {
   /** For a captured statement. */
   Answer(Directions directions) {
     digest = new ResultDigest(directions.sortColumns, directions.rowOrder.length > 0);
-    next = Pipe.UNHEARD;
+    next =
+        directions.doubtedColumns.isEmpty()
+            ? Pipe.UNHEARD
+            : new SteadyColumns(directions.doubtedColumns, directions.steadyRows);
   }
 
   /** For one of the replay's own, whose replies {@code next} gets too. */
@@ -68,6 +72,11 @@ final class Answer implements Pipe.Listener {
     if (tag.equals("ROLLBACK") && error == null) {
       error = OutcomeBuilder.failed("25P02", "an earlier statement had failed", 0);
     }
+  }
+
+  /** Whether one of production's rows is missing, going by the columns that are in no doubt. */
+  boolean lacksSteadyValues() {
+    return next instanceof SteadyColumns columns && columns.lackOneOfProductions();
   }
 
   /** Those of its error's message, if the server sent one. */

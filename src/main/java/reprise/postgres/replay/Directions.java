@@ -14,6 +14,7 @@ import reprise.postgres.raw.OptionalFields;
 import reprise.postgres.server.Raised;
 import reprise.postgres.server.ResultColumns;
 import reprise.postgres.server.RowOrder;
+import reprise.postgres.server.SteadyColumns;
 import reprise.postgres.text.AccessMode;
 
 /**
@@ -106,7 +107,10 @@ public final class Directions {
           .with(Codecs.DIGEST, d -> d.orderHash, (d, v) -> d.orderHash = v)
           .with(Codec.BYTES, d -> d.chosenRows, (d, v) -> d.chosenRows = v)
           .with(Codecs.DIGEST, d -> d.notices, (d, v) -> d.notices = v)
-          .with(Codecs.listOf(Codec.STRING), d -> d.portals, (d, v) -> d.portals = v);
+          .with(Codecs.listOf(Codec.STRING), d -> d.portals, (d, v) -> d.portals = v)
+          .with(
+              Codecs.listOf(Codecs.NATURAL), d -> d.doubtedColumns, (d, v) -> d.doubtedColumns = v)
+          .with(Codec.BYTES, d -> d.steadyRows, (d, v) -> d.steadyRows = v);
 
   public Action action;
   public Race race = Race.NONE;
@@ -148,6 +152,12 @@ public final class Directions {
 
   /** What its doubts can cause. */
   public final Set<Difference> excuses = EnumSet.noneOf(Difference.class);
+
+  /** The columns of its result to which its doubts are confined, or none if they are not. */
+  public List<Integer> doubtedColumns = List.of();
+
+  /** What production's first rows have in the other columns, as {@link SteadyColumns#hashes}. */
+  public byte[] steadyRows = RowOrder.NONE;
 
   public Directions(Action action) {
     this.action = action;

@@ -94,6 +94,10 @@ final class Judge {
     if (!outcome.sameResultAs(expected)) {
       found.add(
           outcome.rowCount() == expected.rowCount() ? Difference.VALUES : Difference.ROW_COUNT);
+      if (!directions.doubtedColumns.isEmpty()
+          && (found.contains(Difference.ROW_COUNT) || answer.lacksSteadyValues())) {
+        found.add(Difference.STEADY_VALUES);
+      }
       return work.check() == Request.Check.ROW_COUNT && found.equals(Set.of(Difference.VALUES))
           ? judgeChoice(outcome)
           : completedFuture(outcome);

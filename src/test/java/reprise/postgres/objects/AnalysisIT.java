@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -191,6 +192,35 @@ final class AnalysisIT {
     String found = footprint.doubts.stream().map(Doubt::name).collect(Collectors.joining(" "));
     assertThat((found + (footprint.takesAnyRows() ? " any rows" : "")).strip())
         .isEqualTo(Objects.requireNonNullElse(doubts, ""));
+  }
+
+  /** The column {@code job.note} is tainted. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT id, random(), weight FROM job                            | [1]
+          SELECT * FROM job WHERE id = 1                                  | [5]
+          SELECT any_job(), (SELECT any_job()), heaviest()                | [0, 1]
+          SELECT j, j.id, (SELECT max(note) FROM job) FROM job j          | [0, 2]
+          SELECT weight, max(note) FROM job GROUP BY weight               | [1]
+          SELECT id, random() FROM job WHERE random() < 1                 | []
+          SELECT id, random() r FROM job ORDER BY r, id LIMIT 1           | []
+          SELECT count(*), note FROM job GROUP BY 2                       | []
+          SELECT count(*), version() FROM job GROUP BY note               | []
+          SELECT DISTINCT weight, note FROM job                           | []
+          SELECT id, generate_series(1, length(note)) FROM job            | []
+          SELECT * FROM job JOIN part USING (id)                          | []
+          WITH r AS (SELECT random()) SELECT version(), * FROM r          | []
+          SELECT id, version() FROM job WHERE at < 'now'                  | []
+          """)
+  void columnsInDoubt(String sql, String columns) {
+    long note = schema.table("job").mask(List.of("note"));
+    Predicate<Footprint.Cells> isTainted =
+        cells -> cells.rows().table().equals("job") && (cells.columns() & note) != 0;
+    assertThat(footprint(schema, sql).doubtedColumns(all -> all.stream().anyMatch(isTainted)))
+        .hasToString(columns);
   }
 
   @Test
