@@ -16,7 +16,7 @@ import reprise.sqltext.Lexer;
  * for as long as no statement can have changed it.
  */
 final class KnownState {
-  private static final Probes.Held AT_LOGIN = new Probes.Held(Map.of(), Map.of(), false);
+  static final Probes.Held AT_LOGIN = new Probes.Held(Map.of(), Map.of(), false);
   private static final Set<String> PLAIN_COMMANDS =
       Tokens.words(
           "select values table with ( insert update delete merge copy call lock show"

@@ -180,6 +180,7 @@ public final class Proxy implements FrontDoor.Service {
 
   private Done survey(Control.Survey next) {
     survey = next;
+    Surveyor.warmUp(next);
     var writer = new RawWriter(env, vault, next.rehearsal(), "rehearsal");
     writer.discard();
     shareOut(new Recording.Shared(next, next.rehearsal(), writer.clock), writer, Worker::survey);

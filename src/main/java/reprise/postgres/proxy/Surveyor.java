@@ -3,7 +3,13 @@ package reprise.postgres.proxy;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import reprise.model.Json;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.raw.SessionState;
+import reprise.postgres.text.Sql;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 
@@ -28,6 +34,19 @@ final class Surveyor {
     this.survey = survey;
     this.rehearsal = rehearsal;
     due = new ArrayDeque<>(sessions);
+  }
+
+  /** Loads the libraries that a first probe needs, which would hold up every worker's sessions. */
+  static void warmUp(Control.Survey survey) {
+    Json.MAPPER.readValue(Json.MAPPER.writeValueAsBytes(KnownState.AT_LOGIN), Probes.Held.class);
+    SessionState.CODEC.encode(
+        new SessionState("", Map.of("", ""), Map.of("", ""), List.of(""), false));
+    var shapes = new Shapes(survey);
+    for (String sql : List.of("SELECT v FROM t WHERE k = 1 ORDER BY v", "UPDATE t SET v = 1")) {
+      var prepared = new Prepared(new Sql(sql, false), List.of(), false);
+      var transcript = new Transcript(prepared, shapes.of(sql), survey.hints());
+      transcript.complete(new Exchange(Exchange.Type.STATEMENT, 0), transcript.success(0), false);
+    }
   }
 
   int left() {

@@ -1,0 +1,101 @@
+# What a gateway did to production
+
+The manual listed exceptions to "clients get what they would get directly". Several were harm, and others were not listed. `UnnoticedIT` has a test for each.
+
+## The stall after the start
+
+At 6,000 sessions a start logged a pause of 78 ms, and clients then waited 8 s. Each old session ran its state probe ahead of its first statement. That probe read
+`pg_locks`, which walks every server process under locks that all sessions need, so the total was quadratic. It also read `pg_settings` with cold caches.
+
+| Option | Outcome |
+|---|---|
+| Let only a few probes run at once | Rejected on paper. The work stays on the clients' path, as a queue. |
+| Follow each session's `SET`s from its text, and ask nobody | Rejected on paper. It must model rollbacks, `RESET` and every spelling that drivers use, and a mistake changes a verdict. |
+| Ask ahead of the hold, one session at a time | Built. An answer stands until the session runs a statement that names something which may change its state. Such a session is asked again, as before. |
+
+Advisory locks are taken by ordinary queries, so the command reads `pg_locks` once, inside the hold.
+
+With that, the worst second still had a p99 of 221 ms against 11 ms before it (1,000 sessions, a loaded machine, one run). The code that records had never run in that gateway.
+So a session that has been asked now joins a recording that keeps nothing, and the code is compiled under a load that rises gradually.
+
+`bench/postgres pause --clients 6000 --seconds 3` sends 25,000 requests a second through two gateways. The server, the clients and Reprise shared 32 cores. Latencies are
+of whole transactions, from when they were due. Median (range) of three, in ms:
+
+| | p99 from the command on | p99 of the worst second | Longest |
+|---|---|---|---|
+| 69c59b6 | 3,980 (3,681 to 6,559) | 4,319 (3,860 to 6,868) | 4,587 (4,221 to 7,156) |
+| "Rehearse the recording while sessions are surveyed" | 101 (97 to 179) | 209 (208 to 287) | 299 (241 to 369) |
+
+The goal is a p99 of 50 ms, and that missed it. In four of those six runs the load had not settled before the command, with a p99 of 132 ms or more. In two of the three later runs the worst second was the third, about when
+the survey begins and every worker first needs the JSON library. The main loop now loads that ahead.
+
+## Retries under SERIALIZABLE
+
+The probes read no table, so they take no predicate locks. The cause is time. A NewOrder fails if a Payment commits on its
+warehouse while it is open, and its retry is just as long, so failures grow faster than its length. READ COMMITTED pays the same time, but waits where SERIALIZABLE fails.
+
+BenchBase's TPC-C at 150 transactions a second, with 8 terminals on 2 warehouses, on a loaded machine and one run of 10 s each, before any change:
+
+| Path | NewOrder's median | Its retries | Completed |
+|---|---|---|---|
+| Direct | 4.4 ms | 363 | 602 |
+| Idle gateway | 7.7 ms | 497 | 607 |
+| Recording | 15.4 ms | 904 | 460 |
+
+NewOrder ends with two batches, which a recording gateway sent one statement at a time. They now go together: if one fails, the server skips the rest with their probes.
+Their replies come in one piece, so each one's time is taken from the server's clock in the probes.
+
+`bench/postgres retries --clients 16 --rate 10000 --seconds 3 --levels serializable` has about 600 new orders a run. Median (range) of three, on 32 cores:
+
+| Path | Retries at 69c59b6 | Retries now | Mean ms at 69c59b6 | Mean ms now |
+|---|---|---|---|---|
+| Direct | 20 (18 to 23) | 22 (13 to 34) | 4.3 | 4.6 |
+| Idle gateway | 53 (44 to 200) | 45 (35 to 88) | 10.9 | 11.2 |
+| Recording | 99 (87 to 132) | 76 (57 to 76) | 20.6 | 15.5 |
+
+Retries follow the length on every path, which supports that cause. Recording still triples them against a direct connection, and about half of that is the gateway's extra hop.
+The other isolation levels, and saturated cores after the change, have not been measured.
+
+## Cancels
+
+The server drops a cancel that comes while it waits for a message, and a gateway that sends a query in parts makes it wait about half the time.
+
+| Option | Outcome |
+|---|---|
+| Repeat the cancel until an error comes | Rejected on paper. Each try forks a server process, few hit when the round trip is long, and a late one hits the next query. |
+| Send nothing until the server has had it, and fail the next part if it hit nothing | Built. The failure is a real error on the server, so the transaction is in the state that a cancel leaves. |
+
+A load balancer may send the cancel to another gateway, so gateways ask each other whose session it is. `pg_cancel_backend` never passes a gateway as a cancel, and can still miss.
+
+## A client that leaves
+
+The gateway now passes the end of the client's output on, as a half-close. It cannot do that while it has parts of a query left to send, and without
+`client_connection_check_interval` those must still run. So it reads that setting once for each session, and ends the output after that interval.
+
+## The syntax check
+
+Parse of a whole query fails on purpose, and the server logs a failed statement. Blanking the values ends the leak, but leaves an error for each form. Parse checks only the syntax of
+`CREATE PROCEDURE … BEGIN ATOMIC`, whose body takes any statement but `BEGIN` and `END`, so from PostgreSQL 14 on there is no error at all. Strings with escapes can be invalid
+by their value, and each is parsed in a `PREPARE TRANSACTION`, which even a failed transaction accepts. The query itself is parsed only if one of these fails.
+
+## Reads that run, or are bound, again
+
+A key lookup that misses its snapshot runs again, on the word of hints from the start. A policy added later made it write twice. Giving up the second run would
+cost about 40% of a read-only load's throughput ([postgres-gateway-speed.md](postgres-gateway-speed.md)), and one gateway does not see another's DDL. So the probe behind the Bind, when the table
+is locked, also asks whether it is still a table with no active policy. If not, the first result stands. Should that read have written outside a block, no probe has its
+transaction's ID, and the capture has a gap.
+
+The planner lists a table's heirs before it waits for their locks, so a second Bind can give another result than the first. Never repeating a slow Bind would make every
+prepared read behind a `TRUNCATE` undecidable. Instead a Bind of over 20 ms is repeated only if a checksum of `pg_inherits` and `pg_proc` is unchanged. After a shorter wait the client
+gets what it would have got 20 ms later.
+
+## Procedures
+
+Any `CALL` whose code might commit was a gap, since on PostgreSQL 18 a probe ahead of it makes that commit fail. A Parse begins no pipeline, and it folds `'now'` into a constant.
+So the gateway parses `'now' = now()` ahead of the call and runs it afterwards. A call that commits and then fails is left to the check for writes past the gateways.
+
+## Left
+
+- A row from the server is held whole, so one of several hundred MB needs a gateway with that much heap to spare.
+- An `INSERT` that gives its own IDs still locks the sequence. No function reads a sequence's last value without that lock.
+- The statements of one simple query still take a round trip each.
