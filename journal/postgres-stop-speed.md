@@ -73,3 +73,32 @@ That is expected, since events of the same microsecond are ordered by arrival, b
 520d86f freed the digests' table locks with a savepoint, so that production's DDL need not wait for the pass. But a partition that is
 truncated meanwhile hides only some of a transaction's rows, and their generated values would then be handed out wrongly. Running the start's digests
 beside its dump was dropped on paper: a `TRUNCATE` that queues behind the digests' locks can block the dump for good.
+
+## A saturated server
+
+The figures above are from a paced load, in which few statements run at once. Under flat-out pgbench with hundreds of clients, a stop took 20 s and more for a million requests. It was linear in the
+requests, and also in the sessions that wait, since nearly all of them queue for a few rows. A profile of 600 clients showed three such costs:
+
+| Cost | Share | Now |
+|---|---|---|
+| Each commit looked at every running statement. | 84% of the stamping thread | Statements are found by the rows that they watch (`Watchlist`), and leave a list once they have nothing more to learn from it. |
+| Each new snapshot tested every pending commit. | 60% of the merging thread | It is compared with the snapshot before. |
+| Each snapshot's list of running transactions was decoded afresh. | most of the decoding | Equal snapshots of a block share one list. |
+
+Reading found more of the kind, which this load does not reach: a failure looked at every open transaction, a commit at every transaction that takes a key or has deferred code, and a statement with a row limit at all later ones of its transaction.
+A footprint searched its statement's text once for each key. All now do that once, or use a watchlist.
+
+Two captures were kept with their stops killed, and stopped again by each build in turn, under a profiler. The machine has 32 cores and was shared, at load averages of 20 to 65, so the wall times are rough.
+
+| Capture | Release 69c59b6 | Now |
+|---|---|---|
+| 300 clients, scale 2, 469,000 requests: whole stop | 10.1 s | 9.0 s |
+| samples of the stamping thread for a million requests | 473 | 243 |
+| 600 clients, scale 20, 3.23 million requests: whole stop | 73, 49, 43 s | 28, 21, 28 s |
+| samples of the stamping thread for a million requests | 858 | 274 |
+
+The stamping thread's work no longer doubles with the sessions. `capture export` of the larger capture had the same SHA-256 before and after. With statements of 240,000 keys, the stamping thread
+took about 80 samples, or a second, in all.
+
+**A saturated capture still misses 2.2 s a million.** The pass itself took 15 to 20 s, or 5 to 6 s a million, on this busy machine. A probe's answer lists every running transaction, so the raw
+records themselves grow with the waiting sessions, and unpacking them is now the largest cost. Storing each snapshot as its difference from the last would end that, and was not built.
