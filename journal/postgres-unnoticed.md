@@ -27,7 +27,7 @@ of whole transactions, from when they were due. Median (range) of three, in ms:
 | "Rehearse the recording while sessions are surveyed" | 101 (97 to 179) | 209 (208 to 287) | 299 (241 to 369) |
 
 The goal is a p99 of 50 ms, and that missed it. In four of those six runs the load had not settled before the command, with a p99 of 132 ms or more. In two of the three later runs the worst second was the third, about when
-the survey begins and every worker first needs the JSON library. The main loop now loads that ahead.
+the survey begins and every worker first needs the JSON library. The main loop now loads that ahead. After that change, one run of 2,000 sessions at 8,000 requests a second on a shared machine gave a p99 of 25 ms, and 57 ms in the worst second. It has not been run at 6,000.
 
 ## Retries under SERIALIZABLE
 
