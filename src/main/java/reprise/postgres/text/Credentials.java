@@ -7,15 +7,26 @@ import reprise.sqltext.Token;
 
 /** Masks the passwords in code that a replay never runs, and keeps its syntax. */
 public final class Credentials {
+  /** As an option or a keyword argument. */
+  private static final String QUOTED =
+      "(password(?:[\\\\'\"]*\\s*[=:]\\s*|\\s+)(?:\\\\*['\"])+)"
+          + "((?:[^'\"|\\n\\\\]++|\\\\++(?!['\"]))++)(?=\\\\*['\"])";
+
+  /** With spaces it would be SQL too, so it must then follow another of the string's keywords. */
+  private static final String IN_CONNECTION_STRING =
+      "(password=|(?=password)(?<=\\b(?:host|port|dbname|user) ?= ?\\S{1,255} )password *="
+          + " *+)(?![$%])((?:[^\\s'\"&;$\\\\]++|\\\\++(?!['\"])"
+          + " ?|\\$(?!\\w*\\$)|[&;](?=\\w++(?!=)))++)";
+
+  private static final String IN_URL = "(://[^\\s:/@'\"]+:)([^\\s@'\"]+)(?=@)";
+
   /**
-   * As an option or a keyword argument, in a connection string, or in a URL. It ends before a
-   * quote, escaped or not, a dollar quote, or the next parameter.
+   * Each alternative has two groups: what comes before a password, and the password. That ends
+   * before a quote, escaped or not, a dollar quote, or the next parameter.
    */
   private static final Pattern PASSWORD =
       Pattern.compile(
-          "(?i)(password(?:[\\\\'\"]*\\s*[=:]\\s*|\\s+)(?:\\\\*['\"])+)((?:[^'\"|\\n"
-              + "\\\\]++|\\\\++(?!['\"]))++)(?=\\\\*['\"])|(password=)(?![$%])((?:[^\\s'\"&;$\\\\]++|\\\\++(?!['\"])"
-              + " ?|\\$(?!\\w*\\$)|[&;](?=\\w++(?!=)))++)|(://[^\\s:/@'\"]+:)([^\\s@'\"]+)(?=@)");
+          String.join("|", QUOTED, IN_CONNECTION_STRING, IN_URL), Pattern.CASE_INSENSITIVE);
 
   /** A string after these is a value by itself, and not a part of a type's constant or a clause. */
   private static final Set<String> BEFORE_VALUE =

@@ -37,6 +37,8 @@ class PasswordsTest {
             "E'password=\\'a\\\\b\\''", "E'password=\\'xxxx\\''",
             "$q$password=abc$q$", "$q$password=xxx$q$",
             "'?password=a&b&user=me'", "'?password=xxx&user=me'",
+            "'host = db password = abc'", "'host = db password = xxx'",
+            "WHERE id = 1 AND password = given", "WHERE id = 1 AND password = given",
             "format('password=%s', $1)", "format('password=%s', $1)")
         .forEach((code, masked) -> assertThat(Credentials.mask(code)).isEqualTo(masked));
   }
