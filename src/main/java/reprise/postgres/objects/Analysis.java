@@ -100,7 +100,10 @@ final class Analysis {
       case Command.Change change -> {
         return new Changes(this, change, change.with(), scope).change(change);
       }
-      case Command.Wrapped(Command inner) -> run(inner, scope, locking);
+      case Command.Wrapped(Command inner) -> {
+        Result rows = run(inner, scope, locking);
+        return rows.order() == Result.Order.FIXED ? rows : Result.UNKNOWN;
+      }
       // Only a plain EXECUTE is read together with the statement that it runs.
       case Command.Execute _ -> unreadable(true);
       case Command.Block block -> routines.block(block);

@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import reprise.postgres.raw.Hints;
 import reprise.postgres.syntax.Expr;
+import reprise.postgres.text.Repeatable;
 import reprise.postgres.text.Tokens;
 
 /** What PostgreSQL's own functions and keywords mean for a replay. */
@@ -113,6 +114,10 @@ final class Builtins {
     effects.changesSession |= name.equals("set_config") || name.equals("setval");
     effects.readsSettings |= name.equals("current_setting");
     effects.readsUser |= USER.contains(name) || ASKS_ABOUT_USER.matcher(name).matches();
+    if (!schema.routines(name).isEmpty() && Repeatable.REPLACED.contains(name)) {
+      // The search path decides which is meant, and a replay always gives the server's.
+      effects.doubts.add(Doubt.VOLATILE);
+    }
     // The database's own routine may only overload a built-in one.
     if (!schema.routines(name).isEmpty() && !schema.volatileBuiltins.contains(name)) {
       return;
@@ -125,6 +130,7 @@ final class Builtins {
       effects.advisoryUnlocks = true;
     } else if (name.startsWith("pg_") && name.contains("advisory")) {
       effects.advisoryLocks = true;
+      effects.explicitLocks.add(name);
       if (name.startsWith("pg_try")) {
         effects.loose = true;
         effects.doubts.add(Doubt.SKIPS_LOCKED);

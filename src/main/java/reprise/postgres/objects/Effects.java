@@ -64,6 +64,9 @@ public final class Effects {
 
   final Set<String> asksAfterDrawing = new HashSet<>(0);
 
+  /** The locks that it asks for by name, each in a form that is the same for the same lock. */
+  final Set<String> explicitLocks = new HashSet<>(0);
+
   /** The indexes of the parameters that become dates or times. */
   final Set<Integer> timeParameters = new HashSet<>(0);
 
@@ -252,6 +255,14 @@ public final class Effects {
   /** Whether it is proved that the statement, and all that it calls, promises no order of rows. */
   public boolean leavesOrderOpen() {
     return orderOpen;
+  }
+
+  /** Whether its snapshot alone decides its rows and their order, whenever they are fetched. */
+  public boolean hasFixedRows() {
+    return totallyOrdered
+        && accesses.stream().allMatch(access -> access.mode == Mode.READ)
+        && generated.isEmpty()
+        && !(mayWrite() || usesAdvisoryLocks() || seesOwnWrites() || readsSession());
   }
 
   /** Whether it is a query with an ORDER BY, and not the EXECUTE of one. */

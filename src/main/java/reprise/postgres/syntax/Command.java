@@ -1,7 +1,9 @@
 package reprise.postgres.syntax;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.text.Tokens;
 
@@ -26,13 +28,18 @@ public sealed interface Command {
     }
   }
 
-  /** What a query's FOR UPDATE and FOR SHARE clauses do. {@code keyOnly} is FOR KEY SHARE. */
-  record Locking(boolean locks, boolean keyOnly, boolean skipsLocked) {
-    public static final Locking NONE = new Locking(false, false, false);
+  /** What a query's locking clauses do. {@code strengths} are words such as {@code key share}. */
+  record Locking(Set<String> strengths, boolean skipsLocked) {
+    public static final Locking NONE = new Locking(Set.of(), false);
+
+    public boolean locks() {
+      return !strengths.isEmpty();
+    }
 
     public Locking and(Locking other) {
-      return new Locking(
-          locks || other.locks, keyOnly || other.keyOnly, skipsLocked || other.skipsLocked);
+      var both = new HashSet<>(strengths);
+      both.addAll(other.strengths);
+      return new Locking(both, skipsLocked || other.skipsLocked);
     }
   }
 

@@ -9,6 +9,9 @@ import reprise.sqltext.Token;
  * which give back what production got, and takes the name of production's database out of it.
  */
 public final class Repeatable {
+  /** The functions whose calls it replaces, though the search path may lead to others. */
+  public static final Set<String> REPLACED = Set.of("now", "transaction_timestamp", "nextval");
+
   private static final Map<String, String> KEYWORD_TYPES =
       Map.of(
           "current_timestamp", "timestamptz",
