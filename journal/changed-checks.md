@@ -155,3 +155,26 @@ end about 16 s after the replay's start, would meet a running replay. But `Stage
 
 The case captures under load for at least 7 s, so no machine can replay it in under 70 s. The replay would end with code -9, which breaks the rule `consistent` on both back ends, and the last refusal
 would follow a killed run instead of a finished one. The call needs more patience, such as `self.replay("--speed", 0.1, patience=300)`. That change was then made, and the case held on both back ends.
+
+## The review of 69c59b6 to 5742caf
+
+A model that wrote none of these changes read every changed test, tool and benchmark, and ran the tests that it then tightened.
+
+| Change | Why it had to change | As strict? |
+|---|---|---|
+| `Capturing.checkUndisturbed` allows 72000 | An old snapshot now gives way, and every third seed has small heaps. | It was not. Any transaction of 250 ms had the excuse, even after the large writes had ended. Now 14 of them must have been sent within it, where 16 fill the limit. Seeds 1 to 150 pass. The limit of 200 ms is the same, and the other seeds allow no error. |
+| `ListClient` counts 72000 as having no effect | The same | Stricter. Such a transaction had an unknown outcome, and now its tags must never appear. |
+| `TestServerClockIT` expects `inconclusive` for a stretched lock wait | An added lock wait is no longer a mismatch. | Yes. It demands one verdict, no mismatch, and a reason with the lock and its holder. A hang still fails it. |
+| The outside check's `set_back_in_a_wait` | The same | It took any lock wait. Now the reason must name the advisory lock and the planted trigger. |
+| `SetbacksIT` kills a stop later | A stop has no session on production while it orders, so the old sign of that moment is gone. | It was not. Nothing showed that the kill came before the verdict, and a later `INSERT` had given way to an `UPDATE`. Both are back, and the `UPDATE` stays. |
+| `SetbacksIT` finds the start's session by its name | The start now has several. | Yes. It still demands that a hold ran out. |
+| `NodesIT` passes `--disconnect` | `down` no longer cuts clients off. | Each old refusal is still demanded, beside the new ones. But nothing showed any more that a plain `down` stops a capture that has no clients. That is back. |
+| `FootprintIT` takes `DISTINCT` over another table | The analysis now sees that the old column is a key, whose values are never equal. | Yes, for the old rule. The old statement had been dropped, and is back with its new answer. |
+| `limit-any-changed.sql`, `dropped-deferred-key.sql`, `ScriptsIT` | A doubt excuses only what its cause can do. | Stricter. They demand `regressions`, and count the mismatches. |
+| `TransparencyIT` expects "committed inside" | Only a routine that does commit makes a gap. | Yes. Its routine commits. |
+| `SettingsTest` | The test server can be changed on a running cluster. | Yes. The refusal is now demanded for production, and the old password must not be carried over. |
+| `OutputsTest` lists undecidable statements with their values | Reports show both results. | Stricter. The test for hidden values now includes such a statement. |
+| `PreparationIT`, `StoredPostgresCaptureIT`, `UndecidableTallyTest`, `OrderingIT`, `LedgerTest`, the proxy's tests, `StrictDatabase`, `SimStore` | Renamed tables, classes and parameters | Yes. No assertion was lost. |
+| `Mayhem`, `World`, `SimulatedFaultsTest` | Memory limits, and a sequencer that no gateway reaches | Stricter. They add a fault and two branches that must be reached. Every seed takes another course. |
+| `bench/compare` | `compare` may now call a pair too noisy. | It counts those apart, so its false alarms mean little without that number. Neighbouring pairs share a run, and are not independent. |
+| Tools pass `--disconnect` to `down` | As for `NodesIT` | No rule changed. `store-postgres-capture` may be given an older build, which refuses the option and would leave its nodes running. It has no client left by then, so the option is gone again. |

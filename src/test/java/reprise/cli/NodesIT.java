@@ -86,6 +86,10 @@ class NodesIT {
     try (var cluster = LocalCluster.up("--gateways", "1", "--planners", "1", "--agents", "1")) {
       cluster.run("capture", "start", "c").expect(0);
       assertThat(cluster.run("capture", "stop", "c").expect(0).err()).contains("c is empty");
+      cluster.run("capture", "start", "idle").expect(0);
+      cluster.psql("production-gateway-1", "select 1");
+      assertThat(cluster.run("down").expect(0).err()).contains("Capture idle is complete");
+      cluster.run("up").expect(0);
       cluster.run("capture", "start", "d").expect(0);
       try (var client = cluster.connect("production-gateway-1")) {
         assertThat(cluster.run("down").expect(3).err())

@@ -160,6 +160,7 @@ class FootprintIT {
           SELECT CASE WHEN v > 0 THEN revoke END FROM t   |
           SELECT a.v AS grant FROM t a JOIN t b ON role = 1 |
           SELECT max(a) FROM (SELECT id AS a FROM priced) s | ARBITRARY
+          WITH c (a) AS (TABLE priced) SELECT DISTINCT a FROM c |
           WITH c (a) AS (TABLE amounts) SELECT DISTINCT a FROM c | ARBITRARY
           SELECT sum(c)::text FROM (SELECT * FROM t) s (a, b, c) | ARBITRARY
           WITH d AS (DELETE FROM priced RETURNING old o) SELECT o FROM d UNION SELECT o FROM d | ARBITRARY

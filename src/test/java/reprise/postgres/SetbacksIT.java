@@ -163,8 +163,12 @@ class SetbacksIT {
           () -> cluster.metric(Rig.GATEWAY, "reprise_gateway_recording").orElseThrow() == 0);
       assertThat(stop.isAlive()).isTrue();
     }
+    assertThat(cluster.json("capture", "show", name).get("state").asString())
+        .as("the kill came before the verdict")
+        .isEqualTo("recording");
     try (Connection later = rig.connect()) {
       Rig.execute(later, "UPDATE t SET v = 7; UPDATE tokens SET token = DEFAULT");
+      Rig.execute(later, "INSERT INTO tokens (id) VALUES (100)");
     }
     assertThat(cluster.json("capture", "stop", name).get("requests").asLong())
         .isGreaterThanOrEqualTo(8 * 2001);

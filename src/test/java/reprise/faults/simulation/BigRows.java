@@ -1,6 +1,7 @@
 package reprise.faults.simulation;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -30,6 +31,7 @@ final class BigRows {
   private final Env env;
   private final SqlConnection.Dialer dialer;
   private final List<Node> gateways;
+  private final List<Long> sendTimes = new ArrayList<>();
   private SqlConnection wire;
   private int writes;
 
@@ -54,10 +56,20 @@ final class BigRows {
         .thenRun(() -> world.count("big rows written", writes));
   }
 
+  /**
+   * Whether it wrote the sixteenth of a heap that is kept for a snapshot, between these times. One
+   * write may have been sent before, and the other clients' rows may weigh as much as another.
+   */
+  boolean outgrewASnapshot(long from, long to) {
+    long sent = sendTimes.stream().filter(time -> from <= time && time <= to).count();
+    return (sent + 2) * ROW_BYTES >= World.SMALL_HEAP_BYTES / 16;
+  }
+
   /** A connection is used again only once it has answered. */
   private CompletableFuture<?> write() {
     SqlConnection idle = wire;
     wire = null;
+    sendTimes.add(world.now());
     return (idle == null || idle.isClosed()
             ? dialer.dial(world.pick(gateways))
             : CompletableFuture.completedFuture(idle))

@@ -54,6 +54,7 @@ final class Capturing {
   private final Duration length;
   private int transactionsLeft = MOST_TRANSACTIONS;
   private boolean stopped;
+  private BigRows bigRows;
 
   Capturing(World world, Mayhem mayhem, Operator operator, String name, Scope scope) {
     this.world = world;
@@ -69,7 +70,8 @@ final class Capturing {
     world.tell("capturing for " + length + " with faults in " + scope);
     CompletableFuture<?> clients = startClients();
     if (world.smallHeaps) {
-      new BigRows(world, world.sim.client("big-rows-" + name)).run(() -> !stopped);
+      bigRows = new BigRows(world, world.sim.client("big-rows-" + name));
+      bigRows.run(() -> !stopped);
     }
     world.sim.runFor(length.dividedBy(8));
     mayhem.spread(1, Duration.ofMillis(50), this::targets);
@@ -123,11 +125,10 @@ final class Capturing {
     }
   }
 
-  /** {@link BigRows} takes at least this long to write what a small heap keeps for a snapshot. */
   private boolean gaveWay(Fact.Statement statement, long began) {
     return world.smallHeaps
         && statement.sqlState().equals(ListClient.TOO_OLD)
-        && statement.answered() - began > 250_000;
+        && bigRows.outgrewASnapshot(began, statement.answered());
   }
 
   private List<Machine> targets() {
