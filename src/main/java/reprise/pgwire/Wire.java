@@ -29,6 +29,11 @@ public final class Wire {
   /** While paused, reading goes on up to this, which spares most pauses two system calls. */
   private static final int READ_AHEAD_BYTES = 64 << 10;
 
+  /** The size of a server's output buffer, and the messages for which it sends that at once. */
+  private static final int SERVER_BUFFER_BYTES = 8 << 10;
+
+  private static final String FLUSHED_BY_SERVERS = "ENG";
+
   /** Takes a wire's input. */
   public interface Handler {
     /** A {@link Failure} thrown from here comes back through {@link #violated}. */
@@ -62,6 +67,7 @@ public final class Wire {
   private ByteWriter unread = new ByteWriter(0);
   private int unreadFrom;
   private ByteWriter outgoing = new ByteWriter();
+  private @Nullable ByteWriter buffered;
   private int limit = MAX_MESSAGE_BYTES;
   private int limitInParts;
   private int missingBytes;
@@ -132,7 +138,17 @@ public final class Wire {
     link.shutdownOutput();
   }
 
+  /**
+   * Keeps forwarded messages back for as long as a server would, until the next {@link
+   * #send(Message)}. A client that has a first result may block until it has the rest.
+   */
+  public void bufferAsAServer() {
+    buffered = new ByteWriter();
+  }
+
   public void send(Message message) {
+    sendBuffered();
+    buffered = null;
     outgoing.truncate(0);
     message.writeTo(outgoing);
     outbox.send(outgoing.array(), 0, outgoing.size());
@@ -168,7 +184,14 @@ public final class Wire {
 
   /** Passes a message on as it is. */
   public void forward(Frame frame) {
-    outbox.send(frame.bytes(), frame.offset(), frame.length());
+    if (buffered != null
+        && buffered.size() + frame.length() < SERVER_BUFFER_BYTES
+        && FLUSHED_BY_SERVERS.indexOf(frame.type()) < 0) {
+      buffered.raw(frame.bytes(), frame.offset(), frame.length());
+    } else {
+      sendBuffered();
+      outbox.send(frame.bytes(), frame.offset(), frame.length());
+    }
   }
 
   /** Sends whole messages that were built ahead, or the one-byte answer to a request to encrypt. */
@@ -202,7 +225,15 @@ public final class Wire {
   public void close() {
     if (!closed) {
       closed = true;
+      sendBuffered();
       link.close();
+    }
+  }
+
+  private void sendBuffered() {
+    if (buffered != null && buffered.size() > 0) {
+      outbox.send(buffered.array(), 0, buffered.size());
+      buffered.truncate(0);
     }
   }
 

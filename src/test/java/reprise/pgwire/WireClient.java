@@ -144,6 +144,11 @@ public final class WireClient implements Wire.Handler {
     return greeting;
   }
 
+  /** What has come of a reply that is not over yet. */
+  public Reply partialReply() {
+    return new Reply(List.copyOf(received));
+  }
+
   public boolean isClosed() {
     return closed;
   }

@@ -1,5 +1,6 @@
 package reprise.postgres;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -220,6 +221,23 @@ class UnnoticedIT {
   }
 
   @Test
+  void aQuerysFirstResultsWaitForItsLast() throws Exception {
+    rig.reset("");
+    rig.capture(
+        () -> {
+          WireClient client = wireClient();
+          run(direct, "SELECT pg_advisory_lock(7)");
+          var reply = begin(() -> client.query("SELECT 1; SELECT 2 FROM pg_advisory_xact_lock(7)"));
+          awaitSession(client, "wait_event = 'advisory' AND now() - query_start > '0.1 s'");
+          WireClient.Reply early = TestHosts.on(env, () -> completedFuture(client.partialReply()));
+          run(direct, "SELECT pg_advisory_unlock(7)");
+          assertThat(early.types()).isEmpty();
+          assertThat(TestHosts.on(env, () -> reply).rows()).containsExactly("1", "2");
+          TestHosts.on(env, () -> client.send(Frontend.Signal.TERMINATE));
+        });
+  }
+
+  @Test
   void aReadKeepsThePlanThatItMadeBeforeItWaited() throws Exception {
     rig.reset(
         """
@@ -239,7 +257,7 @@ class UnnoticedIT {
               String before = run(direct, sum).getFirst().toString();
               execute(migration, "BEGIN; LOCK cat");
               var reply = begin(() -> reader.query(sum));
-              awaitSession(reader, "wait_event = 'relation' AND now() - query_start > '0.1 s'");
+              awaitSession(reader, "wait_event = 'relation' AND now() - query_start > '2 ms'");
               execute(migration, change + "; COMMIT");
               assertThat(TestHosts.on(env, () -> reply).rows()).containsExactly(before);
             }

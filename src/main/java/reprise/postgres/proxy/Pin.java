@@ -19,6 +19,9 @@ final class Pin {
   private static final int LEAST_BINDS = 3;
   private static final long MAX_BINDING_MICROS = 20_000;
 
+  /** Asking after a Bind's plan adds little to one that has taken this long. */
+  private static final long SLOW_BIND_MICROS = 1_000;
+
   final Execution execution;
   private final Tap tap;
   private final Exchange exchange;
@@ -104,7 +107,7 @@ final class Pin {
         || ++binds == MAX_BINDS
         || (binds >= LEAST_BINDS && bindingMicros > MAX_BINDING_MICROS)) {
       tap.binding = null;
-    } else if (micros > MAX_BINDING_MICROS) {
+    } else if (micros > (planned == 0 ? MAX_BINDING_MICROS : SLOW_BIND_MICROS)) {
       bindAgainIfPlanStands();
     } else {
       bindAgain();

@@ -322,6 +322,9 @@ final class Tap {
       passUnrecorded(piece, "a simple query wrote to a table whose rules return rows");
     } else if (query.canBeSplit(reported)) {
       restatement = new Restatement(this, query, reported);
+      if (!query.isSingle()) {
+        client.bufferAsAServer();
+      }
     } else {
       passUnrecorded(
           piece,
