@@ -76,6 +76,29 @@ class RacesIT {
   }
 
   @Test
+  void aNameThatWasLookedUpBeforeAWaitMayBeGoneAfterIt() throws Exception {
+    rig.reset(SCHEMA + "CREATE TABLE drafts ()");
+    String lookUp = "SELECT pg_relation_size('drafts'::regclass) FROM posts FOR UPDATE";
+    String capture =
+        rig.capture(
+            () -> {
+              try (Connection waiter = rig.connect();
+                  Connection holder = rig.connect();
+                  Connection watcher = rig.production.connect();
+                  var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+                Rig.execute(holder, "BEGIN; DELETE FROM posts");
+                var rows = threads.submit(() -> Rig.run(waiter, lookUp));
+                LocalCluster.awaitUntil("it waits", () -> waiting(watcher, "Lock") > 0);
+                Rig.execute(holder, "DROP TABLE drafts; COMMIT");
+                assertThat(rows.get()).isEmpty();
+              }
+            });
+    JsonNode result = rig.replay(capture).expect(4).json();
+    assertThat(result.get("mismatches").asLong()).isZero();
+    assertThat(result.get("undecidable").asLong()).isOne();
+  }
+
+  @Test
   void aFailureIsRepeatedHoweverManyCommitsPassedWhileItWaited() throws Exception {
     rig.reset(
         """

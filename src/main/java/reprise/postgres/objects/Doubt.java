@@ -38,7 +38,8 @@ public enum Doubt {
           + " doubt",
       Reach.NOTHING),
   MET_SCHEMA_CHANGE(
-      "is a command such as VACUUM, and ran while another session changed the schema",
+      "is a command such as VACUUM or reads the catalog, and ran while another session changed the"
+          + " schema",
       Reach.SCHEMA),
   SKIPS_LOCKED("skips or tests locks that other sessions hold"),
   GENERATED("stores a generated value that could not be recorded"),

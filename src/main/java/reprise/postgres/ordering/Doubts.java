@@ -209,6 +209,12 @@ final class Doubts {
     }
   }
 
+  /** For a command that is not replayed, and that has committed a part of its work. */
+  void noteHalfDone(Action action) {
+    aboutObjects.add(Doubt.AFTER_UNREPLAYED);
+    taintAll(Doubt.UNREPLAYED, action.call.statement);
+  }
+
   private void noteLostObjects(Action action, Set<Doubt> doubts) {
     if (action.verb == Verb.UNREPLAYED) {
       boolean block = action.call.statement.text().equals("do");

@@ -60,6 +60,9 @@ final class Stamper {
     if (action.tooLate) {
       return;
     }
+    if (UnreplayedCommands.failedHalfway(action)) {
+      doubts.noteHalfDone(action);
+    }
     // A failure may stop before a locked row in production, and meet that row first in a replay,
     // where rows lie in another order.
     action.waited = action.failed() && !action.needsOneRow() && isLockedByOthers(action);
@@ -134,6 +137,7 @@ final class Stamper {
   void runAndCommit(Action action) {
     deferrals.releaseBefore(action);
     advance(action.transaction);
+    action.schemaChangesBefore = schemaChanges;
     output.add(run(action, false).touch(action.footprint.reads).touch(action.footprint.releases));
     close(action.transaction);
   }
@@ -243,7 +247,7 @@ final class Stamper {
       first.directions.rollBackTo = action.savepoint;
     }
     Step last = counted(action, attempt(action, Directions.Action.LAST_TRY));
-    Set<Doubt> reasons = doubts.of(action);
+    Set<Doubt> reasons = doubtsAbout(action);
     if (early || action.metDoubledKey || !action.lostOneRow()) {
       reasons.add(Doubt.RACED);
     }
@@ -276,7 +280,7 @@ final class Stamper {
   /** The step that runs a statement once. One that is in doubt and had no effect is undone. */
   private Step run(Action action, boolean raced) {
     Footprint footprint = action.footprint;
-    Set<Doubt> reasons = doubts.of(action);
+    Set<Doubt> reasons = doubtsAbout(action);
     Directions.Race race = Directions.Race.NONE;
     if (raced || action.metDoubledKey || (action.waited && action.loose)) {
       if (reasons.isEmpty() && !action.hadNoEffect && !footprint.releases.isEmpty()) {
@@ -330,6 +334,15 @@ final class Stamper {
       step.touch(footprint.searched);
     }
     return step;
+  }
+
+  private Set<Doubt> doubtsAbout(Action action) {
+    Set<Doubt> reasons = doubts.of(action);
+    // Looking up a name that is a value takes no lock, so its object may be gone by the end.
+    if (reasons.contains(Doubt.SERVER_STATE) && action.schemaChangesBefore != schemaChanges) {
+      reasons.add(Doubt.MET_SCHEMA_CHANGE);
+    }
+    return reasons;
   }
 
   private static Step counted(Action action, Step step) {

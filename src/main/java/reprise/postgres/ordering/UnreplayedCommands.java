@@ -22,6 +22,13 @@ final class UnreplayedCommands {
   private static final Pattern MAKES_OR_DROPS =
       Pattern.compile("(create|drop) (role|user|group|tablespace|server)");
 
+  /** With CONCURRENTLY, these commit several times. */
+  private static final Pattern IN_STEPS =
+      Pattern.compile("(alter table|create (unique|index)|drop index|reindex).*");
+
+  /** Errors that come before a command has done anything. */
+  private static final Pattern REFUSED = Pattern.compile("(0A|25|2B|3F|42).*");
+
   /** The words that come before the name of such an object. */
   private static final Set<String> NAMING =
       Tokens.words(
@@ -56,6 +63,14 @@ final class UnreplayedCommands {
       return action.verb == Verb.SCHEMA || effects.commandsServer();
     }
     return objectsDiffer && mayActOnOne(action);
+  }
+
+  /** Whether it failed, and may have left an invalid index or a half-detached partition. */
+  static boolean failedHalfway(Action action) {
+    return action.verb == Verb.UNREPLAYED
+        && action.failed()
+        && !REFUSED.matcher(action.call.outcome.sqlState()).matches()
+        && IN_STEPS.matcher(action.call.statement.text()).matches();
   }
 
   private static boolean mayActOnOne(Action action) {
