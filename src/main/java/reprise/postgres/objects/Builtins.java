@@ -130,7 +130,6 @@ final class Builtins {
       effects.advisoryUnlocks = true;
     } else if (name.startsWith("pg_") && name.contains("advisory")) {
       effects.advisoryLocks = true;
-      effects.explicitLocks.add(name);
       if (name.startsWith("pg_try")) {
         effects.loose = true;
         effects.doubts.add(Doubt.SKIPS_LOCKED);

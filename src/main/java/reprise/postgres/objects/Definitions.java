@@ -77,9 +77,7 @@ final class Definitions {
   }
 
   void utility(Tokens sql, Scope scope) {
-    if (sql.is(0, "lock")) {
-      effects.explicitLocks.add(sql.canonical());
-    } else if (sql.is(0, "refresh")) {
+    if (sql.is(0, "refresh")) {
       refresh(schema.table(sql.name(sql.find(0, Set.of("with")) - 1)));
     }
     if (sql.is(0, "explain") || sql.is(0, "show")) {

@@ -64,9 +64,6 @@ public final class Effects {
 
   final Set<String> asksAfterDrawing = new HashSet<>(0);
 
-  /** The locks that it asks for by name, each in a form that is the same for the same lock. */
-  final Set<String> explicitLocks = new HashSet<>(0);
-
   /** The indexes of the parameters that become dates or times. */
   final Set<Integer> timeParameters = new HashSet<>(0);
 

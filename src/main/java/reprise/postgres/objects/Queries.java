@@ -64,14 +64,13 @@ record Queries(Analysis analysis) {
     var keys = new Keys(source, scope.context);
     Rows rows = alone ? keys.selected() : Rows.ANY;
     if (locking.locks()) {
-      locking.strengths().forEach(it -> analysis.effects.explicitLocks.add(table.name + " " + it));
       boolean own = alone && outermost;
       long exposed = alone ? keys.exposed(rows, own) : source.used;
       analysis.add(
           new Effects.Access(table, Effects.Mode.LOCK, rows, source.used, exposed, 0, own));
     }
     // FOR KEY SHARE gives its snapshot's version of a row whose key has not changed.
-    if (!locking.locks() || locking.strengths().contains("key share")) {
+    if (!locking.locks() || locking.keyOnly()) {
       analysis.add(
           new Effects.Access(table, Effects.Mode.READ, rows, source.used, source.used, 0, false));
     }

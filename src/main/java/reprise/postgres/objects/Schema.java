@@ -1,7 +1,6 @@
 package reprise.postgres.objects;
 
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,7 +10,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import reprise.postgres.raw.Hints;
-import reprise.postgres.server.Database;
 import reprise.postgres.syntax.Code;
 import reprise.postgres.syntax.Command;
 import reprise.postgres.syntax.Parser;
@@ -121,24 +119,6 @@ public final class Schema {
   /** Whether an expression runs code that a restore cuts off. */
   public boolean isCutOff(String expression) {
     return effects("SELECT " + expression).doubts.contains(Doubt.REMOTE);
-  }
-
-  /** The locks that the code of the routine, the view or the table with that name asks for. */
-  public Set<String> explicitLocksOf(String name) {
-    var locks = new HashSet<>(effectsOfCalling(name).explicitLocks);
-    locks.addAll(effectsOfWriting(name).explicitLocks);
-    return locks;
-  }
-
-  Effects effectsOfCalling(String routine) {
-    return effects("SELECT " + Database.quote(routine) + "()");
-  }
-
-  /** A MERGE counts as every kind of write. */
-  Effects effectsOfWriting(String table) {
-    return effects(
-        "MERGE INTO %s USING (SELECT) ON true WHEN MATCHED THEN DELETE"
-            .formatted(Database.quote(table)));
   }
 
   public Hints hints() {

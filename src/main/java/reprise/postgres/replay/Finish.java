@@ -129,8 +129,6 @@ record Finish(
           "the changed defaults of %s ran, but their values were replaced by production's and not compared"
               .formatted(String.join(", ", ticket.changedDefaults())));
     }
-    boolean concurrent = Needs.read(loop, vault, capture.folder()).connections() > 1;
-    untested.addAll(UntestedCode.findings(production, test, ticket.changedCode(), concurrent));
     untested.addAll(ticket.overrides().untested());
     return String.join("; ", untested);
   }

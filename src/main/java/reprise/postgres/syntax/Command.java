@@ -1,9 +1,7 @@
 package reprise.postgres.syntax;
 
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.text.Tokens;
 
@@ -28,18 +26,13 @@ public sealed interface Command {
     }
   }
 
-  /** What a query's locking clauses do. {@code strengths} are words such as {@code key share}. */
-  record Locking(Set<String> strengths, boolean skipsLocked) {
-    public static final Locking NONE = new Locking(Set.of(), false);
-
-    public boolean locks() {
-      return !strengths.isEmpty();
-    }
+  /** What a query's FOR UPDATE and FOR SHARE clauses do. {@code keyOnly} is FOR KEY SHARE. */
+  record Locking(boolean locks, boolean keyOnly, boolean skipsLocked) {
+    public static final Locking NONE = new Locking(false, false, false);
 
     public Locking and(Locking other) {
-      var both = new HashSet<>(strengths);
-      both.addAll(other.strengths);
-      return new Locking(both, skipsLocked || other.skipsLocked);
+      return new Locking(
+          locks || other.locks, keyOnly || other.keyOnly, skipsLocked || other.skipsLocked);
     }
   }
 

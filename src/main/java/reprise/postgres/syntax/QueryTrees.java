@@ -3,8 +3,6 @@ package reprise.postgres.syntax;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.tree.ParseTree;
@@ -56,12 +54,8 @@ final class QueryTrees {
       if (clause.orderby_clause() != null) {
         order.addAll(expressions.order(clause.orderby_clause()));
       } else if (clause.FOR() != null) {
-        String strength =
-            Nodes.words(clause).stream()
-                .skip(1)
-                .takeWhile(word -> word.matches("no|key|update|share"))
-                .collect(Collectors.joining(" "));
-        locking = locking.and(new Locking(Set.of(strength), clause.LOCKED() != null));
+        boolean keyOnly = clause.KEY() != null && clause.SHARE() != null;
+        locking = locking.and(new Locking(true, keyOnly, clause.LOCKED() != null));
       } else {
         limits.addAll(expressions.within(clause));
         cutsTies |= clause.ALL() == null && clause.TIES() == null && !isNoOffset(clause);
