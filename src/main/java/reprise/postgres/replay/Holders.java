@@ -43,12 +43,18 @@ public final class Holders {
     }
     List<Integer> holders = waits.values().stream().map(LockWait::holder).distinct().toList();
     var requests = new HashMap<Integer, Long>();
-    return Futures.all(gateways.stream().map(gateway -> ask(gateway, holders, requests)).toList())
+    List<CompletableFuture<Boolean>> answered =
+        gateways.stream().map(gateway -> ask(gateway, holders, requests)).toList();
+    return Futures.all(answered)
         .thenApply(
             _ -> {
+              long others =
+                  answered.stream().allMatch(CompletableFuture::join) ? 0 : LockWait.UNKNOWN;
+              requests.values().removeIf(request -> request == 0);
               waits.replaceAll(
                   (_, it) ->
-                      new LockWait(it.lock(), it.holder(), requests.getOrDefault(it.holder(), 0L)));
+                      new LockWait(
+                          it.lock(), it.holder(), requests.getOrDefault(it.holder(), others)));
               return waits;
             });
   }

@@ -11,9 +11,12 @@ import reprise.postgres.server.Database;
  *
  * @param lock in words
  * @param holder the server process at the head of the queue
- * @param request that process's latest, or 0 if it is no session of the replay
+ * @param request that process's latest, 0 if it is no session of the replay, or {@link #UNKNOWN}
  */
 record LockWait(String lock, int holder, long request) {
+  /** A gateway did not answer, so the holder may be one of its sessions. */
+  static final long UNKNOWN = -1;
+
   /** The first waiter for a row holds its tuple lock, and waits for the holder's transaction. */
   private static final String ALL =
       """
@@ -56,6 +59,9 @@ record LockWait(String lock, int holder, long request) {
 
   @Override
   public String toString() {
+    if (request == UNKNOWN) {
+      return "%s, held by server process %d".formatted(lock, holder);
+    }
     return isWithinReplay()
         ? "%s, held by the session of request %d".formatted(lock, request)
         : "%s, held by server process %d, which is no session of the replay"
