@@ -51,6 +51,9 @@ final class SessionSetup {
   private static final Pattern OPTION =
       Pattern.compile("(?:^|\\s)(?:-c\\s*|--)([\\w.-]+)=((?:\\\\.|\\S)*)");
 
+  private static final String SET_ROLE_AGAIN =
+      "SELECT pg_catalog.set_config('role', pg_catalog.current_setting('role'), false)";
+
   private SessionSetup() {}
 
   /** Those of the replay's own settings that a server takes, which depends on its platform too. */
@@ -128,9 +131,21 @@ final class SessionSetup {
     return statements;
   }
 
-  /** The statements that make the connection the captured user's. */
+  /**
+   * The statements that make the connection the captured user's. That drops the role which its
+   * start-up or its defaults gave it. The start-up had a superuser's rights, so what it set is set
+   * again with the user's.
+   */
   static List<String> login(SessionState state) {
-    return state.user().isEmpty() ? List.of() : List.of(set("session_authorization", state.user()));
+    if (state.user().isEmpty()) {
+      return List.of();
+    }
+    var statements = new ArrayList<>(List.of(set("session_authorization", state.user())));
+    options(state).keySet().stream()
+        .filter(name -> !name.equalsIgnoreCase("role"))
+        .forEach(name -> statements.add(setAgainIfRestricted(name)));
+    statements.addAll(List.of("RESET ROLE", SET_ROLE_AGAIN));
+    return statements;
   }
 
   /** Whether a statement takes the connection back to the user who logged it in. */
@@ -138,6 +153,12 @@ final class SessionSetup {
     return sql.is(0, "discard", "all")
         || sql.is(0, "reset", "session", "authorization")
         || (sql.is(0, "set") && sql.has("authorization", "default"));
+  }
+
+  private static String setAgainIfRestricted(String name) {
+    return "SELECT pg_catalog.set_config(name, setting, false) FROM pg_catalog.pg_settings"
+        + " WHERE context = 'superuser' AND name = "
+        + Database.literal(name);
   }
 
   private static String set(String name, String value) {

@@ -1,0 +1,12 @@
+-- A session has the role that its start-up or its user's defaults give it, also after a pool's reset.
+\servers
+CREATE ROLE deputy; CREATE ROLE asks LOGIN PASSWORD 'x' IN ROLE deputy; CREATE ROLE gets LOGIN PASSWORD 'x' IN ROLE deputy; ALTER ROLE gets SET role = deputy
+\clients 1 1 user=asks password=x options=-crole=deputy
+SELECT current_user, session_user
+\clients 1 1 user=gets password=x
+SELECT current_user, session_user
+SET ROLE NONE
+SELECT current_user
+DISCARD ALL
+SELECT current_user
+\expect consistent
