@@ -1,6 +1,6 @@
 package reprise.postgres.raw;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -25,7 +25,10 @@ public final class Heard {
 
   private final String name;
   private final BiConsumer<String, ByteWriter> store;
-  private final LongOpenHashSet inBlob = new LongOpenHashSet();
+
+  /** How often each has come. The first two are kept, which shows that one was repeated. */
+  private final Long2IntOpenHashMap inBlob = new Long2IntOpenHashMap();
+
   private ByteWriter blob = new ByteWriter(0);
   private int blobs;
 
@@ -44,7 +47,9 @@ public final class Heard {
     long hash = Hashes.of(payload.text());
     if (!channel.foreign()
         && !payload.foreign()
-        && inBlob.add(Hashes.of(Hashes.of(channel.text()), hash))) {
+        && inBlob.mergeInt(
+                Hashes.of(Hashes.of(channel.text()), hash), 1, (n, _) -> Math.min(n + 1, 3))
+            <= 2) {
       blob.string(channel.text()).int64(hash).varint(time);
     }
     if (inBlob.size() == PER_BLOB) {

@@ -41,8 +41,11 @@ final class Notifications {
   /** By channel, and by the hash of the payload. */
   private final Map<String, Long2ObjectMap<State>> states = new TreeMap<>();
 
-  /** The channels on which the run has sent others too. */
-  private final Set<String> withOthers = new HashSet<>();
+  /**
+   * The channels on which the run has sent others too, or a payload came an unknown number of
+   * times.
+   */
+  private final Set<String> inexact = new HashSet<>();
 
   private final OffLoop loop;
   private @Nullable Listening listening;
@@ -61,12 +64,14 @@ final class Notifications {
         .flatMap(key -> Heard.read(loop.require(vault, folder, key)).stream())
         .filter(it -> it.time() < end)
         .limit(MOST)
-        .forEach(
-            it ->
-                states
-                    .computeIfAbsent(it.channel(), _ -> new Long2ObjectOpenHashMap<>())
-                    .putIfAbsent(
-                        it.payloadHash(), it.time() < surelyBefore ? State.DUE : State.LATE));
+        .forEach(it -> expect(it, it.time() < surelyBefore ? State.DUE : State.LATE));
+  }
+
+  private void expect(Heard.Notification heard, State state) {
+    var payloads = states.computeIfAbsent(heard.channel(), _ -> new Long2ObjectOpenHashMap<>());
+    if (payloads.putIfAbsent(heard.payloadHash(), state) != null) {
+      inexact.add(heard.channel());
+    }
   }
 
   /** Returns once it listens, which it does until {@link #findings} is asked. */
@@ -92,7 +97,7 @@ final class Notifications {
                         : "%d of the %d notifications on the channel %s were not compared, since"
                             + " the run was interrupted")
                     .formatted(missing, payloads.size(), channel));
-          } else if (!withOthers.contains(channel) && !payloads.containsValue(State.LATE)) {
+          } else if (!inexact.contains(channel) && !payloads.containsValue(State.LATE)) {
             alike.add(channel);
           }
         });
@@ -114,8 +119,9 @@ final class Notifications {
 
   private void take(String channel, String payload) {
     Long2ObjectMap<State> payloads = states.get(channel);
-    if (payloads == null || payloads.replace(Hashes.of(payload), State.SENT) == null) {
-      withOthers.add(channel);
+    State before = payloads == null ? null : payloads.replace(Hashes.of(payload), State.SENT);
+    if (before == null || before == State.SENT) {
+      inexact.add(channel);
     }
   }
 }
