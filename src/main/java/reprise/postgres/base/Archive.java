@@ -20,6 +20,10 @@ public record Archive(int count, IntFunction<byte[]> parts) {
   private static final List<String> CHECKED_BY_AGE =
       List.of("CONSTRAINT|INDEX(?! ATTACH)", "FK CONSTRAINT");
 
+  /** A foreign key's triggers fire in the order of their names, which end in OIDs. */
+  private static final Comparator<Entry> BY_TRIGGER_NAME =
+      Comparator.comparing(it -> Long.toString(it.oid()));
+
   private static final Pattern DATABASE = Pattern.compile("(?m)^; +dbname: (.*)$");
 
   /** What a dump holds, and the name of the database that it is of. */
@@ -42,7 +46,9 @@ public record Archive(int count, IntFunction<byte[]> parts) {
         while (to < entries.size() && entries.get(to).is(kind)) {
           to++;
         }
-        entries.subList(from, to).sort(Comparator.comparingLong(Entry::oid));
+        entries
+            .subList(from, to)
+            .sort(kind.startsWith("FK") ? BY_TRIGGER_NAME : Comparator.comparingLong(Entry::oid));
       }
     }
     return new Listing(

@@ -27,7 +27,7 @@ public enum Difference {
   /** A column or a function does not exist. */
   NAME_ERROR,
   SYNTAX_ERROR,
-  /** A data exception, such as a division by zero, in a statement that uses changed code. */
+  /** A data exception in changed code, or a violation of a changed constraint or policy. */
   CHANGED_CODE_ERROR,
   /** Other rows, or other values in columns that are in no doubt, though some columns are. */
   STEADY_VALUES;

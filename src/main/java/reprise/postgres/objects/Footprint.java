@@ -199,7 +199,7 @@ public final class Footprint {
   }
 
   private boolean wasRaised() {
-    return call.outcome.failed() && call.outcome.digest() != Raised.NONE;
+    return Raised.isByCode(call.outcome);
   }
 
   /**

@@ -163,9 +163,13 @@ final class Action {
             || kind() == Request.Kind.AUXILIARY
             || verb.commitsUnseen()
             || isSkipped()
-            || OUTSIDE.matcher(call.outcome.sqlState()).matches()
-            || (call.is(Exchange.Flag.PREPARED) && call.outcome.sqlState().equals(STALE_PLAN))
-            || isSerializationHazard());
+            || (!Raised.isByCode(call.outcome) && hasOutsideCause()));
+  }
+
+  private boolean hasOutsideCause() {
+    return OUTSIDE.matcher(call.outcome.sqlState()).matches()
+        || (call.is(Exchange.Flag.PREPARED) && call.outcome.sqlState().equals(STALE_PLAN))
+        || isSerializationHazard();
   }
 
   /** Whether replay leaves it out. */
@@ -247,7 +251,9 @@ final class Action {
 
   /** Once a row's newer version is committed, a write under the old snapshot always fails. */
   boolean lostOneRow() {
-    return call.outcome.sqlState().equals(CONFLICT) && needsOneRow();
+    return call.outcome.sqlState().equals(CONFLICT)
+        && !Raised.isByCode(call.outcome)
+        && needsOneRow();
   }
 
   boolean needsOneRow() {
@@ -284,7 +290,7 @@ final class Action {
     directions.orderHash = footprint.effects.leavesOrderOpen() ? 0 : call.orderHash;
     directions.chosenRows = step.check == Request.Check.ROW_COUNT ? call.chosenRows : RowOrder.NONE;
     directions.notices = call.notices;
-    if (call.notices != Raised.NONE || (failed && call.outcome.digest() != Raised.NONE)) {
+    if (call.notices != Raised.NONE || Raised.isByCode(call.outcome)) {
       directions.excuses.addAll(footprint.doubtsAboutMessages());
     }
     directions.columnNames = call.columnNames;

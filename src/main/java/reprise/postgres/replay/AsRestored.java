@@ -27,6 +27,9 @@ final class AsRestored {
   /** As they are now. */
   final Definitions definitions;
 
+  /** As the restore left them. */
+  final Definitions original;
+
   private final Database database;
 
   /** By kind and ID, those that have been made, altered or dropped since the restore. */
@@ -43,6 +46,7 @@ final class AsRestored {
       restored.add(new Definition(row.get(0), row.get(1), row.get(2), row.get(3)));
     }
     restored.forEach(it -> changed.put(key(it), it));
+    original = new Definitions(List.copyOf(changed.values()));
     definitions = Definitions.of(database);
     for (Definition now : definitions.all()) {
       changed.compute(key(now), (_, _) -> restored.contains(now) ? null : now);
@@ -104,6 +108,12 @@ final class AsRestored {
   Definitions changed() {
     return new Definitions(
         definitions.all().stream().filter(it -> changed.containsKey(key(it))).toList());
+  }
+
+  /** Those that have changed or are gone, as the restore left them. */
+  Definitions replaced() {
+    return new Definitions(
+        original.all().stream().filter(it -> changed.containsKey(key(it))).toList());
   }
 
   boolean isChanged(String kind, String id) {

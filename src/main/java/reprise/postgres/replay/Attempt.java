@@ -67,6 +67,7 @@ public final class Attempt implements ReplayBackend.Sessions {
       List<String> changedDefaults,
       List<String> unlike,
       Overrides overrides,
+      ChangedRules changedRules,
       DatabaseName databaseName,
       Boolean unchanged) {
     /** A run that an earlier release began has only the first four. */
@@ -83,6 +84,7 @@ public final class Attempt implements ReplayBackend.Sessions {
       unchanged = Objects.requireNonNullElse(unchanged, false);
       unlike = Objects.requireNonNullElse(unlike, List.of());
       overrides = Objects.requireNonNullElse(overrides, Overrides.NONE);
+      changedRules = Objects.requireNonNullElse(changedRules, ChangedRules.NONE);
       databaseName = Objects.requireNonNullElse(databaseName, DatabaseName.UNKNOWN);
     }
 

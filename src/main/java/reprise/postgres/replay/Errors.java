@@ -38,18 +38,20 @@ final class Errors {
     if (isInText(fields)) {
       return state.equals(SYNTAX) ? Difference.SYNTAX_ERROR : other;
     }
-    if (error.digest() != Raised.NONE
-        || OF_DATA.matcher(state).matches()
-        || POLICY_CHECK.equals(fields.get('R'))) {
+    if (Raised.isByCode(error) || OF_DATA.matcher(state).matches() || isFromPolicy(fields)) {
       return Difference.DATA_ERROR;
     }
     boolean inRoutinesText = fields.containsKey('p');
     return OF_LOOKUP.matcher(state).matches() && !inRoutinesText ? Difference.LOOKUP_ERROR : other;
   }
 
+  static boolean isFromPolicy(Map<Character, String> fields) {
+    return POLICY_CHECK.equals(fields.get('R'));
+  }
+
   /** Whether it is one of the server's own data exceptions. */
   static boolean isComputed(Outcome error) {
-    return error.sqlState().startsWith("22") && error.digest() == Raised.NONE;
+    return error.sqlState().startsWith("22") && !Raised.isByCode(error);
   }
 
   /** Whether it points into the client's own text, and so came before any row was read. */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import reprise.model.Call;
 import reprise.model.Outcome;
 import reprise.model.OutcomeBuilder;
@@ -30,6 +31,12 @@ import reprise.postgres.text.Tokens;
 final class Judge {
   /** Stands for notices that differ. It is the code of a warning, which no real error has. */
   private static final String OTHER_NOTICES = "01000";
+
+  /** The changes to settings and users that can alter a cast, a view or what a policy shows. */
+  private static final Pattern ALTERS_SORT_KEYS =
+      Pattern.compile(
+          "(?i)(timezone|datestyle|search_path|role|\\S+\\.\\S+) .*|.*(RLS|SUPERUSER|INHERIT| no"
+              + " member ).*");
 
   private final Attempt attempt;
   private final Connection link;
@@ -71,22 +78,21 @@ final class Judge {
     }
     if (!outcome.sqlState().equals(expected.sqlState())) {
       if (expected.failed()) {
-        found.add(Errors.ofProduction(expected));
+        found.add(
+            attempt.ticket.changedRules().preclude(expected)
+                ? Difference.SCHEMA_ERROR
+                : Errors.ofProduction(expected));
       }
       if (outcome.failed()) {
         found.add(
-            Errors.isComputed(outcome) && usesChangedCode()
+            isFromChange(outcome)
                 ? Difference.CHANGED_CODE_ERROR
                 : Errors.ofReplay(outcome, answer.errorFields()));
       }
       return completedFuture(judgeBadRow(outcome));
     }
     if (outcome.failed()) {
-      // Captures before format 4 have no digest of an error, and one of the server's has none.
-      boolean worded =
-          expected.digest() != Raised.NONE && compareRaised(expected.digest(), outcome.digest());
-      return completedFuture(
-          worded ? outcome : compareNotices(outcome.withDigest(expected.digest()), notices));
+      return completedFuture(compareErrors(expected, outcome, notices));
     }
     Optional<Outcome> otherColumns =
         answer.description.judge(work, directions, outcome, attempt.ticket.types());
@@ -142,6 +148,26 @@ final class Judge {
 
   private boolean usesChangedCode() {
     return ChangedCode.isUsedBy(Tokens.of(text), attempt.ticket.changedCode());
+  }
+
+  private boolean isFromChange(Outcome error) {
+    return (Errors.isComputed(error) && usesChangedCode())
+        || attempt.ticket.changedRules().raised(answer.errorFields(), Tokens.of(text));
+  }
+
+  /** For two with one SQLSTATE. Captures before format 4 have no digest of an error. */
+  private Outcome compareErrors(Outcome expected, Outcome outcome, Notices notices) {
+    boolean recorded =
+        expected.digest() != Raised.NONE
+            || (directions.notices != Raised.UNKNOWN && Raised.isByCode(outcome));
+    if (!recorded || !compareRaised(expected.digest(), outcome.digest())) {
+      return compareNotices(outcome.withDigest(expected.digest()), notices);
+    }
+    if (Raised.isByCode(expected) || Raised.isByCode(outcome)) {
+      return outcome;
+    }
+    // On an unchanged database, a row broke two constraints that the restore has in another order.
+    return attempt.ticket.unchanged() ? outcome.undecided() : outcome;
   }
 
   /** Returns whether they differ. */
@@ -201,7 +227,10 @@ final class Judge {
 
   /** If not, rows may tie on the test server only. A function can change in many unseen ways. */
   private boolean hasProductionsSortKeys(Tokens sql) {
-    return attempt.ticket.unchanged() || !(usesChangedCode() || OrderBy.sortsOnCalls(sql));
+    return attempt.ticket.unchanged()
+        || !(usesChangedCode()
+            || OrderBy.sortsOnCalls(sql)
+            || attempt.ticket.changes().stream().anyMatch(ALTERS_SORT_KEYS.asMatchPredicate()));
   }
 
   /** For as many other rows under a LIMIT that may leave a choice. */

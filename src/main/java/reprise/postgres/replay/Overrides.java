@@ -18,17 +18,36 @@ record Overrides(List<String> untested, List<String> mayLock) {
 
   private static final int MAX_NAMED = 10;
 
-  static Overrides of(Defaults defaults, Users users, Needs needs, Definitions changed) {
-    List<String> mayLock = mayLock(defaults.production, defaults.test, changed);
+  static Overrides of(Defaults defaults, Users users, Needs needs, AsRestored restored) {
+    List<String> mayLock = mayLock(defaults.production, defaults.test, restored.changed());
     var untested = new ArrayList<>(defaults.overridden(needs));
     untested.addAll(users.loginLimits(needs.connections()));
-    if (needs.usage().serializableSessions() > 1 && !mayLock.isEmpty()) {
+    untested.addAll(ConcurrencyControls.changes(restored, needs.connections()));
+    untested.addAll(shadowedStandIns(defaults, needs, restored));
+    var mayConflict = new ArrayList<>(mayLock);
+    // A scan with no index conflicts with every write to its table.
+    restored.replaced().only("index").all().stream()
+        .limit(MAX_NAMED)
+        .forEach(it -> mayConflict.add("the index " + it.id()));
+    if (needs.usage().serializableSessions() > 1 && !mayConflict.isEmpty()) {
       untested.add(
           "SERIALIZABLE transactions are replayed as REPEATABLE READ, which hides any serialization"
               + " failures that these changes add: "
-              + String.join(", ", mayLock));
+              + String.join(", ", mayConflict));
     }
     return new Overrides(untested, mayLock);
+  }
+
+  private static List<String> shadowedStandIns(
+      Defaults defaults, Needs needs, AsRestored restored) {
+    boolean otherPath =
+        defaults.differences(needs.users()).stream().anyMatch(it -> it.startsWith("search_path"));
+    return StandIns.namesakes(otherPath ? restored.definitions : restored.changed()).stream()
+        .map(
+            it ->
+                "a replay calls PostgreSQL's own function where a search path may now lead to "
+                    + it)
+        .toList();
   }
 
   private static List<String> mayLock(Catalog production, Catalog test, Definitions changed) {

@@ -60,6 +60,11 @@ final class ReplacedValues {
     }
     for (String setting : settings) {
       switch (setting) {
+        case "bytea_output" ->
+            names.addAll(Tokens.words("bytea gen_random_bytes uuid_send digest"));
+        case "extra_float_digits" -> names.add("random");
+        case "lc_numeric", "lc_time", "lc_monetary" -> names.addAll(Tokens.words("to_char money"));
+        case "role" -> names.addAll(Tokens.words("current_user current_role user"));
         case "search_path" ->
             production.catalog().routines().stream()
                 .filter(it -> it.language().matches("sql|plpgsql"))

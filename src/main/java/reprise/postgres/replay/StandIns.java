@@ -1,6 +1,8 @@
 package reprise.postgres.replay;
 
+import java.util.List;
 import java.util.Set;
+import reprise.postgres.base.Definitions;
 import reprise.postgres.base.LiftedChecks;
 import reprise.postgres.server.Database;
 import reprise.postgres.text.DatabaseName;
@@ -32,6 +34,15 @@ final class StandIns {
                 "SELECT relname FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace"
                     + " WHERE nspname = ?",
                 production)));
+  }
+
+  /** The routines whose bare names a replay takes for those of the built-in ones. */
+  static List<String> namesakes(Definitions definitions) {
+    return definitions.only("routine").all().stream()
+        .map(Definitions.Definition::id)
+        .filter(
+            id -> id.matches("(.*\\.)?((now|transaction_timestamp)\\(\\)|nextval\\(regclass\\))"))
+        .toList();
   }
 
   static void install(

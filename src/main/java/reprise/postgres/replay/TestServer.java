@@ -172,7 +172,8 @@ public final class TestServer implements TestDatabase {
         layout.added(),
         replaced.untested(),
         unlike(capture, beginning, layout, asRestored),
-        Overrides.of(defaults, roles, needs, asRestored.changed()),
+        Overrides.of(defaults, roles, needs, asRestored),
+        ChangedRules.of(asRestored),
         StandIns.nameOf(database),
         changes.isEmpty()
             && Objects.equals(captured.majorVersion(), catalog.majorVersion())
@@ -195,6 +196,7 @@ public final class TestServer implements TestDatabase {
       Manifest capture, Beginning beginning, Layout layout, AsRestored asRestored) {
     var unlike = new ArrayList<>(beginning.shell().omissions());
     unlike.addAll(asRestored.leftOut());
+
     layout.reorderedHeirs().forEach(table -> unlike.add("the order of the columns of " + table));
     return unlike.isEmpty() || loop.call(() -> new Runs(env, vault).anyConsistent(capture.folder()))
         ? List.of()

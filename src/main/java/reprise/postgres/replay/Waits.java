@@ -14,6 +14,7 @@ import reprise.model.Request;
 import reprise.plan.format.Step;
 import reprise.postgres.objects.ChangedCode;
 import reprise.postgres.objects.Difference;
+import reprise.postgres.server.Raised;
 import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
 
@@ -50,6 +51,7 @@ record Waits(
     Step.Work work = batch.owner.work();
     LockWait seen = batch.lockWait;
     if (!OF_LOCKS.contains(outcome.sqlState())
+        || Raised.isByCode(outcome)
         || outcome.sqlState().equals(work.expected().sqlState())) {
       if (seen != null && seen.isWithinReplay() && !batch.brief && usesChangedCode()) {
         // It got the lock in the end, or its code caught the timeout.
@@ -139,7 +141,7 @@ record Waits(
   }
 
   private static Outcome unlessCancelled(Outcome outcome) {
-    if (outcome.sqlState().equals(CANCELLED)) {
+    if (outcome.sqlState().equals(CANCELLED) && !Raised.isByCode(outcome)) {
       throw Failure.failed("a statement was cancelled on the test server");
     }
     return outcome;

@@ -1,14 +1,18 @@
 package reprise.postgres.server;
 
+import java.util.ArrayList;
+import java.util.Set;
 import java.util.regex.Pattern;
 import reprise.model.Hashes;
+import reprise.model.Outcome;
 import reprise.pgwire.Backend;
 import reprise.pgwire.Frame;
 
 /**
  * Digests the messages that the database's own code raises. The server's are left out, since their
  * wording varies with its version and locale. A digest's upper half ignores every word that has a
- * digit, so that a generated key or a time can be told from another message.
+ * digit, so that a generated key or a time can be told from another message. Of one of the server's
+ * errors only the constraint or column that it names is digested, in the lower half.
  */
 public final class Raised {
   public static final long NONE = 0;
@@ -16,8 +20,13 @@ public final class Raised {
   /** For the notices of a capture before format 4, which recorded none. */
   public static final long UNKNOWN = -1;
 
-  /** The server's function that runs PL/pgSQL's RAISE. */
-  private static final String RAISE = "exec_stmt_raise";
+  /** The server's functions that run PL/pgSQL's RAISE and ASSERT. */
+  private static final Set<String> RAISERS = Set.of("exec_stmt_raise", "exec_stmt_assert");
+
+  /** Constraint, column, table, schema and data type, which RAISE can set too. */
+  private static final String OBJECTS = "nctsd";
+
+  private static final String FOREIGN_KEY_VIOLATION = "23503";
 
   /** Severity, SQLSTATE, message, detail and hint. */
   private static final String COMPARED = "VCMDH";
@@ -33,13 +42,18 @@ public final class Raised {
   }
 
   public static long of(Backend.Report report) {
-    if (!RAISE.equals(report.fields().get('R'))) {
+    if (!RAISERS.contains(report.fields().getOrDefault('R', ""))) {
       return NONE;
     }
     long words = Hashes.of(report.sqlState());
     long whole = 0;
-    for (int i = 0; i < COMPARED.length(); i++) {
-      String field = report.fields().getOrDefault(COMPARED.charAt(i), "");
+    var fields = new ArrayList<String>();
+    COMPARED.chars().forEach(code -> fields.add(report.fields().getOrDefault((char) code, "")));
+    OBJECTS
+        .chars()
+        .filter(code -> report.fields().containsKey((char) code))
+        .forEach(code -> fields.add((char) code + " " + report.fields().get((char) code)));
+    for (String field : fields) {
       whole = Hashes.of(whole, Hashes.of(field));
       for (String word : BETWEEN_WORDS.splitWithDelimiters(field, -1)) {
         if (word.chars().noneMatch(Character::isDigit)) {
@@ -48,6 +62,28 @@ public final class Raised {
       }
     }
     return words << Integer.SIZE | (whole & LOWER_HALF);
+  }
+
+  /** The digest of an error, whoever raised it. Clients tell violations apart by those names. */
+  public static long ofError(Backend.Report error) {
+    long raised = of(error);
+    String name = error.fields().getOrDefault('n', error.fields().getOrDefault('c', ""));
+    if (raised != NONE || name.isEmpty()) {
+      return raised;
+    }
+    return ofViolation(error.sqlState(), name);
+  }
+
+  /** The digest of one of the server's errors that names this constraint or column. */
+  public static long ofViolation(String sqlState, String name) {
+    // A key to a partitioned table has a copy for each partition, which a restore numbers afresh.
+    boolean numbered = sqlState.equals(FOREIGN_KEY_VIOLATION);
+    return Hashes.of(numbered ? name.replaceFirst("_?\\d+$", "") : name) & LOWER_HALF;
+  }
+
+  /** Whether it is an error that the database's own code raised. */
+  public static boolean isByCode(Outcome outcome) {
+    return outcome.failed() && !haveSameWords(outcome.digest(), NONE);
   }
 
   /** Of all the messages of both, in any order: the order of rows decides that of a trigger's. */

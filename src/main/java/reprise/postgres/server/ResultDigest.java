@@ -33,7 +33,7 @@ public final class ResultDigest {
   public static Outcome failure(Frame error, long micros) {
     var report = (Backend.Report) Backend.parse(error);
     return OutcomeBuilder.failed(report.sqlState(), report.message(), micros)
-        .withDigest(Raised.of(report));
+        .withDigest(Raised.ofError(report));
   }
 
   /** Takes a row, a line of COPY TO or the command's tag, and ignores other messages. */

@@ -7,6 +7,7 @@ WITH spaces AS (
   FROM pg_class WHERE relnamespace IN (TABLE spaces)
 ), columns AS (
   SELECT format('%s.%s', attrelid::regclass, attname) AS id, relname, attidentity, attgenerated,
+    attname, attnotnull,
     concat_ws(' ', format_type(atttypid, atttypmod), nullif(attcollation, 0)::regcollation,
       (SELECT to_jsonb(o) - 'collowner' FROM pg_collation o WHERE o.oid = attcollation AND o.oid >= 16384)) AS type,
     coalesce(pg_get_expr(adbin, adrelid), pg_get_expr(typdefaultbin, 0)) AS fill
@@ -16,6 +17,7 @@ WITH spaces AS (
 )
 SELECT 'routine', p.oid::regprocedure::text, proname::text, CASE WHEN prokind = 'a'
   THEN (SELECT a::text FROM pg_aggregate a WHERE aggfnoid = p.oid) ELSE pg_get_functiondef(p.oid) END
+  || CASE WHEN prosecdef THEN ' -- runs as ' || proowner ELSE '' END
 FROM pg_proc p WHERE pronamespace IN (TABLE spaces)
 UNION ALL
 SELECT 'operator', oid::regoperator::text, oprname, oprcode::regprocedure::text
@@ -37,12 +39,25 @@ UNION ALL
 SELECT 'identity', id, '', attidentity::text FROM columns
 WHERE attidentity <> '' OR fill ~ '^reprise\.nextval\(.*, true\)$'
 UNION ALL
-SELECT 'sequence', c.oid::regclass::text, '', concat_ws(' ', seqincrement, seqcache,
-  CASE WHEN seqcycle THEN ARRAY[seqmin, seqmax] END)
+SELECT 'sequence', c.oid::regclass::text, '', concat_ws(' ', seqincrement, seqcache, seqstart,
+  CASE WHEN seqcycle THEN ARRAY[seqmin, seqmax] END,
+  (SELECT refobjid FROM pg_depend WHERE classid = 'pg_class'::regclass AND refclassid = classid
+    AND objid = seqrelid AND deptype IN ('a', 'i')))
 FROM pg_sequence JOIN relations c ON c.oid = seqrelid
 UNION ALL
 SELECT 'check', format('%s.%I', conrelid::regclass, conname), relname, pg_get_expr(conbin, conrelid)
 FROM pg_constraint JOIN relations c ON c.oid = conrelid WHERE contype = 'c'
+UNION ALL
+SELECT 'constraint', format('%s.%s', relname, conname), '', pg_get_constraintdef(k.oid)
+FROM pg_constraint k JOIN relations c ON c.oid = conrelid WHERE contype IN ('c', 'f')
+UNION ALL
+SELECT 'not null', format('%s.%s', relname, attname), '', id FROM columns WHERE attnotnull
+UNION ALL
+SELECT 'index', format('%s.%s', c.relname, i.relname), '', pg_get_indexdef(indexrelid)
+FROM pg_index JOIN relations c ON c.oid = indrelid JOIN relations i ON i.oid = indexrelid
+UNION ALL
+SELECT 'row security', oid::regclass::text, relname, relforcerowsecurity::text
+FROM relations WHERE relrowsecurity
 UNION ALL
 SELECT 'trigger', format('%s.%I', tgrelid::regclass, tgname), relname,
   concat_ws(' ', pg_get_triggerdef(g.oid), tgenabled)

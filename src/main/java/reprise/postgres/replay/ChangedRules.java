@@ -1,0 +1,59 @@
+package reprise.postgres.replay;
+
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import reprise.model.Outcome;
+import reprise.postgres.base.Definitions;
+import reprise.postgres.base.Definitions.Definition;
+import reprise.postgres.objects.ChangedCode;
+import reprise.postgres.server.Raised;
+import reprise.postgres.text.Tokens;
+
+/**
+ * What turns rows away in a test database, and has changed since the restore.
+ *
+ * @param constraints each as TABLE.NAME, or for a NOT NULL as TABLE.COLUMN
+ * @param domains those with other checks
+ * @param secured the tables with other row security
+ * @param dropped the names that no constraint or index has any more
+ */
+record ChangedRules(
+    Set<String> constraints, Set<String> domains, Set<String> secured, Set<String> dropped) {
+  static final ChangedRules NONE = new ChangedRules(Set.of(), Set.of(), Set.of(), Set.of());
+
+  static ChangedRules of(AsRestored restored) {
+    Definitions changed = restored.changed();
+    var dropped = new HashSet<>(constraintNames(restored.replaced()));
+    dropped.removeAll(constraintNames(restored.definitions));
+    return new ChangedRules(
+        each(changed.only("constraint|not null|index"), Definition::id),
+        each(changed.only("type"), Definition::name),
+        each(changed.only("policy|row security"), Definition::name),
+        dropped);
+  }
+
+  /** Whether production's error came from a constraint that is gone, and so cannot come again. */
+  boolean preclude(Outcome error) {
+    return dropped.stream()
+        .anyMatch(it -> Raised.ofViolation(error.sqlState(), it) == error.digest());
+  }
+
+  /** Whether one of them gave a statement the error with these fields. */
+  boolean raised(Map<Character, String> error, Tokens statement) {
+    return constraints.contains(error.get('t') + "." + error.getOrDefault('n', error.get('c')))
+        || domains.contains(error.getOrDefault('d', ""))
+        || (Errors.isFromPolicy(error) && ChangedCode.isUsedBy(statement, secured));
+  }
+
+  private static Set<String> constraintNames(Definitions definitions) {
+    return each(
+        definitions.only("constraint|index"), it -> it.id().substring(it.id().indexOf('.') + 1));
+  }
+
+  private static Set<String> each(Definitions definitions, Function<Definition, String> part) {
+    return definitions.all().stream().map(part).collect(Collectors.toSet());
+  }
+}

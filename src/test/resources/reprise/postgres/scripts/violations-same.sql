@@ -1,0 +1,17 @@
+-- A row that breaks two constraints names production's, also on partitions and in another order of rows.
+\schema
+CREATE TABLE u (id int PRIMARY KEY, a int, b int); CREATE UNIQUE INDEX z ON u (b); ALTER TABLE u ADD CONSTRAINT a UNIQUE (a); INSERT INTO u VALUES (1, 1, 1);
+CREATE TABLE later (u int REFERENCES u); CREATE TABLE earlier (u int REFERENCES u); INSERT INTO later VALUES (1); INSERT INTO earlier VALUES (1);
+CREATE TABLE p (id int PRIMARY KEY, n int NOT NULL CHECK (n > 0)) PARTITION BY LIST (id);
+CREATE TABLE p2 PARTITION OF p FOR VALUES IN (2); CREATE TABLE k (p int REFERENCES p); CREATE TABLE p1 PARTITION OF p FOR VALUES IN (1);
+INSERT INTO p VALUES (1, 1), (2, 1); INSERT INTO k VALUES (1), (2);
+\clients 1 1
+INSERT INTO u VALUES (2, 1, 1)
+DELETE FROM u WHERE id = 1
+INSERT INTO p VALUES (1, 1)
+INSERT INTO p VALUES (1, 0)
+INSERT INTO p VALUES (1, NULL)
+INSERT INTO k VALUES (3)
+DELETE FROM p WHERE id = 1
+DELETE FROM p WHERE id = 2
+\expect consistent 23505 23503 23514 23502
