@@ -70,6 +70,9 @@ public final class Control {
   static final Method<Startup.Cancel, Boolean> CANCEL =
       Method.of("postgres.cancel", Codec.json(Startup.Cancel.class), Codec.json(Boolean.class));
 
+  /** From another gateway: a client is about to bring code that deallocates. */
+  static final Method<Done, Done> DEALLOCATES = Method.of("postgres.deallocates", Codec.DONE);
+
   /** {@code rehearsal} is like the start that will follow. */
   public record Survey(Hints hints, Hazards hazards, Start rehearsal) {}
 

@@ -333,7 +333,7 @@ final class Execution {
 
   private void requireSameTransaction(boolean same) {
     if (!same) {
-      tap.recording.gap("a procedure committed inside its call, where no probe can see");
+      tap.recording.gap("a procedure committed inside its call, or hid whether it did");
     }
   }
 

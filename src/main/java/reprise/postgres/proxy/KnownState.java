@@ -3,13 +3,10 @@ package reprise.postgres.proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import reprise.pgwire.Frame;
 import reprise.postgres.raw.Hints;
-import reprise.postgres.text.Tokens;
-import reprise.sqltext.Lexer;
 
 /**
  * The part of a session's state that only the server knows. Asking is costly, so the answer is kept
@@ -17,10 +14,6 @@ import reprise.sqltext.Lexer;
  */
 final class KnownState {
   static final Probes.Held AT_LOGIN = new Probes.Held(Map.of(), Map.of(), false);
-  private static final Set<String> PLAIN_COMMANDS =
-      Tokens.words(
-          "select values table with ( insert update delete merge copy call lock show"
-              + " begin start commit end rollback abort savepoint release");
 
   private final Probes probes;
   private final SessionMemory memory;
@@ -50,11 +43,11 @@ final class KnownState {
   }
 
   /**
-   * Takes a client's message. With no names to go by, any statement may change the state, which
+   * Takes a client's message. With nothing to go by, any statement may change the state, which
    * includes the probes' statements.
    */
-  void passing(Frame frame, @Nullable Set<String> stateful) {
-    if ("QBF".indexOf(frame.type()) >= 0 && !leavesAlone(frame, stateful)) {
+  void passing(Frame frame, @Nullable StateChanges changes) {
+    if ("QBF".indexOf(frame.type()) >= 0 && (changes == null || !leavesAlone(frame, changes))) {
       outdate();
       probes.forget();
     }
@@ -65,15 +58,8 @@ final class KnownState {
     current = false;
   }
 
-  private boolean leavesAlone(Frame frame, @Nullable Set<String> stateful) {
-    String text = stateful == null ? null : memory.textRunBy(frame);
-    return stateful != null
-        && text != null
-        && Lexer.statements(text).stream()
-            .map(Tokens::of)
-            .allMatch(
-                sql ->
-                    sql.isAny(0, PLAIN_COMMANDS)
-                        && sql.list().stream().noneMatch(it -> stateful.contains(it.name())));
+  private boolean leavesAlone(Frame frame, StateChanges changes) {
+    String text = memory.textRunBy(frame);
+    return text != null && !changes.mayComeFrom(text);
   }
 }

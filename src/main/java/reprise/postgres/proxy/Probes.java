@@ -126,10 +126,12 @@ final class Probes {
   record Held(Map<String, String> settings, Map<String, List<String>> prepared, boolean hidden) {}
 
   private final Pipe pipe;
+  private final Deallocation deallocation;
   private final Set<Query> prepared = EnumSet.noneOf(Query.class);
 
-  Probes(Pipe pipe) {
+  Probes(Pipe pipe, Deallocation deallocation) {
     this.pipe = pipe;
+    this.deallocation = deallocation;
   }
 
   /** After the client has deallocated the session's statements. */
@@ -179,7 +181,12 @@ final class Probes {
     prepare(Query.SAME_TRANSACTION, listener(failed, _ -> {}));
   }
 
+  /** The answer is no if the mark may have been dropped. */
   void isMarkedTransaction(Consumer<Frame> failed, Consumer<Boolean> found) {
+    if (deallocation.isPossible() || !prepared.contains(Query.SAME_TRANSACTION)) {
+      found.accept(false);
+      return;
+    }
     ask(Query.SAME_TRANSACTION, List.of(), failed, row -> found.accept(isTrue(row.getFirst())));
   }
 
@@ -252,7 +259,7 @@ final class Probes {
   }
 
   private void prepare(Query query, Pipe.Listener listener) {
-    if (!prepared.add(query)) {
+    if (!prepared.add(query) && !deallocation.isPossible()) {
       return;
     }
     pipe.send(new Frontend.Close(false, query.statement()), listener);

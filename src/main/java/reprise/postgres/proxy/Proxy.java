@@ -49,6 +49,8 @@ public final class Proxy implements FrontDoor.Service {
   private final Vault vault;
   private final Supplier<CompletableFuture<String>> database;
 
+  private final Deallocation deallocation = new Deallocation(this::announceDeallocation);
+
   /** How many sessions each worker has. */
   private final Map<Worker, Integer> loads = new LinkedHashMap<>();
 
@@ -90,7 +92,7 @@ public final class Proxy implements FrontDoor.Service {
     this.vault = vault;
     this.database = database;
     dialer = new Dialer(env, url);
-    loops.forEach(loop -> loads.put(new Worker(loop, url), 0));
+    loops.forEach(loop -> loads.put(new Worker(loop, url, deallocation), 0));
   }
 
   /** Lets captures be started here. {@code others} are production's other gateways. */
@@ -107,6 +109,7 @@ public final class Proxy implements FrontDoor.Service {
         .answer(Control.SURVEY, this::survey)
         .on(Control.UNSURVEYED, _ -> unsurveyed())
         .on(Control.CANCEL, this::cancelHere)
+        .answer(Control.DEALLOCATES, _ -> expectDeallocation())
         .on(Control.HOLD, this::hold)
         .answer(Control.RECORD, this::record)
         .answer(Control.EARLIEST, this::earliest)
@@ -178,8 +181,29 @@ public final class Proxy implements FrontDoor.Service {
     return recording != null || (stopped != null && !stopped.sealed.isDone());
   }
 
+  /** Call it from any loop. A gateway that does not answer is not waited for long. */
+  private CompletableFuture<Done> announceDeallocation() {
+    return new OffLoop(env)
+        .start(
+            () ->
+                Futures.all(
+                    peers.stream()
+                        .map(peer -> peer.call(Control.DEALLOCATES, Done.DONE, Cancels.TIMEOUT))
+                        .map(answer -> answer.exceptionally(_ -> Done.DONE))
+                        .toList()))
+        .thenApply(_ -> Done.DONE);
+  }
+
+  private Done expectDeallocation() {
+    deallocation.setPossible(true);
+    return Done.DONE;
+  }
+
   private Done survey(Control.Survey next) {
     survey = next;
+    if (recording == null) {
+      deallocation.setPossible(!next.hints().deallocating().isEmpty());
+    }
     Surveyor.warmUp(next);
     var writer = new RawWriter(env, vault, next.rehearsal(), "rehearsal");
     writer.discard();

@@ -68,7 +68,7 @@ final class Session {
             });
     handshake = new Handshake(client, server);
     cancel = new PendingCancel(pipe);
-    probes = new Probes(pipe);
+    probes = new Probes(pipe, worker.deallocation);
     known = new KnownState(probes, memory);
   }
 
@@ -230,6 +230,11 @@ final class Session {
       }
       return ready;
     }
+    CompletableFuture<Done> announced = worker.deallocation.awaitedBy(next);
+    if (announced != null) {
+      announced.thenRunAsync(this::advance, worker.env);
+      return false;
+    }
     if (next.type() != 'X'
         && reported.isAtLeast(14)
         && pipe.isIdle()
@@ -253,10 +258,9 @@ final class Session {
     if (pipe.isIdle()) {
       busySince = worker.env.nanoTime();
     }
-    Control.Survey survey = worker.survey();
-    if (tap == null || survey != null) {
-      known.passing(
-          frame, survey == null || frame.missingBytes() > 0 ? null : survey.hazards().stateful());
+    StateChanges changes = worker.stateChanges();
+    if (tap == null || changes != null) {
+      known.passing(frame, frame.missingBytes() > 0 ? null : changes);
     } else {
       known.outdate();
     }

@@ -123,6 +123,20 @@ final class SessionMemory {
     }
   }
 
+  /** The text of a Query or a Parse, or nothing. */
+  static String textOf(Frame frame) {
+    if (frame.type() != 'Q' && frame.type() != 'P') {
+      return "";
+    }
+    try {
+      ByteReader in = frame.body();
+      String first = Fields.string(in);
+      return frame.type() == 'Q' ? first : Fields.string(in);
+    } catch (Failure malformed) {
+      return "";
+    }
+  }
+
   /** Reads a Parse message, and notes its statement. */
   Parsing parsing(Frame parse) {
     ByteReader in = parse.body();

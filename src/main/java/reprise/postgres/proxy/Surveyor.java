@@ -25,6 +25,7 @@ final class Surveyor {
   private static final Duration REHEARSAL_LINGERS = Duration.ofSeconds(2);
 
   final Control.Survey survey;
+  final StateChanges changes;
   private final Env env;
   private final ArrayDeque<Session> due;
   private @Nullable Recording rehearsal;
@@ -33,6 +34,7 @@ final class Surveyor {
     this.env = env;
     this.survey = survey;
     this.rehearsal = rehearsal;
+    changes = new StateChanges(survey.hazards().stateful());
     due = new ArrayDeque<>(sessions);
   }
 

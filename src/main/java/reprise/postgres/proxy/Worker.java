@@ -29,6 +29,7 @@ final class Worker {
   private static final Duration SURVEY_LIFE = Duration.ofMinutes(10);
 
   final Env env;
+  final Deallocation deallocation;
   private final ServerUrl url;
   private final Dialer dialer;
   private final Set<Session> sessions = new LinkedHashSet<>();
@@ -36,8 +37,9 @@ final class Worker {
   private @Nullable Surveyor surveyor;
   private boolean holding;
 
-  Worker(Env env, ServerUrl url) {
+  Worker(Env env, ServerUrl url, Deallocation deallocation) {
     this.env = env;
+    this.deallocation = deallocation;
     this.url = url;
     dialer = new Dialer(env, url);
   }
@@ -142,6 +144,10 @@ final class Worker {
   /** The one that a start has asked for, until that start records. */
   Control.@Nullable Survey survey() {
     return surveyor == null ? null : surveyor.survey;
+  }
+
+  @Nullable StateChanges stateChanges() {
+    return surveyor == null ? null : surveyor.changes;
   }
 
   @Nullable Recording rehearsal() {

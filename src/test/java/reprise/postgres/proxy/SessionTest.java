@@ -131,7 +131,7 @@ class SessionTest {
           TestHosts.on(
               env,
               () -> {
-                var worker = new Worker(env, URL);
+                var worker = new Worker(env, URL, new Deallocation(Futures::done));
                 var writer = new RawWriter(env, new MemoryVault(), ProxyTest.START, "gateway.1");
                 worker.record(
                     new Recording.Shared(ProxyTest.SURVEY, ProxyTest.START, writer.clock),
@@ -161,7 +161,7 @@ class SessionTest {
       TestHosts.on(
           env,
           () -> {
-            var worker = new Worker(env, URL);
+            var worker = new Worker(env, URL, new Deallocation(Futures::done));
             var hello = new Startup.Hello(Startup.VERSION_3, Map.of("user", "postgres"));
             var session =
                 new Session(
@@ -193,7 +193,7 @@ class SessionTest {
 
   /** Returns the server's end. */
   private static Peer connect(Peer client) {
-    return connect(client, new Worker(null, URL), null);
+    return connect(client, new Worker(null, URL, new Deallocation(Futures::done)), null);
   }
 
   private static Peer connect(Peer client, Worker worker, SessionState login) {
