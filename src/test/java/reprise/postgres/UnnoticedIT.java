@@ -245,25 +245,31 @@ class UnnoticedIT {
         INSERT INTO animal VALUES (1); INSERT INTO cat VALUES (20); INSERT INTO dog VALUES (300);
         CREATE FUNCTION factor() RETURNS int IMMUTABLE RETURN 1
         """);
-    rig.capture(
-        () -> {
-          WireClient reader = wireClient();
-          try (Connection migration = rig.connect()) {
-            for (String change :
-                List.of(
-                    "CREATE OR REPLACE FUNCTION factor() RETURNS int IMMUTABLE RETURN 2",
-                    "ALTER TABLE cat NO INHERIT animal; ALTER TABLE dog INHERIT animal")) {
-              String sum = "SELECT sum(n * factor()) FROM animal";
-              String before = run(direct, sum).getFirst().toString();
-              execute(migration, "BEGIN; LOCK cat");
-              var reply = begin(() -> reader.query(sum));
-              awaitSession(reader, "wait_event = 'relation' AND now() - query_start > '2 ms'");
-              execute(migration, change + "; COMMIT");
-              assertThat(TestHosts.on(env, () -> reply).rows()).containsExactly(before);
-            }
-          }
-          TestHosts.on(env, () -> reader.send(Frontend.Signal.TERMINATE));
-        });
+    String capture =
+        rig.capture(
+            () -> {
+              WireClient reader = wireClient();
+              try (Connection migration = rig.connect()) {
+                execute(
+                    migration,
+                    "CREATE TABLE kid () INHERITS (animal); INSERT INTO kid VALUES (4000)");
+                for (String change :
+                    List.of(
+                        "ALTER TABLE kid NO INHERIT animal",
+                        "CREATE OR REPLACE FUNCTION factor() RETURNS int IMMUTABLE RETURN 2",
+                        "ALTER TABLE cat NO INHERIT animal; ALTER TABLE dog INHERIT animal")) {
+                  String sum = "SELECT sum(n * factor()) FROM animal";
+                  String before = run(direct, sum).getFirst().toString();
+                  execute(migration, "BEGIN; LOCK cat");
+                  var reply = begin(() -> reader.query(sum));
+                  awaitSession(reader, "wait_event = 'relation' AND now() - query_start > '2 ms'");
+                  execute(migration, change + "; COMMIT");
+                  assertThat(TestHosts.on(env, () -> reply).rows()).containsExactly(before);
+                }
+              }
+              TestHosts.on(env, () -> reader.send(Frontend.Signal.TERMINATE));
+            });
+    rig.expectConsistent(capture);
   }
 
   @Test

@@ -18,11 +18,16 @@ public record Hazards(
     Set<String> drawOnInsert,
     Set<String> answering,
     long planned) {
-  /** A checksum of what the planner reads with no lock: which tables have which heirs, and code. */
+  /**
+   * A checksum of what the planner reads with no lock: which tables have which heirs, and code. The
+   * newest table stands for heirs that came and left since the last look.
+   */
   public static final String PLANNED =
       """
       SELECT (1 + coalesce(pg_catalog.sum(xmin::text::bigint), 0))::bigint FROM (
         SELECT xmin FROM pg_catalog.pg_inherits
+        UNION ALL (SELECT xmin FROM pg_catalog.pg_class
+          WHERE relkind = 'r' AND relpersistence <> 't' ORDER BY oid DESC LIMIT 1)
         UNION ALL SELECT xmin FROM pg_catalog.pg_proc WHERE oid >= 16384) AS versions
       """;
 }

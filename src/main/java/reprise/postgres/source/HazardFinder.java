@@ -40,6 +40,7 @@ final class HazardFinder {
   private static final String ANYONE_MAY_ASK =
       """
       SELECT (has_table_privilege('public', 'pg_inherits', 'SELECT')
+        AND has_table_privilege('public', 'pg_class', 'SELECT')
         AND has_table_privilege('public', 'pg_proc', 'SELECT'))::text
       """;
 

@@ -92,7 +92,10 @@ BEGIN
   IF current_setting(reprise.slot(seq, ''), true) = '' AND given IS NOT NULL THEN
     ignored := set_config(reprise.slot(seq, ''), coalesce(value + step || coalesce(':' || last, ''), '?'), true);
   END IF;
-  IF value IS NULL THEN
+  IF value IS NULL AND current_setting('transaction_read_only')::boolean THEN
+    -- The sequence is temporary, and the spare one may not be drawn from.
+    RETURN fresh;
+  ELSIF value IS NULL THEN
     -- The column may be an integer, unless the sequence has outgrown that.
     RETURN (SELECT CASE WHEN step > 0 THEN least(seqmax, bound) - nextval('reprise.spare')
       ELSE greatest(seqmin, -bound - 1) + nextval('reprise.spare') END
