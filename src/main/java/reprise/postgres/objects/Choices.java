@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import reprise.postgres.objects.ValueType.Trait;
 import reprise.postgres.syntax.Expr;
 import reprise.postgres.text.Tokens;
+import reprise.postgres.text.Verb;
 
 /** Finds where an aggregate or a window leaves its result to the order in which rows are found. */
 record Choices(Effects effects, Schema schema) {
@@ -46,7 +47,7 @@ record Choices(Effects effects, Schema schema) {
     boolean settled = ties.looksAlike(values) || (call.window() == null && ties.hasOneOrder());
     ValueType type = ValueType.from(values);
     if (PICK_ONE.contains(name) || (call.distinct() && !name.equals("count"))) {
-      openUnless(!type.is(Trait.LOOSE) || ties.hasOneOrder());
+      openUnless(!isLoose(type) || ties.hasOneOrder());
     }
     if (SUMS.matcher(name).matches()) {
       // The sum of floating-point numbers depends on their order.
@@ -73,10 +74,18 @@ record Choices(Effects effects, Schema schema) {
 
   /** Of values that are equal and look different, merging keeps whichever comes first. */
   void merge(List<Term> merged, Scope scope) {
-    if (merged.stream().anyMatch(it -> it.is(Trait.LOOSE))) {
+    if (merged.stream().anyMatch(it -> isLoose(it.type()))) {
       var ties = new Proofs(scope, merged);
       openUnless(ties.hasOneOrder() || ties.looksAlike(merged));
     }
+  }
+
+  /**
+   * Whether equal values may look different. A float's 0 and -0 count only in a read: in a write,
+   * they would taint every rollup that keeps a maximum.
+   */
+  boolean isLoose(ValueType type) {
+    return type.is(Trait.LOOSE) || (type.is(Trait.FLOAT) && effects.verb == Verb.QUERY);
   }
 
   static boolean isGrouped(Scope scope) {

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import reprise.postgres.objects.ValueType.Trait;
 
 /**
  * What can be proved of the rows of one level that are equal in some expressions. A key fixes its
@@ -74,7 +75,7 @@ final class Proofs {
 
   private boolean looksAlike(Term value) {
     return (value.sources() & openBits) == 0
-        || (equal.contains(value.id()) && !value.is(ValueType.Trait.LOOSE))
+        || (equal.contains(value.id()) && !value.is(Trait.LOOSE) && !value.is(Trait.FLOAT))
         || (!value.operands().isEmpty() && looksAlike(value.operands()));
   }
 

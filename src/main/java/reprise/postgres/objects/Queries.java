@@ -137,7 +137,7 @@ record Queries(Analysis analysis) {
       return rows.ordered(
           listed ? left.order().then(right.order()) : open ? Order.OPEN : Order.UNKNOWN, null);
     }
-    analysis.choices.openUnless(!rows.anyType().is(ValueType.Trait.LOOSE));
+    analysis.choices.openUnless(!analysis.choices.isLoose(rows.anyType()));
     return rows;
   }
 

@@ -42,9 +42,9 @@ record ValueType(long oid, int traits) {
 
   private static final int ORIGINS = bit(Trait.VARIES) | bit(Trait.QUERY);
 
-  /** Floats, jsonb and numeric ranges, and arrays of those, of numeric and of interval. */
+  /** Jsonb and numeric ranges, and arrays of those, of floats, of numeric and of interval. */
   private static final Set<Long> LOOSE_TYPES =
-      Set.of(700L, 701L, 1021L, 1022L, 1187L, 1231L, 3802L, 3807L, 3906L, 3907L, 4532L);
+      Set.of(1021L, 1022L, 1187L, 1231L, 3802L, 3807L, 3906L, 3907L, 4532L);
 
   private static final Set<Long> TIME_TYPES =
       Set.of(

@@ -51,6 +51,7 @@ final class Doubts {
   }
 
   final Aftermath aftermath;
+  final Lockers lockers = new Lockers();
   private final Taints taints;
   private final UnreplayedCommands unreplayed = new UnreplayedCommands();
   private final Map<Doubt, Tally> tallies = new EnumMap<>(Doubt.class);
@@ -71,6 +72,9 @@ final class Doubts {
     Footprint footprint = action.footprint;
     Set<Doubt> doubts = EnumSet.noneOf(Doubt.class);
     doubts.addAll(footprint.doubts);
+    if (doubts.contains(Doubt.SKIPS_LOCKED) && lockers.isAlone(action)) {
+      doubts.remove(Doubt.SKIPS_LOCKED);
+    }
     if (action.verb == Verb.UNREPLAYED) {
       doubts.add(Doubt.UNREPLAYED);
     }
@@ -108,15 +112,18 @@ final class Doubts {
         || (advisoryLocksInDoubt && effects.usesAdvisoryLocks());
   }
 
-  /** Has the other columns of a read compared, if its doubts can reach only some. */
+  /** Has the other columns of a read compared, if its doubts can reach only some, or none. */
   void confine(Step step, Action action, Set<Doubt> doubts) {
-    if (doubts.isEmpty()
-        || !OF_COLUMNS.containsAll(doubts)
-        || !aboutObjects.isEmpty()
-        || inheritsFromSession(action)) {
+    if (doubts.isEmpty() || !aboutObjects.isEmpty() || inheritsFromSession(action)) {
       return;
     }
-    List<Integer> doubted = action.footprint.doubtedColumns(taints::reach);
+    List<Integer> doubted = List.of();
+    if (OF_COLUMNS.containsAll(doubts)) {
+      doubted = action.footprint.doubtedColumns(taints::reach);
+    } else if (doubts.equals(Set.of(Doubt.CURSOR))
+        && action.transaction.cursors.isSureFetch(action)) {
+      doubted = SteadyColumns.ALL_STEADY;
+    }
     if (!doubted.isEmpty()) {
       step.directions.doubtedColumns = doubted;
       step.directions.steadyRows = SteadyColumns.hashes(doubted, action.call.outcome.sample());

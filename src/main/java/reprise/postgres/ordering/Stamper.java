@@ -55,6 +55,7 @@ final class Stamper {
     Transaction transaction = action.transaction;
     List<Touch> heldBefore = action.failed() ? transaction.held() : List.of();
     advance(transaction);
+    doubts.lockers.note(action);
     action.schemaChangesBefore = schemaChanges;
     running.add(action, output.reserve(transaction.client));
     if (action.tooLate) {
@@ -137,6 +138,7 @@ final class Stamper {
   void runAndCommit(Action action) {
     deferrals.releaseBefore(action);
     advance(action.transaction);
+    doubts.lockers.note(action);
     action.schemaChangesBefore = schemaChanges;
     output.add(run(action, false).touch(action.footprint.reads).touch(action.footprint.releases));
     close(action.transaction);
@@ -313,6 +315,8 @@ final class Stamper {
       step.directions.excuses.addAll(Difference.OF_MESSAGES);
     }
     doubts.relateToRaces(step, action, race);
+    action.transaction.cursors.follow(
+        action, !reasons.isEmpty() || step.directions.race != Directions.Race.NONE);
     if (!undone) {
       doubts.spread(action, reasons);
     }

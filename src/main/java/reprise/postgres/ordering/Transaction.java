@@ -32,6 +32,7 @@ final class Transaction {
   long latestEnd;
 
   boolean committed;
+  final Cursors cursors = new Cursors();
   boolean commitFailed;
   boolean oneSnapshot;
   boolean dependsOnUser;

@@ -115,7 +115,7 @@ final class Watchdog implements AutoCloseable {
   }
 
   /** Whether the whole server seems to, which is no fault of a statement. */
-  private boolean standsStill() {
+  boolean standsStill() {
     return lookMillis > LOOK_MILLIS;
   }
 

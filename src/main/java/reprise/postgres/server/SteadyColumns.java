@@ -13,6 +13,9 @@ import reprise.pgwire.Frame;
  * values of the first rows only, so only those are looked for.
  */
 public final class SteadyColumns implements Pipe.Listener {
+  /** Doubts a column that no result has. */
+  public static final List<Integer> ALL_STEADY = List.of((int) Short.MAX_VALUE);
+
   private final List<Integer> doubted;
 
   /** How often each hash of a row has yet to come. */

@@ -1,0 +1,37 @@
+package reprise.postgres.ordering;
+
+import java.util.HashSet;
+import java.util.Set;
+import reprise.postgres.text.Tokens;
+import reprise.postgres.text.Verb;
+
+/**
+ * The cursors of one transaction that give production's rows in a replay, in production's order.
+ */
+final class Cursors {
+  private final Set<String> sure = new HashSet<>(0);
+
+  /**
+   * Takes the transaction's next statement. {@code doubted} is true if it may come out otherwise.
+   */
+  void follow(Action action, boolean doubted) {
+    Tokens sql = action.footprint.effects.command();
+    if (sql.is(0, "declare")
+        && !doubted
+        && !action.failed()
+        && action.footprint.effects.hasFixedRows()) {
+      sure.add(sql.name(1));
+    } else if (action.verb == Verb.ROLLBACK_TO || sql.is(0, "close", "all")) {
+      sure.clear();
+    } else if (sql.is(0, "close") || sql.is(0, "declare")) {
+      sure.remove(sql.name(1));
+    }
+  }
+
+  boolean isSureFetch(Action action) {
+    Tokens sql = action.footprint.effects.command();
+    return sql.is(0, "fetch")
+        && !action.failed()
+        && sure.contains(sql.name(sql.size() - (sql.is(sql.size() - 1, ";") ? 2 : 1)));
+  }
+}

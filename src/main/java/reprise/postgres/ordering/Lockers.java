@@ -1,0 +1,29 @@
+package reprise.postgres.ordering;
+
+import java.util.HashMap;
+import java.util.Map;
+import reprise.model.Touch;
+
+/** Which tables have had their rows locked by one session only, which then had none to skip. */
+final class Lockers {
+  private static final Long SEVERAL = Long.MIN_VALUE;
+
+  private final Map<String, Long> byTable = new HashMap<>();
+
+  /** Takes a statement as it begins. */
+  void note(Action action) {
+    for (Touch lock : action.footprint.releases) {
+      byTable.merge(
+          lock.table(), action.transaction.client.id, (a, b) -> a.equals(b) ? a : SEVERAL);
+    }
+  }
+
+  /** An advisory lock may be held by a session that no gateway has seen take it. */
+  boolean isAlone(Action action) {
+    Long own = action.transaction.client.id;
+    return !action.footprint.effects.usesAdvisoryLocks()
+        && own.equals(byTable.getOrDefault(Touch.EVERY_TABLE, own))
+        && action.footprint.needs.stream()
+            .allMatch(it -> own.equals(byTable.getOrDefault(it.table(), own)));
+  }
+}
