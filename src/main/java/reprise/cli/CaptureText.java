@@ -7,6 +7,7 @@ import java.util.Locale;
 import reprise.capture.CaptureSource;
 import reprise.capture.Manifest;
 import reprise.model.Json;
+import reprise.report.Words;
 import tools.jackson.databind.node.ObjectNode;
 
 /** How the capture commands show a capture. */
@@ -66,8 +67,8 @@ final class CaptureText {
                   lines.add(
                       String.format(
                           Locale.ROOT,
-                          "  caveat    up to %,d requests: %s",
-                          caveat.requests(),
+                          "  caveat    up to %s: %s",
+                          Words.count(caveat.requests(), "request", "requests"),
                           caveat.reason())));
     }
     return String.join("\n", lines);

@@ -46,8 +46,8 @@ public final class TerminalText {
             it ->
                 line(
                     out,
-                    "Caveat, for up to %,d requests: %s",
-                    it.requests(),
+                    "Caveat, for up to %s: %s",
+                    Words.count(it.requests(), "request", "requests"),
                     Words.visible(it.reason())));
     if (report.speed().limit() == Speed.Limit.REPLAYER) {
       line(out, "%s", Speed.Limit.REPLAYER.sentence);

@@ -125,9 +125,9 @@ final class Verdicts {
         ? ""
         : String.format(
             Locale.ROOT,
-            "%d requests (%.3g%%) are undecidable and not accepted; --accept takes a list of"
-                + " statements",
+            "%,d %s undecidable and not accepted (%.3g%%); --accept takes a list of statements",
             notAccepted,
+            notAccepted == 1 ? "request is" : "requests are",
             percent);
   }
 
