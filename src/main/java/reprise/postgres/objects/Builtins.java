@@ -49,8 +49,8 @@ final class Builtins {
   private static final Set<String> FIX_SCALE = Tokens.words("round trunc floor ceil ceiling");
   private static final Set<String> SESSION_SETTINGS =
       Tokens.words("application_name search_path timezone");
-  private static final Set<String> RUNS_QUERIES =
-      Tokens.words("query_to_xml table_to_xml schema_to_xml database_to_xml ts_stat");
+  private static final Pattern RUNS_QUERIES =
+      Pattern.compile("(query|cursor|table|schema|database)_to_xml.*|ts_(stat|rewrite)|lo_.*");
   private static final Pattern EXTENSION_VALUES =
       Pattern.compile("uuid_generate_v.*|gen_random_.*|gen_salt|moddatetime|pgp_.*_encrypt.*");
 
@@ -134,7 +134,7 @@ final class Builtins {
         effects.loose = true;
         effects.doubts.add(Doubt.SKIPS_LOCKED);
       }
-    } else if (RUNS_QUERIES.contains(name) || name.startsWith("lo_")) {
+    } else if (RUNS_QUERIES.matcher(name).matches()) {
       effects.opaque = true;
       effects.doubts.add(Doubt.SERVER_STATE);
     } else if (!HARMLESS.contains(name)) {

@@ -150,6 +150,7 @@ final class AnalysisIT {
           SELECT xmin FROM bounds                                         |
           SELECT id, xmin FROM job WHERE id = 1                           | SERVER_STATE
           SELECT (SELECT xmin FROM job WHERE id = 1) FROM bounds          | SERVER_STATE
+          SELECT table_to_xmlschema('job', true, true, '')                | SERVER_STATE
           SELECT j.ctid FROM job j                                        | SERVER_STATE
           SELECT CAST('job'::regclass AS bigint)                          | SERVER_STATE
           INSERT INTO ref VALUES ('job'::regclass)                        | SERVER_STATE
