@@ -18,11 +18,14 @@ import reprise.store.kv.Snapshot;
  *
  * <p>A busy loop cannot keep a delay of microseconds: it comes back a whole turn later. So a read
  * that was held too long is made up for by letting later ones pass, and the share holds for the
- * geometric mean.
+ * geometric mean. A read from memory is too short for that, and is waited out on the spot.
  */
 final class Slowdown {
   /** A timer is this late at worst, so the end of a delay is polled for. */
   private static final long TIMER_SLACK_NANOS = 150_000;
+
+  /** Holding an answer back costs about this much in itself. */
+  private static final long LEAST_HOLD_NANOS = 1000;
 
   /** A longer overrun is a pause of the machine, which hits other tables too. */
   private static final double MAX_OVERRUN = Math.log(3);
@@ -73,13 +76,18 @@ final class Slowdown {
 
   private CompletableFuture<Done> delay(long start, int percent) {
     releaseDue();
+    long took = Math.max(1, env.nanoTime() - start);
+    long delay = took * percent / 100;
+    long due = start + took + delay;
+    if (delay < LEAST_HOLD_NANOS) {
+      spinUntil(due);
+      return Futures.done();
+    }
     double wanted = Math.log1p(percent / 100.0);
     if (overrun > wanted / 2) {
       overrun -= wanted;
       return Futures.done();
     }
-    long took = Math.max(1, env.nanoTime() - start);
-    long due = start + took + took * percent / 100;
     var released = new CompletableFuture<Done>();
     held.add(
         new Held(
@@ -91,6 +99,14 @@ final class Slowdown {
             }));
     runAt(due, start, this::releaseDue);
     return released;
+  }
+
+  /** Gives up if the clock stands still, as a simulated one does. */
+  private void spinUntil(long due) {
+    long last = env.nanoTime();
+    for (long now = env.nanoTime(); now != last && now - due < 0; now = env.nanoTime()) {
+      last = now;
+    }
   }
 
   /** Every answer of the store is a chance to do this in the middle of a turn. */
