@@ -6,12 +6,12 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
-import org.HdrHistogram.Histogram;
 import reprise.report.Comparison.Change;
 import reprise.run.Course;
 import reprise.run.Timings;
@@ -53,6 +53,9 @@ record Changes(
   /** The later run finds caches warm and code compiled, which makes some statements faster. */
   private static final double FASTER_MARGIN = 1.5;
 
+  /** The most that compiling the code of one kind of statement is taken to gain on the others. */
+  private static final double MOST_WARMING = Math.log(1.35);
+
   /** A drift beyond the allowance must exceed its own wobble so many times over. */
   private static final double DRIFT_MARGIN = 4;
 
@@ -66,58 +69,10 @@ record Changes(
 
   private static final int ENOUGH_STRETCHES = 4;
 
-  /** A statement this much faster than the median does another kind of work, such as no I/O. */
-  private static final double FAR_FASTER = Math.log(2.5);
-
-  private static final double TRIVIAL = Math.log(10);
-  private static final Pattern COMMIT = Pattern.compile("(?i)\\s*(commit|end)\\b");
+  private static final double TRIVIAL = Math.log(Course.INSTANT_MICROS);
 
   /** The chance that sampling error alone flags any statement. */
   private static final double FALSE_ALARMS = 0.01;
-
-  /** One statement in each run of both sides. */
-  private record Pair(
-      String statement,
-      List<Timings.Shape> a,
-      List<Timings.Shape> b,
-      Typical before,
-      Typical after) {
-    double level() {
-      return Math.min(before.log(), after.log());
-    }
-
-    double shift() {
-      return after.log() - before.log();
-    }
-
-    /** NaN if it did not run in that stretch of every run. */
-    double shiftIn(int stretch) {
-      return meanLog(b, stretch) - meanLog(a, stretch);
-    }
-
-    double error() {
-      return Math.hypot(before.error(), after.error());
-    }
-
-    boolean isUnlike(double medianLevel) {
-      return level() < medianLevel - FAR_FASTER || COMMIT.matcher(statement).lookingAt();
-    }
-
-    Change asChange(double change, double noise, UnaryOperator<String> shapeText) {
-      Speed.Latency inA = pooled(a);
-      return new Change(
-          shapeText.apply(statement),
-          Math.exp(change),
-          Math.exp(noise),
-          Math.round(Math.expm1(change) * (double) inA.totalMicros() / a.size()),
-          inA,
-          pooled(b));
-    }
-
-    private static double meanLog(List<Timings.Shape> runs, int stretch) {
-      return runs.stream().mapToDouble(run -> run.course().meanLog(stretch)).sum() / runs.size();
-    }
-  }
 
   /**
    * {@code noisePercent} is the largest drift that is put down to the machine. Each side is one or
@@ -128,23 +83,25 @@ record Changes(
       List<List<Timings.Shape>> b,
       double noisePercent,
       UnaryOperator<String> shapeText) {
-    List<Pair> pairs = pairs(a, b);
-    double medianLevel = median(pairs.stream().mapToDouble(Pair::level).filter(it -> it > TRIVIAL));
-    List<Pair> reference =
+    List<StatementPair> pairs = pairs(a, b);
+    double medianLevel =
+        median(pairs.stream().mapToDouble(StatementPair::level).filter(it -> it > TRIVIAL));
+    List<StatementPair> reference =
         bestMeasured(pairs.stream().filter(it -> !it.isUnlike(medianLevel)).toList());
-    double overall = median(reference.stream().mapToDouble(Pair::shift));
-    List<Pair> steady = withoutOddest(reference, overall);
+    double overall = median(reference.stream().mapToDouble(StatementPair::shift));
+    List<StatementPair> steady = withoutOddest(reference, overall);
     double allowed = Math.log1p(noisePercent / 100);
     double sigmas = Math.sqrt(2 * Math.log(Math.max(1, pairs.size()) / FALSE_ALARMS));
+    Map<Set<String>, List<StatementPair>> kinds =
+        pairs.stream().collect(Collectors.groupingBy(StatementPair::operations));
     double leastNoise = pairs.isEmpty() ? 0 : Double.MAX_VALUE;
     var changes = new ArrayList<Change>();
     var unjudged = new ArrayList<Change>();
     var maybeSlower = new ArrayList<Change>();
-    for (Pair pair : pairs) {
-      List<Pair> others =
-          steady.stream().filter(it -> !it.statement.equals(pair.statement)).toList();
+    for (StatementPair pair : pairs) {
+      List<StatementPair> others = others(pair, steady);
       boolean unlike = pair.isUnlike(medianLevel);
-      double drift = median(others.stream().mapToDouble(Pair::shift));
+      double drift = median(others.stream().mapToDouble(StatementPair::shift));
       double excused = Math.clamp(drift, -allowed, allowed);
       double change =
           pair.shift()
@@ -166,13 +123,14 @@ record Changes(
                   unlike ? SCATTER_OF_UNLIKE : SCATTER,
                   UNEVEN_DRIFT * excused,
                   scatter(others, drift),
-                  pair.before.rounding(),
-                  pair.after.rounding(),
+                  pair.before().rounding(),
+                  pair.after().rounding(),
                   // The wobble of a rare statement is its sampling error over again.
                   Math.max(chance, Math.min(MOST_WOBBLE, wobble)));
-      boolean wholeRunChanged = Math.abs(drift - excused) > unexcused;
+      boolean wholeRunChanged = Math.abs(drift - excused) > FASTER_MARGIN * unexcused;
+      double gain = -change - noise * (wholeRunChanged ? 1 : FASTER_MARGIN);
       leastNoise = Math.min(leastNoise, noise);
-      if (change > noise || -change > noise * (wholeRunChanged ? 1 : FASTER_MARGIN)) {
+      if (change > noise || (gain > 0 && gain > warming(pair, kinds, drift))) {
         changes.add(pair.asChange(change, noise, shapeText));
       } else if (change > Math.max(WORTH_A_MENTION, Math.max(chance, noise / 2))) {
         maybeSlower.add(pair.asChange(change, noise, shapeText));
@@ -194,12 +152,27 @@ record Changes(
         unjudged);
   }
 
-  private static double scatter(List<Pair> others, double drift) {
+  /**
+   * What the other statements of its kind gained on the drift. A rarer kind is compiled later,
+   * often runs later. Nothing is excused the other way: a whole kind that is slower is a
+   * regression.
+   */
+  private static double warming(
+      StatementPair pair, Map<Set<String>, List<StatementPair>> kinds, double drift) {
+    List<StatementPair> kin = others(pair, kinds.getOrDefault(pair.operations(), List.of()));
+    return Math.min(MOST_WARMING, median(kin.stream().mapToDouble(it -> drift - it.shift())));
+  }
+
+  private static List<StatementPair> others(StatementPair pair, List<StatementPair> among) {
+    return among.stream().filter(it -> !it.statement().equals(pair.statement())).toList();
+  }
+
+  private static double scatter(List<StatementPair> others, double drift) {
     double distance = median(others.stream().mapToDouble(it -> Math.abs(it.shift() - drift)));
     return Math.min(MOST_SCATTER, SCATTER_MARGIN * distance);
   }
 
-  private static double driftIn(int stretch, List<Pair> others) {
+  private static double driftIn(int stretch, List<StatementPair> others) {
     return median(others.stream().mapToDouble(it -> it.shiftIn(stretch)).filter(Double::isFinite));
   }
 
@@ -222,16 +195,16 @@ record Changes(
     return Arrays.stream(deviations).reduce(0, Math::hypot);
   }
 
-  private static List<Pair> pairs(List<List<Timings.Shape>> a, List<List<Timings.Shape>> b) {
+  private static List<StatementPair> pairs(
+      List<List<Timings.Shape>> a, List<List<Timings.Shape>> b) {
     Map<String, List<Timings.Shape>> inB = frequentInAll(b);
-    var pairs = new ArrayList<Pair>();
+    var pairs = new ArrayList<StatementPair>();
     frequentInAll(a)
         .forEach(
             (statement, before) -> {
               List<Timings.Shape> after = inB.get(statement);
               if (after != null) {
-                pairs.add(
-                    new Pair(statement, before, after, Typical.of(before), Typical.of(after)));
+                pairs.add(StatementPair.of(statement, before, after));
               }
             });
     return pairs;
@@ -249,15 +222,9 @@ record Changes(
     return found;
   }
 
-  private static Speed.Latency pooled(List<Timings.Shape> runs) {
-    Histogram all = Timings.histogram();
-    runs.forEach(run -> all.add(run.replay()));
-    return Speed.Latency.of(all);
-  }
-
-  private static List<Pair> bestMeasured(List<Pair> pairs) {
+  private static List<StatementPair> bestMeasured(List<StatementPair> pairs) {
     return pairs.stream()
-        .sorted(Comparator.comparingDouble(Pair::error))
+        .sorted(Comparator.comparingDouble(StatementPair::error))
         .limit(Math.clamp(pairs.size() / 2, 10, 25))
         .toList();
   }
@@ -265,7 +232,7 @@ record Changes(
   /**
    * Among a few statements, one that has changed would make the rest seem to change the other way.
    */
-  private static List<Pair> withoutOddest(List<Pair> reference, double overall) {
+  private static List<StatementPair> withoutOddest(List<StatementPair> reference, double overall) {
     return reference.stream()
         .sorted(Comparator.comparingDouble(pair -> Math.abs(pair.shift() - overall)))
         .limit(Math.max(2, reference.size() - 1))

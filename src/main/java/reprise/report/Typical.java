@@ -34,15 +34,30 @@ record Typical(double log, double error) {
     }
   }
 
-  static Typical of(List<Timings.Shape> runs) {
+  /** Of the requests between two ranks, which are shares of all. */
+  static Typical of(List<Timings.Shape> runs, double fromRank, double toRank) {
     double sum = 0;
     double error = 0;
     for (Timings.Shape run : runs) {
-      Typical typical = of(run.replay());
+      Typical typical = of(between(run.replay(), fromRank, toRank));
       sum += typical.log;
       error = Math.hypot(error, typical.error);
     }
     return new Typical(sum / runs.size(), error / runs.size());
+  }
+
+  private static Histogram between(Histogram micros, double fromRank, double toRank) {
+    long from = Math.round(fromRank * (double) micros.getTotalCount());
+    long to = Math.round(toRank * (double) micros.getTotalCount());
+    Histogram part = Timings.histogram();
+    for (var bucket : micros.recordedValues()) {
+      long end = bucket.getTotalCountToThisValue();
+      long count = Math.min(to, end) - Math.max(from, end - bucket.getCountAtValueIteratedTo());
+      if (count > 0) {
+        part.recordValueWithCount(bucket.getValueIteratedTo(), count);
+      }
+    }
+    return part;
   }
 
   private static Typical of(Histogram micros) {

@@ -40,10 +40,13 @@ public final class TimingsCodec {
         .varint(timings.replayerMicros())
         .value(timings.readyToSent(), HISTOGRAM)
         .value(timings.behindSchedule(), HISTOGRAM);
-    timings.shapes().forEach(shape -> shape.course().write(out));
+    timings.shapes().forEach(shape -> shape.course().all.write(out));
+    timings.shapes().forEach(shape -> shape.course().waited.write(out));
   }
 
-  /** Runs of release 0.1.0 end before the courses. */
+  /**
+   * Runs of release 0.1.0 end before the courses, and others of format 1 before their second part.
+   */
   private static Timings readAll(ByteReader in) {
     var timings =
         new Timings(
@@ -55,7 +58,10 @@ public final class TimingsCodec {
             read(in),
             read(in));
     if (in.hasMore()) {
-      timings.shapes().forEach(shape -> shape.course().read(in));
+      timings.shapes().forEach(shape -> shape.course().all.read(in));
+    }
+    if (in.hasMore()) {
+      timings.shapes().forEach(shape -> shape.course().waited.read(in));
     }
     return timings;
   }

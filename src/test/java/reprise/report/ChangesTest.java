@@ -117,8 +117,82 @@ class ChangesTest {
   }
 
   @Test
+  void aKindOfStatementThatWarmedUpTogetherIsNotListedAsFaster() {
+    assertThat(between(readsAndScans(_ -> 1), readsAndScans(_ -> 0.8)).faster()).isEmpty();
+  }
+
+  @Test
+  void warmingUpExcusesNeitherASlowerKindNorALargeGainNorOneStatementsGain() {
+    List<Timings.Shape> before = readsAndScans(_ -> 1);
+    assertThat(between(before, readsAndScans(_ -> 1.2)).slower()).hasSize(3);
+    assertThat(between(before, readsAndScans(_ -> 0.5)).faster()).hasSize(3);
+    assertThat(between(before, readsAndScans(table -> table == 0 ? 0.8 : 1)).faster()).hasSize(1);
+  }
+
+  @Test
+  void aColdFirstRunDoesNotMakeEveryStatementFaster() {
+    var cold = new ArrayList<Timings.Shape>();
+    var warm = new ArrayList<Timings.Shape>();
+    for (String name : List.of("s1", "s2", "s3")) {
+      cold.add(timed(name, i -> i % Course.STRETCHES < 6 ? 1200 : 700));
+      warm.add(timed(name, _ -> 100));
+    }
+    Changes changes = between(cold, warm);
+    assertThat(changes.faster()).isEmpty();
+    assertThat(changes.noiseRatio()).isGreaterThan(Comparison.TOO_NOISY);
+  }
+
+  @Test
+  void aStatementThatIsOftenAnsweredFromMemoryIsJudgedByTheRequestsThatWaited() {
+    Changes changes = between(withCachedRead(45, 2, 40), withCachedRead(45, 2, 48));
+    assertThat(changes.slower()).hasSize(1);
+    assertThat(changes.slower().getFirst().ratio()).isCloseTo(1.2, within(0.02));
+    Changes tick = between(withCachedRead(45, 2, 40), withCachedRead(45, 3, 40));
+    assertThat(tick.slower()).isEmpty();
+    assertThat(tick.unjudged()).isEmpty();
+  }
+
+  @Test
+  void aCacheThatAnswersLessOftenOrFarMoreSlowlyStillShows() {
+    List<Timings.Shape> before = withCachedRead(45, 2, 40);
+    assertThat(between(before, withCachedRead(0, 2, 40)).slower()).hasSize(1);
+    assertThat(between(before, withCachedRead(20, 2, 40)).slower()).hasSize(1);
+    assertThat(between(before, withCachedRead(45, 9, 40)).slower()).hasSize(1);
+  }
+
+  @Test
   void runsWithNothingInCommonCompareNothing() {
     assertThat(between(run(1, 5, _ -> 1), List.of()).compared()).isZero();
+  }
+
+  private static List<Timings.Shape> readsAndScans(IntToDoubleFunction scanSlowdown) {
+    var run = new ArrayList<Timings.Shape>();
+    for (int table = 0; table < 7; table++) {
+      run.add(timed("SELECT a FROM t" + table + " WHERE id = $1", _ -> 100));
+    }
+    for (int table = 0; table < 3; table++) {
+      double micros = 160 * scanSlowdown.applyAsDouble(table);
+      run.add(timed("SELECT a FROM t" + table + " WHERE id BETWEEN $1 AND $2", _ -> micros));
+    }
+    return run;
+  }
+
+  private static List<Timings.Shape> withCachedRead(int hitPercent, int hitMicros, int missMicros) {
+    return List.of(
+        timed("cached", i -> i / Course.STRETCHES % 100 < hitPercent ? hitMicros : missMicros),
+        timed("s1", _ -> 40),
+        timed("s2", _ -> 40),
+        timed("s3", _ -> 40));
+  }
+
+  private static Timings.Shape timed(String statement, IntToDoubleFunction microsByRequest) {
+    var timed = new Timings.Shape(statement, Timings.histogram(), Timings.histogram());
+    for (int i = 0; i < 500 * Course.STRETCHES; i++) {
+      long micros = Math.round(microsByRequest.applyAsDouble(i));
+      timed.replay().recordValue(micros);
+      timed.course().add(i % Course.STRETCHES, micros);
+    }
+    return timed;
   }
 
   private static Changes between(List<Timings.Shape> a, List<Timings.Shape> b) {
