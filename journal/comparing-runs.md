@@ -190,3 +190,38 @@ the statements that it could not judge.
 
 With the final rule, the twelve series had 7 alarms in 249 pairs. The slowdown was found in 24 of 25 pairs in both flat-out series with cores of their own, and in 72 to 88% of paced pgbench pairs. The rule was then frozen, and
 [the manual](../docs/reports.md#how-well-it-does) has the counts on fresh runs.
+
+## Warming up, and reads from memory
+
+Fresh runs on 32 idle cores then gave 2 false alarms in 29 pairs and 25 finds in 29. Both alarms listed a range scan as faster, and both slowdowns of paced `hot-row` were missed.
+We guessed at warming up within a run, and at the timer's resolution. The commit "Print how single statements move between the runs of a new cluster" followed six new clusters for each
+workload, on 18 and 14 idle cores. Both guesses were partly wrong.
+
+**Range scans are compiled several runs after point reads.** The table gives the range scans' latency over that of point reads, in hundredths of a logarithm, on `hot-table` flat out.
+
+| A cluster's run | First | Second | Third | Fifth |
+|---|---|---|---|---|
+| The hot table's range scan | 37 to 56 | 44 to 55 | 41 to 51 | 30 to 36 |
+| Those of five other tables | 48 to 59 | 49 to 59 | 42 to 52 | 32 to 38 |
+
+Within a run there is no such fall: the second half of a third run stays near 37, and that of a fifth near 26.
+
+| Option | Result |
+|---|---|
+| Judge only the steady part of each run | Not built. The steady parts differ by about as much as the whole runs. |
+| A fixed, wider allowance for faster statements | Not built. It would have to be 30%, and would hide a real gain of a fifth in one statement. |
+| **Excuse a gain that the other statements of its kind share**, up to 35% | Built. A kind is a set of operations, such as SELECT with BETWEEN and ORDER. Nothing is excused in the slower direction. |
+
+The same runs showed an alarm that we had not seen. A new cluster's first paced run of `hot-row` is 6 to 10 times slower than its second, and 2 of those 6 pairs listed statements as faster.
+They passed the allowance for an unsteady drift narrowly, and that alone took away the margin for faster statements. Now they must pass it by the same margin.
+
+**The hot read of `hot-row` does not take 10 µs.** About 45% of its requests take 2 to 5 µs, since the gateway has the row, and the others wait 15 to 100 µs for a snapshot. Its typical latency lay between the two,
+so it got the 82% allowance of a statement that does no I/O. None of 7 slowed runs was found.
+
+| Option | Result |
+|---|---|
+| Time in nanoseconds | Not built. The instant requests move by up to 30% between identical runs, against the drift as well as with it, and a finer clock would not steady them. |
+| **Judge such a statement by the requests that waited** | Built. Both sides leave out the same share, so a cache that stops working shows. The instant requests stay in if they changed twofold. |
+
+**The planted slowdown was too small there as well.** In a warm cluster `slow:t000:20` made the waiting requests 6 to 13% slower, and the instant ones no slower. By our reading of the code, holding back a read of a fraction of a microsecond
+overran many times over, and the fault made up for that by letting the next reads pass. A delay under a microsecond is now waited out on the spot. So the gain on `hot-row` below comes from the fault as well as the rule, and we did not measure them apart.
