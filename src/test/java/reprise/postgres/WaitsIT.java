@@ -97,6 +97,34 @@ class WaitsIT {
     expectOneUndecidable(capture);
   }
 
+  /** In production the second transaction began after the first had ended. */
+  @Test
+  void anUnorderedReplayGoesOnPastADeadlock() throws Exception {
+    rig.reset(SCHEMA);
+    String capture =
+        rig.capture(
+            () -> {
+              try (Connection first = rig.connect();
+                  Connection second = rig.connect()) {
+                updateSlowly(first, 1, 2);
+                updateSlowly(second, 2, 1);
+              }
+            });
+    JsonNode result = rig.replay(capture, "--unordered").expect(4).json();
+    assertThat(result.get("requests").asLong())
+        .isEqualTo(rig.expectConsistent(capture).get("requests").asLong());
+    assertThat(result.get("mismatches").asLong()).isPositive();
+  }
+
+  private static void updateSlowly(Connection connection, int... ids) throws SQLException {
+    Rig.execute(connection, "BEGIN");
+    for (int id : ids) {
+      Rig.execute(connection, "UPDATE account SET n = n + 1 WHERE id = " + id);
+      Rig.execute(connection, "SELECT count(*) FROM generate_series(1, 5000000)");
+    }
+    Rig.execute(connection, "COMMIT");
+  }
+
   @Test
   void maintenanceThatMetAMigrationHidesNoRegression() throws Exception {
     String capture =

@@ -1,5 +1,6 @@
 package reprise.postgres.replay;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -69,7 +70,8 @@ public final class Attempt implements ReplayBackend.Sessions {
       Overrides overrides,
       ChangedRules changedRules,
       DatabaseName databaseName,
-      Boolean unchanged) {
+      Boolean unchanged,
+      Boolean unordered) {
     /** A run that an earlier release began has only the first four. */
     Ticket {
       defaults = Objects.requireNonNullElse(defaults, Map.of());
@@ -82,6 +84,7 @@ public final class Attempt implements ReplayBackend.Sessions {
       added = Objects.requireNonNullElse(added, Set.of());
       changedDefaults = Objects.requireNonNullElse(changedDefaults, List.of());
       unchanged = Objects.requireNonNullElse(unchanged, false);
+      unordered = Objects.requireNonNullElse(unordered, false);
       unlike = Objects.requireNonNullElse(unlike, List.of());
       overrides = Objects.requireNonNullElse(overrides, Overrides.NONE);
       changedRules = Objects.requireNonNullElse(changedRules, ChangedRules.NONE);
@@ -150,7 +153,11 @@ public final class Attempt implements ReplayBackend.Sessions {
 
   @Override
   public List<String> outOfReach() {
-    return outages.outOfReach();
+    var unreached = new ArrayList<>(outages.outOfReach());
+    if (watchdog.standsStill()) {
+      unreached.add(Outages.SERVER + " (it does not answer)");
+    }
+    return unreached;
   }
 
   @Override

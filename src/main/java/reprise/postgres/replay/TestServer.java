@@ -156,6 +156,7 @@ public final class TestServer implements TestDatabase {
     users.forEach(user -> startups.put(user, defaults.startupOf(user)));
     List<String> changes =
         Stream.concat(defaults.differences(users).stream(), roles.differences().stream()).toList();
+    var asked = loop.call(() -> new Runs(env, vault).info(run));
     return new Attempt.Ticket(
         database.url().database(),
         run,
@@ -177,7 +178,8 @@ public final class TestServer implements TestDatabase {
         StandIns.nameOf(database),
         changes.isEmpty()
             && Objects.equals(captured.majorVersion(), catalog.majorVersion())
-            && loop.call(() -> new Runs(env, vault).info(run)).restore());
+            && asked.restore(),
+        asked.unordered());
   }
 
   private static void requireBase(Database database, Manifest capture, Layout layout) {

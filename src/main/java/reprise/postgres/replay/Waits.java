@@ -48,6 +48,10 @@ record Waits(
   }
 
   private CompletableFuture<Outcome> judgeLock(Outcome outcome) {
+    if (attempt.ticket.unordered()) {
+      // Sessions that keep no order get in each other's way, as the user asked them to.
+      return completedFuture(outcome);
+    }
     Step.Work work = batch.owner.work();
     LockWait seen = batch.lockWait;
     if (!OF_LOCKS.contains(outcome.sqlState())
