@@ -4,6 +4,7 @@ driver.jsonl         commands, steps, and reads of a whole database
 faults-HOST.jsonl    what befell one machine's nodes
 clients/N.jsonl      one client's statements, each written before it is sent, and their answers
 shop/N.jsonl         what one client of the job `sql` was answered
+statements/*.jsonl   what the clients of one case of `memory`, `locks` or `outages` sent and got
 files/               long outputs, which events name
 boot-ID              when the machine's monotonic clock began
 """

@@ -388,9 +388,6 @@ class Cases(Staged):
         with beside(stop_process):
             self.observe("no regression", run=self.replay())
 
-    def test_server(self):
-        return tomllib.loads((self.cluster / "cluster.toml").read_text())["test"]
-
     def keep_jumping(self, seconds, done):
         while not done.wait(0.02):
             self.jump(seconds)

@@ -1,4 +1,4 @@
-"""What the jobs `cases` and `jumps` share: short cases on one machine, whose nodes `reprise up` starts."""
+"""What the staged jobs share: short cases on one machine, whose nodes `reprise up` starts."""
 import contextlib
 import json
 import os
@@ -6,6 +6,7 @@ import re
 import signal
 import threading
 import time
+import tomllib
 import traceback
 
 import psycopg
@@ -99,6 +100,9 @@ class Staged(User):
         with connect(url or self.gateways[0]) as connection:
             cursors = [connection.execute(text) for text in texts]
             return cursors[-1].fetchall() if cursors and cursors[-1].description else None
+
+    def test_server(self):
+        return tomllib.loads((self.cluster / "cluster.toml").read_text())["test"]
 
     def later(self, seconds, work, *arguments):
         self.timers.append(threading.Timer(seconds, work, arguments))

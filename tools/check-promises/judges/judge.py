@@ -16,7 +16,7 @@ VERDICT_CODES = {"consistent": 0, "regressions": 1, "refused": 3, "inconclusive"
 REPLAY_CODES = {"planted": {1, 4, -9}, "unordered": {4, -9}, "disturbed": {0, 3, 4},
                 "cancelled": {4}, "after cancel": {0, 2, 3, 4}, "stopped early": {4}, "from its plan": {0, 3}}
 JUDGES = {"lists": [captures, graphs, replays, isolation], "scenes": [captures, graphs, replays, isolation, scenes],
-          "sql": [captures, sql], "cases": [staged], "jumps": [staged]}
+          "sql": [captures, sql], **dict.fromkeys(["cases", "jumps", "memory", "locks", "outages"], [staged])}
 
 
 class Run:

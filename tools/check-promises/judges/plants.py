@@ -272,6 +272,15 @@ WRONG_FACTS = {
     "not run": {"ran_again": True},
     "start": {"longest": 1.5},
     "counts": {"captured": -1},
+    "survived": {"died": ["a store node"]},
+    "gave way": {"answer": {"code": -9}},
+    "counters": {"after": [0] * 420},
+    "replaced": {"old": "the same", "new": "the same"},
+    "unhindered": {"statements": [{"event": "answered", "sent": 0, "at": 1.5}]},
+    "complete": {"verdict": {"code": 3}},
+    "aborted": {"shown": {"code": 0}},
+    "left nothing": {"sessions": ["COPY"]},
+    "stopped": {"run": {"code": 1}},
 }
 
 

@@ -1,14 +1,14 @@
-"""Judges the jobs `cases` and `jumps`. Each fact that a case observed names its rule."""
-from judges import captures, replays, scenes
+"""Judges the staged jobs. Each fact that a case observed names its rule."""
+from judges import captures, harm, isolation, replays, scenes
 
-RESUMED = "--resume finishes a run whose command was killed"
+RESUMED = "--resume finishes a run that was killed or has stopped"
 REFUSED = "a command that would do harm is refused"
 SAME = "what should be the same is"
 PRIVATE = "values and passwords stay private"
 CONTAINED = "what reaches outside the database is not run again"
 BRIEF = "capture start holds clients for at most a second"
 COUNTED = "a report accounts for every request"
-PROMISES = [RESUMED, REFUSED, SAME, PRIVATE, CONTAINED, BRIEF, COUNTED]
+PROMISES = [RESUMED, REFUSED, SAME, PRIVATE, CONTAINED, BRIEF, COUNTED, *harm.PROMISES]
 # A paced replay idles through a forward jump of less than this many seconds.
 UNNOTICED = 2
 
@@ -40,7 +40,9 @@ def has_no_noise(_, it):
 
 
 def names_a_lock_wait(_, it):
-    return it["run"]["code"] == 4 and it["run"].get("mismatches") == 0 and "waited for a lock" in it["run"]["reason"]
+    """The reason must name the lock, and the trigger that added it."""
+    return it["run"]["code"] == 4 and it["run"].get("mismatches") == 0 and all(
+        words in it["run"]["reason"] for words in ("waited for a lock", "advisory lock", "queue"))
 
 
 RULES = {
@@ -60,6 +62,17 @@ RULES = {
     # A tenth of a second is for the statement itself.
     "start": (BRIEF, lambda _, it: it["longest"] < 1.1),
     "counts": (COUNTED, lambda _, it: it["captured"] == it["requests"] == sum(it["parts"])),
+    "survived": (harm.BOUNDED, lambda _, it: not it["died"] and max(it["heaps"]) <= 1 << 30),
+    "gave way": (harm.BOUNDED, lambda _, it: it["answer"]["code"] == 4 and "gave way" in it["answer"]["error"]),
+    "counters": (isolation.DURABLE, harm.counters_add_up),
+    "replaced": (harm.REPLACED, harm.served_again),
+    "unhindered": (harm.HARMLESS, harm.is_unhindered),
+    "complete": (captures.EXACT, lambda _, it: it["verdict"]["code"] == 0 and it["verdict"]["requests"] > 0),
+    # The abort that was killed may have succeeded, and then there is no such capture.
+    "aborted": (harm.HARMLESS, lambda _, it: it["abort"]["code"] in (0, 2) and it["shown"]["code"] == 2),
+    "left nothing": (harm.HARMLESS, lambda _, it: not it["sessions"]),
+    "stopped": (RESUMED, lambda _, it: it["run"]["code"] == 4 and it["run"].get("mismatches") == 0
+                and it["run"]["final_state"] == "unknown"),
 }
 
 
