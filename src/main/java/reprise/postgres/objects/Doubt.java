@@ -26,7 +26,8 @@ public enum Doubt {
       Reach.CATALOG),
   MATERIALIZED("reads a materialized view, which a restore fills afresh"),
   ARBITRARY(
-      "leaves the choice or order of rows to the database, as LIMIT with no total order does"),
+      "leaves the choice or order of rows to the database, as LIMIT with no total order does",
+      Reach.VALUE),
   ROW_ORDER(
       "may return its rows in an order that cannot be checked, so only that order is in doubt",
       Reach.NOTHING),
@@ -41,7 +42,7 @@ public enum Doubt {
       "is a command such as VACUUM or reads the catalog, and ran while another session changed the"
           + " schema",
       Reach.SCHEMA),
-  SKIPS_LOCKED("skips or tests locks that other sessions hold"),
+  SKIPS_LOCKED("skips or tests locks that other sessions hold", Reach.VALUE),
   GENERATED("stores a generated value that could not be recorded"),
   CURRENT_VALUE("asks for a sequence's current value, whose draw was not recorded"),
   RACED("ran while another session changed what it depends on"),
@@ -51,7 +52,7 @@ public enum Doubt {
           + " the snapshot"),
   AFTER_RACE(
       "depends on a write that raced, and is in doubt only if that may have come out differently"),
-  CURSOR("fetches from a cursor, or leaves a part of its work undone"),
+  CURSOR("fetches from a cursor, or leaves a part of its work undone", Reach.VALUE),
   HIDDEN_STATE(
       "belongs to a session with a temporary table, cursor or lock from before the start",
       Reach.SCHEMA),
@@ -69,7 +70,7 @@ public enum Doubt {
     /** Nothing that is not judged by a rule of its own. */
     NOTHING,
     MESSAGES,
-    /** One made-up value, which explains no failed computation as well as a change does. */
+    /** A made-up value or a choice among rows, which explains no error as well as a change does. */
     VALUE,
     ROWS,
     /** Rows that name objects, and the columns of the server's own views. */

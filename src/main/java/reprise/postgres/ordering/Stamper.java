@@ -375,9 +375,7 @@ final class Stamper {
   private Step ending(Transaction transaction) {
     Exchange end = transaction.end;
     Outcome outcome = end == null ? Exchange.NOTHING : end.outcome;
-    boolean checks =
-        outcome.sqlState().matches("(23|P0).*")
-            || (outcome.failed() && outcome.digest() != Raised.NONE);
+    boolean checks = outcome.sqlState().matches("(2[0-3]|42|44|P0).*") || Raised.isByCode(outcome);
     Directions.Action how =
         !transaction.block
             ? Directions.Action.NOTHING

@@ -24,7 +24,8 @@ final class Defaults {
           "TimeZone DateStyle IntervalStyle timezone_abbreviations extra_float_digits bytea_output"
               + " lc_monetary lc_numeric lc_time search_path default_text_search_config xmlbinary"
               + " xmloption standard_conforming_strings array_nulls transform_null_equals"
-              + " quote_all_identifiers row_security default_transaction_read_only");
+              + " quote_all_identifiers row_security default_transaction_read_only"
+              + " session_replication_role");
 
   private static final String EVERYONE = "";
 

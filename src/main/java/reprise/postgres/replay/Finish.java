@@ -3,6 +3,7 @@ package reprise.postgres.replay;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -123,7 +124,12 @@ record Finish(
 
   private String untested(Positions positions, Catalog production, Catalog test) {
     var untested = new ArrayList<>(positions.findings());
-    untested.addAll(notifications.findings(production, test, ticket.changedCode()));
+    var changed = new HashSet<>(ticket.changedCode());
+    if (ticket.changes().stream().anyMatch(it -> it.startsWith("session_replication_role"))) {
+      // It decides which triggers fire.
+      test.relations().forEach(table -> changed.add(table.name()));
+    }
+    untested.addAll(notifications.findings(production, test, changed));
     if (!ticket.changedDefaults().isEmpty()) {
       untested.addFirst(
           "the changed defaults of %s ran, but their values were replaced by production's and not compared"

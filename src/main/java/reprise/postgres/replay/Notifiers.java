@@ -2,9 +2,11 @@ package reprise.postgres.replay;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.text.Tokens;
 
@@ -21,6 +23,8 @@ final class Notifiers {
   /** Their channels in any of the catalogs, by their names. */
   static Map<String, Set<String>> of(Catalog... catalogs) {
     var notifiers = new Notifiers();
+    // The trigger function of the extension tcn.
+    notifiers.sends("triggered_change_notification", ANY_CHANNEL);
     for (Catalog catalog : catalogs) {
       catalog.routines().forEach(notifiers::read);
       for (Catalog.Relation table : catalog.relations()) {
@@ -28,6 +32,19 @@ final class Notifiers {
       }
     }
     return notifiers.channels;
+  }
+
+  /** The changed and dropped rules and views that may notify, which a catalog does not show. */
+  static List<String> changedRules(AsRestored restored) {
+    return Stream.of(restored.replaced(), restored.changed())
+        .flatMap(it -> it.only("rule").all().stream())
+        .filter(it -> it.text().matches("(?s).*(\\sNOTIFY |\\bpg_notify\\().*"))
+        .map(
+            it ->
+                "the changed rule %s sends notifications, which were not compared"
+                    .formatted(it.id()))
+        .distinct()
+        .toList();
   }
 
   private void read(Catalog.Routine routine) {

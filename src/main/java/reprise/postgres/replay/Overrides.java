@@ -23,6 +23,7 @@ record Overrides(List<String> untested, List<String> mayLock) {
     var untested = new ArrayList<>(defaults.overridden(needs));
     untested.addAll(users.loginLimits(needs.connections()));
     untested.addAll(ConcurrencyControls.changes(restored, needs.connections()));
+    untested.addAll(Notifiers.changedRules(restored));
     untested.addAll(shadowedStandIns(defaults, needs, restored));
     var mayConflict = new ArrayList<>(mayLock);
     // A scan with no index conflicts with every write to its table.

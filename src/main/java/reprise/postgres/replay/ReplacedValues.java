@@ -6,6 +6,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import reprise.postgres.base.Definitions;
 import reprise.postgres.base.Definitions.Definition;
 import reprise.postgres.objects.Catalog;
@@ -16,7 +18,12 @@ import reprise.postgres.text.Tokens;
 final class ReplacedValues {
   private static final long TIMESTAMPTZ = 1184;
   private static final Set<String> CLOCKS =
-      Tokens.words("clock_timestamp statement_timestamp timeofday");
+      Tokens.words(
+          "clock_timestamp statement_timestamp timeofday now transaction_timestamp"
+              + " current_timestamp current_date current_time localtimestamp localtime");
+
+  private static final Pattern SETS_OWN_SETTING =
+      Pattern.compile("(?i)\\bset_config\\b|\\bset\\s+(local\\s+|session\\s+)?\"?\\w+\\.");
 
   private final AsRestored restored;
   private final Schema production;
@@ -57,6 +64,11 @@ final class ReplacedValues {
     if (!names.isEmpty()) {
       // Dynamic SQL may compute the name of what it runs.
       names.add("execute");
+    }
+    if (Stream.of(restored.original, code)
+        .flatMap(it -> it.all().stream())
+        .anyMatch(it -> names.contains(it.name()) && SETS_OWN_SETTING.matcher(it.text()).find())) {
+      names.add("current_setting");
     }
     for (String setting : settings) {
       switch (setting) {
