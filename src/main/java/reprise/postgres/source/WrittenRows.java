@@ -38,25 +38,28 @@ record WrittenRows(OffLoop loop, Vault vault, String folder) {
   }
 
   Saved save(Database database, Survivors.Wanted table, long fromXid, long xids) {
+    String key = "rows/" + UUID.randomUUID() + "/";
+    // The driver remembers the columns of a text that recurs, so no two tables share a FETCH.
+    String cursor = Database.quote(key);
     database.execute(
         """
-        DECLARE written NO SCROLL CURSOR FOR SELECT xmin, cmin%s FROM %s r
+        DECLARE %s NO SCROLL CURSOR FOR SELECT xmin, cmin%s FROM %s r
         WHERE (xmin::text::bigint - %d) & 4294967295 < %d ORDER BY cmin::text::bigint%s LIMIT %d
         """
             .formatted(
+                cursor,
                 list(table.columns(), "::text"),
                 table.qualified(),
                 fromXid,
                 xids,
                 list(table.serials(), ""),
                 MAX_ROWS));
-    String key = "rows/" + UUID.randomUUID() + "/";
     var part = new ByteWriter();
     int parts = 0;
     int count = 0;
     List<List<String>> rows;
     do {
-      rows = database.rows("FETCH " + FETCH_ROWS + " FROM written");
+      rows = database.rows("FETCH " + FETCH_ROWS + " FROM " + cursor);
       count += rows.size();
       rows.forEach(row -> part.list(row, Codec.STRING));
       if (part.size() >= (rows.isEmpty() ? 1 : PART_BYTES)) {
@@ -64,7 +67,7 @@ record WrittenRows(OffLoop loop, Vault vault, String folder) {
         part.truncate(0);
       }
     } while (!rows.isEmpty());
-    database.execute("CLOSE written");
+    database.execute("CLOSE " + cursor);
     return new Saved(table.columns(), key, parts, count < MAX_ROWS);
   }
 
