@@ -14,7 +14,7 @@ import reprise.postgres.text.Verb;
 final class Definitions {
   /** What {@link WindowCatalog} cannot add to a catalog. */
   private static final Set<String> UNLEARNED =
-      Tokens.words("rule extension aggregate operator cast");
+      Tokens.words("rule extension aggregate operator cast event");
 
   private static final Set<String> BEFORE_COLUMN = Tokens.words("alter column");
   private static final Set<String> TEMPORARY = Tokens.words("temp temporary");

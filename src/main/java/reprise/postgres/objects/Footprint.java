@@ -177,9 +177,10 @@ public final class Footprint {
 
   /** Whether a constraint may turn away a value that comes out differently in a replay. */
   public boolean mayBeRejected() {
-    return effects.erratic
-        && effects.accesses.stream()
-            .anyMatch(it -> (it.changes() & it.table().constrainedMask()) != 0);
+    return values.sparesMayFail
+        || (effects.erratic
+            && effects.accesses.stream()
+                .anyMatch(it -> (it.changes() & it.table().constrainedMask()) != 0));
   }
 
   /** Whether another plan or order of rows may decide if it fails, or with which error. */

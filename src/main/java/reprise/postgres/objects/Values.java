@@ -57,6 +57,9 @@ public final class Values {
   private final Map<String, long[]> drawn = new HashMap<>();
   private boolean unknownInCode;
 
+  /** Whether it succeeded, and a constraint may turn away the spare values that a replay draws. */
+  boolean sparesMayFail;
+
   Values(Schema schema, Effects effects, Exchange call, Writer writer) {
     this.schema = schema;
     this.writer = writer;
@@ -68,9 +71,9 @@ public final class Values {
         .forEach(call.outcome.failed() ? this::withhold : this::recover);
   }
 
-  /** Whether the statement's own code drew a value that is not known. */
+  /** Whether the statement's own code, or a constraint, gets a value that is not known. */
   public boolean isUnknownInCode() {
-    return unknownInCode;
+    return unknownInCode || sparesMayFail;
   }
 
   boolean hasUnknown(Touch rows, long columns) {
@@ -143,6 +146,7 @@ public final class Values {
     if (table == null) {
       unknownInCode = true;
     } else if (wroteRows()) {
+      sparesMayFail |= !value.sequence().isEmpty() && table.mayReject(value.column());
       long columns = table.mask(List.of(value.column())) | table.maskWhere(Catalog.Column::derived);
       unknown.add(new Footprint.Cells(Touch.wholeTable(Touch.Mode.AMEND, table.name), columns));
       if (table.parts.stream().anyMatch(part -> part.kind().equals("v"))) {
