@@ -2,6 +2,7 @@ package reprise.model;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 
@@ -17,6 +18,11 @@ public final class Hashes {
 
   public static long of(byte[] bytes) {
     return HASHER.hashBytesToLong(bytes);
+  }
+
+  /** For bytes that come in parts. It gives the hash of the whole. */
+  public static HashStream64 stream() {
+    return HASHER.hashStream();
   }
 
   public static long of(String text) {

@@ -25,6 +25,12 @@ public final class OutcomeBuilder {
     return hash;
   }
 
+  /** Adds a row that is too large for the sample, by its hash. */
+  public void largeRow(long hash) {
+    rowSum += hash;
+    sampleFull = true;
+  }
+
   /** Adds a hash of the next row's ORDER BY values. Rows that tie may then come in any order. */
   public void sortKey(long hash) {
     order = Hashes.of(order, hash);

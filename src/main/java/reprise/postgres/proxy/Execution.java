@@ -256,6 +256,12 @@ final class Execution {
       }
 
       @Override
+      public boolean passesRest(Frame part) {
+        transcript.addRest(part);
+        return pin == null || !pin.missed();
+      }
+
+      @Override
       public void skipped() {
         spoilt |= !bound;
         executed &= exchange.number != 0;

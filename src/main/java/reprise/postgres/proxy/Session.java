@@ -75,6 +75,8 @@ final class Session {
   void start(Startup.Hello hello) {
     client.wire().handTo(new FromClient());
     server.handTo(new FromServer());
+    server.limit(LargeReplies.WHOLE_BYTES);
+    server.limitInParts(Pipe.MAX_MESSAGE_BYTES);
     handshake.start(hello);
     client.wire().resume();
   }
@@ -351,8 +353,29 @@ final class Session {
   }
 
   private final class FromServer implements Wire.Handler {
+    private final LargeReplies replies =
+        new LargeReplies(pipe, client.wire(), this::reply, this::cut);
+
     @Override
     public void message(Frame frame) {
+      replies.take(frame);
+      if (clientGone) {
+        unreadBytes += frame.length();
+        if (unreadBytes > MAX_UNREAD_BYTES) {
+          server.close();
+        }
+      } else if (!client.wire().writable()) {
+        server.pause();
+      }
+    }
+
+    private void cut() {
+      if (tap != null) {
+        tap.recording.gap("an error or notice of over 16 MiB was cut");
+      }
+    }
+
+    private void reply(Frame frame) {
       reported.observe(frame);
       if (handshake.isOver()) {
         if (frame.type() == 'E' && Backend.parse(frame) instanceof Backend.Report error) {
@@ -373,14 +396,6 @@ final class Session {
       }
       if (frame.type() != 'D') {
         advance();
-      }
-      if (clientGone) {
-        unreadBytes += frame.length();
-        if (unreadBytes > MAX_UNREAD_BYTES) {
-          server.close();
-        }
-      } else if (!client.wire().writable()) {
-        server.pause();
       }
     }
 

@@ -66,6 +66,10 @@ final class Transcript {
     digest().add(reply);
   }
 
+  void addRest(Frame part) {
+    digest().addRest(part);
+  }
+
   Outcome success(long micros) {
     return digest().outcome(micros);
   }

@@ -25,6 +25,11 @@ public final class Pipe {
     /** The server will not answer, because an earlier request failed. */
     default void skipped() {}
 
+    /** Takes a later part of a large row. Returns whether it goes to the client. */
+    default boolean passesRest(Frame part) {
+      return true;
+    }
+
     /** Whether the notices that come while the server works on the request are dropped. */
     default boolean mutesNotices() {
       return false;
@@ -126,6 +131,19 @@ public final class Pipe {
       readiesDue -= next.endsInReady() ? 1 : 0;
       next.listener.skipped();
     }
+  }
+
+  /** As {@link Listener#passesRest}, after the row's first part was {@link #received}. */
+  public boolean passesRest(Frame part) {
+    return awaited.isEmpty() || awaited.getFirst().listener.passesRest(part);
+  }
+
+  /** Whether the next reply is to a {@link #muted} request. */
+  public boolean awaitsOwnReply() {
+    return awaited.stream()
+        .filter(request -> !request.endsCopy())
+        .limit(1)
+        .anyMatch(request -> request.listener instanceof Muted);
   }
 
   /** I, T or E, as of the last ReadyForQuery. */

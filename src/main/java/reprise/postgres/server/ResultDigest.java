@@ -18,6 +18,7 @@ public final class ResultDigest {
   private final OutcomeBuilder rows = new OutcomeBuilder();
   private final List<Integer> sortColumns;
   private final @Nullable RowOrder order;
+  private @Nullable LargeRow large;
   private boolean binaryCopy;
   private long header;
   private long rowCount;
@@ -38,6 +39,11 @@ public final class ResultDigest {
 
   /** Takes a row, a line of COPY TO or the command's tag, and ignores other messages. */
   public void add(Frame frame) {
+    if (frame.missingBytes() > 0) {
+      large =
+          new LargeRow(frame, sortColumns, binaryCopy && rowCount == 0 ? BINARY_HEADER_BYTES : 0);
+      return;
+    }
     switch (frame.type()) {
       case 'D' -> {
         count(rows.row(frame.bytes(), frame.bodyOffset(), frame.bodyLength()));
@@ -63,6 +69,22 @@ public final class ResultDigest {
         }
       }
       default -> {}
+    }
+  }
+
+  /** Takes a later part of a row or line, if its first part was added. */
+  public void addRest(Frame part) {
+    if (large == null) {
+      return;
+    }
+    large.add(part.bytes(), part.offset(), part.length());
+    if (large.isComplete()) {
+      rows.largeRow(large.hash());
+      count(large.hash());
+      if (large.isSorted()) {
+        rows.sortKey(large.sortKey());
+      }
+      large = null;
     }
   }
 
