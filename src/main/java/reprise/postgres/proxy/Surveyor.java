@@ -14,11 +14,12 @@ import reprise.runtime.Env;
 import reprise.runtime.Futures;
 
 /**
- * Asks one worker's sessions for their state ahead of a start. It asks one at a time and rests as
- * long as each answer took, so it keeps half a server process busy at most.
+ * Asks one worker's sessions for their state ahead of a start. It asks one at a time and rests twice as
+ * long as each answer took, so it keeps a third of a server process busy at most.
  *
  * <p>A session that has been asked joins a rehearsal: a recording that keeps nothing. So the code
- * that records is compiled before all sessions need it at once.
+ * that records is compiled before all sessions need it at once. That code is slow until then,
+ * so the first of many sessions are asked far apart.
  */
 final class Surveyor {
   private static final Duration LEAST_REST = Duration.ofMillis(1);
@@ -29,6 +30,7 @@ final class Surveyor {
   private final Env env;
   private final ArrayDeque<Session> due;
   private @Nullable Recording rehearsal;
+  private int asked;
 
   Surveyor(Env env, Control.Survey survey, Recording rehearsal, Collection<Session> sessions) {
     this.env = env;
@@ -69,11 +71,7 @@ final class Surveyor {
         env,
         due.element()
             .survey()
-            .thenCompose(
-                _ -> {
-                  long took = env.nanoTime() - began;
-                  return Futures.sleep(env, Duration.ofNanos(Math.max(took, LEAST_REST.toNanos())));
-                })
+            .thenCompose(_ -> Futures.sleep(env, restAfter(env.nanoTime() - began)))
             .thenRun(
                 () -> {
                   due.poll();
@@ -85,5 +83,10 @@ final class Surveyor {
   void stop() {
     due.clear();
     rehearsal = null;
+  }
+
+  private Duration restAfter(long tookNanos) {
+    long slowStart = LEAST_REST.toNanos() * (1 + due.size() / ++asked);
+    return Duration.ofNanos(Math.max(2 * tookNanos, slowStart));
   }
 }
