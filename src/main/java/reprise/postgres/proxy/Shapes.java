@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import reprise.postgres.raw.Hazards;
 import reprise.postgres.raw.Hints;
 import reprise.postgres.text.Outside;
 import reprise.postgres.text.Repeatable;
@@ -33,7 +34,6 @@ final class Shapes {
   private static final Set<String> AROUND_A_CTE = Tokens.words("( )");
   private static final Set<String> MAY_DRAW =
       Tokens.words("insert update delete merge copy call do execute nextval");
-  private static final Set<String> MAY_FILL = Tokens.words("insert merge copy default nextval");
 
   /**
    * What the proxy needs to know of a statement.
@@ -121,7 +121,7 @@ final class Shapes {
   }
 
   private final Hints hints;
-  private final Set<String> drawOnInsert;
+  private final Map<String, List<Hazards.Drawing>> drawOnInsert;
   private final Map<String, Shape> cache = new HashMap<>();
   private final LongOpenHashSet wellFormed = new LongOpenHashSet();
   private long cachedChars;
@@ -196,13 +196,14 @@ final class Shapes {
   private List<Long> sequences(Tokens sql) {
     var found = new TreeSet<Long>();
     boolean writes = sql.hasAny(MAY_DRAW);
-    boolean fills = sql.hasAny(MAY_FILL);
+    Defaults defaults = new Defaults(sql);
     for (int i = 0; i < sql.size(); i++) {
       if (Repeatable.isBody(sql, i)) {
         found.addAll(sequences(Tokens.of(sql.string(i))));
       }
       String name = sql.is(i, "nextval", "(") ? sql.sequenceAt(i + 2) : sql.name(i);
-      if ((writes || sql.is(i + 1, "(")) && (fills || !drawOnInsert.contains(name))) {
+      List<Hazards.Drawing> columns = sql.is(i, "nextval") ? null : drawOnInsert.get(name);
+      if ((writes || sql.is(i + 1, "(")) && (columns == null || defaults.mayFill(i, columns))) {
         found.addAll(hints.sequences().getOrDefault(name, List.of()));
       }
     }

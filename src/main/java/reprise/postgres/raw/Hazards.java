@@ -1,5 +1,6 @@
 package reprise.postgres.raw;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -8,16 +9,19 @@ import java.util.Set;
  *
  * @param stateful the names that may lead to a lasting change of a session's state
  * @param columns those of each table that has {@link Hints#keys}
- * @param drawOnInsert the tables that reach sequences only through their columns' defaults
+ * @param drawOnInsert the tables that reach sequences only through the defaults of these columns
  * @param answering the tables and views whose rules may add a query's rows to a write
  * @param planned what {@link #PLANNED} gave, or 0 if not every user may ask that
  */
 public record Hazards(
     Set<String> stateful,
     Map<String, Set<String>> columns,
-    Set<String> drawOnInsert,
+    Map<String, List<Drawing>> drawOnInsert,
     Set<String> answering,
     long planned) {
+  /** A column whose default may draw from a sequence. The first has position 1. */
+  public record Drawing(String name, int position) {}
+
   /**
    * A checksum of what the planner reads with no lock: which tables have which heirs, and code. The
    * newest table stands for heirs that came and left since the last look.

@@ -3,11 +3,13 @@ package reprise.postgres.source;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.raw.Hazards;
@@ -70,7 +72,7 @@ final class HazardFinder {
     return new Hazards(
         stateful(catalog),
         columns,
-        drawOnInsert,
+        drawingColumns(catalog, hints, drawOnInsert),
         Set.copyOf(database.column(ANSWERING)),
         database.text(ANYONE_MAY_ASK).equals("true") ? database.number(Hazards.PLANNED) : 0);
   }
@@ -82,6 +84,27 @@ final class HazardFinder {
         .stream()
         .map(Integer::valueOf)
         .collect(toSet());
+  }
+
+  private static Map<String, List<Hazards.Drawing>> drawingColumns(
+      Catalog catalog, Hints hints, Set<String> tables) {
+    Predicate<String> mayDraw =
+        name ->
+            name.equals("nextval")
+                || hints.sequences().containsKey(name)
+                || hints.changing().contains(name);
+    var found = new HashMap<String, List<Hazards.Drawing>>();
+    for (Catalog.Relation table : catalog.relations()) {
+      for (int i = 0; i < table.columns().size() && tables.contains(table.name()); i++) {
+        Catalog.Column column = table.columns().get(i);
+        if (mentioned(column.fill()).stream().anyMatch(mayDraw)) {
+          found
+              .computeIfAbsent(table.name(), _ -> new ArrayList<>())
+              .add(new Hazards.Drawing(column.name(), i + 1));
+        }
+      }
+    }
+    return found;
   }
 
   private static Set<String> stateful(Catalog catalog) {
