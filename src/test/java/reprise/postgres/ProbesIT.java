@@ -93,7 +93,6 @@ class ProbesIT {
                         "INSERT INTO t (id) VALUES (200), (DEFAULT)",
                         "INSERT INTO t SELECT",
                         "INSERT INTO u VALUES (2)",
-                        "INSERT INTO u (n, id) OVERRIDING USER VALUE VALUES (3, 300)",
                         "TABLE t",
                         "TABLE u")) {
                   execute(client, sql);

@@ -29,7 +29,8 @@ final class Defaults {
     int next = table + (sql.is(table + 1, "as") ? 3 : 1);
     if (sql.is(next, "(")) {
       List<Tokens> listed = sql.inside(next).split(",");
-      return !columns.stream().allMatch(column -> lists(listed, column.name()));
+      return listed.stream().anyMatch(item -> item.size() > 1)
+          || !columns.stream().allMatch(column -> lists(listed, column.name()));
     }
     next += sql.is(next, "overriding") ? 3 : 0;
     int given = copy ? Integer.MAX_VALUE : leastValues(next);
@@ -37,7 +38,7 @@ final class Defaults {
   }
 
   private static boolean lists(List<Tokens> items, String column) {
-    return items.stream().anyMatch(item -> item.size() == 1 && item.name(0).equals(column));
+    return items.stream().anyMatch(item -> item.name(0).equals(column));
   }
 
   /** How many leading columns the rows that start at the index fill, at least. */
