@@ -64,7 +64,8 @@ class LargeRepliesIT {
               try (Connection client = rig.connect()) {
                 assertThat(run(client, "TABLE v ORDER BY none, empty, body, id")).hasSize(4);
                 assertThat(copyOut(client, "COPY (TABLE v) TO STDOUT")).isEqualTo(4);
-                assertThat(copyOut(client, "COPY (TABLE v) TO STDOUT (FORMAT binary)")).isEqualTo(4);
+                assertThat(copyOut(client, "COPY (TABLE v) TO STDOUT (FORMAT binary)"))
+                    .isEqualTo(4);
                 TransparencyIT.amidCommits(
                     rig,
                     () -> {
@@ -76,10 +77,11 @@ class LargeRepliesIT {
               }
             });
     rig.expectConsistent(capture);
-    String change = 
+    String change =
         "CREATE OR REPLACE FUNCTION tail(id int) RETURNS text IMMUTABLE"
             + " RETURN CASE id WHEN 3 THEN 'b' ELSE 'a' END";
-    assertThat(rig.replayAfter(capture, change).expect(1).json().get("mismatches").asLong()).isEqualTo(3);
+    assertThat(rig.replayAfter(capture, change).expect(1).json().get("mismatches").asLong())
+        .isEqualTo(3);
   }
 
   @Test

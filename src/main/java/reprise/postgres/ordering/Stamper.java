@@ -376,7 +376,8 @@ final class Stamper {
     Exchange end = transaction.end;
     Outcome outcome = end == null ? Exchange.NOTHING : end.outcome;
     // A portal's or statement's name that is taken fails the message, and the commit never begins.
-    boolean checks = outcome.sqlState().matches("(?!42P0[35])(2[0-3]|42|44|P0).*") || Raised.isByCode(outcome);
+    boolean checks =
+        outcome.sqlState().matches("(?!42P0[35])(2[0-3]|42|44|P0).*") || Raised.isByCode(outcome);
     Directions.Action how =
         !transaction.block
             ? Directions.Action.NOTHING

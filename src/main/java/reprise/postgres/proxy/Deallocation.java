@@ -1,22 +1,24 @@
 package reprise.postgres.proxy;
 
-import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
 import reprise.pgwire.Frame;
-import reprise.postgres.text.Tokens;
+import reprise.postgres.raw.Hints;
+import reprise.sqltext.Lexer;
 
 /**
- * Whether the database has code that may drop a session's prepared statements, and the probes' with
- * them. Any statement may reach that code, so every probe is then parsed afresh. A gateway's
- * workers share it.
+ * Whether a statement may reach code that drops its session's prepared statements, and the probes'
+ * with them, without naming a routine known for that. Every probe is then parsed afresh. A
+ * gateway's workers share it.
  */
 final class Deallocation {
-  private static final Pattern WORD = Pattern.compile("(?i)\\bdeallocate\\b");
+  /** A definition, or a command in a string for some routine to execute. */
+  private static final Pattern BRINGS_CODE =
+      Pattern.compile("(?i)\\b(create|alter)\\s|'\\s*deallocate\\s");
 
   private final Supplier<CompletableFuture<Done>> tellPeers;
   private volatile boolean possible;
@@ -36,9 +38,10 @@ final class Deallocation {
   }
 
   /** If a client's message may bring such code, what it waits for: that every gateway knows. */
-  @Nullable CompletableFuture<Done> awaitedBy(Frame message) {
+  @Nullable CompletableFuture<Done> awaitedBy(Frame message, Hints hints) {
     CompletableFuture<Done> earlier = announced;
-    if ((earlier != null && earlier.isDone()) || !bringsCode(message)) {
+    if ((earlier != null && earlier.isDone())
+        || !bringsCode(SessionMemory.textOf(message), hints.deallocating())) {
       return null;
     }
     possible = true;
@@ -46,16 +49,10 @@ final class Deallocation {
     return announced;
   }
 
-  /** In a routine's body, or as a command for a routine to execute. */
-  private static boolean bringsCode(Frame message) {
-    String text = SessionMemory.textOf(message).toLowerCase(Locale.ROOT);
-    if (!text.contains("deallocate")) {
-      return false;
-    }
-    Tokens sql = Tokens.of(text);
-    boolean creates = text.contains("create");
-    return IntStream.range(0, sql.size())
-        .mapToObj(i -> WORD.matcher(sql.string(i).strip()))
-        .anyMatch(string -> creates ? string.find() : string.lookingAt());
+  private static boolean bringsCode(String query, Set<String> deallocating) {
+    return Hints.mayDeallocate(query, deallocating)
+        && Lexer.statements(query).stream()
+            .filter(text -> Hints.mayDeallocate(text, deallocating))
+            .anyMatch(text -> BRINGS_CODE.matcher(text).find());
   }
 }

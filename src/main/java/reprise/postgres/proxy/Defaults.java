@@ -8,8 +8,9 @@ import reprise.postgres.text.Tokens;
 /** Tells from a statement's words whether it may use a column's default. In doubt it may. */
 final class Defaults {
   private static final Set<String> NO_ITEM =
-      Tokens.words("all from where group having window order limit offset fetch on returning"
- + " union intersect except for ; )");
+      Tokens.words(
+          "all from where group having window order limit offset fetch on returning"
+              + " union intersect except for ; )");
 
   private final Tokens sql;
   private final boolean asked;

@@ -202,7 +202,7 @@ public final class Proxy implements FrontDoor.Service {
   private Done survey(Control.Survey next) {
     survey = next;
     if (recording == null) {
-      deallocation.setPossible(!next.hints().deallocating().isEmpty());
+      deallocation.setPossible(next.hazards().deallocatesUnnamed());
     }
     Surveyor.warmUp(next);
     var writer = new RawWriter(env, vault, next.rehearsal(), "rehearsal");

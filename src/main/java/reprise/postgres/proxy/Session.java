@@ -232,7 +232,7 @@ final class Session {
       }
       return ready;
     }
-    CompletableFuture<Done> announced = worker.deallocation.awaitedBy(next);
+    CompletableFuture<Done> announced = worker.deallocation.awaitedBy(next, tap.recording.hints);
     if (announced != null) {
       announced.thenRunAsync(this::advance, worker.env);
       return false;

@@ -14,12 +14,12 @@ import reprise.runtime.Env;
 import reprise.runtime.Futures;
 
 /**
- * Asks one worker's sessions for their state ahead of a start. It asks one at a time and rests twice as
- * long as each answer took, so it keeps a third of a server process busy at most.
+ * Asks one worker's sessions for their state ahead of a start. It asks one at a time and rests
+ * twice as long as each answer took, so it keeps a third of a server process busy at most.
  *
  * <p>A session that has been asked joins a rehearsal: a recording that keeps nothing. So the code
- * that records is compiled before all sessions need it at once. That code is slow until then,
- * so the first of many sessions are asked far apart.
+ * that records is compiled before all sessions need it at once. That code is slow until then, so
+ * the first of many sessions are asked far apart.
  */
 final class Surveyor {
   private static final Duration LEAST_REST = Duration.ofMillis(1);

@@ -11,6 +11,8 @@ import java.util.Set;
  * @param columns those of each table that has {@link Hints#keys}
  * @param drawOnInsert the tables that reach sequences only through the defaults of these columns
  * @param answering the tables and views whose rules may add a query's rows to a write
+ * @param deallocatesUnnamed whether a statement may reach one of {@link Hints#deallocating} without
+ *     naming it, as through a trigger
  * @param planned what {@link #PLANNED} gave, or 0 if not every user may ask that
  */
 public record Hazards(
@@ -18,6 +20,7 @@ public record Hazards(
     Map<String, Set<String>> columns,
     Map<String, List<Drawing>> drawOnInsert,
     Set<String> answering,
+    boolean deallocatesUnnamed,
     long planned) {
   /** A column whose default may draw from a sequence. The first has position 1. */
   public record Drawing(String name, int position) {}

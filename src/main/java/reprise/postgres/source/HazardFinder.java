@@ -39,6 +39,14 @@ final class HazardFinder {
       SELECT relname FROM answering JOIN pg_class ON oid = ev_class
       WHERE relnamespace <> 'pg_catalog'::regnamespace
       """;
+
+  /** The routines that a trigger, view, default, operator or any other object calls. */
+  private static final String CALLED_UNNAMED =
+      """
+      SELECT DISTINCT proname FROM pg_depend JOIN pg_proc ON oid = refobjid
+      WHERE refclassid = 'pg_proc'::regclass AND classid NOT IN (0, refclassid)
+      """;
+
   private static final String ANYONE_MAY_ASK =
       """
       SELECT (has_table_privilege('public', 'pg_inherits', 'SELECT')
@@ -74,6 +82,7 @@ final class HazardFinder {
         columns,
         drawingColumns(catalog, hints, drawOnInsert),
         Set.copyOf(database.column(ANSWERING)),
+        database.column(CALLED_UNNAMED).stream().anyMatch(hints.deallocating()::contains),
         database.text(ANYONE_MAY_ASK).equals("true") ? database.number(Hazards.PLANNED) : 0);
   }
 

@@ -32,7 +32,8 @@ class DefaultsTest {
           """)
   void theSecondColumnsDefault(String text, boolean used) {
     Tokens sql = Tokens.of(text);
-    int table = IntStream.range(0, sql.size()).filter(i -> sql.is(i, "t")).findFirst().orElseThrow();
+    int table =
+        IntStream.range(0, sql.size()).filter(i -> sql.is(i, "t")).findFirst().orElseThrow();
     assertThat(new Defaults(sql).mayFill(table, List.of(new Hazards.Drawing("id", 2))))
         .isEqualTo(used);
   }

@@ -26,7 +26,9 @@ class ProxyTest {
   static final Control.Start START = new Control.Start("folder", 1, Set.of());
   static final Control.Survey SURVEY =
       new Control.Survey(
-          KeyLookupTest.HINTS, new Hazards(Set.of(), Map.of(), Map.of(), Set.of(), 0), START);
+          KeyLookupTest.HINTS,
+          new Hazards(Set.of(), Map.of(), Map.of(), Set.of(), false, 0),
+          START);
 
   private static final Duration LIMIT = Duration.ofMinutes(1);
 
