@@ -169,7 +169,16 @@ final class Action {
   private boolean hasOutsideCause() {
     return OUTSIDE.matcher(call.outcome.sqlState()).matches()
         || (call.is(Exchange.Flag.PREPARED) && call.outcome.sqlState().equals(STALE_PLAN))
+        || wasDeniedAnotherUser()
         || isSerializationHazard();
+  }
+
+  /** A replay's sessions log in as a superuser, who may become anyone. */
+  private boolean wasDeniedAnotherUser() {
+    Tokens command = footprint.effects.command();
+    return call.outcome.sqlState().equals("42501")
+        && command.is(0, "set")
+        && command.has("session", "authorization");
   }
 
   /** Whether replay leaves it out. */

@@ -51,9 +51,6 @@ final class SessionSetup {
   private static final Pattern OPTION =
       Pattern.compile("(?:^|\\s)(?:-c\\s*|--)([\\w.-]+)=((?:\\\\.|\\S)*)");
 
-  private static final String SET_ROLE_AGAIN =
-      "SELECT pg_catalog.set_config('role', pg_catalog.current_setting('role'), false)";
-
   private SessionSetup() {}
 
   /** Those of the replay's own settings that a server takes, which depends on its platform too. */
@@ -144,7 +141,16 @@ final class SessionSetup {
     options(state).keySet().stream()
         .filter(name -> !name.equalsIgnoreCase("role"))
         .forEach(name -> statements.add(setAgainIfRestricted(name)));
-    statements.addAll(List.of("RESET ROLE", SET_ROLE_AGAIN));
+    // A login fails if its client asks for a role that it lacks, and ignores such a default.
+    boolean asked = options(state).containsKey("role") || state.startup().containsKey("role");
+    statements.add("RESET ROLE");
+    statements.add(
+        """
+        SELECT pg_catalog.set_config('role', CASE
+          WHEN %s OR pg_catalog.pg_has_role(session_user, current_user, 'MEMBER')
+          THEN pg_catalog.current_setting('role') ELSE 'none' END, false)
+        """
+            .formatted(asked));
     return statements;
   }
 

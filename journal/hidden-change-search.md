@@ -1,0 +1,55 @@
+# A search for hidden changes on PostgreSQL
+
+A hidden change is one that a live application would notice and a replay calls `consistent`, or calls undecidable for a reason that cannot explain it.
+This search was made once, after the stricter comparison was built, by a model that had written none of the code.
+
+## Method
+
+There were 151 small cases: 145 captured and replayed on 15, and 6 captured on 15 and replayed on 18. Each was a few statements through psql,
+psycopg or libpq: simple and extended protocol, prepared statements, pipelines, cursors, savepoints, sessions from before the start, and two sessions at once.
+Each was replayed on an unchanged database, and most then after one change. Where that gave `consistent`, the same client ran live on a changed restore, to see whether it noticed.
+
+The cases were chosen after reading the replay's code, so the share that failed says nothing about real changes. None crashed or hung.
+Changed results, rights, column names and types, default settings and messages from `RAISE` were nearly always caught. The findings lie where a replay runs something else than the client sent.
+
+## Found and fixed
+
+| Finding | Was | Now | Script |
+|---|---|---|---|
+| A role from `options=-c role=…` or `ALTER ROLE SET role` was dropped by the replay's `SET SESSION AUTHORIZATION`. A denied one of the client's own succeeded. | false `regressions` | `consistent` | `role-at-login` |
+| The database has a `now()` of its own, ahead of `pg_catalog` | false `regressions` | undecidable | `own-now` |
+| Such a `now()` is added | `consistent` | `inconclusive` | `replaced-values-changed` |
+| The same SQLSTATE from another constraint or column, from `ASSERT`, or from `RAISE` in the server's place | `consistent` | `regressions` | `violations-changed` |
+| Code raised 40001, 55P03 or 57014, so its statement was never run | `consistent` | `regressions` | `raised-like-the-server` |
+| A commit failed on a deferred trigger's arithmetic, and was never tried | `consistent` | `regressions` | `deferred-code-computes` |
+| Code loses a row or advisory lock, gains `NOWAIT`, or sets an isolation level or a timeout | `consistent` | `inconclusive` | `locks-removed` |
+| An index is dropped under SERIALIZABLE | `consistent` | `inconclusive` | `locks-removed-with-trigger` |
+| A random default reads a changed setting, definer or row security. A sequence has another `START` or owner, and is restarted. | `consistent` | `inconclusive` | `replaced-values-changed`, `default-reads-settings` |
+| Rows tie only under a changed setting or row security | `consistent` | undecidable | `order-keys-tie-by-setting` |
+| Fewer notifications with one payload; those of a rule, of `tcn`, or under `session_replication_role` | `consistent` | `inconclusive` | `notifications-fewer`, `notifications-silenced` |
+| A start-up option that the user may no longer set | `consistent` | `inconclusive` | `restricted-option-denied` |
+| A clock, a race or an open order excused a new or dropped constraint, a new policy, or a division by zero in changed code | undecidable | `regressions` | `violations-under-doubt`, `deferred-code-computes` |
+| A `FETCH` in a fixed order, or `SKIP LOCKED` in a lone session, excused other values | undecidable | `regressions` | `sure-cursor-changed` |
+
+Two choices:
+
+- **Constraint names are compared, though a row can break two.** A restore makes constraints in production's order, and foreign keys in the order of their triggers' names, which
+  sort OIDs as text. If the names still differ on an unchanged database, the request is undecidable. Numbers at the end of a foreign key's name are ignored, since a restore numbers partitions' copies afresh.
+- **Lost locks are found in the text.** No result can show one, because the replay keeps the order that the lock made. Calling every changed routine that locks untested would bar
+  all refactoring, so only the locks that it can reach are compared. A lock that stays in the text and moves to other rows is missed.
+
+One mistake: counting every error of class 42 at a commit as a deferred check took in 42P05, which a Parse of `COMMIT` can give. `TransparencyIT` caught it.
+
+## Found and not fixed
+
+Each of these still ends as `consistent`.
+
+| Change | Why it stays hidden |
+|---|---|
+| A statement that was prepared and never run now fails. A parameter is described with another type. | A capture has executions only. |
+| A statement that timed out, met `NOWAIT` or failed with 428C9 or 2D000 in production would now end otherwise | It is not run, and is counted as `interrupted`. |
+| A column's length, a warning of the server's own, or a setting that it reports to the client | They are not recorded. |
+| Code draws fewer values from a sequence, or a `DO` block passes a changed function's result to `setval` | Production's values are handed out, and its last positions are only bounds. |
+| A user who runs `SET SESSION AUTHORIZATION` is no longer a superuser | The session logged in as one. The verdict names the lost attribute. |
+
+A sum of floats that is a hundred times too high ends as undecidable, although no order of rows explains a difference of that size.
