@@ -66,6 +66,8 @@ The server drops a cancel that comes while it waits for a message, and a gateway
 | Send nothing until the server has had it, and fail the next part if it hit nothing | Built. The failure is a real error on the server, so the transaction is in the state that a cancel leaves. |
 
 A load balancer may send the cancel to another gateway, so gateways ask each other whose session it is. `pg_cancel_backend` never passes a gateway as a cancel, and can still miss.
+The server discards that signal while it waits for a message, and leaves no trace. Only an unsplit Query has no such waits, and then no probe can tell its statements' snapshots. On a loaded machine, the first
+call ended a query of 1 ms statements 9 times of 15, and one of 50 ms statements 14 times. None needed more than three calls. Directly, the first always did.
 
 ## A client that leaves
 
@@ -94,8 +96,25 @@ gets what it would have got 20 ms later.
 Any `CALL` whose code might commit was a gap, since on PostgreSQL 18 a probe ahead of it makes that commit fail. A Parse begins no pipeline, and it folds `'now'` into a constant.
 So the gateway parses `'now' = now()` ahead of the call and runs it afterwards. A call that commits and then fails is left to the check for writes past the gateways.
 
+## Large replies
+
+A row of 600 MB ended a gateway with a heap of 512 MiB, and all its sessions. A limit would fail a query that works directly, and many rows under the limit would still add up. So a row of over 256 KiB passes
+in parts, and is hashed as it passes to the digest that a whole one gets. One of 900 MB passed. Errors must be read, and may be swallowed or changed, so they are gathered, with each field cut at 16 MiB.
+
+## Code that deallocates
+
+`DEALLOCATE ALL` in a routine drops the probes' statements, and the probe behind that statement then fails the client's transaction.
+
+| Option | Outcome |
+|---|---|
+| Parse every probe afresh | Rejected on paper. Every database would pay for parsing and planning, for code that few have. |
+| Bind the later probe ahead of the statement | Rejected on paper. It would take its snapshot too early. |
+| Parse afresh if any routine has the word | Built. It put all of `TransparencyIT` on the slow path, though its routine is only called by name. |
+| Parse afresh if such a routine can be reached without its name, or once a client defines one | Kept. The definition waits until the other gateways know. |
+
 ## Left
 
-- A row from the server is held whole, so one of several hundred MB needs a gateway with that much heap to spare.
-- An `INSERT` that gives its own IDs still locks the sequence. No function reads a sequence's last value without that lock.
+- A client's message of up to 64 MiB is held whole, as is a row in a replay's agent.
+- A write that may draw from a sequence locks it. No function reads a sequence's last value without that lock, so the probes are left out only where the words show that no default is used.
+- A routine that takes `DEALLOCATE ALL` from a table or a parameter still fails its statement.
 - The statements of one simple query still take a round trip each.
