@@ -189,11 +189,18 @@ On the idle machine the slowdown of `hot-row`'s hot table was missed five times 
 the statements that it could not judge.
 
 With the final rule, the twelve series had 7 alarms in 249 pairs. The slowdown was found in 24 of 25 pairs in both flat-out series with cores of their own, and in 72 to 88% of paced pgbench pairs. The rule was then frozen, and
-[the manual](../docs/reports.md#how-well-it-does) has the counts on fresh runs.
+counted on 32 cores: on fresh runs when idle, and at load averages of 45 to 100 with each run paired with those up to four places away.
+
+| Capture | Idle: false alarms, found | Overloaded: false alarms, too noisy, found |
+|---|---|---|
+| pgbench, paced | 0 of 10, 9 of 10 | 0 of 21, 12, 13 of 25 |
+| pgbench, flat out | 0 of 5, 5 of 5 | 0 of 16, 11, 7 of 19 |
+| `hot-table`, flat out | 2 of 12, 11 of 12 | 0 of 21, 18, 5 of 25 |
+| `hot-row`, paced | 0 of 2, 0 of 2 | 1 of 16, 7, 0 of 19 |
 
 ## Warming up, and reads from memory
 
-Fresh runs on 32 idle cores then gave 2 false alarms in 29 pairs and 25 finds in 29. Both alarms listed a range scan as faster, and both slowdowns of paced `hot-row` were missed.
+Both alarms on the idle machine listed a range scan as faster, and both slowdowns of paced `hot-row` were missed.
 We guessed at warming up within a run, and at the timer's resolution. The commit "Print how single statements move between the runs of a new cluster" followed six new clusters for each
 workload, on 18 and 14 idle cores. Both guesses were partly wrong.
 
@@ -225,3 +232,14 @@ so it got the 82% allowance of a statement that does no I/O. None of 7 slowed ru
 
 **The planted slowdown was too small there as well.** In a warm cluster `slow:t000:20` made the waiting requests 6 to 13% slower, and the instant ones no slower. By our reading of the code, holding back a read of a fraction of a microsecond
 overran many times over, and the fault made up for that by letting the next reads pass. A delay under a microsecond is now waited out on the spot. So the gain on `hot-row` below comes from the fault as well as the rule, and we did not measure them apart.
+
+### Fresh runs
+
+The rule was frozen at "Judge a cached statement by the requests that waited, and excuse a kind that warms up", and was not changed after these runs.
+[The manual](../docs/reports.md#how-well-it-does) has the counts. No identical pair of 27 flagged anything, though 13 of them were too noisy to judge. `hot-table` meets both targets, and **paced `hot-row` misses nine finds in ten**.
+
+- The machine was not as quiet as before. Its cores waited 190 to 610 s for their host in each two minutes, against 1 to 34 s in each minute of the runs above.
+- Where `hot-row`'s hot read was listed first, it showed as 16 to 32% slower, so the signal is now of the right size. Its own noise was 11 to 40%. Five of the nine misses had it first under `maybe_slower`.
+  All three finds came in a cluster's third or fourth round, so warming up is the likely limit. Longer runs and warm clusters were not tried.
+- The one miss of `hot-table` showed as 12% against a noise of 14%.
+- Three more runs were to count pgbench, paced and flat out, beside a third cluster with `hot-row`. Each hit our limit of 150 s before it printed anything, and we did not find out why. **So pgbench has no count with this rule.**
