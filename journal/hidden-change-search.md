@@ -30,6 +30,9 @@ Changed results, rights, column names and types, default settings and messages f
 | A start-up option that the user may no longer set | `consistent` | `inconclusive` | `restricted-option-denied` |
 | A clock, a race or an open order excused a new or dropped constraint, a new policy, or a division by zero in changed code | undecidable | `regressions` | `violations-under-doubt`, `deferred-code-computes` |
 | A `FETCH` in a fixed order, or `SKIP LOCKED` in a lone session, excused other values | undecidable | `regressions` | `sure-cursor-changed` |
+| A statement that timed out, met `NOWAIT` or failed with 428C9 or 2D000 in production is not run, and uses changed code | `consistent` | undecidable | `interrupted-uses-change` |
+| A user who runs `SET SESSION AUTHORIZATION` is no longer a superuser | `consistent` | undecidable | `demoted-user-becomes-another` |
+| Code draws from sequences in fewer places | `consistent` | `inconclusive` | `draws-fewer` |
 
 Two choices:
 
@@ -47,9 +50,8 @@ Each of these still ends as `consistent`.
 | Change | Why it stays hidden |
 |---|---|
 | A statement that was prepared and never run now fails. A parameter is described with another type. | A capture has executions only. |
-| A statement that timed out, met `NOWAIT` or failed with 428C9 or 2D000 in production would now end otherwise | It is not run, and is counted as `interrupted`. |
+| A statement that was interrupted in production would now end otherwise for a cause other than changed code, such as a lost right | It is not run, and is counted as `interrupted`. |
 | A column's length, a warning of the server's own, or a setting that it reports to the client | They are not recorded. |
-| Code draws fewer values from a sequence, or a `DO` block passes a changed function's result to `setval` | Production's values are handed out, and its last positions are only bounds. |
-| A user who runs `SET SESSION AUTHORIZATION` is no longer a superuser | The session logged in as one. The verdict names the lost attribute. |
+| A loop draws fewer values from a sequence, or a `DO` block passes a changed function's result to `setval` | Production's values are handed out, and its last positions are only bounds. |
 
 A sum of floats that is a hundred times too high ends as undecidable, although no order of rows explains a difference of that size.

@@ -20,7 +20,6 @@ import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.model.Json;
 import reprise.model.Outcome;
-import reprise.model.Request;
 import reprise.plan.read.PlanRepair;
 import reprise.plan.read.Plans;
 import reprise.plan.read.Trace;
@@ -132,10 +131,9 @@ public final class Reports {
         .thenCompose(
             _ -> {
               Trace trace = traces.getFirst();
-              if (!actual.isEmpty() || trace.request().check() == Request.Check.INTERRUPTED) {
-                Outcome found = actual.isEmpty() ? null : actual.getFirst();
+              if (!actual.isEmpty()) {
                 return completedFuture(
-                    new Explanation(decoder.mismatch(trace, found, null), false));
+                    new Explanation(decoder.mismatch(trace, actual.getFirst(), null), false));
               }
               return info.unordered()
                   ? completedFuture(new Explanation(decoder.mismatch(trace, null, null), null))

@@ -19,8 +19,9 @@ import reprise.postgres.text.Tokens;
 import reprise.sqltext.Token;
 
 /**
- * The locks that a database's code takes, and the isolation levels and timeouts that it sets. A
- * replay keeps production's order whatever these are, so no result shows a change to them.
+ * The locks and sequence values that a database's code takes, and the isolation levels and timeouts
+ * that it sets. A replay keeps production's order and values whatever these are, so no result shows
+ * a change to them.
  */
 final class ConcurrencyControls {
   private static final Set<String> SETTINGS =
@@ -35,9 +36,10 @@ final class ConcurrencyControls {
   private static final int STRING_DEPTH = 2;
 
   /** What some code holds, as text. {@code names} are the words by which it may run other code. */
-  private record Found(List<String> locks, Set<String> settings, Set<String> names) {
+  private record Found(
+      List<String> locks, List<String> draws, Set<String> settings, Set<String> names) {
     Found() {
-      this(new ArrayList<>(), new HashSet<>(), new HashSet<>());
+      this(new ArrayList<>(), new ArrayList<>(), new HashSet<>(), new HashSet<>());
     }
   }
 
@@ -63,6 +65,7 @@ final class ConcurrencyControls {
     names.retainAll(
         restored.definitions.all().stream().map(Definition::name).collect(Collectors.toSet()));
     var lostLocks = new ArrayList<String>();
+    var lostDraws = new ArrayList<String>();
     var otherSettings = new ArrayList<String>();
     for (String name : names) {
       Found old = before.reachedFrom(name);
@@ -70,6 +73,9 @@ final class ConcurrencyControls {
       now.locks.forEach(old.locks::remove);
       if (sessions > 1 && !old.locks.isEmpty()) {
         lostLocks.add("%s (%s)".formatted(name, old.locks.getFirst()));
+      }
+      if (now.draws.size() < old.draws.size()) {
+        lostDraws.add(name);
       }
       if (!old.settings.equals(now.settings)) {
         otherSettings.add(name);
@@ -81,6 +87,12 @@ final class ConcurrencyControls {
           "a replay keeps production's order, so it cannot judge code that no longer takes a lock"
               + " as it did: "
               + String.join(", ", lostLocks));
+    }
+    if (!lostDraws.isEmpty()) {
+      changes.add(
+          "a replay hands out production's values, so it cannot judge code that draws from"
+              + " sequences in fewer places: "
+              + String.join(", ", lostDraws));
     }
     if (!otherSettings.isEmpty()) {
       changes.add(
@@ -97,6 +109,7 @@ final class ConcurrencyControls {
     while (!open.isEmpty()) {
       Found one = read.computeIfAbsent(open.remove(), this::read);
       all.locks.addAll(one.locks);
+      all.draws.addAll(one.draws);
       all.settings.addAll(one.settings);
       one.names.stream().filter(all.names::add).forEach(open::add);
     }
@@ -119,6 +132,8 @@ final class ConcurrencyControls {
         found.settings.add(sql.slice(i, i + 3).canonical());
       } else if (name.matches("pg_(try_)?advisory_(xact_)?lock.*")) {
         found.locks.add("%s(%s)".formatted(name, sql.inside(i + 1).canonical()));
+      } else if (name.equals("nextval")) {
+        found.draws.add(sql.inside(i + 1).canonical());
       } else if (sql.is(i, "lock") && (i == 0 || sql.isAny(i - 1, Tokens.BEFORE_COMMAND))) {
         found.locks.add(sql.slice(i, sql.find(i, Set.of(";"))).canonical());
       } else if (sql.is(i, "for")) {

@@ -38,6 +38,8 @@ final class Judge {
           "(?i)(timezone|datestyle|search_path|role|\\S+\\.\\S+) .*|.*(RLS|SUPERUSER|INHERIT| no"
               + " member ).*");
 
+  private static final String CONFLICT = "40";
+
   private final Attempt attempt;
   private final Connection link;
   private final long position;
@@ -114,6 +116,13 @@ final class Judge {
 
   /** Marks the step's last outcome as undecided if its doubts explain how that differs. */
   CompletableFuture<Outcome> excuse(Outcome outcome) {
+    if (directions.action == Directions.Action.FAIL) {
+      return completedFuture(judgeInterrupted(outcome));
+    }
+    if (!outcome.failed() && needsLostSuperuser()) {
+      return completedFuture(
+          untested("only a superuser may run this, and a user no longer is one"));
+    }
     boolean differs = !outcome.sameResultAs(work.expected());
     Outcome judged = differs && areCausedBy(excuses()) ? outcome.undecided() : outcome;
     if (directions.race == Directions.Race.NONE) {
@@ -124,6 +133,26 @@ final class Judge {
         .thenApply(
             raced ->
                 raced.isUndecided() && areCausedBy(Doubt.RACED_WRITE.causes()) ? raced : judged);
+  }
+
+  /** It is not run. After a conflict, though, its client tries again, and that try is judged. */
+  private Outcome judgeInterrupted(Outcome outcome) {
+    return !work.expected().sqlState().startsWith(CONFLICT) && usesChangedCode()
+        ? untested("this was interrupted in production, so the change that it uses was not run")
+        : outcome.answered();
+  }
+
+  /** A replay's sessions log in as a superuser, who may become anyone. */
+  private boolean needsLostSuperuser() {
+    if (!attempt.ticket.overrides().demotesUser()) {
+      return false;
+    }
+    Tokens sql = Tokens.of(text);
+    return sql.is(0, "set") && sql.has("session", "authorization") && !sql.has("default");
+  }
+
+  private static Outcome untested(String why) {
+    return OutcomeBuilder.failed("0A000", why, 0).undecided();
   }
 
   private Set<Difference> excuses() {

@@ -12,9 +12,10 @@ import reprise.postgres.objects.Catalog;
  *
  * @param untested those that keep a run from being consistent
  * @param mayLock those that may take locks which production did not
+ * @param demotesUser whether one of the capture's users is no longer a superuser
  */
-record Overrides(List<String> untested, List<String> mayLock) {
-  static final Overrides NONE = new Overrides(List.of(), List.of());
+record Overrides(List<String> untested, List<String> mayLock, boolean demotesUser) {
+  static final Overrides NONE = new Overrides(List.of(), List.of(), false);
 
   private static final int MAX_NAMED = 10;
 
@@ -36,7 +37,7 @@ record Overrides(List<String> untested, List<String> mayLock) {
               + " failures that these changes add: "
               + String.join(", ", mayConflict));
     }
-    return new Overrides(untested, mayLock);
+    return new Overrides(untested, mayLock, users.hasDemoted());
   }
 
   private static List<String> shadowedStandIns(

@@ -87,6 +87,19 @@ final class Users {
     return differences;
   }
 
+  /** Whether one of them was a superuser on production, and is none on the test server. */
+  boolean hasDemoted() {
+    List<String> superusers = superusers(Role.all(server));
+    return !superusers.containsAll(superusers(captured));
+  }
+
+  private static List<String> superusers(List<Role> roles) {
+    return roles.stream()
+        .filter(role -> role.attributes().contains("SUPERUSER"))
+        .map(Role::name)
+        .toList();
+  }
+
   /**
    * New limits that may turn their clients away, and not a replay's sessions, in words.
    *
