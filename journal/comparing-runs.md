@@ -201,7 +201,7 @@ counted on 32 cores: on fresh runs when idle, and at load averages of 45 to 100 
 ## Warming up, and reads from memory
 
 Both alarms on the idle machine listed a range scan as faster, and both slowdowns of paced `hot-row` were missed.
-We guessed at warming up within a run, and at the timer's resolution. The commit "Print how single statements move between the runs of a new cluster" followed six new clusters for each
+We guessed at warming up within a run, and at the timer's resolution. A patched `compare` printed each statement's latencies, and a script followed six new clusters for each
 workload, on 18 and 14 idle cores. Both guesses were partly wrong.
 
 **Range scans are compiled several runs after point reads.** The table gives the range scans' latency over that of point reads, in hundredths of a logarithm, on `hot-table` flat out.
