@@ -6,6 +6,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -71,7 +72,11 @@ class BypassIT {
   void reset() throws SQLException {
     client.close();
     rig.reset(SCHEMA + "GRANT " + READ_LOG + " TO reader");
-    client =
+    client = connectAsOwner();
+  }
+
+  private static Connection connectAsOwner() throws SQLException {
+    return
         DriverManager.getConnection(
             "jdbc:postgresql://" + rig.cluster.node(Rig.GATEWAY).data() + "/postgres",
             PostgresServer.USER,
@@ -115,6 +120,24 @@ class BypassIT {
     String capture = rig.start();
     Rig.execute(direct, "DROP TABLE scratch; " + change);
     expectGap(capture, cause);
+  }
+
+  /** Its first transaction has committed, and it waits for a writer until after the stop. */
+  @Test
+  void anIndexBuildThatOutlastsTheCaptureIsNoGap() throws Exception {
+    String capture = rig.start();
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor();
+        Connection writer = connectAsOwner()) {
+      Rig.execute(writer, "SELECT answer()");
+      Rig.execute(writer, "BEGIN; INSERT INTO filled VALUES (1)");
+      var build = threads.submit(() -> Rig.run(client, "CREATE INDEX CONCURRENTLY ON filled (id)"));
+      LocalCluster.awaitUntil("it has begun", () -> has("pg_index WHERE NOT indisvalid"));
+      rig.cluster.run("capture", "stop", capture).expect(0);
+      Rig.execute(writer, "COMMIT");
+      build.get();
+    }
+    rig.expectConsistent(capture);
+    assertThat(replayChanged(capture).get("mismatches").asLong()).isEqualTo(1);
   }
 
   @Test

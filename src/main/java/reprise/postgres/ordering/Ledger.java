@@ -93,6 +93,10 @@ public final class Ledger {
       }
       return;
     }
+    claimUnseenWork(transaction);
+  }
+
+  private void claimUnseenWork(Transaction transaction) {
     for (Action action : transaction.actions) {
       Unseen work = action.unseenWork();
       if (work != null) {
@@ -102,6 +106,12 @@ public final class Ledger {
         claims.add(new Claim(work, lowest, until + SLACK_MICROS));
       }
     }
+  }
+
+  /** Takes a transaction that had not ended at the last snapshot. */
+  void accountForOpen(Transaction transaction) {
+    claimUnseenWork(transaction);
+    observe(latest);
   }
 
   /** Takes the snapshots in their order, up to the capture's last. */

@@ -195,6 +195,7 @@ final class Stamper {
           start.fill(
               action.failed() && !action.tooLate ? forced(action) : opening(action, idle(action)));
         });
+    open.forEach(ledger::accountForOpen);
     open.forEach(transaction -> abandon(transaction, time));
   }
 

@@ -1,5 +1,6 @@
 package reprise.postgres.proxy;
 
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Statement;
 import reprise.pgwire.Frame;
@@ -17,6 +18,7 @@ final class Diary {
 
   private final Recording recording;
   private final long session;
+  private final Supplier<@Nullable Execution> running;
 
   /** The last statement, kept until it is known whether its transaction ended with it. */
   private @Nullable Exchange last;
@@ -31,7 +33,8 @@ final class Diary {
   /** Those that have come since the last statement ended. */
   private long notices = Raised.NONE;
 
-  Diary(Recording recording, long session) {
+  Diary(Recording recording, long session, Supplier<@Nullable Execution> running) {
+    this.running = running;
     this.recording = recording;
     this.session = session;
     recording.join(this);
@@ -87,6 +90,14 @@ final class Diary {
     }
     if (verb == Verb.TWO_PHASE) {
       recording.gap("a client used two-phase commit, which cannot be recorded");
+    }
+  }
+
+  /** The recording ends while the session is busy. What commits as it goes has left its trace. */
+  void cutOff() {
+    Execution statement = running.get();
+    if (statement != null && statement.verb().commitsUnseen()) {
+      recording.append(statement.unanswered());
     }
   }
 

@@ -220,6 +220,17 @@ final class Execution {
     }
   }
 
+  /** Its record, if no answer comes in time. It goes on for its client. */
+  Exchange unanswered() {
+    var record = new Exchange(Exchange.Type.STATEMENT, exchange.session);
+    record.start = exchange.start;
+    record.arguments = exchange.arguments;
+    record.end = tap.recording.now();
+    record.set(Exchange.Flag.ABANDONED, true);
+    transcript.complete(record, OutcomeBuilder.failed("08006", "", micros()), shape.secret());
+    return record;
+  }
+
   /** The server went away before it had answered. */
   void lose() {
     exchange.set(Exchange.Flag.ABANDONED, true);

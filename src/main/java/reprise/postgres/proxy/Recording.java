@@ -124,6 +124,7 @@ final class Recording {
                     .thenApply(_ -> !diaries.isEmpty() && env.nanoTime() - deadline < 0))
         .thenCompose(
             _ -> {
+              diaries.forEach(Diary::cutOff);
               heard.flush();
               closed = true;
               return feed.append(batch, horizon());

@@ -74,7 +74,7 @@ final class Tap {
     this.recording = recording;
     this.pipe = pipe;
     this.client = client;
-    diary = new Diary(recording, session);
+    diary = new Diary(recording, session, () -> running);
     this.memory = memory;
     this.reported = reported;
     this.cancel = cancel;
