@@ -76,11 +76,10 @@ class BypassIT {
   }
 
   private static Connection connectAsOwner() throws SQLException {
-    return
-        DriverManager.getConnection(
-            "jdbc:postgresql://" + rig.cluster.node(Rig.GATEWAY).data() + "/postgres",
-            PostgresServer.USER,
-            rig.production.password());
+    return DriverManager.getConnection(
+        "jdbc:postgresql://" + rig.cluster.node(Rig.GATEWAY).data() + "/postgres",
+        PostgresServer.USER,
+        rig.production.password());
   }
 
   @ParameterizedTest
