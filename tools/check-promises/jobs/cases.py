@@ -103,7 +103,7 @@ class Cases(Staged):
         with self.traffic.load(self.gateways[1:], clients=1, rest=0.05), self.capturing():
             for life in range(lives):
                 with connect(self.gateways[0]) as connection:
-                    self.traffic.send(connection, life % 8, writes=True)
+                    self.traffic.send(connection, 8 + life % 8, writes=True)  # Not the other client's row.
                 self.insist("drain", name)
                 shutil.rmtree(disks.folder_of(self.cluster, self.nodes[name]))
                 self.insist("up")

@@ -3,6 +3,7 @@ import contextlib
 import functools
 import itertools
 import random
+import threading
 import time
 from pathlib import Path
 
@@ -40,9 +41,9 @@ def traffic(text):
         yield text
 
 
-def migrations(seed):
+def migrations(seed, allowed):
     draw = random.Random(seed)
-    while True:
+    while allowed.wait():
         for text in draw.choice(MIGRATIONS):
             time.sleep(draw.expovariate(1 / 0.4))
             yield text
@@ -69,10 +70,12 @@ class Locks(Harm):
         """The same statements go directly to another database of the server, to show what the machine costs."""
         for url in self.server_url, self.control:
             self.sql("DROP SCHEMA public CASCADE; CREATE SCHEMA public", SCHEMA, url=url)
-        seed = self.random.random()
+        seed, self.migrating = self.random.random(), threading.Event()
+        self.migrating.set()
         with contextlib.ExitStack() as clients:
             for name, urls in ("clients", self.gateways), ("control", [self.control]):
-                clients.enter_context(self.clients(name, urls, [migrations(seed), *map(traffic, TRAFFIC)]))
+                scripts = [migrations(seed, self.migrating), *map(traffic, TRAFFIC)]
+                clients.enter_context(self.clients(name, urls, scripts))
             if fault == "aborted":
                 self.abort("start")
                 self.insist("capture", "start", self.case)
@@ -112,6 +115,11 @@ class Locks(Harm):
         # A paused command's own calls time out, and a user then gives it again.
         if fault == "paused" and answer.get("kind") == "unreachable":
             answer = self.do("capture", verb, self.case, patience=PATIENCE)
+        # It may give up beside DDL that never pauses, and must then succeed without it.
+        if "try again when that is over" in answer.get("error", ""):
+            self.migrating.clear()
+            answer = self.do("capture", verb, self.case, patience=PATIENCE)
+            self.migrating.set()
         return answer
 
     def abort(self, verb):
