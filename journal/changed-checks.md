@@ -178,3 +178,12 @@ A model that wrote none of these changes read every changed test, tool and bench
 | `Mayhem`, `World`, `SimulatedFaultsTest` | Memory limits, and a sequencer that no gateway reaches | Stricter. They add a fault and two branches that must be reached. Every seed takes another course. |
 | `bench/compare` | `compare` may now call a pair too noisy. | It counts those apart, so its false alarms mean little without that number. Neighbouring pairs share a run, and are not independent. |
 | Tools pass `--disconnect` to `down` | As for `NodesIT` | No rule changed. `store-postgres-capture` may be given an older build, which refuses the option and would leave its nodes running. It has no client left by then, so the option is gone again. |
+
+The changes from 5742caf to d31ea7b were read too. They add cases, follow changed constructors, or store the unreleased format 4's sample again. None is looser.
+
+The reviewer made two changes to the outside check itself, which nobody else has read. [That page](promise-check.md#doing-production-no-harm) gives their causes.
+
+| Change | As strict? |
+|---|---|
+| `replaced_gateway`'s two clients write different rows | Yes. No rule changed, and the sessions are the same. |
+| The new job `locks` lets a start fail once, and runs it again | It is looser than its first draft, which demanded more than the docs promise. Only two errors get a second try. No rule about clients changed. |

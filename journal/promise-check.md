@@ -317,3 +317,62 @@ and the released README's commands and the three demos had to give their exit co
 one `demo` exited 2 with a port in use: it picks ports from 20,000 on, and that machine gave the same range to outgoing connections.
 
 The new advice to drain the gateways before an upgrade in mid-capture gave a gap on PostgreSQL. The docs now say to stop such a capture with the old build.
+
+## Doing production no harm
+
+A model that wrote none of the product added three staged jobs for the promises made since 69c59b6. Their clients record each statement with its times and its answer.
+
+| Promise | Job | How it is judged |
+|---|---|---|
+| Nothing that is paused fills a store node's heap | `memory` | 420 rows of 100 kB, on heaps of 1 GiB. 12,000 updates pass a paused `capture start`, an idle transaction or an election, or are replayed with two pauses of 40 s. No node's process may change unless the case killed it. The start must say that it gave way, and the transaction must get 72000. |
+| No confirmed commit is lost meanwhile | `memory` | Each row has one writer, so each answer and the last value must be the one before plus one. Without a node's fault, no update may fail. |
+| A sequencer that the gateways cannot reach gives way | `memory` | It is killed, paused, or cut off from the gateways alone. Another must lead, with no 10 s without a commit. |
+| A start, stop or abort fails no client, and holds none for over a second | `locks` | Clients read, write and send 11 kinds of DDL, while the command is paused, killed or aborted. Direct clients send the same to another database, and only their wait at that moment is taken off. No session of the command may be left, and the capture must replay with no mismatch. |
+| A PostgreSQL run that stopped at its two minutes resumes | `outages` | The run has open transactions. It must stop by itself, and `--resume` must end as `consistent` with production's rows. |
+
+On 69c59b6 the first `locks` case held a client for 97 s, until the command was ended. The first `memory` case ran two production nodes out of heap. `check plant` caught all 14 wrong facts that it was tried with, which left out the rule for a replaced sequencer.
+
+All runs were on 8 cores of one machine that others kept busy. PostgreSQL ran from 15 to 18.
+
+| Commit | Job | Counts | Broken |
+|---|---|---|---|
+| 5742caf | `lists`, on both | 100 kills, 149 pauses, 19 spoilt disks, 73,848 confirmed commits, 72,368 requests matched, 3 gaps, 3 clean replays | none |
+| 5742caf, 3c84fd1 | `outages` | A paused gateway, paused agents and parted gateways each stopped the run, which then resumed. | finding 19 |
+| 3c84fd1 | `sql` | 27 kills, 52 pauses, 3 clean replays, 435 mismatches beside a bug | none |
+| 3c84fd1 | `memory` | 7 cases and 108,872 updates, none of which failed. No node died. A cut-off sequencer held clients for 3.8 s. | none |
+| 3c84fd1 | `locks` | 8 captures, 14 pauses and 11 kills, 24,637 statements, 653 of them DDL. None failed, and the longest took 0.50 s. | finding 20 |
+| c06e6bb | `outages` | A frozen test server stopped the run after 123 s, which then resumed. | none |
+| c06e6bb | `scenes`, on PostgreSQL | 48,733 confirmed commits, 75,747 requests matched | none |
+| c06e6bb | `cases`, on both | 49 cases, and 42 killed runs that all resumed | one mistake of the check |
+| 8038d63 | `lists`, on both | 88 kills, 118 pauses, 8 spoilt disks, 53,684 confirmed commits, 60,332 requests matched, 2 gaps, 2 clean replays | none |
+| 8038d63 | `memory` | 3 of the cases, with 37,407 updates | none |
+| 8038d63 | `locks` | 8 cases, 16 pauses and 11 kills, 31,814 statements, 872 of them DDL. None failed, and the longest took 0.53 s, against 0.20 s directly. | one mistake of the check |
+
+| | Found | Cause | Outcome |
+|---|---|---|---|
+| 18 | A run that met a lock wait blamed a stranger for its own session's lock. This broke no rule. | The holder's gateway was paused, and silence counted as "not mine". | Fixed in 88f765d. Not staged again. |
+| 19 | A run waited for a frozen test server for all of 200 s, where it should stop after two minutes. | Only a server that gave errors counted as out of reach. | Fixed by c06e6bb. |
+| 20 | **A client's `CREATE INDEX CONCURRENTLY` that was under way at the stop made a false gap**, on 69c59b6 too. | Its inner commits came before the last snapshot, and its end after. | Fixed in 0311676. A script that stages it fails before that commit, and passes at d31ea7b. |
+| 21 | Beside DDL every 10 ms, a start at d31ea7b failed with "relation does not exist" and did not try again. | By the code, a table that is renamed and renamed back looks unchanged. | Open. The start can be run again, and no client failed. |
+| 22 | An aborted start or stop says only that its connection was terminated. A paused start may blame a healthy gateway for not answering. | The first is the server's own message. The second is probably a call that timed out in the pause. | Open. Only the wording misleads. |
+
+The check made these mistakes. Each was traced before the case ran again, and the runs that were broken off for them are not counted.
+
+| Alarm | Cause | Correction |
+|---|---|---|
+| A paused start on the store did not give way, twice | The pause came after the copy. | It now comes at the first read of the base. |
+| Parted gateways did not stop a run | On one machine they use Unix sockets, which the firewall does not see. | The jobs set `poll_micros = 0`. |
+| Two stopped runs did not say `--resume` | The JSON has no such words, and none are promised. | The rule asks for exit 4, no mismatch and an unknown final state. |
+| An abort exited 2 | The capture was gone already. | That is allowed after a killed abort, if no capture is left. |
+| A paused start exited 4 | A paused command may fail. | It is run once more. |
+| A start gave up after 13 tries in 64 s, beside DDL every 0.4 s | That is documented. It happened to one of about 20 starts. | The DDL then pauses, and the next start must succeed. No run has reached that branch since. |
+| `replaced_gateway` got 40001 | Its two clients wrote one row. | They write different rows. The case then held at 8038d63. |
+
+Not covered:
+
+- several machines, power losses, full disks and jumps of the clock, and so the job `jumps`. `set_back_in_a_wait` held without its jump;
+- cut links under the storm, and between a production gateway and PostgreSQL;
+- `scenes` on the store, and a paused `capture stop` there;
+- a start's pause at 6,000 sessions, and the cost of recording, which `bench/postgres` measures;
+- clients with a short `lock_timeout` or `NOWAIT`, and a gateway that is itself paused beside DDL;
+- cancels, disconnects and production's log, which only the project's own tests check.
