@@ -1,6 +1,6 @@
 # What a gateway did to production
 
-The manual listed exceptions to "clients get what they would get directly". Several were harm, and others were not listed. `UnnoticedIT` has a test for each.
+The manual listed exceptions to "clients get what they would get directly". Several were harm, and others were not listed. `UnnoticedIT`, `ProbesIT` and `LargeRepliesIT` test them.
 
 ## The stall after the start
 
@@ -27,7 +27,27 @@ of whole transactions, from when they were due. Median (range) of three, in ms:
 | "Rehearse the recording while sessions are surveyed" | 101 (97 to 179) | 209 (208 to 287) | 299 (241 to 369) |
 
 The goal is a p99 of 50 ms, and that missed it. In four of those six runs the load had not settled before the command, with a p99 of 132 ms or more. In two of the three later runs the worst second was the third, about when
-the survey begins and every worker first needs the JSON library. The main loop now loads that ahead. After that change, one run of 2,000 sessions at 8,000 requests a second on a shared machine gave a p99 of 25 ms, and 57 ms in the worst second. It has not been run at 6,000.
+the survey begins and every worker first needs the JSON library. The main loop now loads that ahead. After that change, one run of 2,000 sessions at 8,000 requests a second on a shared machine gave a p99 of 25 ms, and 57 ms in the worst second.
+
+At 6,000, with a settled load, that gave 64 and 66 ms. The slow seconds were the survey's and not the hold's: the compiler was busy, and direct clients slowed too. One run of each, with `--seconds 3` and 30 direct clients beside them:
+
+| Option | p99 | Worst second |
+|---|---|---|
+| As it was (its load settled late) | 74 | 121 |
+| Only the first compiler, which costs 70% more processor time while recording | 45 | 109 |
+| Ask the first sessions far apart, and rest twice as long (kept) | 22 | 47 |
+| The same, with fewer compiler threads and a heap touched ahead | 27 | 65 |
+
+Young collections of 15 to 50 ms remain while the sessions' new state is copied. The guard's loop and the trial restore were not measured apart.
+
+`bench/postgres pause --clients 6000 --seconds 6`, on 32 quiet cores. Before the command the p99 was 5 to 6 ms.
+
+| | Runs | p99 from the command on | p99 of the worst second | Longest | `capture start` |
+|---|---|---|---|---|---|
+| 69c59b6 | 1 | 4,554 ms | 4,907 ms | 5,084 ms | 5.7 s |
+| Now | 3 | 37 ms (20 to 44) | 61 ms (35 to 73) | 94 ms (65 to 101) | 11.7 s (11.3 to 12.1) |
+
+That meets the target, a p99 of 50 ms, from the command until 6 s after its end. Single seconds can still exceed it.
 
 ## Retries under SERIALIZABLE
 
@@ -54,7 +74,18 @@ Their replies come in one piece, so each one's time is taken from the server's c
 | Recording | 99 (87 to 132) | 76 (57 to 76) | 20.6 | 15.5 |
 
 Retries follow the length on every path, which supports that cause. Recording still triples them against a direct connection, and about half of that is the gateway's extra hop.
-The other isolation levels, and saturated cores after the change, have not been measured.
+`ProbesIT` shows that a recorded transaction has the same locks, predicate locks, ID and moment of its snapshot as a direct one, read-only or not.
+
+`taskset -c 0-3 bench/postgres retries --clients 16 --rate 0 --seconds 3` saturates four cores with the server, the clients and Reprise. New orders completed, median (range) of three:
+
+| Level | Direct | Idle gateway | Recording | Its share of direct | Recording at 69c59b6 |
+|---|---|---|---|---|---|
+| READ COMMITTED | 3,611 (3,297 to 3,700) | 1,722 (1,666 to 1,866) | 1,307 (1,193 to 1,334) | 36% | 1,091 (980 to 1,183) |
+| REPEATABLE READ | 3,613 (3,573 to 3,725) | 2,039 (2,024 to 2,047) | 1,406 (1,278 to 1,442) | 39% | 1,114 (1,052 to 1,118) |
+| SERIALIZABLE | 2,653 (2,638 to 2,859) | 1,448 (1,376 to 1,637) | 1,226 (1,106 to 1,226) | 46% | 863 (850 to 915) |
+
+Here SERIALIZABLE loses no more than the other levels, and most of the loss is the extra hop. It retried 42 times for 100 completions while recording, and 32 times directly.
+The two builds ran at the same time, on different cores. This workload does not show the reported fall of nine tenths at 69c59b6 either, and BenchBase was not run again.
 
 ## Cancels
 
