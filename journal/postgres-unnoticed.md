@@ -34,7 +34,7 @@ At 6,000, with a settled load, that gave 64 and 66 ms. The slow seconds were the
 | Option | p99 | Worst second |
 |---|---|---|
 | As it was (its load settled late) | 74 | 121 |
-| Only the first compiler, which costs 70% more processor time while recording | 45 | 109 |
+| Only the first compiler, which costs the workers three quarters more processor time while recording | 45 | 109 |
 | Ask the first sessions far apart, and rest twice as long (kept) | 22 | 47 |
 | The same, with fewer compiler threads and a heap touched ahead | 27 | 65 |
 

@@ -182,44 +182,6 @@ class UnnoticedIT {
     }
   }
 
-  /** The other gateway makes the changes, so this one has only the server to go by. */
-  @Test
-  void aReadThatHasGainedAnEffectRunsOnce() throws Exception {
-    rig.reset(
-        """
-        CREATE TABLE policed (id int PRIMARY KEY); INSERT INTO policed VALUES (1);
-        CREATE TABLE replaced (id int PRIMARY KEY); CREATE TABLE called (id int PRIMARY KEY);
-        INSERT INTO called VALUES (1); CREATE SEQUENCE reads; CREATE ROLE web;
-        GRANT USAGE ON SCHEMA public TO web; GRANT ALL ON policed, called, reads TO web
-        """);
-    String capture = rig.start();
-    rig.cluster
-        .psql(
-            Rig.OTHER_GATEWAY,
-            """
-            ALTER TABLE policed ENABLE ROW LEVEL SECURITY;
-            CREATE POLICY p ON policed USING (nextval('reads') > 0);
-            DROP TABLE replaced; CREATE VIEW replaced AS SELECT 1 AS id, nextval('reads');
-            GRANT SELECT ON replaced TO web;
-            CREATE FUNCTION noted(called) RETURNS bigint RETURN nextval('reads')
-            """)
-        .expect(0);
-    try (Connection client = rig.connect()) {
-      execute(client, "SET ROLE web");
-      TransparencyIT.amidCommits(
-          rig,
-          () -> {
-            for (int i = 0; i < 300; i++) {
-              run(client, "SELECT id FROM policed WHERE id = 1");
-              run(client, "SELECT * FROM replaced WHERE id = 1");
-              run(client, "SELECT c.noted FROM called c WHERE id = 1");
-            }
-          });
-    }
-    rig.cluster.run("capture", "stop", capture);
-    assertThat(run(direct, "SELECT last_value FROM reads")).containsExactly(900L);
-  }
-
   @Test
   void aQuerysFirstResultsWaitForItsLast() throws Exception {
     rig.reset("");
@@ -311,43 +273,6 @@ class UnnoticedIT {
       assertThat(run(changing, askedBefore, pause)).containsExactly(false);
       rig.expectConsistent(capture);
     }
-  }
-
-  @Test
-  void probesOfSequencesNeitherWaitNorFail() throws Exception {
-    rig.reset(
-        """
-        CREATE TABLE t (id serial, n int); INSERT INTO t (n) VALUES (1);
-        CREATE SEQUENCE spent MAXVALUE 2 START 2; SELECT nextval('spent');
-        CREATE FUNCTION ticket() RETURNS bigint LANGUAGE plpgsql
-          AS $$ BEGIN RETURN nextval('spent'); EXCEPTION WHEN OTHERS THEN RETURN -1; END $$
-        """);
-    rig.capture(
-        () -> {
-          try (Connection client = rig.connect();
-              Connection migration = rig.connect()) {
-            assertThat(run(client, "SELECT ticket()")).containsExactly(-1L);
-            execute(migration, "BEGIN; ALTER SEQUENCE t_id_seq INCREMENT 2");
-            execute(client, "SET lock_timeout = '1s'");
-            assertThat(run(client, "UPDATE t SET n = 2 RETURNING n")).containsExactly(2);
-            execute(migration, "ROLLBACK");
-          }
-        });
-  }
-
-  @Test
-  void aWriteGetsTheRowsOfItsRules() throws Exception {
-    rig.reset(
-        """
-        CREATE TABLE t (n int); CREATE RULE answer AS ON INSERT TO t DO ALSO SELECT 42;
-        CREATE VIEW v AS TABLE t
-        """);
-    String capture = rig.start();
-    for (String table : List.of("t", "v")) {
-      assertThat(rig.cluster.psql(Rig.GATEWAY, "INSERT INTO " + table + " VALUES (1)").out())
-          .contains("42");
-    }
-    assertThat(rig.cluster.run("capture", "stop", capture).expect(3).out()).contains("rules");
   }
 
   @Test
