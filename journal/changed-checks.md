@@ -179,7 +179,12 @@ A model that wrote none of these changes read every changed test, tool and bench
 | `bench/compare` | `compare` may now call a pair too noisy. | It counts those apart, so its false alarms mean little without that number. Neighbouring pairs share a run, and are not independent. |
 | Tools pass `--disconnect` to `down` | As for `NodesIT` | No rule changed. `store-postgres-capture` may be given an older build, which refuses the option and would leave its nodes running. It has no client left by then, so the option is gone again. |
 
-The changes from 5742caf to d31ea7b were read too. They add cases, follow changed constructors, or store the unreleased format 4's sample again. None is looser.
+The changes from 5742caf to d31ea7b were read too. They add cases, follow changed constructors, or store the unreleased format 4's sample again. None is looser. Two were read more closely, and not run.
+
+| Change | As strict? |
+|---|---|
+| `UnnoticedIT.aReadKeepsThePlanThatItMadeBeforeItWaited` | Stricter. It keeps both changes and its assertion, adds an heir that leaves, and demands a `consistent` replay. It now waits 2 ms where it waited 100, to reach short waits. So which of the two it meets depends on the machine, and a long wait is no longer certain. |
+| The planted fault `slow` waits a short delay out on the spot (0348c78) | It makes the slowdown easier to find, and rightly: 20% had shown as 6 to 13%, and now shows as 16 to 32%. No read is due later than its share. But finds from before and after it cannot be compared, and no test holds the delay's size. |
 
 The reviewer made two changes to the outside check itself, which nobody else has read. [That page](promise-check.md#doing-production-no-harm) gives their causes.
 

@@ -347,6 +347,7 @@ All runs were on 8 cores of one machine that others kept busy. PostgreSQL ran fr
 | 8038d63 | `lists`, on both | 88 kills, 118 pauses, 8 spoilt disks, 53,684 confirmed commits, 60,332 requests matched, 2 gaps, 2 clean replays | none |
 | 8038d63 | `memory` | 3 of the cases, with 37,407 updates | none |
 | 8038d63 | `locks` | 8 cases, 16 pauses and 11 kills, 31,814 statements, 872 of them DDL. None failed, and the longest took 0.53 s, against 0.20 s directly. | one mistake of the check |
+| d31ea7b | `locks` | 4 cases, 10 pauses and 6 kills, 11,812 statements. None failed, and the longest took 0.50 s. | none |
 
 | | Found | Cause | Outcome |
 |---|---|---|---|
