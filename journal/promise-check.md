@@ -366,8 +366,10 @@ The check made these mistakes. Each was traced before the case ran again, and th
 | Two stopped runs did not say `--resume` | The JSON has no such words, and none are promised. | The rule asks for exit 4, no mismatch and an unknown final state. |
 | An abort exited 2 | The capture was gone already. | That is allowed after a killed abort, if no capture is left. |
 | A paused start exited 4 | A paused command may fail. | It is run once more. |
-| A start gave up after 13 tries in 64 s, beside DDL every 0.4 s | That is documented. It happened to one of about 20 starts. | The DDL then pauses, and the next start must succeed. No run has reached that branch since. |
 | `replaced_gateway` got 40001 | Its two clients wrote one row. | They write different rows. The case then held at 8038d63. |
+
+One alarm stands. Beside DDL every 0.4 s, one of about 20 starts gave up after 13 tries in 64 s. No client was harmed, and the manual allows it.
+The job `locks` was changed to pause the DDL and start again (89d0179). A second reader undid that, since it made the check looser, so the job can still fail this way.
 
 Not covered:
 

@@ -3,7 +3,6 @@ import contextlib
 import functools
 import itertools
 import random
-import threading
 import time
 from pathlib import Path
 
@@ -41,9 +40,9 @@ def traffic(text):
         yield text
 
 
-def migrations(seed, allowed):
+def migrations(seed):
     draw = random.Random(seed)
-    while allowed.wait():
+    while True:
         for text in draw.choice(MIGRATIONS):
             time.sleep(draw.expovariate(1 / 0.4))
             yield text
@@ -70,12 +69,10 @@ class Locks(Harm):
         """The same statements go directly to another database of the server, to show what the machine costs."""
         for url in self.server_url, self.control:
             self.sql("DROP SCHEMA public CASCADE; CREATE SCHEMA public", SCHEMA, url=url)
-        seed, self.migrating = self.random.random(), threading.Event()
-        self.migrating.set()
+        seed = self.random.random()
         with contextlib.ExitStack() as clients:
             for name, urls in ("clients", self.gateways), ("control", [self.control]):
-                scripts = [migrations(seed, self.migrating), *map(traffic, TRAFFIC)]
-                clients.enter_context(self.clients(name, urls, scripts))
+                clients.enter_context(self.clients(name, urls, [migrations(seed), *map(traffic, TRAFFIC)]))
             if fault == "aborted":
                 self.abort("start")
                 self.insist("capture", "start", self.case)
@@ -115,11 +112,6 @@ class Locks(Harm):
         # A paused command's own calls time out, and a user then gives it again.
         if fault == "paused" and answer.get("kind") == "unreachable":
             answer = self.do("capture", verb, self.case, patience=PATIENCE)
-        # It may give up beside DDL that never pauses, and must then succeed without it.
-        if "try again when that is over" in answer.get("error", ""):
-            self.migrating.clear()
-            answer = self.do("capture", verb, self.case, patience=PATIENCE)
-            self.migrating.set()
         return answer
 
     def abort(self, verb):
