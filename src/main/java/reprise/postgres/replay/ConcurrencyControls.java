@@ -12,6 +12,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import reprise.postgres.base.Definitions;
 import reprise.postgres.base.Definitions.Definition;
@@ -28,6 +30,9 @@ final class ConcurrencyControls {
       Arrays.stream(OverriddenDefault.values())
           .map(OverriddenDefault::settingName)
           .collect(Collectors.toSet());
+
+  private static final Predicate<String> TURNS_OFF =
+      Pattern.compile("'?\\w+_timeout'? (to|=|,) (0|'0')").asMatchPredicate();
 
   private static final List<String> ROW_LOCKS =
       List.of("for update", "for no key update", "for share", "for key share");
@@ -77,6 +82,8 @@ final class ConcurrencyControls {
       if (now.draws.size() < old.draws.size()) {
         lostDraws.add(name);
       }
+      // Turning a timeout off fails no client.
+      now.settings.removeIf(it -> TURNS_OFF.test(it) && !old.settings.contains(it));
       if (!old.settings.equals(now.settings)) {
         otherSettings.add(name);
       }
