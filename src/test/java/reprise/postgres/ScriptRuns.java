@@ -15,19 +15,21 @@ import org.junit.jupiter.params.provider.MethodSource;
 import reprise.harness.Ran;
 
 /**
- * Runs a share of the application scripts. Three classes share them, so that they run side by side.
+ * Runs a share of the application scripts. Five classes share them, so that they run side by side.
  * {@code -Dscripts=PATTERN} runs only those whose names begin so.
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 abstract class ScriptRuns {
+  private static final int SHARES = 5;
+
   Rig rig;
 
-  /** Which third of the scripts, from 0. */
-  abstract int third();
+  /** Which share of the scripts, from 0. */
+  abstract int share();
 
   @BeforeAll
   void start() {
-    rig = new Rig(third() != 0);
+    rig = new Rig(share() != 0);
   }
 
   @AfterAll
@@ -43,7 +45,7 @@ abstract class ScriptRuns {
               .filter(file -> file.getFileName().toString().matches("(" + only + ").*"))
               .sorted()
               .toList();
-      return all.stream().filter(file -> all.indexOf(file) % 3 == third()).toList();
+      return all.stream().filter(file -> all.indexOf(file) % SHARES == share()).toList();
     }
   }
 

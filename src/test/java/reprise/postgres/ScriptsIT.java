@@ -22,7 +22,7 @@ import tools.jackson.databind.JsonNode;
 /** What applications commonly do: no regression on an unchanged server, and none missed. */
 class ScriptsIT extends ScriptRuns {
   @Override
-  int third() {
+  int share() {
     return 0;
   }
 

@@ -2,7 +2,7 @@ package reprise.postgres;
 
 class ScriptsSecondShareIT extends ScriptRuns {
   @Override
-  int third() {
+  int share() {
     return 1;
   }
 }
