@@ -46,7 +46,7 @@ public final class Rehearsal {
     Logging.forNode();
     var folder = new ClusterFolder(Files.createTempDirectory("reprise-rehearsal"));
     try (var ports = FreePorts.claim()) {
-      new Layout(null, null, null, null, ports.first(), Map.of()).applyTo(folder);
+      new Layout(null, null, null, null, null, ports.first(), Map.of()).applyTo(folder);
       Main.commands().execute("--cluster=" + folder.path(), "--json", "status");
       serveAndCall(folder.load());
       plan(folder.load());

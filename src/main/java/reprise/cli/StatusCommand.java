@@ -49,6 +49,7 @@ final class StatusCommand extends BaseCommand {
       String name,
       Node.Role role,
       Node.@Nullable Side side,
+      @Nullable Integer testDatabase,
       @Nullable Long pid,
       String dir,
       State state,
@@ -122,6 +123,7 @@ final class StatusCommand extends BaseCommand {
         node.name(),
         node.role(),
         node.side(),
+        node.side() == Node.Side.TEST ? node.testDatabase() : null,
         pid,
         dir,
         state,
@@ -176,10 +178,13 @@ final class StatusCommand extends BaseCommand {
     return word.matches("[\\w./-]+") ? word : "'" + word.replace("'", "'\\''") + "'";
   }
 
-  /** That of the side's first gateway that takes clients. */
+  /**
+   * That of the side's first gateway that takes clients. The test side is the first test database.
+   */
   private static String url(List<Line> lines, Node.Side side) {
     return lines.stream()
         .filter(line -> line.role == Node.Role.GATEWAY && line.side == side)
+        .filter(line -> line.testDatabase == null || line.testDatabase == 1)
         .min(
             Comparator.comparing(Line::state)
                 .thenComparing(line -> line.detail.startsWith(Drain.DETAIL)))

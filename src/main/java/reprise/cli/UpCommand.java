@@ -49,6 +49,12 @@ final class UpCommand extends BaseCommand {
   private @Nullable Integer shards;
 
   @Option(
+      names = "--test-databases",
+      paramLabel = "N",
+      description = "Test stores, for `replay --slices`. Default: 1. Can be raised later.")
+  private @Nullable Integer testDatabases;
+
+  @Option(
       names = "--base-port",
       paramLabel = "P",
       description =
@@ -75,7 +81,7 @@ final class UpCommand extends BaseCommand {
 
   @Override
   Reply reply() {
-    var layout = new Layout(gateways, shards, planners, agents, basePort, servers());
+    var layout = new Layout(gateways, shards, planners, agents, testDatabases, basePort, servers());
     ClusterFolder folder = clusterFolder();
     if (layout.servers().size() == 1 && !folder.hasSettings()) {
       throw Failure.badInput("give both --production and --test, or neither");

@@ -22,7 +22,8 @@ public final class Roles {
 
   /** Starts a node's logic, in a process or in the simulator, and completes once it listens. */
   public static CompletableFuture<Done> start(
-      Env env, Cluster cluster, Node node, RpcServer control) {
+      Env env, Cluster whole, Node node, RpcServer control) {
+    Cluster cluster = whole.seenBy(node);
     CompletableFuture<?> started =
         switch (node.role()) {
           case GATEWAY -> startGateway(env, cluster, node, control);

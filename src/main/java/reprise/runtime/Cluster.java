@@ -6,22 +6,58 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cluster's shape and secrets.
+ * The cluster's shape and secrets, with one of its test databases as the test side.
  *
  * @param id tells it from other clusters
  * @param folder the cluster folder on this machine, for certificates and reports
  * @param password what clients give a gateway to reach a store, as user and database {@code
  *     reprise}
  * @param postgresUrls each side's PostgreSQL server, passwords included; empty with stores
+ * @param testDatabase the number of the one that is the test side
  */
 public record Cluster(
     String id,
     Path folder,
     List<Node> nodes,
     String password,
-    Map<Node.Side, String> postgresUrls) {
+    Map<Node.Side, String> postgresUrls,
+    int testDatabase) {
+  /** With the first test database as the test side. */
+  public Cluster(
+      String id,
+      Path folder,
+      List<Node> nodes,
+      String password,
+      Map<Node.Side, String> postgresUrls) {
+    this(id, folder, nodes, password, postgresUrls, 1);
+  }
+
+  public Cluster onTestDatabase(int number) {
+    return new Cluster(id, folder, nodes, password, postgresUrls, number);
+  }
+
+  /** The cluster with each of its test databases as the test side, by their numbers. */
+  public List<Cluster> testDatabases() {
+    return nodes.stream()
+        .filter(node -> node.side() == Node.Side.TEST)
+        .map(Node::testDatabase)
+        .distinct()
+        .sorted()
+        .map(this::onTestDatabase)
+        .toList();
+  }
+
+  /** To a node of a test database, that one is the test side. */
+  public Cluster seenBy(Node node) {
+    return node.side() == Node.Side.TEST ? onTestDatabase(node.testDatabase()) : this;
+  }
+
+  /** Leaves out the nodes of other test databases. */
   public List<Node> nodes(Node.Role role, Node.@Nullable Side side) {
-    return nodes.stream().filter(node -> node.role() == role && node.side() == side).toList();
+    return nodes.stream()
+        .filter(node -> node.role() == role && node.side() == side)
+        .filter(node -> side != Node.Side.TEST || node.testDatabase() == testDatabase)
+        .toList();
   }
 
   public List<Node> nodes(Node.Role role) {

@@ -3,9 +3,19 @@ package reprise.runtime;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One process of the cluster. It uses {@link #PORTS} ports from {@code port} on. */
-public record Node(String name, Role role, @Nullable Side side, String host, int port) {
+/**
+ * One process of the cluster. It uses {@link #PORTS} ports from {@code port} on.
+ *
+ * @param testDatabase the number of the test database that it is part of, from 1, or else 0
+ */
+public record Node(
+    String name, Role role, @Nullable Side side, int testDatabase, String host, int port) {
   public static final int PORTS = 3;
+
+  /** On the test side, a node of the first test database. */
+  public Node(String name, Role role, @Nullable Side side, String host, int port) {
+    this(name, role, side, side == Side.TEST ? 1 : 0, host, port);
+  }
 
   /** A node's job. */
   public enum Role {

@@ -6,11 +6,19 @@ import java.util.Locale;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** How many nodes of each role a cluster has. Gateways and shards are counted for one side. */
-public record Shape(int gateways, int shards, int planners, int agents) {
+/**
+ * How many nodes of each role a cluster has. Gateways and shards are counted for one side. Test
+ * databases after the first have one gateway each.
+ */
+public record Shape(int gateways, int shards, int planners, int agents, int testDatabases) {
   public static final int RECORDERS = 3;
   public static final int LEAST_SHARDS = 3;
+  public static final int MOST_TEST_DATABASES = 256;
   public static final Shape DEFAULT = new Shape(2, 3, 2, 2);
+
+  public Shape(int gateways, int shards, int planners, int agents) {
+    this(gateways, shards, planners, agents, 1);
+  }
 
   /**
    * Nodes named like {@code test-gateway-1} and {@code agent-2}, on consecutive ports.
@@ -28,7 +36,24 @@ public record Shape(int gateways, int shards, int planners, int agents) {
         add(nodes, role, null, hostOf, basePort);
       }
     }
+    for (int number = 2; number <= testDatabases; number++) {
+      nodes.addAll(testDatabase(number, shards, hostOf, basePort + nodes.size() * Node.PORTS));
+    }
     return List.copyOf(nodes);
+  }
+
+  /** A further test database's nodes, named like {@code test2-store-1}, on consecutive ports. */
+  public static List<Node> testDatabase(
+      int number, int shards, UnaryOperator<String> hostOf, int basePort) {
+    var nodes = new ArrayList<Node>();
+    for (int i = 0; i <= shards; i++) {
+      Node.Role role = i == 0 ? Node.Role.GATEWAY : Node.Role.STORE;
+      String name = ("test" + number + "-" + role + "-" + Math.max(1, i)).toLowerCase(Locale.ROOT);
+      nodes.add(
+          new Node(
+              name, role, Node.Side.TEST, number, hostOf.apply(name), basePort + i * Node.PORTS));
+    }
+    return nodes;
   }
 
   private void add(

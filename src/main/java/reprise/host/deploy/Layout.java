@@ -22,6 +22,7 @@ public record Layout(
     @Nullable Integer shards,
     @Nullable Integer planners,
     @Nullable Integer agents,
+    @Nullable Integer testDatabases,
     @Nullable Integer basePort,
     Map<Node.Side, PostgresUrl> servers) {
   private static final String LOOPBACK = "127.0.0.1";
@@ -32,6 +33,7 @@ public record Layout(
     requireWithin("--shards", shards, Shape.LEAST_SHARDS, 64);
     requireWithin("--planners", planners, 1, 256);
     requireWithin("--agents", agents, 1, 1024);
+    requireWithin("--test-databases", testDatabases, 1, Shape.MOST_TEST_DATABASES);
     requireWithin("--base-port", basePort, 1, Address.LAST_PORT);
     if (shards != null && !servers.isEmpty()) {
       throw Failure.badInput("--shards counts store nodes, and PostgreSQL takes their place");
@@ -39,7 +41,8 @@ public record Layout(
   }
 
   /**
-   * Writes a new cluster's settings, or changes an existing one's planners, agents and test server.
+   * Writes a new cluster's settings, or changes an existing one's planners, agents, test databases
+   * and test server.
    */
   public void applyTo(ClusterFolder folder) {
     if (folder.hasSettings()) {
@@ -78,7 +81,8 @@ public record Layout(
                 gateways, servers.isEmpty() ? Sizing.defaultGateways() : Shape.DEFAULT.gateways()),
             servers.isEmpty() ? requireNonNullElse(shards, Shape.DEFAULT.shards()) : 0,
             requireNonNullElse(planners, Shape.DEFAULT.planners()),
-            requireNonNullElse(agents, Shape.DEFAULT.agents()));
+            requireNonNullElse(agents, Shape.DEFAULT.agents()),
+            testStores(servers, 1));
     int ports = shape.nodes(_ -> LOOPBACK, 0).size() * Node.PORTS;
     var outgoing = OutgoingPorts.ofThisMachine();
     int first =
@@ -106,26 +110,51 @@ public record Layout(
     var nodes = new ArrayList<>(settings.nodes());
     grow(nodes, Node.Role.PLANNER, planners);
     grow(nodes, Node.Role.AGENT, agents);
+    int present = settings.testDatabases();
+    int wanted = testStores(settings.servers(), present);
+    requireGrowable(nodes, "test database", present, wanted);
+    int storeNodes = settings.count(Node.Role.STORE, Node.Side.TEST);
+    for (int number = present + 1; number <= wanted; number++) {
+      int port = freeAfter(nodes, 1 + storeNodes);
+      nodes.addAll(Shape.testDatabase(number, storeNodes, _ -> nodes.getFirst().host(), port));
+    }
     return nodes.subList(settings.nodes().size(), nodes.size());
+  }
+
+  private int testStores(Map<Node.Side, PostgresUrl> postgres, int otherwise) {
+    int wanted = requireNonNullElse(testDatabases, otherwise);
+    if (wanted > 1 && !postgres.isEmpty()) {
+      throw Failure.badInput(
+          "--test-databases counts test stores, and this cluster tests PostgreSQL");
+    }
+    return wanted;
+  }
+
+  private static void requireGrowable(List<Node> nodes, String name, long present, int wanted) {
+    if (wanted < present || (wanted > present && !nodes.getFirst().control().isLoopback())) {
+      throw Failure.badInput(
+          "the cluster has %d %ss: to have %d, run `reprise down` and edit cluster.toml"
+              .formatted(present, name, wanted));
+    }
+  }
+
+  /** The first port for that many more nodes. */
+  private static int freeAfter(List<Node> nodes, int more) {
+    int last = nodes.stream().mapToInt(Node::port).max().orElseThrow();
+    return freeRange(last + Node.PORTS, more * Node.PORTS);
   }
 
   private static void grow(List<Node> nodes, Node.Role role, @Nullable Integer wanted) {
     String name = TomlTable.spelling(role);
     long present = nodes.stream().filter(node -> node.role() == role).count();
-    if (wanted == null || wanted == present) {
+    if (wanted == null) {
       return;
     }
-    if (wanted < present || !nodes.getFirst().control().isLoopback()) {
-      throw Failure.badInput(
-          "the cluster has %d %ss: to have %d, run `reprise down` and edit cluster.toml"
-              .formatted(present, name, wanted));
-    }
-    int port = nodes.stream().mapToInt(Node::port).max().orElseThrow();
+    requireGrowable(nodes, name, present, wanted);
     for (int number = 1; present < wanted; number++) {
       String numbered = name + "-" + number;
       if (nodes.stream().noneMatch(node -> node.name().equals(numbered))) {
-        port = freeRange(port + Node.PORTS, Node.PORTS);
-        nodes.add(new Node(numbered, role, null, nodes.getFirst().host(), port));
+        nodes.add(new Node(numbered, role, null, nodes.getFirst().host(), freeAfter(nodes, 1)));
         present++;
       }
     }

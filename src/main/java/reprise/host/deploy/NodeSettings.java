@@ -3,6 +3,7 @@ package reprise.host.deploy;
 import java.util.Optional;
 import reprise.runtime.Address;
 import reprise.runtime.Node;
+import reprise.runtime.Shape;
 
 /** One {@code [[node]]} table of cluster.toml. What it leaves out follows from the machine. */
 public record NodeSettings(
@@ -18,7 +19,8 @@ public record NodeSettings(
         throw table.problem("\"" + key + "\" goes above the first [[node]]");
       }
     }
-    table.allowOnly("name", "role", "side", "host", "port", "dir", "heap_mib", "poll_micros");
+    table.allowOnly(
+        "name", "role", "side", "test_database", "host", "port", "dir", "heap_mib", "poll_micros");
     String name = table.text("name").orElseThrow(() -> table.missing("name"));
     if (!name.matches("[A-Za-z0-9][\\w.-]{0,63}")) {
       throw table.problem("\"name\" must be up to 64 letters, digits, dots, dashes or underscores");
@@ -34,6 +36,11 @@ public record NodeSettings(
           ? table.missing("side")
           : table.problem("only gateways and store nodes have a \"side\"");
     }
+    Optional<Integer> database = table.number("test_database", 1, Shape.MOST_TEST_DATABASES);
+    boolean tests = side.orElse(null) == Node.Side.TEST;
+    if (database.isPresent() && !tests) {
+      throw table.problem("only nodes of the test side have a \"test_database\"");
+    }
     int port =
         table
             .number("port", 1, Address.LAST_PORT + 1 - Node.PORTS)
@@ -45,7 +52,7 @@ public record NodeSettings(
               + " expanded");
     }
     return new NodeSettings(
-        new Node(name, role, side.orElse(null), host, port),
+        new Node(name, role, side.orElse(null), database.orElse(tests ? 1 : 0), host, port),
         dir,
         table.number("heap_mib", 32, 16 << 20),
         table.number("poll_micros", 0, 1_000_000));
@@ -57,6 +64,7 @@ public record NodeSettings(
         + TomlTable.line("name", node.name())
         + TomlTable.line("role", TomlTable.spelling(node.role()))
         + (side == null ? "" : TomlTable.line("side", TomlTable.spelling(side)))
+        + (node.testDatabase() > 1 ? "test_database = " + node.testDatabase() + "\n" : "")
         + TomlTable.line("host", node.host())
         + ("port = " + node.port() + "\n");
   }

@@ -54,8 +54,21 @@ public record Settings(List<NodeSettings> entries, Map<Node.Side, PostgresUrl> s
             () -> Failure.badInput("no node is named " + name + ": `reprise status` lists them"));
   }
 
+  /** On the test side, it counts the first test database's nodes. */
   public int count(Node.Role role, Node.@Nullable Side side) {
-    return (int) nodes().stream().filter(n -> n.role() == role && n.side() == side).count();
+    return count(role, side, side == Node.Side.TEST ? 1 : 0);
+  }
+
+  private int count(Node.Role role, Node.@Nullable Side side, int testDatabase) {
+    return (int)
+        nodes().stream()
+            .filter(n -> n.role() == role && n.side() == side && n.testDatabase() == testDatabase)
+            .count();
+  }
+
+  /** They are numbered from 1, with none left out. */
+  public int testDatabases() {
+    return nodes().stream().mapToInt(Node::testDatabase).max().orElse(0);
   }
 
   String toToml() {
@@ -106,17 +119,25 @@ public record Settings(List<NodeSettings> entries, Map<Node.Side, PostgresUrl> s
     if (count(Node.Role.PLANNER, null) == 0 || count(Node.Role.AGENT, null) == 0) {
       throw table.problem("there must be at least one planner and one agent");
     }
-    for (Node.Side side : Node.Side.values()) {
-      String name = TomlTable.spelling(side);
-      if (count(Node.Role.GATEWAY, side) == 0) {
-        throw table.problem("the " + name + " side has no gateway");
-      }
-      int shards = count(Node.Role.STORE, side);
-      if (servers.isEmpty() ? shards < Shape.LEAST_SHARDS : shards > 0) {
-        throw table.problem(
-            "the %s side needs either %d or more store nodes, or a PostgreSQL URL"
-                .formatted(name, Shape.LEAST_SHARDS));
-      }
+    if (testDatabases() > 1 && !servers.isEmpty()) {
+      throw table.problem("only a cluster of stores can have more than one test database");
+    }
+    checkDatabase(table, "the production side", Node.Side.PRODUCTION, 0);
+    checkDatabase(table, "the test side", Node.Side.TEST, 1);
+    for (int number = 2; number <= testDatabases(); number++) {
+      checkDatabase(table, "test database " + number, Node.Side.TEST, number);
+    }
+  }
+
+  private void checkDatabase(TomlTable table, String name, Node.Side side, int testDatabase) {
+    if (count(Node.Role.GATEWAY, side, testDatabase) == 0) {
+      throw table.problem(name + " has no gateway");
+    }
+    int shards = count(Node.Role.STORE, side, testDatabase);
+    if (servers.isEmpty() ? shards < Shape.LEAST_SHARDS : shards > 0) {
+      throw table.problem(
+          "%s needs either %d or more store nodes, or a PostgreSQL URL"
+              .formatted(name, Shape.LEAST_SHARDS));
     }
   }
 }

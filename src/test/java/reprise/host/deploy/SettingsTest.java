@@ -63,6 +63,9 @@ class SettingsTest {
           role = "agent"     | role = "agnet"      | "role" is "agnet", and must be one of
           role = "recorder"  | role = "agent"      | exactly 3 recorders
           side = "test"      | ''                  | "side" is missing
+          side = "test"      | 'side = "test"\ntest_database = 2' | test database 2 needs either 3
+          side = "test"      | 'side = "test"\ntest_database = 3' | test database 2 has no gateway
+          port = 7403        | 'port = 7403\ntest_database = 2' | only nodes of the test side
           "agent-2"          | "agent-1"           | two nodes are named agent-1
           "agent-2"          | "../agent"          | "name" must be
           "127.0.0.1"        | "db1:5432"          | "host" must be
@@ -90,7 +93,7 @@ class SettingsTest {
             Node.Side.PRODUCTION, PostgresUrl.parse("postgres://app:a%40b:c+d@db1/orders", ""),
             Node.Side.TEST,
                 PostgresUrl.parse("postgresql://app@db2:6/t?password=pw2&sslmode=require", ""));
-    new Layout(1, null, null, null, ports.first(), servers).applyTo(folder);
+    new Layout(1, null, null, null, null, ports.first(), servers).applyTo(folder);
     Deployment deployment = folder.load();
     deployment.writePasswordFile();
 
@@ -119,17 +122,30 @@ class SettingsTest {
 
   @Test
   void aClusterGrowsAndKeepsItsCommentsAndSecretsButNotAnotherShape() throws IOException {
-    new Layout(2, null, null, null, ports.first(), Map.of()).applyTo(folder);
+    new Layout(2, null, null, null, null, ports.first(), Map.of()).applyTo(folder);
     ClusterSecrets secrets = folder.load().secrets();
     Files.writeString(folder.settingsFile(), Files.readString(folder.settingsFile()) + "# ours");
 
-    new Layout(2, 3, 3, 5, null, Map.of()).applyTo(folder);
+    new Layout(2, 3, 3, 5, null, null, Map.of()).applyTo(folder);
     assertThat(folder.settings().count(Node.Role.AGENT, null)).isEqualTo(5);
     assertThat(folder.settings().count(Node.Role.PLANNER, null)).isEqualTo(3);
     assertThat(folder.settingsFile()).content().contains("# ours");
     assertThat(folder.load().secrets()).isEqualTo(secrets);
-    assertThatThrownBy(() -> new Layout(null, 4, null, null, null, Map.of()).applyTo(folder))
+    assertThatThrownBy(() -> new Layout(null, 4, null, null, null, null, Map.of()).applyTo(folder))
         .hasMessageStartingWith("--shards is 4");
+  }
+
+  @Test
+  void eachTestDatabaseIsATestSideOfItsOwn() {
+    new Layout(2, null, null, null, 2, ports.first(), Map.of()).applyTo(folder);
+    new Layout(2, 3, null, null, 3, null, Map.of()).applyTo(folder);
+
+    assertThat(folder.load().cluster().testDatabases())
+        .extracting(side -> side.nodes(Node.Role.STORE, Node.Side.TEST).getLast().name())
+        .containsExactly("test-store-3", "test2-store-3", "test3-store-3");
+    assertThat(folder.load().cluster().nodes(Node.Role.STORE, Node.Side.TEST)).hasSize(3);
+    assertThatThrownBy(() -> new Layout(null, null, null, null, 2, null, Map.of()).applyTo(folder))
+        .hasMessageStartingWith("the cluster has 3 test databases");
   }
 
   @Test
@@ -137,17 +153,18 @@ class SettingsTest {
     var servers = new EnumMap<Node.Side, PostgresUrl>(Node.Side.class);
     servers.put(Node.Side.PRODUCTION, PostgresUrl.parse("postgresql://app@old/x", "--production"));
     servers.put(Node.Side.TEST, PostgresUrl.parse("postgresql://app:secret@new/x", "--test"));
-    new Layout(null, null, null, null, ports.first(), servers).applyTo(folder);
+    new Layout(null, null, null, null, null, ports.first(), servers).applyTo(folder);
 
     servers.put(Node.Side.TEST, PostgresUrl.parse("postgresql://app@newer/x", "--test"));
-    new Layout(null, null, null, null, null, servers).applyTo(folder);
+    new Layout(null, null, null, null, null, null, servers).applyTo(folder);
     assertThat(folder.load().cluster().postgresUrls())
         .as("the old server's password is not sent to the new one")
         .containsEntry(Node.Side.TEST, "postgresql://app@newer/x");
 
     servers.put(
         Node.Side.PRODUCTION, PostgresUrl.parse("postgresql://app@other/x", "--production"));
-    assertThatThrownBy(() -> new Layout(null, null, null, null, null, servers).applyTo(folder))
+    assertThatThrownBy(
+            () -> new Layout(null, null, null, null, null, null, servers).applyTo(folder))
         .hasMessageContainingAll("other", "run `reprise down` and edit it");
   }
 }
