@@ -63,3 +63,28 @@ generated columns, needed or not. In return a stop that is killed and repeated l
 - **Crash recovery** keeps the server's start time. The statistics' reset times would show it, but monitoring resets them too. It replaces every process, and any user may see their IDs: so a stop that finds none of the
   server's own processes from the start reports a gap.
 - **`ANALYZE`** clears `relhassubclass` in a transaction that looks like a `GRANT` in the log. The log often has no old row to compare with, so the table's row at both ends of the capture decides.
+
+## Waiting for others
+
+Reprise's own sessions had a `lock_timeout` of 60 s, but `pg_dump` turns it off, so a start hung behind a prepared transaction's lock. `--lock-wait-timeout` covers only its `LOCK TABLE`, and
+not the locks that printing a view takes. Neither says who is in the way. So the command looks once a second at what its readers wait for, says so, and ends them after `--wait`. Unlike the guard, this need
+not run in the server: a paused command that waits harms nobody.
+
+## Failures beside constant DDL
+
+A start failed with "relation does not exist" beside renames. The first guess was that a name which is changed and changed back looks unchanged, but the row type's version shows that. The start read contended tables
+under their names from an earlier snapshot, and nothing had changed since the later one. It now asks for the names again.
+
+Retrying on SQLSTATE 42P01 would have missed dropped routines and types, and `pg_dump` gives no SQLSTATE. So any failed read counts as overtaken if a relation, routine, type or schema has changed since the snapshot. A lasting
+fault beside constant DDL is then retried until `--wait` runs out, and named at the end. Beside twelve kinds of DDL, one statement every 10 ms, four starts of four succeeded, at their fifth to seventh try. The slowest of 2,980 statements took 0.28 s.
+
+## What stays as a caveat
+
+| Harm | Why it stays |
+|---|---|
+| `pg_cancel_backend` between the statements of one query | The server drops a cancel while it is idle, and tells nobody. Sending the statements together would lose their snapshots. |
+| A sequence that is locked and not drawn from | The only function that reads a sequence's last value without failing takes that lock. |
+| DDL with `NOWAIT` | It fails before any watcher can see it wait. Any dump has this. |
+| More retries under SERIALIZABLE | They follow a transaction's length, and half of the growth is the hop itself. |
+
+For `DEALLOCATE ALL` that comes as a value, counting all dynamic SQL would have made every probe slower wherever a trigger routes rows. So only code that does not spell out its command's first word counts.

@@ -38,3 +38,9 @@ their errors instead would have missed an index on an empty table, which builds 
 
 Queries could compare extensions, locales and versions, but each new cause would need another. So the start restores the schema itself, from the
 base that it has just stored, and holds nothing on production meanwhile. Its price is about 2 s on an overloaded machine (medians of five starts: 5.6 s, against 3.3 s with the test server stopped), a scratch database, and the checkpoint that dropping one forces on the test server.
+
+## Invalid text
+
+`COPY TO` does not check text, and `COPY FROM` does, so a row with a stray byte dumps and never loads. The schema's rehearsal loads no row, and missed it. Loading it as `bytea`
+would need a cast without a function, which takes a superuser, and every client that read the row would get an error or bytes that depend on its encoding. So the start refuses it. Its digest already
+prints every row, and now passes that text through `convert_to`, which checks it. That costs no further scan.

@@ -354,8 +354,8 @@ All runs were on 8 cores of one machine that others kept busy. PostgreSQL ran fr
 | 18 | A run that met a lock wait blamed a stranger for its own session's lock. This broke no rule. | The holder's gateway was paused, and silence counted as "not mine". | Fixed in 88f765d. Not staged again. |
 | 19 | A run waited for a frozen test server for all of 200 s, where it should stop after two minutes. | Only a server that gave errors counted as out of reach. | Fixed by c06e6bb. |
 | 20 | **A client's `CREATE INDEX CONCURRENTLY` that was under way at the stop made a false gap**, on 69c59b6 too. | Its inner commits came before the last snapshot, and its end after. | Fixed in 0311676. A script that stages it fails before that commit, and passes at d31ea7b. |
-| 21 | Beside DDL every 10 ms, a start at d31ea7b failed with "relation does not exist" and did not try again. | By the code, a table that is renamed and renamed back looks unchanged. | Open. The start can be run again, and no client failed. |
-| 22 | An aborted start or stop says only that its connection was terminated. A paused start may blame a healthy gateway for not answering. | The first is the server's own message. The second is probably a call that timed out in the pause. | Open. Only the wording misleads. |
+| 21 | Beside DDL every 10 ms, a start at d31ea7b failed with "relation does not exist" and did not try again. | By the code, a start read contended tables under their names from an earlier snapshot. | [Fixed](postgres-giving-way.md#failures-beside-constant-ddl). |
+| 22 | An aborted start or stop says only that its connection was terminated. A paused start may blame a healthy gateway for not answering. | The first is the server's own message. The second is probably a call that timed out in the pause. | Fixed. A failed command looks whether its capture is gone, and a start tries again if a late gateway answers a second call. |
 
 The check made these mistakes. Each was traced before the case ran again, and the runs that were broken off for them are not counted.
 

@@ -83,6 +83,11 @@ public final class Captures {
     return new CaptureFolder(env, vault, folder).isRecording();
   }
 
+  /** False once the capture in this folder has been deleted, or if it had no production. */
+  public CompletableFuture<Boolean> isLive(String folder) {
+    return new CaptureFolder(env, vault, folder).isLive();
+  }
+
   /** Completes with the capture's one verdict: complete, or a gap. It may be repeated. */
   public CompletableFuture<Manifest> stop(String name, CaptureSource source, Progress progress) {
     return catalog

@@ -71,6 +71,7 @@ public final class Wire {
   private int limit = MAX_MESSAGE_BYTES;
   private int limitInParts;
   private int missingBytes;
+  private char sentAlready;
   private boolean endUntold;
   private boolean paused;
   private boolean reading = true;
@@ -184,6 +185,9 @@ public final class Wire {
 
   /** Passes a message on as it is. */
   public void forward(Frame frame) {
+    if (sentAlready != 0 && frame.type() == sentAlready) {
+      return;
+    }
     if (buffered != null
         && buffered.size() + frame.length() < SERVER_BUFFER_BYTES
         && FLUSHED_BY_SERVERS.indexOf(frame.type()) < 0) {
@@ -191,6 +195,16 @@ public final class Wire {
     } else {
       sendBuffered();
       outbox.send(frame.bytes(), frame.offset(), frame.length());
+    }
+  }
+
+  /** Runs the work, and drops what it forwards of this type, which the peer has got already. */
+  public void withoutRepeating(char type, Runnable work) {
+    sentAlready = type;
+    try {
+      work.run();
+    } finally {
+      sentAlready = 0;
     }
   }
 

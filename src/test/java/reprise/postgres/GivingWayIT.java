@@ -6,16 +6,28 @@ import static reprise.postgres.SetbacksIT.awaitRow;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import reprise.capture.Captures;
+import reprise.capture.Manifest;
 import reprise.harness.LocalCluster;
 import reprise.harness.Running;
+import reprise.host.Host;
+import reprise.host.deploy.ClusterFolder;
+import reprise.host.deploy.Deployment;
+import reprise.model.Done;
+import reprise.postgres.server.OffLoop;
+import reprise.runtime.Env;
+import reprise.runtime.Progress;
+import reprise.vault.Vaults;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -120,10 +132,78 @@ class GivingWayIT {
         cluster.resume(Rig.OTHER_GATEWAY);
       }
       Running.signal(stop.pid(), "CONT");
-      stop.await().expect(4);
+      assertThat(stop.await().expect(4).err()).contains("has aborted the capture");
     }
     LocalCluster.awaitUntil("the other learns of it", () -> !isRecording(Rig.OTHER_GATEWAY));
     cluster.run("capture", "show", name).expect(2);
+  }
+
+  @Test
+  void anAbortedStartSaysSo() throws Exception {
+    try (Running start = halted("start", "unwanted")) {
+      cluster.run("capture", "abort", "unwanted").expect(0);
+      assertThat(start.await().expect(4).err()).contains("has aborted the capture");
+    }
+  }
+
+  @Test
+  void aStartNamesTheLockThatOutlastsItsPatience() throws Exception {
+    Rig.execute(locker, "BEGIN; LOCK late");
+    Object process = Rig.run(locker, "SELECT pg_backend_pid()").getFirst();
+    assertThat(cluster.run("capture", "start", "locked", "--wait", "1").expect(4).err())
+        .contains("server process " + process + " has locked public.late for over 1 s");
+    assertThat(isRecording(Rig.GATEWAY)).isFalse();
+  }
+
+  @Test
+  void aStartThatWasPausedAmidACallBlamesNoGateway() throws Exception {
+    Rig.execute(client, "BEGIN");
+    try (Running start = cluster.start("capture", "start", "late")) {
+      LocalCluster.awaitUntil("it polls the gateways", () -> start.errSoFar().contains("waiting"));
+      cluster.pause(Rig.OTHER_GATEWAY);
+      Running.sleep(Duration.ofMillis(100));
+      start.pauseFor(Duration.ofSeconds(2));
+      cluster.resume(Rig.OTHER_GATEWAY);
+      Rig.execute(client, "COMMIT");
+      start.await().expect(0);
+    }
+    cluster.run("capture", "abort", "late").expect(0);
+  }
+
+  /** The stop cannot go on while its loop is in the report of its progress. */
+  @Test
+  void aStopHasNoSessionOnProductionWhileItOrders() throws Exception {
+    String name = rig.start();
+    Rig.execute(client, "INSERT INTO other VALUES (1)");
+    var ordering = new CompletableFuture<Done>();
+    var checked = new CompletableFuture<Done>();
+    Progress halting =
+        (phase, _, _, _) -> {
+          if (phase.equals("ordering blocks") && ordering.complete(Done.DONE)) {
+            checked.join();
+          }
+        };
+    Deployment deployment = new ClusterFolder(cluster.folder()).load();
+    try (var host =
+        new Host(cluster.folder().resolve("stop"), deployment.credentials(null), Duration.ZERO)) {
+      Env env = host.startLoop("stop");
+      CompletableFuture<Manifest> stop =
+          new OffLoop(env)
+              .start(
+                  () ->
+                      new Captures(env, Vaults.connect(env, cluster.cluster()))
+                          .stop(
+                              name,
+                              PostgresBackend.captureSource(env, cluster.cluster()),
+                              halting));
+      try {
+        ordering.get(1, TimeUnit.MINUTES);
+        awaitRow(direct, NO_SESSION_IS_LEFT);
+      } finally {
+        checked.complete(Done.DONE);
+      }
+      assertThat(stop.get().state()).isEqualTo(Manifest.State.COMPLETE);
+    }
   }
 
   @Test

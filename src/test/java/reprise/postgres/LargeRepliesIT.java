@@ -85,16 +85,22 @@ class LargeRepliesIT {
   }
 
   @Test
-  void anErrorThatQuotesALargeValueIsCut() throws Exception {
+  void anErrorThatQuotesALargeValuePassesWholeAndIsNotRecorded() throws Exception {
     rig.reset("");
+    failOnAValueOf(17 << 20);
     String capture = rig.start();
+    failOnAValueOf(LARGE);
+    assertThat(rig.cluster.run("capture", "stop", capture).expect(3).out()).contains("16 MiB");
+  }
+
+  private static void failOnAValueOf(int bytes) throws Exception {
     try (Connection client = rig.connect()) {
       execute(client, "SET log_min_messages = panic");
-      assertThatThrownBy(() -> run(client, "SELECT repeat(repeat('é', 512), ?)::int", LARGE / 1024))
-          .hasFieldOrPropertyWithValue("SQLState", "22P02");
+      assertThatThrownBy(() -> run(client, "SELECT repeat(repeat('é', 512), ?)::int", bytes / 1024))
+          .hasFieldOrPropertyWithValue("SQLState", "22P02")
+          .satisfies(error -> assertThat(error.getMessage().length()).isGreaterThan(bytes / 2));
       assertThat(run(client, "SELECT 1")).containsExactly(1);
     }
-    assertThat(rig.cluster.run("capture", "stop", capture).expect(3).out()).contains("16 MiB");
   }
 
   private static long copyOut(Connection client, String sql) throws Exception {

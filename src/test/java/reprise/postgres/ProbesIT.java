@@ -50,6 +50,25 @@ class ProbesIT {
   }
 
   @Test
+  void norDoesCodeThatIsGivenTheCommand() throws Exception {
+    rig.reset(
+        """
+        CREATE TABLE job AS SELECT 'DEALLOCATE ALL' AS command;
+        CREATE FUNCTION run(command text) RETURNS int LANGUAGE plpgsql
+          AS 'BEGIN EXECUTE command; RETURN 1; END';
+        """);
+    rig.capture(
+        () -> {
+          try (Connection client = rig.connect()) {
+            assertThat(run(client, "SELECT run(command) FROM job")).containsExactly(1);
+            execute(client, "DO 'BEGIN EXECUTE (SELECT command FROM job); END'");
+            execute(client, "PREPARE p AS SELECT run(command) FROM job");
+            assertThat(run(client, "EXECUTE p")).containsExactly(1);
+          }
+        });
+  }
+
+  @Test
   void aSerializableTransactionHoldsWhatItWouldHoldDirectly() throws Exception {
     rig.reset("CREATE TABLE t (id serial PRIMARY KEY, n int); INSERT INTO t (n) VALUES (0)");
     rig.capture(

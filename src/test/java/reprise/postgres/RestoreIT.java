@@ -168,6 +168,18 @@ class RestoreIT {
   }
 
   @Test
+  void soIsTextThatNoServerWouldLoad() throws Exception {
+    rig.reset(
+        """
+        CREATE FUNCTION raw(bytea) RETURNS text LANGUAGE internal STRICT AS 'byteasend';
+        CREATE TABLE broken AS SELECT ARRAY[raw('Secret\\377')] AS v
+        """);
+    assertThat(rig.withOwnPrograms("capture", "start", "invalid").expect(3).err())
+        .contains("public.broken", "not valid in the database's encoding")
+        .doesNotContain("Secret");
+  }
+
+  @Test
   void newerProgramsAndTheServersTimeoutsDoNoHarm() throws Exception {
     try (var own = new Rig(false)) {
       own.reset("CREATE TABLE t AS SELECT 1 AS v");

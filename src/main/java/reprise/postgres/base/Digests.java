@@ -5,7 +5,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import reprise.model.Failure;
 import reprise.model.TableDigests.Digest;
 import reprise.postgres.objects.Table;
 import reprise.postgres.server.Database;
@@ -20,6 +22,13 @@ public final class Digests {
 
   /** Of a relation that was truncated or altered between the snapshot and its digest. */
   public static final Digest UNKNOWN = new Digest(-1, 0);
+
+  private static final String ROW = "ROW(r.*)::text";
+  private static final String VALID_ROW =
+      "convert_from(convert_to(%s, getdatabaseencoding()), getdatabaseencoding())".formatted(ROW);
+
+  /** How the server names an invalid byte, in any language. */
+  private static final Pattern BAD_BYTE = Pattern.compile("[ :]0x[0-9a-f]{2}\\b");
 
   private static final String USERS_OWN =
       """
@@ -106,14 +115,30 @@ public final class Digests {
   }
 
   public static Digest of(Database database, Source source) {
-    return digest(database, source.from);
+    return digest(database, source.from, ROW);
+  }
+
+  /** Refused if a row has text that the server holds, and would not take in again. */
+  public static Digest ofRestorable(Database database, Source source) {
+    try {
+      return digest(database, source.from, source.name.startsWith(VIEW) ? ROW : VALID_ROW);
+    } catch (Failure failure) {
+      if (!BAD_BYTE.matcher(Failure.describe(failure)).find()) {
+        throw failure;
+      }
+      throw Failure.refused(
+          ("the capture was not started, since no restore could load %s: it has text that is not"
+                  + " valid in the database's encoding. Mend the rows for which"
+                  + " convert_to(COLUMN::text, getdatabaseencoding()) fails")
+              .formatted(source.name));
+    }
   }
 
   /** As if the table or view had just these columns, in this order. */
   public static Digest ofColumns(Database database, String source, List<String> columns) {
     open(database, source);
     String list = String.join(", ", columns.stream().map(Database::quote).toList());
-    return digest(database, "(SELECT %s FROM %s r)".formatted(list, source));
+    return digest(database, "(SELECT %s FROM %s r)".formatted(list, source), ROW);
   }
 
   /** Materialized views, sequences, large objects, and the users' rows in extensions' tables. */
@@ -146,8 +171,8 @@ public final class Digests {
         .toList();
   }
 
-  private static Digest digest(Database database, String source) {
-    String sum = "coalesce(sum(hashtextextended(ROW(r.*)::text COLLATE \"C\", 0)), 0)";
+  private static Digest digest(Database database, String source, String text) {
+    String sum = "coalesce(sum(hashtextextended(" + text + " COLLATE \"C\", 0)), 0)";
     List<String> row =
         database.rows("SELECT count(*), " + sum + " FROM " + source + " r").getFirst();
     return new Digest(Long.parseLong(row.get(0)), new BigInteger(row.get(1)).longValue());

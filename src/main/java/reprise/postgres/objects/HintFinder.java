@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import reprise.postgres.raw.Hints;
 import reprise.postgres.server.Database;
+import reprise.postgres.text.GivenCommands;
 import reprise.postgres.text.Tokens;
 
 /** Works out the {@link Hints} that tell a gateway which probes a statement needs. */
@@ -90,6 +91,9 @@ final class HintFinder {
 
   private Set<String> deallocatingRoutines() {
     var found = new TreeSet<String>();
+    catalog.routines().stream()
+        .filter(routine -> GivenCommands.areRunBy(Tokens.of(routine.body())))
+        .forEach(routine -> found.add(routine.name()));
     while (found.addAll(
         catalog.routines().stream()
             .filter(routine -> Hints.mayDeallocate(routine.body(), found))

@@ -9,13 +9,14 @@ import reprise.postgres.server.Pipe;
 
 /**
  * Keeps a server's large messages from filling the heap. A client's row passes in parts, as it
- * arrives. Any other message is gathered, since the gateway must read it.
+ * arrives. Any other message is gathered, since the gateway must read it. A very large error or
+ * notice does both, and the gateway reads a copy that is cut.
  */
 final class LargeReplies {
   /** A larger message comes in parts. */
   static final int WHOLE_BYTES = 256 << 10;
 
-  /** An error or a notice may quote a value of any size. Each of its fields is cut here. */
+  /** An error or a notice may quote a value of any size. Each field of the copy is cut here. */
   private static final int MAX_FIELD_BYTES = 16 << 20;
 
   private final Pipe pipe;
@@ -25,6 +26,7 @@ final class LargeReplies {
   private @Nullable ByteWriter gathered;
   private int missing;
   private boolean report;
+  private boolean passing;
   private int fieldBytes;
   private boolean cutting;
 
@@ -44,6 +46,7 @@ final class LargeReplies {
     }
     missing -= frame.length();
     if (gathered != null) {
+      pass(frame);
       gather(gathered, frame.bytes(), frame.offset(), frame.length());
     } else if (pipe.passesRest(frame)) {
       client.forward(frame);
@@ -57,6 +60,11 @@ final class LargeReplies {
       return;
     }
     report = first.type() == 'E' || first.type() == 'N';
+    passing =
+        report
+            && first.length() + missing > MAX_FIELD_BYTES
+            && !(first.type() == 'N' ? pipe.mutesNotices() : pipe.awaitsOwnReply());
+    pass(first);
     gathered = new ByteWriter().int8(first.type()).int32(0);
     gather(gathered, first.bytes(), first.bodyOffset(), first.bodyLength());
   }
@@ -70,7 +78,18 @@ final class LargeReplies {
     if (missing == 0) {
       gathered = null;
       out.setInt32(1, out.size() - 1);
-      next.accept(new Frame(out.array(), 0, out.size()));
+      var copy = new Frame(out.array(), 0, out.size());
+      if (passing) {
+        client.withoutRepeating(copy.type(), () -> next.accept(copy));
+      } else {
+        next.accept(copy);
+      }
+    }
+  }
+
+  private void pass(Frame part) {
+    if (passing) {
+      client.forward(part);
     }
   }
 

@@ -158,7 +158,8 @@ final class Shapes {
               verb,
               draws ? sequences(tokens) : List.of(),
               mayCommit,
-              Hints.mayDeallocate(text, hints.deallocating()),
+              Hints.mayDeallocate(text, hints.deallocating())
+                  || (tokens.is(0, "execute") && !hints.deallocating().isEmpty()),
               secret,
               executes(tokens),
               verb == Verb.DATA && storesRows(tokens),

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import reprise.postgres.text.GivenCommands;
 import reprise.postgres.text.Repeatable;
 import reprise.postgres.text.Tokens;
 
@@ -41,6 +42,7 @@ public record Hints(
   public static boolean mayDeallocate(String code, Set<String> deallocating) {
     String text = code.toLowerCase(Locale.ROOT);
     return text.contains("deallocate")
+        || (text.contains("execute") && GivenCommands.areRunByBodyIn(code))
         || deallocating.stream().anyMatch(name -> text.contains(name.toLowerCase(Locale.ROOT)));
   }
 

@@ -3,6 +3,7 @@ package reprise.postgres.server;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import reprise.pgwire.Frame;
 import reprise.pgwire.Frontend;
 import reprise.pgwire.Wire;
@@ -140,10 +141,12 @@ public final class Pipe {
 
   /** Whether the next reply is to a {@link #muted} request. */
   public boolean awaitsOwnReply() {
-    return awaited.stream()
-        .filter(request -> !request.endsCopy())
-        .limit(1)
-        .anyMatch(request -> request.listener instanceof Muted);
+    return nextListener().anyMatch(listener -> listener instanceof Muted);
+  }
+
+  /** Whether a notice would be dropped now. */
+  public boolean mutesNotices() {
+    return nextListener().anyMatch(Listener::mutesNotices);
   }
 
   /** I, T or E, as of the last ReadyForQuery. */
@@ -176,6 +179,10 @@ public final class Pipe {
 
   public boolean isCopyingIn() {
     return copyingIn;
+  }
+
+  private Stream<Listener> nextListener() {
+    return awaited.stream().filter(request -> !request.endsCopy()).limit(1).map(Awaited::listener);
   }
 
   private void sent(char type, Listener listener) {

@@ -78,10 +78,7 @@ final class Gateways {
 
   /** The folders that those that can be reached are recording into. */
   List<String> folders() {
-    return each((_, client) -> client.call(Control.FOLDER, Done.DONE, ANSWER)).values().stream()
-        .filter(folder -> !folder.isEmpty())
-        .distinct()
-        .toList();
+    return recordings().values().stream().filter(folder -> !folder.isEmpty()).distinct().toList();
   }
 
   /** Tells those that can be reached. A hold ends by itself. */
@@ -126,6 +123,11 @@ final class Gateways {
     return clients.keySet();
   }
 
+  /** The folder that each records into, or nothing. One that does not answer is missing. */
+  private Map<String, String> recordings() {
+    return each((_, client) -> client.call(Control.FOLDER, Done.DONE, ANSWER));
+  }
+
   /** The microseconds since then, at most, on the server's clock. */
   private long mostSince(long nanos) {
     long micros = (loop.env().nanoTime() - nanos) / 1000;
@@ -143,6 +145,9 @@ final class Gateways {
           try {
             all.add(OffLoop.await(answer));
           } catch (Failure failure) {
+            if (failure.kind == Failure.Kind.UNREACHABLE && recordings().containsKey(name)) {
+              throw new Overtaken("this command or " + name + " stood still for a while");
+            }
             throw new Failure(failure.kind, name + ": " + failure.getMessage());
           }
         });

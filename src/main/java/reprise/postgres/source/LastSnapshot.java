@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Failure;
 import reprise.model.TableDigests;
+import reprise.postgres.base.Digests;
 import reprise.postgres.base.Moment;
 import reprise.postgres.objects.Schema;
 import reprise.postgres.objects.Survivors;
@@ -72,10 +73,11 @@ final class LastSnapshot {
         new TableScans(
             reader,
             new WrittenRows(loop, vault, Control.rawFolder(folder)),
-            new TableScans.Writers(first.xmax(), snapshot.xmax() - first.xmax(), opening));
+            new TableScans.Writers(first.xmax(), snapshot.xmax() - first.xmax(), opening),
+            Digests::of);
     boolean lenient = tries.failures() >= (tries.isOverdue() ? SLOW_STRICT_TRIES : STRICT_TRIES);
     if (inventory != null) {
-      scans.first(inventory, wanted, contended, _ -> lenient);
+      scans.first(wanted, contended, _ -> lenient);
     }
     reader.unlock();
     Inventory last = reader.read(Inventory::of);

@@ -45,8 +45,8 @@ final class LockGuard implements AutoCloseable {
   private final CompletableFuture<Done> ended = new CompletableFuture<>();
   private String yields = "0";
 
-  /** Returns once the guard is running. */
-  LockGuard(ServerUrl url, String folder) {
+  /** Returns once the guard is running. It fails once a reader's lock wait outlasts patience. */
+  LockGuard(ServerUrl url, String folder, Duration patience) {
     this.url = url;
     name = prefix(folder) + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt());
     database = new Database(url.withApplication(name + " waits"));
@@ -60,6 +60,8 @@ final class LockGuard implements AutoCloseable {
       close();
       throw error;
     }
+    Thread.startVirtualThread(
+        () -> limitWaits(new LockWaits(database, name + " reads ", patience)));
   }
 
   /** Ends the sessions of every command that works on the capture in this folder. */
@@ -103,10 +105,21 @@ final class LockGuard implements AutoCloseable {
       own.execute(Database.script(LockGuard.class, "lock-guard.sql"));
       ended.completeExceptionally(Failure.failed("the command's session on production has ended"));
     } catch (Failure failure) {
-      ended.completeExceptionally(
-          Failure.failed("the guard against blocking clients failed: " + failure.getMessage()));
-      end(url, name + " reads ");
+      fail("the guard against blocking clients failed: " + failure.getMessage());
     }
+  }
+
+  private void limitWaits(LockWaits waits) {
+    try {
+      fail(waits.awaitOverdue());
+    } catch (Failure closed) {
+      // The command is over, or its next query says why the connection is.
+    }
+  }
+
+  private void fail(String why) {
+    ended.completeExceptionally(Failure.failed(why));
+    end(url, name + " reads ");
   }
 
   /** The last two words of the guard's name, or none if it does not run. */

@@ -5,17 +5,23 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import reprise.capture.CaptureSource;
+import reprise.capture.Captures;
 import reprise.model.Done;
+import reprise.model.Failure;
 import reprise.postgres.server.OffLoop;
 import reprise.postgres.server.ServerUrl;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
+import reprise.runtime.Futures;
 import reprise.runtime.Node;
 import reprise.runtime.Progress;
 import reprise.vault.Vault;
 
 /** A production PostgreSQL database and its gateways. */
 public final class Production implements CaptureSource {
+  private static final int LOOKS_FOR_AN_ABORT = 20;
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
+
   private final Env env;
   private final OffLoop loop;
   private final ServerUrl url;
@@ -56,20 +62,43 @@ public final class Production implements CaptureSource {
             throw new TryAgain();
           } catch (RuntimeException error) {
             gateways.abandon(folder);
-            throw error;
+            throw unlessAborted(folder, error);
           }
         });
   }
 
   private Opening open(String folder, Tries tries) {
-    try (var reader = new SnapshotReader(url, folder, tries.contended)) {
+    try (var reader = tries.reader(url, folder)) {
       return new Start(loop, vault, gateways, folder, reader, tries).run(patience);
     }
   }
 
   @Override
   public CompletableFuture<Closing> stop(String folder, Opening opening, Progress progress) {
-    return env.offload(() -> new Stop(loop, url, vault, gateways, folder, opening, progress).run());
+    return env.offload(
+        () -> {
+          try {
+            return new Stop(loop, url, vault, gateways, folder, opening, progress).run();
+          } catch (RuntimeException error) {
+            throw unlessAborted(folder, error);
+          }
+        });
+  }
+
+  /** An abort ends the command's sessions first, and deletes the folder a moment later. */
+  private RuntimeException unlessAborted(String folder, RuntimeException error) {
+    if (Failure.is(Failure.Kind.UNREACHABLE, error)) {
+      return error;
+    }
+    var captures = new Captures(env, vault);
+    int looks = Failure.is(Failure.Kind.FAILED, error) ? LOOKS_FOR_AN_ABORT : 1;
+    for (int look = 0; look < looks; look++) {
+      if (!loop.call(() -> captures.isLive(folder).exceptionally(_ -> true))) {
+        return Failure.failed("another command has aborted the capture, and deleted it");
+      }
+      loop.call(() -> Futures.sleep(env, BETWEEN_LOOKS));
+    }
+    return error;
   }
 
   @Override

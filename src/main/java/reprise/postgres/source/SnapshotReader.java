@@ -31,6 +31,18 @@ final class SnapshotReader implements AutoCloseable {
       Stream.of(0, 0, 50, 150, 300).map(Duration::ofMillis).toList();
 
   private static final String VERSIONS = Database.script(SnapshotReader.class, "versions.sql");
+
+  /** Changes when any lasting relation, routine, type or schema does. */
+  private static final String OBJECTS =
+      """
+      SELECT sum(hashtext(oid || ' ' || xmin)) FROM (
+        SELECT oid, xmin, relnamespace FROM pg_class
+        UNION ALL SELECT oid, xmin, pronamespace FROM pg_proc
+        UNION ALL SELECT oid, xmin, typnamespace FROM pg_type
+        UNION ALL SELECT oid, xmin, oid FROM pg_namespace) AS objects
+      WHERE relnamespace IN (SELECT oid FROM pg_namespace WHERE nspname !~ '^pg_')
+      """;
+
   private static final String BEGIN = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
   private static final long WHOLE_DATABASE = 0;
 
@@ -46,10 +58,14 @@ final class SnapshotReader implements AutoCloseable {
   /** Whether the worker is in the transaction that {@link #lock} began. */
   private boolean locked;
 
-  /** Adds to {@code contended} each relation that it gives way for, or finds changed. */
-  SnapshotReader(ServerUrl url, String folder, Set<Long> contended) {
+  /**
+   * Adds to {@code contended} each relation that it gives way for, or finds changed.
+   *
+   * @param patience how long a read may wait for a lock
+   */
+  SnapshotReader(ServerUrl url, String folder, Set<Long> contended, Duration patience) {
     this.contended = contended;
-    guard = new LockGuard(url, folder);
+    guard = new LockGuard(url, folder, patience);
     try {
       worker(Duration.ZERO);
       holder = new Database(guard.readerUrl(Duration.ZERO));
@@ -164,18 +180,28 @@ final class SnapshotReader implements AutoCloseable {
         return inTransaction(grace, work);
       } catch (Failure failure) {
         dropWorker();
+        guard.requireRunning();
         requireSnapshot();
         Optional<Long> gaveWay = guard.gaveWay();
         if (gaveWay.isEmpty()) {
-          // An error such as a missing table may come from a schema change.
-          requireNone(onHolder(database -> changes(database, WHOLE_DATABASE)));
-          throw failure;
+          throw blame(failure);
         }
         wanted = gaveWay.get();
         contended.add(wanted);
       }
     }
     throw new Overtaken("a client needed a lock on " + name(wanted));
+  }
+
+  /** An error such as a missing table or routine may come from any change of the schema. */
+  private RuntimeException blame(Failure failure) {
+    if (Failure.isRejection(failure)) {
+      return failure;
+    }
+    requireNone(onHolder(database -> changes(database, WHOLE_DATABASE)));
+    return onHolder(database -> database.text(OBJECTS)).equals(guard.database.text(OBJECTS))
+        ? failure
+        : new Overtaken("the schema changed during a read, which failed: " + failure.getMessage());
   }
 
   private <T> T inTransaction(Duration grace, Function<Database, T> work) {
@@ -247,6 +273,7 @@ final class SnapshotReader implements AutoCloseable {
     if (worker == null || !worker.url().equals(url)) {
       dropWorker();
       worker = new Database(url);
+      worker.execute("SET lock_timeout = 0");
     }
     return worker;
   }

@@ -95,14 +95,15 @@ final class Start {
             reader,
             new WrittenRows(loop, vault, Control.rawFolder(folder)),
             new TableScans.Writers(
-                xid, WrittenRows.haveWrapped(xid) ? WrittenRows.LOOK_AHEAD : 0, TableDigests.NONE));
+                xid, WrittenRows.haveWrapped(xid) ? WrittenRows.LOOK_AHEAD : 0, TableDigests.NONE),
+            Digests::ofRestorable);
     var base = new BaseCopy(loop, vault, folder, reader);
     boolean inPieces = tries.failures() >= TRIES_BEFORE_PIECES;
     Inventory inventory;
     try {
       if (inPieces) {
         base.dumpRowsOf(contended);
-        scans.first(earlier, wanted, contended, Start::isRefreshed);
+        scans.first(wanted, contended, Start::isRefreshed);
       }
       inventory = reader.read(Inventory::of);
       if (inPieces) {

@@ -5,8 +5,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import reprise.model.Failure;
 import reprise.model.TableDigests;
 import reprise.model.TableDigests.Digest;
 import reprise.postgres.base.Digests;
@@ -37,10 +39,16 @@ final class TableScans {
   private final SnapshotReader reader;
   private final WrittenRows rows;
   private final Writers writers;
+  private final BiFunction<Database, Digests.Source, Digest> digester;
   private final Map<Digests.Source, Scan> scans = new HashMap<>();
   private final Map<String, WrittenRows.Saved> saved = new TreeMap<>();
 
-  TableScans(SnapshotReader reader, WrittenRows rows, Writers writers) {
+  TableScans(
+      SnapshotReader reader,
+      WrittenRows rows,
+      Writers writers,
+      BiFunction<Database, Digests.Source, Digest> digester) {
+    this.digester = digester;
     this.reader = reader;
     this.rows = rows;
     this.writers = writers;
@@ -62,15 +70,20 @@ final class TableScans {
     return Set.copyOf(database.column(query, oids).stream().map(Long::valueOf).toList());
   }
 
-  /** Scans some tables at once, before clients can change them. The inventory may be older. */
+  /** Scans some tables at once, before clients can change them. {@code wanted} may be older. */
   void first(
-      Inventory inventory,
       Map<String, Survivors.Wanted> wanted,
       Set<Long> tables,
       Predicate<Digests.Source> dispensable) {
-    inventory.sources.stream()
-        .filter(source -> tables.contains(source.oid()))
-        .forEach(source -> scan(source, wanted, dispensable.test(source)));
+    for (Digests.Source source : reader.read(Digests::sources)) {
+      try {
+        if (tables.contains(source.oid())) {
+          scan(source, wanted, dispensable.test(source));
+        }
+      } catch (Failure mayWantAColumnThatIsGone) {
+        // It is scanned again with all the others.
+      }
+    }
   }
 
   /** A {@code dispensable} table that can no longer be read gets {@link Digests#UNKNOWN}. */
@@ -110,7 +123,7 @@ final class TableScans {
   }
 
   private Scan scan(Database database, Digests.Source source, Survivors.@Nullable Wanted wanted) {
-    Digest digest = Digests.of(database, source);
+    Digest digest = digester.apply(database, source);
     if (wanted == null
         || writers.xids <= 0
         || (!wanted.hasHeirs() && digest.equals(writers.before.tables().get(source.name())))) {

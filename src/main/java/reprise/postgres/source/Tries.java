@@ -50,12 +50,16 @@ final class Tries {
   <T> T repeat(ServerUrl url, String folder, Function<SnapshotReader, T> work) {
     while (true) {
       rest();
-      try (var reader = new SnapshotReader(url, folder, contended)) {
+      try (var reader = reader(url, folder)) {
         return work.apply(reader);
       } catch (Overtaken overtaken) {
         count(overtaken);
       }
     }
+  }
+
+  SnapshotReader reader(ServerUrl url, String folder) {
+    return new SnapshotReader(url, folder, contended, patience);
   }
 
   /** Comes before each try. */

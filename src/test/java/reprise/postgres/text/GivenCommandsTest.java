@@ -1,0 +1,35 @@
+package reprise.postgres.text;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class GivenCommandsTest {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BEGIN EXECUTE command; END",
+        "BEGIN EXECUTE NEW.command; END",
+        "BEGIN EXECUTE (SELECT command FROM jobs); END",
+        "BEGIN EXECUTE format('%s ALL', verb); END",
+        "DECLARE q text := 'SELECT 1'; BEGIN SELECT command INTO q FROM jobs; EXECUTE q; END",
+        "BEGIN q := 'SELECT 1'; IF true THEN q := command; END IF; EXECUTE q; END"
+      })
+  void aCommandFromElsewhereIsFound(String body) {
+    assertThat(GivenCommands.areRunByBodyIn("SELECT 1; DO $$" + body + "$$")).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BEGIN EXECUTE 'INSERT INTO ' || name || ' SELECT $1.*' USING NEW; END",
+        "BEGIN RETURN QUERY EXECUTE format('SELECT * FROM %I', name); END",
+        "DECLARE q text := 'SELECT 1'; BEGIN q := q || filter; EXECUTE q; END",
+        "BEGIN q = format('DELETE FROM %I', name); EXECUTE q; END",
+        "BEGIN GRANT EXECUTE ON FUNCTION f TO PUBLIC; END"
+      })
+  void aCommandThatIsSpeltOutIsNot(String body) {
+    assertThat(GivenCommands.areRunByBodyIn("EXECUTE p; DO $$" + body + "$$")).isFalse();
+  }
+}
