@@ -43,15 +43,35 @@ Two choices:
 
 One mistake: counting every error of class 42 at a commit as a deferred check took in 42P05, which a Parse of `COMMIT` can give. `TransparencyIT` caught it.
 
+## Fixed later: what the server describes, warns of and reports
+
+| Finding | Now | Test |
+|---|---|---|
+| A statement that was prepared and never run now fails, or is described otherwise | `inconclusive` | `ComparisonIT` |
+| A parameter is described with another type. A column has another length or precision. | `regressions` | `ComparisonIT` |
+| One of the server's own warnings comes or goes | `regressions` | `server-warnings-changed` |
+| A setting that the server reports has another default, or changed code sets it | `inconclusive` | `server-reports-changed` |
+
+The options below were weighed by reading the code. Only the chosen ones were built.
+
+- **An unrun statement is a step of its session, between transactions.** A list of all such statements, tried once on the test database, lacks each session's user, search path and
+  temporary tables. A record inside the transaction would change which probes the gateway may send, and would hold locks that the order knows nothing of.
+  The price is that a table which only the transaction could see is gone, so "no such table" counts only for a changed one.
+- **That step is no request.** Many drivers prepare in one round trip and run in the next. Counting those would change every capture's number of requests, and report each
+  difference twice. A verdict's counts must add up to that number, so a difference is a remark in the reason, and not a mismatch. It is dropped if the session runs the statement later.
+- **Not every length is compared.** A Describe of a statement gives the modifiers from the analysis, and one of a portal those from the plan, where a `CASE` may have been folded.
+  Describing every statement on production would settle that, and cost a message for each.
+- **Warnings are a set of SQLSTATEs.** Their wording changes between versions (the one for a table that `ANALYZE` skips did), and a warning about a statement's text comes once for each analysis.
+- **Reported settings are compared at their sources.** The server reports them at a Sync, and a replay's Syncs and transaction blocks are not the client's. A client's own `SET` runs as in
+  production, which leaves defaults, roles and changed code.
+
 ## Found and not fixed
 
 Each of these still ends as `consistent`.
 
 | Change | Why it stays hidden |
 |---|---|
-| A statement that was prepared and never run now fails. A parameter is described with another type. | A capture has executions only. |
 | A statement that was interrupted in production would now end otherwise for a cause other than changed code, such as a lost right | It is not run, and is counted as `interrupted`. |
-| A column's length, a warning of the server's own, or a setting that it reports to the client | They are not recorded. |
 | A loop draws fewer values from a sequence, or a `DO` block passes a changed function's result to `setval` | Production's values are handed out, and its last positions are only bounds. |
 
 A sum of floats that is a hundred times too high ends as undecidable, although no order of rows explains a difference of that size.

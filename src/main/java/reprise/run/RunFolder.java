@@ -30,6 +30,7 @@ record RunFolder(Env env, Vault vault, String run) {
   static final String REPORTED = "reported";
   static final String ACCEPTED = "accepted/";
   static final String NOTES = "note/";
+  static final String REMARKS = "remark/";
   static final String TERMS = "term/";
   static final String CHECKPOINTS = "checkpoint/";
   static final String TIMINGS = "timings/";

@@ -21,12 +21,15 @@ import java.util.function.Function;
 import reprise.model.Codec;
 import reprise.model.Done;
 import reprise.model.Failure;
+import reprise.model.Hashes;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.vault.Vault;
 
 /** The runs in the vault. */
 public final class Runs {
+  public static final int MOST_REMARKS = 10;
+
   static final Codec<RunResult> RESULT = Codec.json(RunResult.class);
 
   private static final Codec<RunInfo> INFO = Codec.json(RunInfo.class);
@@ -195,6 +198,26 @@ public final class Runs {
 
   public CompletableFuture<Boolean> hasNote(String run, String name) {
     return folder(run).lastKey(RunFolder.NOTES + name).thenApply(Optional::isPresent);
+  }
+
+  /** Saves a difference that belongs to no request, in words. */
+  public CompletableFuture<Done> remark(String run, String text) {
+    String key = RunFolder.REMARKS + Long.toHexString(Hashes.of(text));
+    return folder(run).put(key, Codec.STRING, text);
+  }
+
+  /** Up to {@link #MOST_REMARKS} of those. */
+  public CompletableFuture<List<String>> remarks(String run) {
+    RunFolder folder = folder(run);
+    return folder
+        .keys(RunFolder.REMARKS)
+        .thenCompose(
+            keys ->
+                Futures.all(
+                    keys.stream()
+                        .limit(MOST_REMARKS)
+                        .map(key -> folder.get(key, Codec.STRING))
+                        .toList()));
   }
 
   public CompletableFuture<Timings> timings(String run) {

@@ -1,13 +1,22 @@
 package reprise.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static reprise.postgres.FixedConversations.parse;
+import static reprise.postgres.FixedConversations.sync;
 
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.time.Duration;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import reprise.harness.Ran;
 import reprise.harness.Running;
+import reprise.host.TestHosts;
+import reprise.pgwire.Frontend;
+import reprise.pgwire.WireClient;
+import reprise.runtime.Env;
 import tools.jackson.databind.JsonNode;
 
 /** Differences that no row shows, on an upgrade. */
@@ -52,6 +61,62 @@ class ComparisonIT {
     JsonNode result = rig.replayAfter(capture, wake.formatted("'#' || NEW.id")).expect(4).json();
     assertThat(result.get("reason").asString())
         .contains("2 of the 3 notifications", "channel jobs were not sent");
+  }
+
+  @Test
+  void whatTheServerDescribesMustStay(@TempDir Path folder) throws Exception {
+    rig.reset(
+        """
+        CREATE TABLE shown (name varchar(10), code varchar(20), price numeric(6, 2));
+        INSERT INTO shown VALUES ('a', 'b', 1);
+        CREATE TABLE sought (id int); CREATE TABLE typed (id int); CREATE TABLE unread (note text)
+        """);
+    String capture;
+    try (var hosts = new TestHosts()) {
+      Env env = hosts.loop(folder);
+      capture =
+          rig.capture(
+              () -> {
+                var client = new FixedConversations(env, rig, rig.cluster.node(Rig.GATEWAY).data());
+                prepare(client, "unrun", "SELECT note FROM unread");
+                prepare(client, "run", "SELECT count(*) FROM sought WHERE id = $1");
+                client.say(WireClient.bind("", "run", 1), new Frontend.Execute("", 0), sync());
+                // The plan, and no declaration, gives this column its length.
+                prepare(
+                    client, "folded", "SELECT CASE WHEN true THEN name ELSE code END FROM shown");
+                client.say(new Frontend.Query("SELECT name FROM shown"));
+                client.say(new Frontend.Query("SELECT price FROM shown"));
+                client.say(new Frontend.Query("BEGIN; CREATE TEMP TABLE gone (id int)"));
+                prepare(client, "temporary", "SELECT id FROM gone");
+                prepare(client, "typed", "DELETE FROM typed WHERE id = $1");
+                client.say(new Frontend.Query("ROLLBACK"));
+                client.leave();
+              });
+    }
+    rig.expectConsistent(capture);
+
+    String unrun = "ALTER TABLE unread DROP note; ALTER TABLE typed ALTER id TYPE bigint";
+    assertThat(rig.replayAfter(capture, unrun).expect(4).json().get("reason").asString())
+        .contains(
+            "`SELECT note FROM unread` and did not run it, and that now fails with 42703",
+            "id = $1` and did not run it, and its parameter $1 has the type with OID 20");
+
+    Ran run =
+        rig.replayAfter(
+                capture,
+                "ALTER TABLE sought ALTER id TYPE bigint;"
+                    + "ALTER TABLE shown ALTER name TYPE varchar, ALTER price TYPE numeric(8, 2)")
+            .expect(1);
+    assertThat(run.json().get("mismatches").asLong()).isEqualTo(3);
+    assertThat(rig.mismatches(run))
+        .contains(
+            "its parameter $1 has the type with OID 20",
+            "its column name has another length",
+            "its column price has another length");
+  }
+
+  private static void prepare(FixedConversations client, String name, String sql) {
+    client.say(parse(name, sql), new Frontend.Describe(false, name), sync());
   }
 
   @Test

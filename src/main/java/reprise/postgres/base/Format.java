@@ -9,8 +9,9 @@ public record Format(int version) {
       List.of(
           "the names and types of results' columns",
           "the roles and rights of production",
-          "raised messages, notifications, transactions' access modes, clients' timeouts, and the"
-              + " causes of doubts");
+          "raised messages, the server's warnings and reported defaults, notifications, columns'"
+              + " lengths, parameters' types, statements that were only prepared, transactions'"
+              + " access modes, clients' timeouts, and the causes of doubts");
 
   public boolean isCurrent() {
     return version == Beginning.VERSION;

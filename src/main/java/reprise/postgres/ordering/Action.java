@@ -280,9 +280,7 @@ final class Action {
   /** Fills in what such a step has of the statement, wherever it is in the order. */
   void describe(Step step) {
     Directions directions = step.directions;
-    if (call.is(Exchange.Flag.FOREIGN_TEXT)) {
-      directions.flags.add(Directions.Flag.FOREIGN_TEXT);
-    }
+    directions.describeAs(call);
     if (call.is(Exchange.Flag.PREPARED)) {
       directions.flags.add(Directions.Flag.PREPARED);
     }
@@ -302,7 +300,7 @@ final class Action {
     if (call.notices != Raised.NONE || Raised.isByCode(call.outcome)) {
       directions.excuses.addAll(footprint.doubtsAboutMessages());
     }
-    directions.columnNames = call.columnNames;
+    directions.warnings = call.warnings;
     if (footprint.mayMeetBadRow()) {
       directions.flags.add(Directions.Flag.MAY_MEET_BAD_ROW);
     }

@@ -19,6 +19,7 @@ import reprise.postgres.objects.Writer;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.replay.Directions;
 import reprise.postgres.server.Raised;
+import reprise.postgres.server.Warnings;
 import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
 
@@ -104,6 +105,7 @@ final class Assembler {
     first.chosenRows = later.chosenRows;
     first.orderHash = later.orderHash;
     first.notices = Raised.both(first.notices, later.notices);
+    first.warnings = Warnings.both(first.warnings, later.warnings);
     first.set(Exchange.Flag.SUSPENDED, later.is(Exchange.Flag.SUSPENDED));
   }
 

@@ -21,18 +21,22 @@ import reprise.postgres.raw.SessionState;
 public final class Intake {
   private static final int SHARES = 16;
 
-  /** A session's first or last record, or one that ends a transaction. */
+  /** A record from outside a session's transactions, or one that ends a transaction. */
   public static final class Arrival {
     final Client client;
     final Exchange.Type type;
     final long time;
     final @Nullable Transaction transaction;
 
+    /** The record, if it is of a statement that was only prepared. */
+    final @Nullable Exchange prepared;
+
     private Arrival(Client client, Exchange record, @Nullable Transaction transaction) {
       this.client = client;
       this.transaction = transaction;
       type = record.type;
       time = record.start;
+      prepared = type == Exchange.Type.PREPARED ? record : null;
     }
   }
 
@@ -85,6 +89,9 @@ public final class Intake {
     }
     Client client = Objects.requireNonNull(clients.get(record.session));
     client.meter.follow(record);
+    if (record.type == Exchange.Type.PREPARED) {
+      return client.pending.isEmpty() ? new Arrival(client, record, null) : null;
+    }
     if (record.type == Exchange.Type.GOODBYE) {
       clients.remove(client.id);
     } else {

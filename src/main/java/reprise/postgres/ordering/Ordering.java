@@ -92,6 +92,10 @@ public final class Ordering {
     } else if (arrival.type == Exchange.Type.GOODBYE) {
       Runnable disconnect = () -> disconnect(client, arrival.time);
       timeline.at(client.line, arrival.time, () -> failures.thenDisconnect(client, disconnect));
+    } else if (arrival.prepared != null) {
+      Exchange record = arrival.prepared;
+      Runnable prepare = () -> prepare(client, record);
+      timeline.at(client.line, arrival.time, () -> failures.then(client, true, prepare));
     }
   }
 
@@ -227,13 +231,21 @@ public final class Ordering {
     output.add(step);
   }
 
+  private void prepare(Client client, Exchange record) {
+    stamper.deferrals.releaseOf(client);
+    var step = new Step(client, null, record.start, new Directions(Directions.Action.PREPARE));
+    step.statement = record.statement;
+    step.directions.describeAs(record);
+    output.add(step);
+  }
+
   private void disconnect(Client client, long time) {
     stamper.deferrals.releaseOf(client);
     List<Touch> locks = client.advisoryLocks ? List.of(Footprint.advisoryLocks()) : List.of();
     output.add(connectionStep(client, time, Directions.Action.DISCONNECT, locks));
     stamper.freedAtExit(client, locks);
     connected.remove(client);
-    usage = usage.and(client.meter.usage());
+    usage = usage.and(client.meter.usage(client.state));
     freeConnections.addLast(client.connection);
   }
 

@@ -2,6 +2,8 @@ package reprise.postgres.ordering;
 
 import reprise.postgres.base.Usage;
 import reprise.postgres.raw.Exchange;
+import reprise.postgres.raw.SessionState;
+import reprise.postgres.replay.Reported;
 
 /** Measures one session's {@link Usage} from its records. */
 final class UsageMeter {
@@ -32,8 +34,12 @@ final class UsageMeter {
     serializable |= record.is(Exchange.Flag.SERIALIZABLE);
   }
 
-  Usage usage() {
+  Usage usage(SessionState state) {
     return new Usage(
-        idle / 1000, idleInTransaction / 1000, transaction / 1000, serializable ? 1 : 0);
+        idle / 1000,
+        idleInTransaction / 1000,
+        transaction / 1000,
+        serializable ? 1 : 0,
+        Reported.leftToDefaults(state));
   }
 }

@@ -1,12 +1,15 @@
 package reprise.postgres.proxy;
 
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Statement;
+import reprise.pgwire.Backend;
 import reprise.pgwire.Frame;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.server.Raised;
 import reprise.postgres.server.ResultDigest;
+import reprise.postgres.server.Warnings;
 import reprise.postgres.text.Verb;
 
 /** One session's records, and where its transactions begin and end among them. */
@@ -15,6 +18,8 @@ final class Diary {
 
   /** Whether a BEGIN is in force. The pipe's status tells that only after a Sync. */
   boolean inBlock;
+
+  final UnrunStatements unrun;
 
   private final Recording recording;
   private final long session;
@@ -33,10 +38,13 @@ final class Diary {
   /** Those that have come since the last statement ended. */
   private long notices = Raised.NONE;
 
+  private List<String> warnings = List.of();
+
   Diary(Recording recording, long session, Supplier<@Nullable Execution> running) {
     this.running = running;
     this.recording = recording;
     this.session = session;
+    unrun = new UnrunStatements(recording, this);
     recording.join(this);
   }
 
@@ -102,11 +110,21 @@ final class Diary {
   }
 
   void noticed(Frame notice) {
-    notices = Raised.both(notices, Raised.of(notice));
+    var report = (Backend.Report) Backend.parse(notice);
+    notices = Raised.both(notices, Raised.of(report));
+    warnings = Warnings.with(warnings, report);
+  }
+
+  /** The server's own, since this was last asked. */
+  List<String> takeWarnings() {
+    List<String> taken = warnings;
+    warnings = List.of();
+    return taken;
   }
 
   void finished(Exchange exchange) {
     appendLast();
+    exchange.warnings = Warnings.both(exchange.warnings, takeWarnings());
     exchange.notices = notices;
     notices = Raised.NONE;
     if (exchange.type == Exchange.Type.STATEMENT) {
@@ -143,6 +161,7 @@ final class Diary {
     pipelined = false;
     long atSync = notices;
     notices = Raised.NONE;
+    warnings = List.of();
     if (inBlock) {
       transaction.setAborted(status == 'E');
       appendLast();
@@ -155,6 +174,7 @@ final class Diary {
       last.commitNotices = atSync;
     }
     endTransaction();
+    unrun.flush();
     busySince = Long.MAX_VALUE;
   }
 

@@ -103,7 +103,14 @@ final class Execution {
         probe(piece, _ -> {});
       }
     }
-    pipe.send(piece.frame(), parsing.then(relay(piece, _ -> {})));
+    pipe.send(piece.frame(), parsing.then(relay(piece, _ -> parsed(piece))));
+  }
+
+  private void parsed(Piece piece) {
+    prepared.warnings = diary.takeWarnings();
+    if (piece.audience() == Piece.Audience.CLIENT) {
+      diary.unrun.add(prepared);
+    }
   }
 
   void bind(Piece piece, Frontend.Bind bind, @Nullable Execution earlier) {

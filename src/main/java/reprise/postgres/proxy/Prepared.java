@@ -5,6 +5,8 @@ import org.jspecify.annotations.Nullable;
 import reprise.pgwire.Backend;
 import reprise.pgwire.Frame;
 import reprise.postgres.raw.Hints;
+import reprise.postgres.server.ResultColumns;
+import reprise.postgres.server.Warnings;
 import reprise.postgres.text.Limit;
 import reprise.postgres.text.OrderBy;
 import reprise.postgres.text.Sql;
@@ -25,6 +27,20 @@ final class Prepared {
 
   /** The result's columns, once the server has described them. */
   @Nullable List<Backend.Column> columns;
+
+  /** Theirs, as {@link ResultColumns#modifiers} gives them. */
+  List<Integer> modifiers = List.of();
+
+  /** What the client was told by a Describe of the statement. */
+  List<Integer> describedParameters = List.of();
+
+  List<Backend.Column> describedColumns = List.of();
+
+  /** Whether a capture has those parameters with an execution that succeeded. */
+  boolean parametersRecorded;
+
+  /** The {@link Warnings} of its Parse. */
+  List<String> warnings = List.of();
 
   /** For a simple query, the text's literals. */
   @Nullable Template template;
@@ -48,7 +64,17 @@ final class Prepared {
     if (frame.type() == 'T' || frame.type() == 'n') {
       columns =
           Backend.parse(frame) instanceof Backend.RowDescription row ? row.columns() : List.of();
+      modifiers = ResultColumns.modifiers(columns);
       orderBy = null;
+    }
+  }
+
+  /** Takes a reply to the client's Describe of the statement, as opposed to a portal. */
+  void describeToClient(Frame frame) {
+    switch (Backend.parse(frame)) {
+      case Backend.ParameterDescription parameters -> describedParameters = parameters.types();
+      case Backend.RowDescription row -> describedColumns = row.columns();
+      default -> {}
     }
   }
 

@@ -370,7 +370,15 @@ final class Tap {
     if (portal != null && !portal.hasRun() && !diary.transaction.isAborted()) {
       portal.describe(piece);
     } else {
-      pipe.send(piece.frame(), stray().relay(piece, _ -> {}));
+      Prepared statement = describe.portal() ? null : memory.statement(describe.name());
+      pipe.send(piece.frame(), stray().relay(piece, reply -> described(statement, reply)));
+    }
+  }
+
+  private void described(@Nullable Prepared statement, Frame reply) {
+    if (statement != null) {
+      statement.describeToClient(reply);
+      diary.unrun.add(statement);
     }
   }
 

@@ -111,6 +111,12 @@ final class Transcript {
         Exchange.Flag.DESCRIBED,
         !columns.isEmpty() && !(prepared.named && shape.tokens().is(0, "execute")));
     exchange.columnNames = ResultColumns.hashOfNames(columns);
+    exchange.modifiers = prepared.modifiers;
+    exchange.warnings = prepared.warnings;
+    if (!outcome.failed() && !prepared.parametersRecorded) {
+      exchange.describedParameters = prepared.describedParameters;
+      prepared.parametersRecorded = !prepared.describedParameters.isEmpty();
+    }
     exchange.sortColumns = orderBy().shown();
     if (digest != null && !outcome.failed()) {
       if (orderBy().hides() && outcome.rowCount() > 1) {

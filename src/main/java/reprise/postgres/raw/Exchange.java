@@ -14,7 +14,9 @@ import reprise.model.Outcome;
 import reprise.model.Request;
 import reprise.model.Statement;
 import reprise.postgres.server.Raised;
+import reprise.postgres.server.ResultColumns;
 import reprise.postgres.server.RowOrder;
+import reprise.postgres.server.Warnings;
 
 /**
  * One record of a gateway's raw stream: mostly a statement, with what probes found around it. The
@@ -33,7 +35,13 @@ public final class Exchange {
           .with(Codecs.DIGEST, e -> e.orderHash, (e, v) -> e.orderHash = v)
           .with(Codec.BYTES, e -> e.chosenRows, (e, v) -> e.chosenRows = v)
           .with(Codecs.DIGEST, e -> e.notices, (e, v) -> e.notices = v)
-          .with(Codecs.DIGEST, e -> e.commitNotices, (e, v) -> e.commitNotices = v);
+          .with(Codecs.DIGEST, e -> e.commitNotices, (e, v) -> e.commitNotices = v)
+          .with(Codecs.listOf(Codecs.HASH), e -> e.modifiers, (e, v) -> e.modifiers = v)
+          .with(
+              Codecs.listOf(Codecs.HASH),
+              e -> e.describedParameters,
+              (e, v) -> e.describedParameters = v)
+          .with(Codecs.listOf(Codec.STRING), e -> e.warnings, (e, v) -> e.warnings = v);
 
   /** What a record stands for. */
   public enum Type {
@@ -42,7 +50,9 @@ public final class Exchange {
     STATEMENT,
     /** Further rows of an earlier statement, whose outcome it replaces. */
     MORE_ROWS,
-    GOODBYE
+    GOODBYE,
+    /** A statement that was prepared, and not run in the transaction that has just ended. */
+    PREPARED
   }
 
   /** Facts about a statement. They are stored by their places, so new ones go last. */
@@ -135,6 +145,15 @@ public final class Exchange {
   /** A hash of the names of its result's columns, if it is {@link Flag#DESCRIBED}. */
   public int columnNames;
 
+  /** Its result's {@link ResultColumns#modifiers}. */
+  public List<Integer> modifiers = List.of();
+
+  /** The types of its parameters, if the server described them to the client. Given once. */
+  public List<Integer> describedParameters = List.of();
+
+  /** The server's own {@link Warnings}. */
+  public List<String> warnings = List.of();
+
   public List<Integer> sortColumns = List.of();
   public List<Origin> origins = List.of();
   public List<Draw> draws = List.of();
@@ -169,7 +188,9 @@ public final class Exchange {
 
   /** Whether its transaction goes on after it. */
   public boolean isAmidTransaction() {
-    return type != Type.HELLO && type != Type.GOODBYE && !is(Flag.COMMITS) && !is(Flag.ROLLS_BACK);
+    return (type == Type.STATEMENT || type == Type.MORE_ROWS)
+        && !is(Flag.COMMITS)
+        && !is(Flag.ROLLS_BACK);
   }
 
   public boolean is(Flag flag) {

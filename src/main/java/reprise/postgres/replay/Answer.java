@@ -67,6 +67,14 @@ final class Answer implements Pipe.Listener {
     }
   }
 
+  /** Takes a reply to a Describe of its statement. */
+  void noteParameters(Frame frame) {
+    noteError(frame);
+    if (frame.type() == 't') {
+      description.parameters = ((Backend.ParameterDescription) Backend.parse(frame)).types();
+    }
+  }
+
   void noteCommit(Frame frame) {
     reply(frame);
     if (tag.equals("ROLLBACK") && error == null) {

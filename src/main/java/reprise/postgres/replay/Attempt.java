@@ -2,6 +2,7 @@ package reprise.postgres.replay;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ import reprise.postgres.text.DatabaseName;
 import reprise.replay.ReplayBackend;
 import reprise.run.Runs;
 import reprise.runtime.Env;
+import reprise.runtime.Futures;
 import reprise.runtime.Method;
 import reprise.vault.Vault;
 
@@ -105,7 +107,9 @@ public final class Attempt implements ReplayBackend.Sessions {
   private final Vault vault;
   private final Login login;
   private final Outages outages;
+  private final Runs runs;
   private final Races races;
+  private final Set<String> remarks = new HashSet<>();
   private final Watchdog watchdog;
   private final Set<ReplaySession> sessions = new LinkedHashSet<>();
   private final Map<String, Shape> shapes = new HashMap<>();
@@ -117,7 +121,8 @@ public final class Attempt implements ReplayBackend.Sessions {
     this.login = login;
     this.ticket = ticket;
     outages = new Outages(env);
-    races = new Races(new Runs(env, vault), ticket.run);
+    runs = new Runs(env, vault);
+    races = new Races(runs, ticket.run);
     ServerUrl restored = url.withDatabase(ticket.database);
     watchdog =
         new Watchdog(
@@ -190,6 +195,13 @@ public final class Attempt implements ReplayBackend.Sessions {
     return race == Directions.Race.NONE || ticket.racesSettled
         ? CompletableFuture.completedFuture(outcome)
         : outages.outlast(Outages.RECORDERS, () -> races.judge(race, expected, outcome));
+  }
+
+  /** Saves a difference for the verdict's reason, unless that has enough of them. */
+  CompletableFuture<Done> remark(String text) {
+    return remarks.size() < Runs.MOST_REMARKS && remarks.add(text)
+        ? outages.outlast(Outages.RECORDERS, () -> runs.remark(ticket.run, text))
+        : Futures.done();
   }
 
   Optional<Migration> migration() {

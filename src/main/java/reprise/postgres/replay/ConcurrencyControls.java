@@ -21,9 +21,9 @@ import reprise.postgres.text.Tokens;
 import reprise.sqltext.Token;
 
 /**
- * The locks and sequence values that a database's code takes, and the isolation levels and timeouts
- * that it sets. A replay keeps production's order and values whatever these are, so no result shows
- * a change to them.
+ * The locks and sequence values that a database's code takes, and the isolation levels, timeouts
+ * and {@link Reported} settings that it sets. A replay keeps production's order and values whatever
+ * these are, so no result shows a change to them.
  */
 final class ConcurrencyControls {
   private static final Set<String> SETTINGS =
@@ -42,16 +42,22 @@ final class ConcurrencyControls {
 
   /** What some code holds, as text. {@code names} are the words by which it may run other code. */
   private record Found(
-      List<String> locks, List<String> draws, Set<String> settings, Set<String> names) {
+      List<String> locks,
+      List<String> draws,
+      Set<String> settings,
+      Set<String> reported,
+      Set<String> names) {
     Found() {
-      this(new ArrayList<>(), new ArrayList<>(), new HashSet<>(), new HashSet<>());
+      this(new ArrayList<>(), new ArrayList<>(), new HashSet<>(), new HashSet<>(), new HashSet<>());
     }
   }
 
   private final Map<String, List<Definition>> code;
   private final Map<String, Found> read = new HashMap<>();
+  private final Reported reported;
 
-  private ConcurrencyControls(Definitions definitions) {
+  private ConcurrencyControls(Definitions definitions, Reported reported) {
+    this.reported = reported;
     code =
         definitions.only("routine|operator|trigger|rule|policy").all().stream()
             .filter(it -> !(it.kind().equals("trigger") && it.text().matches("(?s).* [DR]")))
@@ -63,15 +69,16 @@ final class ConcurrencyControls {
    *
    * @param sessions the most that the capture has at once
    */
-  static List<String> changes(AsRestored restored, int sessions) {
-    var before = new ConcurrencyControls(restored.original);
-    var after = new ConcurrencyControls(restored.definitions);
+  static List<String> changes(AsRestored restored, int sessions, Reported reported) {
+    var before = new ConcurrencyControls(restored.original, reported);
+    var after = new ConcurrencyControls(restored.definitions, reported);
     var names = new TreeSet<>(restored.changedCode());
     names.retainAll(
         restored.definitions.all().stream().map(Definition::name).collect(Collectors.toSet()));
     var lostLocks = new ArrayList<String>();
     var lostDraws = new ArrayList<String>();
     var otherSettings = new ArrayList<String>();
+    var otherReports = new ArrayList<String>();
     for (String name : names) {
       Found old = before.reachedFrom(name);
       Found now = after.reachedFrom(name);
@@ -81,6 +88,9 @@ final class ConcurrencyControls {
       }
       if (now.draws.size() < old.draws.size()) {
         lostDraws.add(name);
+      }
+      if (!old.reported.equals(now.reported)) {
+        otherReports.add(name);
       }
       // Turning a timeout off fails no client.
       now.settings.removeIf(it -> TURNS_OFF.test(it) && !old.settings.contains(it));
@@ -106,6 +116,12 @@ final class ConcurrencyControls {
           "a replay does not apply the isolation level or timeout that this changed code sets: "
               + String.join(", ", otherSettings));
     }
+    if (!otherReports.isEmpty()) {
+      changes.add(
+          "this changed code sets otherwise what the server reports to its client, such as the time"
+              + " zone: "
+              + String.join(", ", otherReports));
+    }
     return changes;
   }
 
@@ -118,6 +134,7 @@ final class ConcurrencyControls {
       all.locks.addAll(one.locks);
       all.draws.addAll(one.draws);
       all.settings.addAll(one.settings);
+      all.reported.addAll(one.reported);
       one.names.stream().filter(all.names::add).forEach(open::add);
     }
     return all;
@@ -131,10 +148,11 @@ final class ConcurrencyControls {
     return found;
   }
 
-  private static void read(Tokens sql, int depth, Found found) {
+  private void read(Tokens sql, int depth, Found found) {
     for (int i = 0; i < sql.size(); i++) {
       String name = sql.name(i);
       found.names.add(name);
+      reported.setAt(sql, i, depth < STRING_DEPTH).ifPresent(found.reported::add);
       if (SETTINGS.contains(name) || SETTINGS.contains(sql.string(i).toLowerCase(Locale.ROOT))) {
         found.settings.add(sql.slice(i, i + 3).canonical());
       } else if (name.matches("pg_(try_)?advisory_(xact_)?lock.*")) {

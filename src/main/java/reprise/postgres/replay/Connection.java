@@ -110,6 +110,9 @@ final class Connection implements Wire.Handler {
     }
     Named named = parse(sql, types, keep, answer);
     answer.description = named.description;
+    if (!directions.describedParameters.isEmpty()) {
+      pipe.send(new Frontend.Describe(false, named.name), answer::noteParameters);
+    }
     List<byte @Nullable []> arguments = statement.inline() ? List.of() : call.arguments();
     pipe.send(
         new Frontend.Bind(
@@ -122,6 +125,19 @@ final class Connection implements Wire.Handler {
     pipe.send(
         new Frontend.Execute("", directions.rowLimit),
         directions.portals.isEmpty() ? answer : portals.renaming(directions.portals, answer));
+  }
+
+  /** Parses and describes a captured statement, and does not run it. */
+  void describe(Sql sql, List<Integer> types, Answer answer) {
+    pipe.send(sql.parse("", types), answer::noteError);
+    pipe.send(
+        new Frontend.Describe(false, ""),
+        frame -> {
+          answer.noteParameters(frame);
+          if (frame.type() == 'T') {
+            answer.description.take(frame);
+          }
+        });
   }
 
   /** Whether no transaction was open after the last batch. */

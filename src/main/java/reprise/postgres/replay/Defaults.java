@@ -29,6 +29,9 @@ final class Defaults {
 
   private static final String EVERYONE = "";
 
+  /** One role's value of a setting, on production and in the test database, where it is known. */
+  private record Default(String whose, @Nullable String before, @Nullable String after) {}
+
   private final Beginning beginning;
   final Catalog production;
   final Catalog test;
@@ -84,25 +87,48 @@ final class Defaults {
   List<String> overridden(Needs needs) {
     var overridden = new LinkedHashSet<String>();
     for (OverriddenDefault setting : OverriddenDefault.values()) {
-      String name = setting.settingName();
-      String common =
-          of(production, EVERYONE).getOrDefault(name, beginning.shell().server().get(name));
-      for (String role : roles(needs.users())) {
-        String before = of(production, role).get(name);
-        String after = own(role).get(name);
-        String whose = before == null && after == null ? name : name + " of " + role;
+      for (Default it : forEachRole(setting.settingName(), needs)) {
         setting
-            .change(
-                before == null ? common : before,
-                after == null ? plain(name) : after,
-                needs.usage())
-            .ifPresent(how -> overridden.add(whose + how));
+            .change(it.before, it.after, needs.usage())
+            .ifPresent(how -> overridden.add(it.whose + how));
       }
     }
     return overridden.isEmpty()
         ? List.of()
         : List.of(
             "a replay does not apply these changed defaults: " + String.join(", ", overridden));
+  }
+
+  /** Each changed default that some client would be told as it logs in, in words. */
+  List<String> reported(Needs needs) {
+    var changed = new LinkedHashSet<String>();
+    for (String name : new Reported(production).names) {
+      for (Default it : forEachRole(name, needs)) {
+        if (needs.usage().defaulted().contains(name)
+            && it.before != null
+            && it.after != null
+            && !Reported.areAlike(name, it.before, it.after)) {
+          changed.add("%s is '%s' and was '%s'".formatted(it.whose, it.after, it.before));
+        }
+      }
+    }
+    return List.copyOf(changed);
+  }
+
+  private List<Default> forEachRole(String name, Needs needs) {
+    String common =
+        of(production, EVERYONE).getOrDefault(name, beginning.shell().server().get(name));
+    var all = new ArrayList<Default>();
+    for (String role : roles(needs.users())) {
+      String before = of(production, role).get(name);
+      String after = own(role).get(name);
+      all.add(
+          new Default(
+              before == null && after == null ? name : name + " of " + role,
+              before == null ? common : before,
+              after == null ? plain(name) : after));
+    }
+    return all;
   }
 
   private List<String> roles(List<String> users) {

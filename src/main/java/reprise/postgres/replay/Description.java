@@ -1,17 +1,21 @@
 package reprise.postgres.replay;
 
+import static reprise.postgres.server.ResultColumns.NO_MODIFIER;
+
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import reprise.model.Outcome;
 import reprise.model.OutcomeBuilder;
+import reprise.model.Statement;
 import reprise.pgwire.Backend;
 import reprise.pgwire.Frame;
-import reprise.plan.format.Step;
+import reprise.postgres.objects.ChangedCode;
 import reprise.postgres.server.ResultColumns;
+import reprise.postgres.text.Tokens;
 
-/** The columns of a statement's result on the test server. */
+/** A statement's parameters, and the columns of its result, on the test server. */
 final class Description {
   /** What the server itself answers if a function returns other columns than it declared. */
   private static final String OTHER_COLUMNS = "42804";
@@ -22,6 +26,8 @@ final class Description {
   /** Empty until the server has described them. */
   List<Backend.Column> columns = List.of();
 
+  List<Integer> parameters = List.of();
+
   private int names;
 
   void take(Frame rowDescription) {
@@ -30,19 +36,47 @@ final class Description {
   }
 
   /**
-   * Gives an error if a result that is no error has other names or types than production's.
+   * Says how it differs from production's.
    *
-   * @param types the test database's OIDs for production's own types, or 0 where it has none
+   * @param text as {@link Shape#meaning} gives it
    */
-  Optional<Outcome> judge(
-      Step.Work work, Directions directions, Outcome outcome, Map<Integer, Integer> types) {
-    if (!directions.hasColumns() || columns.isEmpty()) {
-      return Optional.empty();
+  Optional<String> contrast(
+      Statement captured, Directions directions, Attempt.Ticket ticket, String text) {
+    Optional<String> how = contrastParameters(captured, directions, ticket.types());
+    if (how.isPresent() || !directions.hasColumns() || columns.isEmpty()) {
+      return how;
     }
-    List<Integer> captured = work.call().statement().columnTypes();
+    how = contrastColumns(captured, directions, ticket.types());
+    return how.isPresent() || directions.isFromEarlierFormat()
+        ? how
+        : contrastModifiers(directions.modifiers, ticket, text);
+  }
+
+  /** The error that stands for such a difference. */
+  static Outcome differs(String how, Outcome outcome) {
+    return OutcomeBuilder.failed(OTHER_COLUMNS, "the rows match, but " + how, outcome.micros());
+  }
+
+  /** {@code types} has the test database's OIDs for production's own, or 0 where it has none. */
+  private Optional<String> contrastParameters(
+      Statement captured, Directions directions, Map<Integer, Integer> types) {
+    List<Integer> described = directions.describedParameters;
+    List<Integer> declared = captured.parameterTypes();
+    for (int i = 0; i < Math.min(described.size(), parameters.size()); i++) {
+      boolean inferred = i >= declared.size() || declared.get(i) == 0;
+      if (inferred && !isSame(described.get(i), parameters.get(i), types)) {
+        return otherType("parameter $" + (i + 1), parameters.get(i), described.get(i));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Optional<String> contrastColumns(
+      Statement statement, Directions directions, Map<Integer, Integer> types) {
+    List<Integer> captured = statement.columnTypes();
     if (names != directions.columnNames || captured.size() != columns.size()) {
       String now = columns.stream().map(Backend.Column::name).collect(Collectors.joining(", "));
-      return differs("its columns have other names than in production: " + now, outcome);
+      return Optional.of("its columns have other names than in production: " + now);
     }
     for (int i = 0; i < columns.size(); i++) {
       Backend.Column column = columns.get(i);
@@ -50,18 +84,39 @@ final class Description {
       boolean inferred =
           !isBuiltIn(captured.get(i))
               && !types.containsKey(captured.get(i))
-              && work.call().statement().parameterTypes().contains(captured.get(i));
+              && statement.parameterTypes().contains(captured.get(i));
       if (!inferred && !isSame(captured.get(i), column.type(), types)) {
-        return differs(
-            "its column %s has the type with OID %s, and had that with %s in production"
-                .formatted(
-                    column.name(),
-                    Integer.toUnsignedString(column.type()),
-                    Integer.toUnsignedString(captured.get(i))),
-            outcome);
+        return otherType("column " + column.name(), column.type(), captured.get(i));
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * A plan that folds an expression such as CASE gives it the modifier of what is left. So a
+   * computed column's, or the lack of one, counts only if the statement uses a change.
+   */
+  private Optional<String> contrastModifiers(
+      List<Integer> captured, Attempt.Ticket ticket, String text) {
+    for (int i = 0; i < columns.size(); i++) {
+      Backend.Column column = columns.get(i);
+      int before = captured.isEmpty() ? NO_MODIFIER : captured.get(i);
+      int now = column.modifier();
+      boolean declared = column.table() != 0 && before != NO_MODIFIER && now != NO_MODIFIER;
+      if (before != now
+          && (declared || ChangedCode.isUsedBy(Tokens.of(text), ticket.changedCode()))) {
+        return Optional.of(
+            "its column %s has another length or precision: the type modifier is %d, and was %d in production"
+                .formatted(column.name(), now, before));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static Optional<String> otherType(String what, int actual, int captured) {
+    return Optional.of(
+        "its %s has the type with OID %s, and had that with %s in production"
+            .formatted(what, Integer.toUnsignedString(actual), Integer.toUnsignedString(captured)));
   }
 
   /**
@@ -77,10 +132,5 @@ final class Description {
 
   private static boolean isBuiltIn(int oid) {
     return Integer.compareUnsigned(oid, FIRST_UNSTABLE_OID) < 0;
-  }
-
-  private static Optional<Outcome> differs(String how, Outcome outcome) {
-    return Optional.of(
-        OutcomeBuilder.failed(OTHER_COLUMNS, "the rows match, but " + how, outcome.micros()));
   }
 }

@@ -15,6 +15,7 @@ import reprise.postgres.server.Raised;
 import reprise.postgres.server.ResultColumns;
 import reprise.postgres.server.RowOrder;
 import reprise.postgres.server.SteadyColumns;
+import reprise.postgres.server.Warnings;
 import reprise.postgres.text.AccessMode;
 
 /**
@@ -44,7 +45,9 @@ public final class Directions {
     CHECK_AND_ROLL_BACK,
     /** The one argument is a session's state. */
     CONNECT,
-    DISCONNECT
+    DISCONNECT,
+    /** Only parse and describe it, outside any transaction. */
+    PREPARE
   }
 
   /** What comes before the statement, and how it is sent. */
@@ -110,7 +113,13 @@ public final class Directions {
           .with(Codecs.listOf(Codec.STRING), d -> d.portals, (d, v) -> d.portals = v)
           .with(
               Codecs.listOf(Codecs.NATURAL), d -> d.doubtedColumns, (d, v) -> d.doubtedColumns = v)
-          .with(Codec.BYTES, d -> d.steadyRows, (d, v) -> d.steadyRows = v);
+          .with(Codec.BYTES, d -> d.steadyRows, (d, v) -> d.steadyRows = v)
+          .with(Codecs.listOf(Codecs.HASH), d -> d.modifiers, (d, v) -> d.modifiers = v)
+          .with(
+              Codecs.listOf(Codecs.HASH),
+              d -> d.describedParameters,
+              (d, v) -> d.describedParameters = v)
+          .with(Codecs.listOf(Codec.STRING), d -> d.warnings, (d, v) -> d.warnings = v);
 
   public Action action;
   public Race race = Race.NONE;
@@ -130,6 +139,15 @@ public final class Directions {
 
   /** Production's {@link ResultColumns#hashOfNames}. */
   public int columnNames = ResultColumns.UNKNOWN;
+
+  /** Production's {@link ResultColumns#modifiers}. */
+  public List<Integer> modifiers = List.of();
+
+  /** The types of its parameters, if production described them to its client. */
+  public List<Integer> describedParameters = List.of();
+
+  /** Production's own {@link Warnings}. */
+  public List<String> warnings = List.of();
 
   /** The {@link UnnamedPortals} that it returned in production. */
   public List<String> portals = List.of();
@@ -165,6 +183,21 @@ public final class Directions {
 
   public boolean is(Flag flag) {
     return flags.contains(flag);
+  }
+
+  /** Takes what a record says of its statement's text, parameters and columns. */
+  public void describeAs(Exchange record) {
+    if (record.is(Exchange.Flag.FOREIGN_TEXT)) {
+      flags.add(Flag.FOREIGN_TEXT);
+    }
+    columnNames = record.columnNames;
+    modifiers = record.modifiers;
+    describedParameters = record.describedParameters;
+  }
+
+  /** If so, it has no messages, warnings or modifiers. */
+  boolean isFromEarlierFormat() {
+    return notices == Raised.UNKNOWN;
   }
 
   boolean hasColumns() {

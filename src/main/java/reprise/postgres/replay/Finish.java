@@ -136,6 +136,7 @@ record Finish(
               .formatted(String.join(", ", ticket.changedDefaults())));
     }
     untested.addAll(ticket.overrides().untested());
+    untested.addAll(loop.call(() -> new Runs(loop.env(), vault).remarks(ticket.run())));
     return String.join("; ", untested);
   }
 

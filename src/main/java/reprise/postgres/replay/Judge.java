@@ -97,7 +97,10 @@ final class Judge {
       return completedFuture(compareErrors(expected, outcome, notices));
     }
     Optional<Outcome> otherColumns =
-        answer.description.judge(work, directions, outcome, attempt.ticket.types());
+        answer
+            .description
+            .contrast(work.call().statement(), directions, attempt.ticket, text)
+            .map(how -> Description.differs(how, outcome));
     otherColumns.ifPresent(_ -> found.add(Difference.COLUMNS));
     if (!outcome.sameResultAs(expected)) {
       found.add(
@@ -188,7 +191,7 @@ final class Judge {
   private Outcome compareErrors(Outcome expected, Outcome outcome, Notices notices) {
     boolean recorded =
         expected.digest() != Raised.NONE
-            || (directions.notices != Raised.UNKNOWN && Raised.isByCode(outcome));
+            || (!directions.isFromEarlierFormat() && Raised.isByCode(outcome));
     if (!recorded || !compareRaised(expected.digest(), outcome.digest())) {
       return compareNotices(outcome.withDigest(expected.digest()), notices);
     }
@@ -211,13 +214,18 @@ final class Judge {
   }
 
   private Outcome compareNotices(Outcome outcome, Notices notices) {
-    return directions.notices != Raised.UNKNOWN
-            && compareRaised(directions.notices, notices.digest())
-        ? OutcomeBuilder.failed(
-            OTHER_NOTICES,
-            "the result matches, but " + notices.contrast(directions.notices),
-            outcome.micros())
-        : outcome;
+    // The order of rows decides which warnings come ahead of an error.
+    Optional<String> how =
+        outcome.failed() ? Optional.empty() : notices.contrastWarnings(directions);
+    how.ifPresent(_ -> found.add(Difference.MESSAGE_WORDS));
+    if (!directions.isFromEarlierFormat() && compareRaised(directions.notices, notices.digest())) {
+      how = Optional.of(notices.contrast(directions.notices));
+    }
+    return how.map(
+            it ->
+                OutcomeBuilder.failed(
+                    OTHER_NOTICES, "the result matches, but " + it, outcome.micros()))
+        .orElse(outcome);
   }
 
   private Outcome judgeBadRow(Outcome outcome) {

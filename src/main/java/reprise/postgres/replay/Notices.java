@@ -1,18 +1,23 @@
 package reprise.postgres.replay;
 
+import java.util.List;
+import java.util.Optional;
 import reprise.pgwire.Backend;
 import reprise.pgwire.Frame;
 import reprise.postgres.server.Raised;
+import reprise.postgres.server.Warnings;
 
-/** The notices that the database's own code raised during one step. */
+/** The notices that the database's own code raised during one step, and the server's warnings. */
 final class Notices {
   private long digest = Raised.NONE;
   private int count;
   private String first = "";
+  private List<String> warnings = List.of();
 
   void add(Frame notice) {
     var report = (Backend.Report) Backend.parse(notice);
     long raised = Raised.of(report);
+    warnings = Warnings.with(warnings, report);
     if (raised != Raised.NONE) {
       digest = Raised.both(digest, raised);
       first = count++ == 0 ? report.message() : first;
@@ -21,6 +26,24 @@ final class Notices {
 
   long digest() {
     return digest;
+  }
+
+  /** Says how the warnings of a captured statement differ from production's. */
+  Optional<String> contrastWarnings(Directions directions) {
+    boolean ran =
+        switch (directions.action) {
+          case RUN, TRY, LAST_TRY -> true;
+          default -> false;
+        };
+    // Only some executions of a named statement come with its Parse.
+    boolean named = directions.is(Directions.Flag.PREPARED);
+    List<String> before = named ? Warnings.ofRunning(directions.warnings) : directions.warnings;
+    List<String> now = named ? Warnings.ofRunning(warnings) : warnings;
+    return !ran || directions.isFromEarlierFormat() || before.equals(now)
+        ? Optional.empty()
+        : Optional.of(
+            "the server's warnings have the SQLSTATEs %s, and had %s in production"
+                .formatted(now, before));
   }
 
   /** Says how they differ from production's, of which a capture keeps only the digest. */

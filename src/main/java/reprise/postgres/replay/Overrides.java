@@ -23,7 +23,16 @@ record Overrides(List<String> untested, List<String> mayLock, boolean demotesUse
     List<String> mayLock = mayLock(defaults.production, defaults.test, restored.changed());
     var untested = new ArrayList<>(defaults.overridden(needs));
     untested.addAll(users.loginLimits(needs.connections()));
-    untested.addAll(ConcurrencyControls.changes(restored, needs.connections()));
+    untested.addAll(
+        ConcurrencyControls.changes(
+            restored, needs.connections(), new Reported(defaults.production)));
+    var reported = new ArrayList<>(defaults.reported(needs));
+    reported.addAll(users.reported());
+    if (!reported.isEmpty()) {
+      untested.add(
+          "the server reports other settings to clients as they log in: "
+              + String.join(", ", reported));
+    }
     untested.addAll(Notifiers.changedRules(restored));
     untested.addAll(shadowedStandIns(defaults, needs, restored));
     var mayConflict = new ArrayList<>(mayLock);

@@ -24,6 +24,7 @@ final class ReplaySession implements ReplayBackend.Session {
 
   private final Attempt attempt;
   private final Env env;
+  private final Preparations preparations;
   private final ArrayDeque<CompletableFuture<Outcome>> sentAhead = new ArrayDeque<>();
   private @Nullable Connection connection;
   private @Nullable SessionState state;
@@ -43,6 +44,7 @@ final class ReplaySession implements ReplayBackend.Session {
   ReplaySession(Attempt attempt, Env env) {
     this.attempt = attempt;
     this.env = env;
+    preparations = new Preparations(attempt);
   }
 
   @Override
@@ -63,7 +65,12 @@ final class ReplaySession implements ReplayBackend.Session {
               "a session's connection to the test server is gone, and its state with it"));
     }
     if (directions.action == Directions.Action.DISCONNECT) {
-      return link.terminate().thenApply(_ -> Exchange.NOTHING);
+      return link.terminate().thenCombine(preparations.report(), (_, _) -> Exchange.NOTHING);
+    }
+    if (directions.action == Directions.Action.PREPARE) {
+      return preparations
+          .check(link, new Batch.Owner(position, work), directions)
+          .thenApply(_ -> Exchange.NOTHING);
     }
     Shape shape = attempt.shapeOf(work.call().statement());
     if (sendsNothing(directions, shape)) {
@@ -106,7 +113,7 @@ final class ReplaySession implements ReplayBackend.Session {
 
   private static boolean needsAnswer(Directions directions, Shape shape) {
     return switch (directions.action) {
-      case TRY, LAST_TRY, CONNECT, DISCONNECT -> true;
+      case TRY, LAST_TRY, CONNECT, DISCONNECT, PREPARE -> true;
       default ->
           shape.needsAnswer || !directions.portals.isEmpty() || Judge.mayAskAgain(directions);
     };
@@ -119,6 +126,7 @@ final class ReplaySession implements ReplayBackend.Session {
       Directions directions,
       Shape shape,
       Answer answer) {
+    preparations.ran(work.call().statement());
     String text = shape.meaning(work.call().statement(), prepared);
     try {
       attempt.migration().ifPresent(it -> it.apply(position, work, text, directions));

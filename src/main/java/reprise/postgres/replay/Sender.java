@@ -76,6 +76,16 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
         directions.is(Directions.Flag.FOREIGN_TEXT));
   }
 
+  /** Has a statement parsed and described. Its lock may be one that production's waited for. */
+  Batch prepare(Call call, Shape shape, Answer answer) {
+    begin("READ COMMITTED", answer);
+    link.waitBriefly(answer::noteError);
+    link.describe(sql(shape, call), attempt.typesOf(call.statement()), answer);
+    link.sync(UNHEARD);
+    link.send("ROLLBACK", List.of(), UNHEARD);
+    return link.finish(UNHEARD);
+  }
+
   private void open(Answer answer) {
     if (directions.is(Directions.Flag.BEGIN_READ_COMMITTED)) {
       begin("READ COMMITTED", answer);
@@ -141,7 +151,7 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
           undoTry();
         }
       }
-      case FAIL, SKIP, CONNECT, DISCONNECT -> {}
+      case FAIL, SKIP, CONNECT, DISCONNECT, PREPARE -> {}
     }
     boolean concludes =
         switch (directions.action) {

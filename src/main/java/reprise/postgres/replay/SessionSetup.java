@@ -79,9 +79,16 @@ final class SessionSetup {
   static ClientTimeouts timeouts(SessionState state, Attempt.Ticket ticket) {
     var startup = new TreeMap<String, String>(String.CASE_INSENSITIVE_ORDER);
     startup.putAll(ticket.defaults().getOrDefault(state.user(), Map.of()));
-    startup.putAll(options(state));
-    startup.putAll(state.startup());
+    startup.putAll(askedFor(state));
     return new ClientTimeouts(startup, state.settings());
+  }
+
+  /** All that the client's start-up set. */
+  static Map<String, String> askedFor(SessionState state) {
+    var asked = new TreeMap<String, String>(String.CASE_INSENSITIVE_ORDER);
+    asked.putAll(options(state));
+    asked.putAll(state.startup());
+    return asked;
   }
 
   private static Map<String, String> options(SessionState state) {

@@ -93,6 +93,18 @@ final class Users {
     return !superusers.containsAll(superusers(captured));
   }
 
+  /** Each for whom the server reports another {@code is_superuser}, in words. */
+  List<String> reported() {
+    List<String> before = superusers(captured);
+    List<String> after = superusers(Role.all(server));
+    return captured.stream()
+        .map(Role::name)
+        .filter(name -> before.contains(name) != after.contains(name))
+        .map(
+            name -> "is_superuser of %s is %s".formatted(name, after.contains(name) ? "on" : "off"))
+        .toList();
+  }
+
   private static List<String> superusers(List<Role> roles) {
     return roles.stream()
         .filter(role -> role.attributes().contains("SUPERUSER"))

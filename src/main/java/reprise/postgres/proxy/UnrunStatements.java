@@ -1,0 +1,84 @@
+package reprise.postgres.proxy;
+
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
+import java.util.List;
+import reprise.model.Hashes;
+import reprise.model.Statement;
+import reprise.pgwire.Backend;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.server.ResultColumns;
+import reprise.postgres.text.Verb;
+
+/**
+ * Records the statements that a client has prepared and not run by the end of their transaction,
+ * each once for its session. Between transactions, such a record disturbs no other.
+ */
+final class UnrunStatements {
+  private static final int MOST = 4096;
+
+  private final Recording recording;
+  private final Diary diary;
+  private final List<Prepared> pending = new ArrayList<>();
+  private final LongOpenHashSet recorded = new LongOpenHashSet(0);
+
+  UnrunStatements(Recording recording, Diary diary) {
+    this.recording = recording;
+    this.diary = diary;
+  }
+
+  /** Takes a statement that the server has parsed or described. */
+  void add(Prepared statement) {
+    if (!pending.isEmpty() && (pending.getLast().recorded || pending.getLast() == statement)) {
+      pending.removeLast();
+    }
+    if (pending.size() < MOST) {
+      pending.add(statement);
+    }
+  }
+
+  /** Call it when no transaction is open. */
+  void flush() {
+    for (Prepared statement : pending) {
+      if (!statement.recorded && isNew(statement)) {
+        record(statement);
+      }
+    }
+    pending.clear();
+  }
+
+  private boolean isNew(Prepared statement) {
+    if (recorded.size() == MOST) {
+      recorded.clear();
+    }
+    int described = List.of(statement.parameterTypes, statement.describedParameters).hashCode();
+    long text = Hashes.of(Hashes.of(statement.sql.text()), statement.describedColumns.size());
+    return recorded.add(Hashes.of(text, described));
+  }
+
+  private void record(Prepared statement) {
+    Shapes.Shape shape = recording.shapes.of(statement.shapeText());
+    if (shape.secret() || shape.verb() == Verb.UNREPLAYED || !shape.executes().isEmpty()) {
+      // Its text may hold a password.
+      return;
+    }
+    // The columns of a FETCH are those of a cursor that may be gone.
+    List<Backend.Column> columns = shape.mayBeAnalysed() ? statement.describedColumns : List.of();
+    Exchange record = diary.newExchange(Exchange.Type.PREPARED);
+    record.end = record.start;
+    record.statement =
+        new Statement(
+            statement.sql.text(),
+            false,
+            statement.parameterTypes,
+            List.of(),
+            List.of(),
+            columns.stream().map(Backend.Column::type).toList());
+    record.set(Exchange.Flag.FOREIGN_TEXT, statement.sql.foreign());
+    record.set(Exchange.Flag.DESCRIBED, !columns.isEmpty());
+    record.columnNames = ResultColumns.hashOfNames(columns);
+    record.modifiers = ResultColumns.modifiers(columns);
+    record.describedParameters = statement.describedParameters;
+    recording.append(record);
+  }
+}

@@ -1,0 +1,96 @@
+package reprise.postgres.replay;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import reprise.model.Done;
+import reprise.model.Statement;
+import reprise.plan.format.Step;
+import reprise.postgres.objects.ChangedCode;
+import reprise.postgres.text.Tokens;
+import reprise.runtime.Futures;
+
+/**
+ * Checks the statements that one session prepared without running them. That is no request, so a
+ * difference becomes a remark on the run, unless the session runs the statement later.
+ */
+final class Preparations {
+  private static final int MOST = 1024;
+  private static final int SHOWN_CHARS = 100;
+  private static final String LOCK_TIMED_OUT = "55P03";
+
+  /** The table or schema may have been one that only its transaction could see. */
+  private static final Set<String> NOT_FOUND = Set.of("42P01", "3F000");
+
+  private final Attempt attempt;
+
+  /** In words, by the statement's text. */
+  private final Map<String, String> differences = new LinkedHashMap<>(0);
+
+  Preparations(Attempt attempt) {
+    this.attempt = attempt;
+  }
+
+  CompletableFuture<Done> check(Connection link, Batch.Owner owner, Directions directions) {
+    if (attempt.ticket.unchanged()) {
+      return Futures.done();
+    }
+    Step.Work work = owner.work();
+    Statement statement = work.call().statement();
+    var answer = new Answer(directions);
+    link.owner = owner;
+    return new Sender(attempt, link, directions)
+        .prepare(work.call(), attempt.shapeOf(statement), answer)
+        .answered
+        .thenApply(
+            _ -> {
+              if (differences.size() < MOST) {
+                contrast(statement, directions, answer)
+                    .ifPresent(how -> differences.put(statement.text(), how));
+              }
+              return Done.DONE;
+            });
+  }
+
+  /** Takes a statement that is run, and so judged as a request. */
+  void ran(Statement statement) {
+    if (!differences.isEmpty()) {
+      differences.remove(statement.text());
+    }
+  }
+
+  /** Call it as the session ends. */
+  CompletableFuture<Done> report() {
+    CompletableFuture<Done> saved = Futures.done();
+    for (var entry : differences.entrySet()) {
+      String text = entry.getKey().strip().replaceAll("\\s+", " ");
+      String remark =
+          "a client prepared `%s` and did not run it, and %s"
+              .formatted(
+                  text.length() > SHOWN_CHARS ? text.substring(0, SHOWN_CHARS) + "..." : text,
+                  entry.getValue());
+      saved = saved.thenCompose(_ -> attempt.remark(remark));
+    }
+    return saved;
+  }
+
+  private Optional<String> contrast(Statement statement, Directions directions, Answer answer) {
+    Map<Character, String> error = answer.errorFields();
+    if (error.isEmpty()) {
+      return answer.description.contrast(statement, directions, attempt.ticket, statement.text());
+    }
+    String state = error.getOrDefault('C', "");
+    boolean excused =
+        state.equals(LOCK_TIMED_OUT) || (NOT_FOUND.contains(state) && !mayHaveLost(statement));
+    return excused
+        ? Optional.empty()
+        : Optional.of("that now fails with %s: %s".formatted(state, error.get('M')));
+  }
+
+  private boolean mayHaveLost(Statement statement) {
+    return ChangedCode.isUsedBy(Tokens.of(statement.text()), attempt.ticket.changedCode())
+        || attempt.ticket.changes().stream().anyMatch(it -> it.startsWith("search_path"));
+  }
+}

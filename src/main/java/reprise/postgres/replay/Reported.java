@@ -1,0 +1,98 @@
+package reprise.postgres.replay;
+
+import java.time.DateTimeException;
+import java.time.ZoneId;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import reprise.postgres.objects.Catalog;
+import reprise.postgres.raw.SessionState;
+import reprise.postgres.text.Tokens;
+
+/**
+ * The settings whose values a server reports to its client, at the login and when they change. A
+ * client's own statements set them as in production, which leaves their defaults and changed code.
+ */
+public final class Reported {
+  /** Those that a session can set, each with the first version that reports it. */
+  private static final Map<String, Integer> SINCE =
+      Map.of(
+          "application_name", 0,
+          "client_encoding", 0,
+          "DateStyle", 0,
+          "IntervalStyle", 0,
+          "TimeZone", 0,
+          "standard_conforming_strings", 0,
+          "session_authorization", 0,
+          "default_transaction_read_only", 14,
+          "scram_iterations", 16,
+          "search_path", 18);
+
+  /** The words after SET that stand for a setting of another name. */
+  private static final Map<String, String> SPELLINGS =
+      Map.of(
+          "time", "timezone",
+          "names", "client_encoding",
+          "schema", "search_path",
+          "authorization", "session_authorization",
+          "characteristics", "default_transaction_read_only");
+
+  private static final Set<String> SETS = Tokens.words("set reset");
+  private static final Set<String> SCOPES = Tokens.words("session local");
+
+  final Set<String> names;
+
+  /** Those that production's clients were told. */
+  Reported(Catalog production) {
+    int version = Objects.requireNonNullElse(production.majorVersion(), 0);
+    names =
+        SINCE.keySet().stream()
+            .filter(name -> SINCE.getOrDefault(name, 0) <= version)
+            .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** Those that a session's start-up did not set. */
+  public static Set<String> leftToDefaults(SessionState state) {
+    Map<String, String> asked = SessionSetup.askedFor(state);
+    return SINCE.keySet().stream().filter(it -> !asked.containsKey(it)).collect(Collectors.toSet());
+  }
+
+  /** Two servers' installations may name one time zone differently, as UTC and Etc/UTC. */
+  static boolean areAlike(String name, String before, String after) {
+    try {
+      return before.equalsIgnoreCase(after)
+          || (name.equals("TimeZone")
+              && ZoneId.of(before).getRules().equals(ZoneId.of(after).getRules()));
+    } catch (DateTimeException unknownZone) {
+      return false;
+    }
+  }
+
+  /**
+   * The command or call at the index, if it sets one of them.
+   *
+   * @param inBody false for a routine's own SET clause, which ends with the call
+   */
+  Optional<String> setAt(Tokens sql, int index, boolean inBody) {
+    if (sql.is(index, "set_config", "(") && has(sql.string(index + 2).toLowerCase(Locale.ROOT))) {
+      return Optional.of(sql.inside(index + 1).canonical());
+    }
+    if (!inBody
+        || !sql.isAny(index, SETS)
+        || (index > 0 && !sql.isAny(index - 1, Tokens.BEFORE_COMMAND))) {
+      return Optional.empty();
+    }
+    String name = sql.name(index + (sql.isAny(index + 1, SCOPES) ? 2 : 1));
+    return name.equals("all") || has(SPELLINGS.getOrDefault(name, name))
+        ? Optional.of(sql.slice(index, sql.find(index, Set.of(";"))).canonical())
+        : Optional.empty();
+  }
+
+  private boolean has(String name) {
+    return names.stream().anyMatch(name::equalsIgnoreCase);
+  }
+}
