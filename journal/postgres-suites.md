@@ -51,16 +51,26 @@ directly, and only the rest was captured. That found more than the whole files h
 | An event trigger was made and dropped within the capture. | Making one taints every table. |
 | `table_to_xmlschema` names the database. | All such functions read the server's state. |
 
+## Wrong answers that were closed later
+
+| Kind | Rule now | Not chosen |
+|---|---|---|
+| A statement named a subscription or a tablespace that no restore makes. | The error's source function tells it from others, in any locale. A lone read is undecidable, and anything else ends the run with the object's name. | Listing them with what a restore cannot copy. Every difference would then be `inconclusive` for any production that has a tablespace. |
+| A client's `ANALYZE` of a temporary `ON COMMIT DELETE ROWS` table that had lost its heirs was a gap. It empties the table at its commit, under an exclusive lock, which marked it as a schema change. | Such a lock counts only if the commit invalidates a lasting table. The rest is judged like any other `ANALYZE`, which here gives a doubt. | Excusing every stray transaction beside a client's `ANALYZE`, which would hide a `GRANT`. |
+| A stale plan was pinned after a wait of under 1 ms, or if an old table became an heir and left again. | The gateway records how many transactions ended between a query's first Bind and its last. The stop doubts what was planned before a `NO INHERIT` and ended after it. | Asking for the checksum before every second Bind. That costs production a round trip, and still misses the heir that came and left. |
+| A write stored the `max`, `min` or `DISTINCT` of floats that held 0 and -0. | It is in doubt, as a read already was. The price is that a rollup of float maxima is tainted. | Looking for -0 in the base and at the stop. A value that came and went would be missed. |
+
+I took the stale plan for a matter of one execution. The test showed that PostgreSQL keeps it: a prepared statement went on summing a table that had left its parent. So the session's later
+runs of that text are in doubt too. A first version reacted to any statement about partitions or functions. That would have tainted every write that waited for a new partition, although those
+commands invalidate the parent, and so the plan.
+
 ## Left open
 
-All but the last two came from cut files only.
+All but the last came from cut files only.
 
-- A query that looks up a subscription by name is a mismatch under `--no-restore`, since a restore makes none.
-- A client's `ANALYZE` of a temporary `ON COMMIT DELETE ROWS` table that has lost its heirs gives a false gap.
 - `capture start` waits with no limit behind a prepared transaction that holds an exclusive lock.
 - Three bases do not survive a dump and restore: a language on PL/pgSQL's handler, a wrapper whose options its validator refuses, and text that is not valid UTF-8.
   The start refuses the first two, and the restore fails on the third.
-- A statement that names a tablespace which the test server lacks is a mismatch, although the restore succeeds without it.
-- Known from the code, and not seen: a stale plan can still be pinned after a wait of under 1 ms, or if an old table became an heir and left again.
+- Code that catches the error of a missing tablespace or subscription, and then returns something else, can still be a mismatch.
 - Clients' output differs from the suites' where it shows the probes or a portal, and where a rule made in the capture returns rows. One error of `ALTER SUBSCRIPTION` is worded otherwise.
   In two specs, notices sometimes came a step later.

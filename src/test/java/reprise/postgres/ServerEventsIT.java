@@ -72,6 +72,63 @@ class ServerEventsIT {
   }
 
   @Test
+  void anAnalysisThatEmptiesATemporaryTableAsItCommitsIsNoGap() throws Exception {
+    rig.reset("");
+    String capture = rig.start();
+    try (Connection client = rig.connect()) {
+      Rig.execute(
+          client,
+          "CREATE TEMP TABLE t (id int PRIMARY KEY, body text) ON COMMIT DELETE ROWS;"
+              + " CREATE TEMP TABLE heir () INHERITS (t); DROP TABLE heir");
+      Rig.execute(client, "ANALYZE t");
+    }
+    assertThat(stop(capture, 0).get("doubt").asString()).contains("lost its heirs");
+  }
+
+  @Test
+  void aTablespaceOrASubscriptionThatTheTestServerLacksIsNoRegression() throws Exception {
+    rig.reset("");
+    try (Connection direct = rig.production.connect()) {
+      Rig.execute(direct, "SET allow_in_place_tablespaces = on");
+      Rig.execute(direct, "CREATE TABLESPACE fast LOCATION ''");
+      Rig.execute(
+          direct,
+          "CREATE SUBSCRIPTION feed CONNECTION '' PUBLICATION news"
+              + " WITH (connect = false, slot_name = NONE)");
+      JsonNode reads =
+          replayWithoutRestore(
+              "SELECT objsubid FROM pg_get_object_address('subscription', '{feed}', '{}')",
+              "SELECT has_tablespace_privilege('fast', 'CREATE')",
+              "SET default_tablespace = fast",
+              "SET temp_tablespaces = fast");
+      assertThat(reads.get("undecidable").asLong()).isEqualTo(4);
+      JsonNode writes =
+          replayWithoutRestore(
+              "CREATE TABLE t (id int) TABLESPACE fast", "INSERT INTO t VALUES (1)", "TABLE t");
+      assertThat(writes.get("reason").asString()).contains("the test server lacks", "\"fast\"");
+      Rig.execute(direct, "DROP TABLE t; DROP SUBSCRIPTION feed");
+      Rig.execute(direct, "DROP TABLESPACE fast");
+    }
+  }
+
+  /** Expects no mismatch, and no proof that there is none. */
+  private JsonNode replayWithoutRestore(String... statements) throws Exception {
+    String capture =
+        rig.capture(
+            () -> {
+              try (Connection client = rig.connect()) {
+                for (String statement : statements) {
+                  Rig.execute(client, statement);
+                }
+              }
+            });
+    JsonNode result = rig.replayAfter(capture, "SELECT").json();
+    assertThat(result.get("verdict").asString()).as("" + result).isEqualTo("inconclusive");
+    assertThat(result.get("mismatches").asLong()).isZero();
+    return result;
+  }
+
+  @Test
   void rowsFromBeforeAWraparoundAreNotTakenForTheCaptures() throws Exception {
     rig.reset("CREATE TABLE events (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), n int)");
     try (Connection direct = rig.production.connect()) {

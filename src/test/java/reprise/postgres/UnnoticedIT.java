@@ -34,6 +34,7 @@ import reprise.pgwire.Wire;
 import reprise.pgwire.WireClient;
 import reprise.runtime.Address;
 import reprise.runtime.Env;
+import tools.jackson.databind.JsonNode;
 
 /** What a recording gateway must not do to production's sessions, data and log. */
 class UnnoticedIT {
@@ -232,6 +233,48 @@ class UnnoticedIT {
               TestHosts.on(env, () -> reader.send(Frontend.Signal.TERMINATE));
             });
     rig.expectConsistent(capture);
+  }
+
+  /** The gateway's checksum misses an old heir that came and left, as it does a very short wait. */
+  @Test
+  void aStalePlanThatTheGatewayMissesIsUndecidable() throws Exception {
+    rig.reset(
+        """
+        CREATE TABLE animal (n int); CREATE TABLE cat () INHERITS (animal);
+        CREATE TABLE kid (n int); CREATE TABLE newest ();
+        INSERT INTO animal VALUES (1); INSERT INTO cat VALUES (20); INSERT INTO kid VALUES (300)
+        """);
+    String sum = "SELECT sum(n) FROM animal";
+    String capture =
+        rig.capture(
+            () -> {
+              WireClient reader = wireClient();
+              Frontend[] execution = {
+                new Frontend.Bind("", "sum", List.of(), List.of(), List.of()),
+                new Frontend.Execute("", 0),
+                Frontend.Signal.SYNC
+              };
+              try (Connection migration = rig.connect()) {
+                execute(migration, "ALTER TABLE kid INHERIT animal");
+                execute(migration, "BEGIN; LOCK cat");
+                TestHosts.on(
+                    env,
+                    () ->
+                        reader.send(
+                            new Frontend.Parse("sum", sum, List.of()), Frontend.Signal.SYNC));
+                var reply = begin(() -> reader.send(execution));
+                awaitSession(reader, "wait_event = 'relation'");
+                execute(migration, "ALTER TABLE kid NO INHERIT animal; COMMIT");
+                assertThat(TestHosts.on(env, () -> reply).rows()).containsExactly("321");
+                assertThat(TestHosts.on(env, () -> reader.send(execution)).rows())
+                    .containsExactly("321");
+              }
+              TestHosts.on(env, () -> reader.send(Frontend.Signal.TERMINATE));
+            });
+    JsonNode result = rig.replay(capture).json();
+    assertThat(result.get("verdict").asString()).isEqualTo("inconclusive");
+    assertThat(result.get("mismatches").asLong()).isZero();
+    assertThat(result.get("undecidable").asLong()).isEqualTo(2);
   }
 
   @Test

@@ -7,7 +7,6 @@ import java.util.stream.Stream;
 import reprise.postgres.objects.ValueType.Trait;
 import reprise.postgres.syntax.Expr;
 import reprise.postgres.text.Tokens;
-import reprise.postgres.text.Verb;
 
 /** Finds where an aggregate or a window leaves its result to the order in which rows are found. */
 record Choices(Effects effects, Schema schema) {
@@ -80,12 +79,9 @@ record Choices(Effects effects, Schema schema) {
     }
   }
 
-  /**
-   * Whether equal values may look different. A float's 0 and -0 count only in a read: in a write,
-   * they would taint every rollup that keeps a maximum.
-   */
+  /** Whether equal values may look different, as a float's 0 and -0 do. */
   boolean isLoose(ValueType type) {
-    return type.is(Trait.LOOSE) || (type.is(Trait.FLOAT) && effects.verb == Verb.QUERY);
+    return type.is(Trait.LOOSE) || type.is(Trait.FLOAT);
   }
 
   static boolean isGrouped(Scope scope) {

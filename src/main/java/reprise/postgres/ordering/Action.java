@@ -72,6 +72,9 @@ final class Action {
   /** Whether such a commit was visible before it ended. */
   boolean raced;
 
+  /** How many transactions had ended when it began. */
+  long begunAt;
+
   /** Whether it may have seen two rows with one unique key. */
   boolean metDoubledKey;
 

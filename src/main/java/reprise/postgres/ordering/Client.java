@@ -2,7 +2,9 @@ package reprise.postgres.ordering;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import reprise.postgres.objects.CurrentValues;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.SessionState;
@@ -26,6 +28,9 @@ final class Client {
   final ArrayDeque<Output.Place> places = new ArrayDeque<>(2);
 
   final ClockLag lag = new ClockLag();
+
+  /** The texts of its prepared statements that may have {@link StalePlans}. */
+  final Set<String> stalePlans = new HashSet<>();
 
   boolean advisoryLocks;
 

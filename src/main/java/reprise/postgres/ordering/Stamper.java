@@ -34,6 +34,7 @@ final class Stamper {
   private final LateCauses lateCauses = new LateCauses();
   private final DeferredCode deferredCode = new DeferredCode();
   private final DoubledKeys doubledKeys = new DoubledKeys();
+  private final StalePlans stalePlans = new StalePlans();
 
   private long schemaChanges;
 
@@ -47,6 +48,7 @@ final class Stamper {
   void observe(Snapshot snapshot) {
     deferrals.releaseAll();
     lateCauses.observe(snapshot);
+    stalePlans.observe(snapshot);
     ledger.observe(snapshot);
   }
 
@@ -57,6 +59,7 @@ final class Stamper {
     advance(transaction);
     doubts.lockers.note(action);
     action.schemaChangesBefore = schemaChanges;
+    stalePlans.begin(action);
     running.add(action, output.reserve(transaction.client));
     if (action.tooLate) {
       return;
@@ -150,6 +153,7 @@ final class Stamper {
     if (transaction.committed) {
       schemaChanges += transaction.mayDrop ? 1 : 0;
       lateCauses.committed(transaction);
+      stalePlans.committed(transaction);
     }
     if (transaction.committed && transaction.xid != 0 && !transaction.deferred.isEmpty()) {
       deferrals.hold(transaction);
@@ -346,6 +350,9 @@ final class Stamper {
     // Looking up a name that is a value takes no lock, so its object may be gone by the end.
     if (reasons.contains(Doubt.SERVER_STATE) && action.schemaChangesBefore != schemaChanges) {
       reasons.add(Doubt.MET_SCHEMA_CHANGE);
+    }
+    if (stalePlans.mayHaveRun(action)) {
+      reasons.add(Doubt.RACED);
     }
     return reasons;
   }

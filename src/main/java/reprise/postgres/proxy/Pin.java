@@ -32,6 +32,7 @@ final class Pin {
   private boolean ranAhead;
   private boolean missed;
   private long planned;
+  private @Nullable Snapshot first;
   private int binds;
   private long bindingMicros;
 
@@ -91,6 +92,11 @@ final class Pin {
     boolean pinned = before == null || before.finished() == bound.finished();
     long micros = before == null ? 0 : bound.clock() - before.clock();
     bindingMicros += micros;
+    if (first == null) {
+      first = before;
+    } else if (before != null) {
+      exchange.endedWhileBinding = (int) (before.finished() - first.finished());
+    }
     exchange.set(Exchange.Flag.PINNED, pinned);
     if (mayRunAhead && !reading.plainTable()) {
       tap.recording.plainTables.distrust(execution.tokens());
@@ -116,7 +122,8 @@ final class Pin {
 
   /**
    * A slow Bind may have waited for a lock while it planned. Its plan is from before that wait, and
-   * another one would show the heirs and the code from after it.
+   * another one would show the heirs and the code from after it. This keeps the client's result as
+   * it was. The stop puts in doubt what a shorter wait lets through.
    */
   private void bindAgainIfPlanStands() {
     if (planned == 0) {

@@ -41,7 +41,8 @@ public final class Exchange {
               Codecs.listOf(Codecs.HASH),
               e -> e.describedParameters,
               (e, v) -> e.describedParameters = v)
-          .with(Codecs.listOf(Codec.STRING), e -> e.warnings, (e, v) -> e.warnings = v);
+          .with(Codecs.listOf(Codec.STRING), e -> e.warnings, (e, v) -> e.warnings = v)
+          .with(Codecs.NATURAL, e -> e.endedWhileBinding, (e, v) -> e.endedWhileBinding = v);
 
   /** What a record stands for. */
   public enum Type {
@@ -173,6 +174,9 @@ public final class Exchange {
 
   /** What the commit raised, if its transaction ended with it and no COMMIT. */
   public long commitNotices;
+
+  /** If it was bound again, how many transactions ended between its first Bind and its last. */
+  public int endedWhileBinding;
 
   public Exchange(Type type, long session) {
     this.type = type;

@@ -128,6 +128,7 @@ public final class Attempt implements ReplayBackend.Sessions {
         new Watchdog(
             env,
             restored,
+            ticket,
             holders,
             () -> sessions.stream().flatMap(ReplaySession::connection).toList());
     migration =

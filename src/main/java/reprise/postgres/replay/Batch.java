@@ -51,11 +51,27 @@ final class Batch {
   /** The last one that it was seen in. */
   @Nullable LockWait lockWait;
 
+  /** Its age at the first of the latest looks that all saw it in that wait, or 0. */
+  private long waitingSinceMillis;
+
   /** Which client's timeout it has run far past, in words, or empty. */
   String overrun = "";
 
   Batch(Owner owner, boolean brief) {
     this.owner = owner;
     this.brief = brief;
+  }
+
+  /** Takes what the latest look saw, and returns how long that wait has lasted at least. */
+  long noteWait(@Nullable LockWait wait) {
+    if (wait == null) {
+      waitingSinceMillis = 0;
+      return 0;
+    }
+    if (waitingSinceMillis == 0 || !wait.equals(lockWait)) {
+      waitingSinceMillis = ageMillis;
+    }
+    lockWait = wait;
+    return Math.max(0, lookedAtMillis - waitingSinceMillis);
   }
 }

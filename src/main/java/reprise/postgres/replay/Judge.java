@@ -128,6 +128,10 @@ final class Judge {
     }
     boolean differs = !outcome.sameResultAs(work.expected());
     Outcome judged = differs && areCausedBy(excuses()) ? outcome.undecided() : outcome;
+    if (differs && !judged.isUndecided() && ServerObjects.isMissing(answer.errorFields())) {
+      return completedFuture(
+          ServerObjects.excuse(position, outcome, answer.errorFields(), lostNothing()));
+    }
     if (directions.race == Directions.Race.NONE) {
       return completedFuture(judged);
     }
@@ -136,6 +140,13 @@ final class Judge {
         .thenApply(
             raced ->
                 raced.isUndecided() && areCausedBy(Doubt.RACED_WRITE.causes()) ? raced : judged);
+  }
+
+  /** Whether a failure leaves its transaction and the database as they were in production. */
+  private boolean lostNothing() {
+    return work.expected().failed()
+        || directions.action == Directions.Action.LAST_TRY
+        || (work.kind() == Request.Kind.READ && link.isIdle());
   }
 
   /** It is not run. After a conflict, though, its client tries again, and that try is judged. */

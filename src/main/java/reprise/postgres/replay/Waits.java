@@ -105,8 +105,13 @@ record Waits(
   }
 
   private Failure addedWait() {
+    return Failure.failed(describeAdded(batch, attempt.ticket, place()));
+  }
+
+  /** Says which lock a batch waited for, and which change may have added it. */
+  static String describeAdded(Batch batch, Attempt.Ticket ticket, String place) {
     LockWait seen = batch.lockWait;
-    List<String> changes = attempt.ticket.overrides().mayLock();
+    List<String> changes = ticket.overrides().mayLock();
     String cause =
         seen != null && !seen.isWithinReplay()
             ? "Replay again when nobody else uses the test database"
@@ -116,9 +121,8 @@ record Waits(
                 : "A replay keeps production's order, so it cannot judge a change that adds lock"
                     + " waits. Changed: "
                     + String.join(", ", changes);
-    return Failure.failed(
-        "%s waited for a lock that it did not wait for in production%s%s. %s"
-            .formatted(batch.owner, seen == null ? "" : ": " + seen, place(), cause));
+    return "%s waited for a lock that it did not wait for in production%s%s. %s"
+        .formatted(batch.owner, seen == null ? "" : ": " + seen, place, cause);
   }
 
   /** The server's own words on where it waited: the row or index, and the outermost routine. */

@@ -18,7 +18,8 @@ import reprise.runtime.Env;
  * Times what the test server is working on, and asks over one more connection why something takes
  * long. It counts its own ticks, so that a stall of the gateway is not blamed on a statement.
  *
- * <p>A statement that runs far past its client's timeout, or seems never to end, ends the run.
+ * <p>A statement that runs far past its client's timeout, or seems never to end, ends the run. So
+ * does a lock wait that outlasts the replay's own timeout, which the database's code can lift.
  *
  * <p>The server keeps its timeouts and sleeps by its wall clock, so one that is under way lasts
  * longer if that is set back. Such a lock wait is cancelled. Nothing can end a sleep without an
@@ -74,13 +75,20 @@ final class Watchdog implements AutoCloseable {
 
   private final Env env;
   private final ServerUrl url;
+  private final Attempt.Ticket ticket;
   private final Holders holders;
   private final Supplier<List<Connection>> connections;
   private Env.Timer timer;
   private boolean looking;
   private long lookMillis;
 
-  Watchdog(Env env, ServerUrl url, Holders holders, Supplier<List<Connection>> connections) {
+  Watchdog(
+      Env env,
+      ServerUrl url,
+      Attempt.Ticket ticket,
+      Holders holders,
+      Supplier<List<Connection>> connections) {
+    this.ticket = ticket;
     this.env = env;
     this.url = url;
     this.holders = holders;
@@ -176,8 +184,12 @@ final class Watchdog implements AutoCloseable {
     State state = sight.stretched.getOrDefault(it.link.process, State.FREE);
     batch.stretched = state == State.WAITING;
     LockWait wait = sight.waits.get(it.link.process);
-    batch.lockWait = wait == null ? batch.lockWait : wait;
-    if (wait != null || standsStill()) {
+    long waited = batch.noteWait(wait);
+    if (waited > SessionSetup.LOCK_TIMEOUT.toMillis()
+        && state == State.FREE
+        && !ticket.unordered()) {
+      abandon(it.link, Waits.describeAdded(batch, ticket, ""));
+    } else if (wait != null || standsStill()) {
       // The statement is not to blame, and a replay's lock waits are not those of a live client.
       batch.runningMillis = 0;
       batch.overrun = "";

@@ -190,10 +190,10 @@ final class Decoder {
         close((parts & HAS_PREPARED_XID) == 0 ? xid : record.getInt())
             .and(children)
             .and(new Writer(0, files > 0 ? Mark.DROPS_FILE.bit() : 0, 0));
-    boolean lasting =
-        writer.mayBeAnalysis()
-            ? (parts & HAS_EXCLUSIVE_LOCKS) != 0
-            : writer.dropsNoData() && altersLastingRelation(invalidations);
+    // An ANALYZE takes an exclusive lock only to empty temporary tables as it commits.
+    boolean mayLast =
+        writer.mayBeAnalysis() ? (parts & HAS_EXCLUSIVE_LOCKS) != 0 : writer.dropsNoData();
+    boolean lasting = mayLast && altersLastingRelation(invalidations);
     return lasting ? writer.and(new Writer(0, Mark.LASTING.bit(), 0)) : writer;
   }
 
