@@ -59,3 +59,9 @@ A doubt acts on the verdict and not on each request, because it is known only af
 The stop took its snapshot, stopped the gateways, and saved the snapshot only after the digests. Killed during those, its successor took
 a later snapshot, and all that clients had written in between was unrecorded. That gave a gap in the test, and could hide as above. Now the gateways
 record on until the snapshot is saved. Production pays for probes while the digests run, and the ordering pass stops reading at the snapshot.
+
+## A command that outlasts the capture
+
+`CREATE INDEX CONCURRENTLY` commits several times. When a capture stopped between two of those commits, the gateway had no record of the command
+yet, so its commits looked like writes past the gateways: a false gap. Ending the live request at the stop would have given that record, but it would also have
+let the client's next message in before the server had answered. So the stop writes a separate record for the command, and the live request goes on untouched.
