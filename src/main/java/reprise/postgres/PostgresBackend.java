@@ -13,6 +13,7 @@ import reprise.postgres.replay.Attempt;
 import reprise.postgres.replay.Holders;
 import reprise.postgres.replay.Restored;
 import reprise.postgres.replay.TestServer;
+import reprise.postgres.rows.RowRecorder;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.ServerUrl;
 import reprise.postgres.source.Production;
@@ -59,6 +60,7 @@ public final class PostgresBackend {
           control,
           cluster.nodes(Node.Role.GATEWAY, side).stream().filter(it -> !it.equals(node)).toList());
       Watch.answer(env, url, vault, control);
+      new RowRecorder(env, url, vault).answer(control);
     } else {
       control.answer(Attempt.CAPACITY, _ -> (long) FrontDoor.sessionLimit(env, 1));
     }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import reprise.harness.LocalCluster;
 import reprise.harness.Ran;
 import reprise.harness.Running;
@@ -65,9 +66,11 @@ final class Rig implements AutoCloseable {
     this(productionBin, testBin, PostgresServer::url);
   }
 
-  /** {@code login} gives the URL under which Reprise knows production. */
-  Rig(Path productionBin, Path testBin, Function<PostgresServer, String> login) {
-    production = PostgresServer.start(productionBin, SETTINGS);
+  /** {@code login} gives the URL under which Reprise knows production, which gets {@code more}. */
+  Rig(Path productionBin, Path testBin, Function<PostgresServer, String> login, String... more) {
+    production =
+        PostgresServer.start(
+            productionBin, Stream.of(SETTINGS, more).flatMap(Stream::of).toArray(String[]::new));
     test = PostgresServer.start(testBin, SETTINGS);
     cluster = LocalCluster.up("--production", login.apply(production), "--test", test.url());
   }

@@ -59,7 +59,7 @@ public final class Ledger {
 
   /** The whole ID that has these low 32 bits. */
   public long widen(int xid) {
-    return base + (xid - (int) base);
+    return first.widen(xid);
   }
 
   /** Whether the ID ended in the window, and no probe showed it as a recorded commit's. */

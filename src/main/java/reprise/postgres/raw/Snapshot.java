@@ -27,6 +27,11 @@ public record Snapshot(long xmax, long[] running, long clock) {
     return xmax - running.length;
   }
 
+  /** The whole ID of its time that has these low 32 bits. */
+  public long widen(int xid) {
+    return xmax + (xid - (int) xmax);
+  }
+
   public boolean sees(long xid) {
     return xid < xmax && Arrays.binarySearch(running, xid) < 0;
   }

@@ -31,10 +31,10 @@ import reprise.postgres.server.Dialer;
 import reprise.postgres.server.ServerUrl;
 import reprise.runtime.Env;
 
-/** Logs a replay's connections in as the test URL's user. */
-final class Login {
+/** Logs connections in as a URL's user. */
+public final class Login {
   /** {@code process} is the server's. */
-  record Opened(Wire wire, int process) {}
+  public record Opened(Wire wire, int process) {}
 
   private final ServerUrl url;
   private final Dialer dialer;
@@ -43,14 +43,14 @@ final class Login {
   /** Hashing the password takes milliseconds, and every connection gets the same salt. */
   private final Map<String, byte[]> saltedPasswords = new HashMap<>();
 
-  Login(Env env, ServerUrl url) {
+  public Login(Env env, ServerUrl url) {
     this.env = env;
     this.url = url;
     dialer = new Dialer(env, url);
   }
 
   /** The caller must take the wire over as soon as the future completes. */
-  CompletableFuture<Opened> open(String database, Map<String, String> settings) {
+  public CompletableFuture<Opened> open(String database, Map<String, String> settings) {
     var parameters = new LinkedHashMap<>(settings);
     parameters.put("user", url.user());
     parameters.put("database", database);

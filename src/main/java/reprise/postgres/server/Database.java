@@ -21,16 +21,24 @@ import reprise.model.Failure;
 
 /** A blocking connection for control work, off the loop. The server's errors become failures. */
 public final class Database implements AutoCloseable {
-  /**
-   * Makes values print the same on every server, and keeps users' settings from ending the work.
-   */
+  /** Makes values print the same on every server. */
+  public static final Map<String, String> PRINTING =
+      Map.of(
+          "search_path", "pg_catalog",
+          "DateStyle", "ISO",
+          "TimeZone", "UTC",
+          "IntervalStyle", "postgres",
+          "extra_float_digits", "3",
+          "bytea_output", "hex",
+          "lc_monetary", "C",
+          "quote_all_identifiers", "off");
+
+  /** Those, and what keeps users' settings from ending the work. */
   private static final String SETTINGS =
-      """
-      SET search_path = pg_catalog; SET TimeZone = UTC; SET IntervalStyle = postgres;
-      SET extra_float_digits = 3; SET bytea_output = hex; SET lc_monetary = 'C';
-      SET quote_all_identifiers = off; SET row_security = off; SET lock_timeout = '60s';
-      SET jit = off
-      """;
+      PRINTING.entrySet().stream()
+              .map(it -> "SET %s = '%s';".formatted(it.getKey(), it.getValue()))
+              .collect(joining())
+          + "SET row_security = off; SET lock_timeout = '60s'; SET jit = off";
 
   /** The settings that end slow or idle work, each with the first version that has it. */
   private static final Map<String, Integer> TIMEOUTS =
@@ -153,6 +161,16 @@ public final class Database implements AutoCloseable {
   public void muteEventTriggers() {
     execute(
         "SELECT set_config('session_replication_role', 'replica', false) FROM pg_event_trigger");
+  }
+
+  /** Where the server's log ends. */
+  public long logPosition() {
+    return number("SELECT pg_current_wal_insert_lsn() - '0/0'");
+  }
+
+  /** The server writes out its log within a moment of any commit, and may otherwise wait. */
+  public void flushLog() {
+    text("SELECT pg_current_xact_id()");
   }
 
   /** Tells this running server from any other, even from a copy of its files. */

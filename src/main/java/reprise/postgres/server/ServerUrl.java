@@ -97,6 +97,11 @@ public record ServerUrl(
     return words.contains("does not support SSL") ? "the server has no TLS" + WITHOUT_TLS : words;
   }
 
+  /** How the name of each session that works on the capture in this folder begins. */
+  public static String applicationOf(String folder) {
+    return APPLICATION + " " + folder.substring(folder.lastIndexOf('/') + 1) + " ";
+  }
+
   public ServerUrl withDatabase(String name) {
     return new ServerUrl(address, user, password, name, sslMode, rootCertificate, application);
   }

@@ -14,6 +14,7 @@ import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.postgres.proxy.Control;
 import reprise.postgres.raw.Drift;
+import reprise.postgres.rows.RowRecording;
 import reprise.postgres.server.OffLoop;
 import reprise.postgres.wal.Watch;
 import reprise.runtime.Cluster;
@@ -22,6 +23,7 @@ import reprise.runtime.Futures;
 import reprise.runtime.Method;
 import reprise.runtime.Node;
 import reprise.runtime.RpcClient;
+import reprise.vault.Vault;
 
 /** Production's gateways, from off the loop. The cluster's file lists all that can serve. */
 final class Gateways {
@@ -74,6 +76,11 @@ final class Gateways {
     each(
         (name, client) ->
             client.call(Watch.START, new Watch.Start(folder, name.equals(leader)), ANSWER));
+  }
+
+  /** The first gateway records them. */
+  RowRecording rowChanges(Vault vault, String folder) {
+    return new RowRecording(loop, vault, clients.values().iterator().next(), folder);
   }
 
   /** The folders that those that can be reached are recording into. */

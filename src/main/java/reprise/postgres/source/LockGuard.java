@@ -48,7 +48,9 @@ final class LockGuard implements AutoCloseable {
   /** Returns once the guard is running. It fails once a reader's lock wait outlasts patience. */
   LockGuard(ServerUrl url, String folder, Duration patience) {
     this.url = url;
-    name = prefix(folder) + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt());
+    name =
+        ServerUrl.applicationOf(folder)
+            + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt());
     database = new Database(url.withApplication(name + " waits"));
     Thread.ofPlatform().daemon().name("lock-guard").start(this::run);
     try {
@@ -66,7 +68,7 @@ final class LockGuard implements AutoCloseable {
 
   /** Ends the sessions of every command that works on the capture in this folder. */
   static void endSessions(ServerUrl url, String folder) {
-    end(url, prefix(folder));
+    end(url, ServerUrl.applicationOf(folder));
   }
 
   /** For sessions that may block others for this long before they are ended. */
@@ -142,9 +144,5 @@ final class LockGuard implements AutoCloseable {
     } catch (Failure failure) {
       LOG.warn("could not end the capture's sessions, if any are left: {}", failure.getMessage());
     }
-  }
-
-  private static String prefix(String folder) {
-    return ServerUrl.APPLICATION + " " + folder.substring(folder.lastIndexOf('/') + 1) + " ";
   }
 }

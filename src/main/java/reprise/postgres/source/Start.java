@@ -76,6 +76,7 @@ final class Start {
     Database database = reader.present();
     requireFit(database);
     followLog(database);
+    gateways.rowChanges(vault, folder).begin(database, patience);
     List<String> processes = Outset.processes(database);
     reader.freeze();
     Inventory earlier = reader.read(Inventory::of);

@@ -170,6 +170,7 @@ final class Stop {
             beginning.moment().catalog(),
             ending.moment().catalog(),
             streams.stream().flatMap(RawBlocks::statements));
+    gateways.rowChanges(vault, folder).end();
     var draft = new Draft(loop, vault, folder);
     Snapshot first = beginning.moment().snapshot();
     Supplier<Set<String>> statements =

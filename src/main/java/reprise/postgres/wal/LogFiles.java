@@ -43,11 +43,6 @@ final class LogFiles {
     fileBytes = database.number("SELECT setting FROM pg_settings WHERE name = 'wal_segment_size'");
   }
 
-  /** Where the server's next record will go. */
-  static long end(Database database) {
-    return database.number("SELECT pg_current_wal_insert_lsn() - '0/0'");
-  }
-
   static void requireAccess(Database database) {
     String function = "pg_read_binary_file(text, bigint, bigint)";
     if (database.rows("SELECT WHERE has_function_privilege(?, 'EXECUTE')", function).isEmpty()) {

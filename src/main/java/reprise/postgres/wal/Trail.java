@@ -55,7 +55,7 @@ public final class Trail {
   /** Comes before the capture's first snapshot. Fails unless this user may read the log. */
   public void begin(Database database) {
     LogFiles.requireAccess(database);
-    long position = LogFiles.end(database);
+    long position = database.logPosition();
     List<Writer> early =
         database.column(WRITING).stream()
             .map(xid -> new Writer(Integer.parseUnsignedInt(xid), Writer.Mark.EARLY.bit(), 0))
@@ -65,11 +65,10 @@ public final class Trail {
 
   /** Brings the trail up to the present, or fails with the reason why it cannot. */
   public void catchUp(Database database) {
-    long goal = LogFiles.end(database);
+    long goal = database.logPosition();
     LogFiles.requireAccess(database);
     Part part = newest();
-    // The server writes out its log within a moment of any commit, and may otherwise wait.
-    database.text("SELECT pg_current_xact_id()");
+    database.flushLog();
     try {
       reach(database, part, goal);
     } catch (Failure recycled) {

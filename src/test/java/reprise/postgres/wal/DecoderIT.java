@@ -45,7 +45,7 @@ class DecoderIT {
       database = connected;
       database.execute(
           "SET search_path = public; CREATE TABLE t AS SELECT generate_series(1, 99) AS v");
-      long beginning = LogFiles.end(database);
+      long beginning = database.logPosition();
       position = beginning;
 
       assertThat(marks("CHECKPOINT", "DELETE FROM t WHERE v = 1")).containsExactly(Mark.ROWS);
@@ -107,7 +107,7 @@ class DecoderIT {
     var commits = new ArrayList<Writer>();
     var decoder = new Decoder(database, open, commits::add);
     var log = new LogFiles(database, position);
-    for (long end = LogFiles.end(database); log.position() < end; ) {
+    for (long end = database.logPosition(); log.position() < end; ) {
       log.look();
       for (ByteBuffer record = log.next(); record != null; record = log.next()) {
         decoder.take(record);

@@ -1,0 +1,75 @@
+package reprise.postgres.rows;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Json;
+import reprise.postgres.server.Database;
+
+/** The tables whose changes are decoded and can be made again, by their qualified names. */
+public record RowKeys(Map<String, Key> tables) {
+  static final RowKeys NONE = new RowKeys(Map.of());
+
+  /**
+   * What tells a table's rows apart in its changes.
+   *
+   * @param columns none if an update or a delete does not say which row it is of
+   * @param unique false if they are all its columns, so that equal rows cannot be told apart
+   */
+  public record Key(List<String> columns, boolean unique) {}
+
+  static RowKeys read(Database database) {
+    String json = database.text(Database.script(RowKeys.class, "keys.sql"));
+    return Json.MAPPER.readValue(json, RowKeys.class);
+  }
+
+  /** Those that both have alike. */
+  RowKeys and(RowKeys later) {
+    var both = new HashMap<>(tables);
+    both.entrySet().retainAll(later.tables.entrySet());
+    return new RowKeys(both);
+  }
+
+  /** Why such a change cannot be made again from its record, or empty. */
+  public String obstacle(String table, RowChange.Kind kind) {
+    Key key = tables.get(table);
+    if (kind == RowChange.Kind.TRUNCATE) {
+      return "truncated " + table;
+    }
+    if (key == null) {
+      return "wrote to %s, which is new, was altered or has triggers that always fire"
+          .formatted(table);
+    }
+    return kind != RowChange.Kind.INSERT && key.columns.isEmpty()
+        ? "changed rows of %s, which has no replica identity".formatted(table)
+        : "";
+  }
+
+  public boolean isUnique(String table) {
+    Key key = tables.get(table);
+    return key != null && key.unique;
+  }
+
+  /** The key of the row that a change found. */
+  public Map<String, @Nullable String> before(RowChange change) {
+    return key(change.table(), change.before().isEmpty() ? change.after() : change.before());
+  }
+
+  /** The key of the row that a change left. */
+  public Map<String, @Nullable String> after(RowChange change) {
+    var row = new HashMap<String, @Nullable String>(change.before());
+    row.putAll(change.after());
+    return key(change.table(), row);
+  }
+
+  private Map<String, @Nullable String> key(String table, Map<String, @Nullable String> row) {
+    var values = new LinkedHashMap<String, @Nullable String>();
+    tables
+        .getOrDefault(table, new Key(List.of(), false))
+        .columns
+        .forEach(column -> values.put(column, row.get(column)));
+    return values;
+  }
+}

@@ -1,0 +1,94 @@
+package reprise.postgres.rows;
+
+import java.util.Optional;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import reprise.model.Codec;
+import reprise.postgres.raw.Snapshot;
+import reprise.postgres.server.OffLoop;
+import reprise.vault.Vault;
+
+/**
+ * A capture's whole row changes, in the order of the server's log. That is not the order in which
+ * snapshots see commits, so they are cut by transaction and never by position.
+ */
+public final class RowLog {
+  static final String SEAL = "postgres/rows/seal";
+  private static final int READS_AT_ONCE = 8;
+  private static final int CHECKS_AT_ONCE = 1024;
+
+  /** {@code lost} is empty if the parts hold every commit of the window, or else says why not. */
+  record Seal(int parts, RowKeys keys, String lost) {
+    static final Codec<Seal> CODEC = Codec.json(Seal.class);
+
+    static Seal lost(String why) {
+      return new Seal(0, RowKeys.NONE, why);
+    }
+  }
+
+  /** Takes a change, and the ID of its transaction. */
+  public interface Visitor {
+    void visit(long xid, RowChange change);
+  }
+
+  public final RowKeys keys;
+
+  private final OffLoop loop;
+  private final Vault vault;
+  private final String folder;
+  private final int parts;
+
+  private RowLog(OffLoop loop, Vault vault, String folder, Seal seal) {
+    this.loop = loop;
+    this.vault = vault;
+    this.folder = folder;
+    keys = seal.keys;
+    parts = seal.parts;
+  }
+
+  /** Empty if the capture has none, or not all. */
+  public static Optional<RowLog> open(OffLoop loop, Vault vault, String folder) {
+    return loop.call(() -> vault.get(folder, SEAL))
+        .map(Seal.CODEC::decode)
+        .filter(seal -> seal.lost.isEmpty())
+        .map(seal -> new RowLog(loop, vault, folder, seal));
+  }
+
+  /** Gives the seal back if each of its parts has two good copies. */
+  static Seal verify(OffLoop loop, Vault vault, String folder, Seal seal) {
+    return IntStream.range(0, seal.parts)
+        .mapToObj(Part::key)
+        .gather(Gatherers.windowFixed(CHECKS_AT_ONCE))
+        .flatMap(keys -> loop.call(() -> vault.verify(folder, keys)).stream())
+        .filter(copies -> copies.good() < 2)
+        .findFirst()
+        .map(copies -> Seal.lost("no good copy is left of " + copies.key()))
+        .orElse(seal);
+  }
+
+  /** Visits the changes that lead from the state under one snapshot to that under a later one. */
+  public void between(Snapshot from, Snapshot to, Visitor visitor) {
+    blobs()
+        .forEachOrdered(
+            blob ->
+                Part.split(blob)
+                    .forEach(
+                        (low, lines) -> {
+                          long xid = from.widen(low);
+                          if (to.sees(xid) && !from.sees(xid)) {
+                            Part.piece(lines).changes().forEach(it -> visitor.visit(xid, it));
+                          }
+                        }));
+  }
+
+  Stream<byte[]> blobs() {
+    return IntStream.range(0, parts)
+        .boxed()
+        .gather(Gatherers.mapConcurrent(READS_AT_ONCE, this::blob));
+  }
+
+  byte[] blob(int part) {
+    return loop.require(vault, folder, Part.key(part));
+  }
+}

@@ -1,0 +1,77 @@
+package reprise.postgres.rows;
+
+import java.time.Duration;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reprise.model.Failure;
+import reprise.postgres.server.Database;
+import reprise.postgres.server.OffLoop;
+import reprise.runtime.Futures;
+import reprise.runtime.RpcClient;
+import reprise.vault.Vault;
+
+/** The commands' side of a {@link RowRecorder}. No failure here fails a capture. */
+public record RowRecording(OffLoop loop, Vault vault, RpcClient gateway, String folder) {
+  private static final Logger LOG = LoggerFactory.getLogger(RowRecording.class);
+  private static final String BEGUN = "postgres/rows/begun";
+  private static final Duration FOR_WRITERS = Duration.ofSeconds(20);
+  private static final Duration ANSWER = Duration.ofSeconds(10);
+
+  /** Comes before the capture's first snapshot, and holds up no client. */
+  public void begin(Database database, Duration patience) {
+    if (!database.text("SHOW wal_level").equals("logical")) {
+      return;
+    }
+    long millis = Math.clamp(patience.toMillis(), 1000, FOR_WRITERS.toMillis());
+    var start = new RowRecorder.Start(folder, millis);
+    String why =
+        loop.call(
+            () ->
+                gateway
+                    .call(RowRecorder.START, start, ANSWER.plusMillis(millis))
+                    .exceptionally(Failure::describe));
+    if (why.isEmpty()) {
+      loop.put(vault, folder, BEGUN, new byte[0]);
+      LOG.warn("recording row changes too, through a temporary replication slot");
+    } else {
+      LOG.warn("row changes are not recorded: {}", why);
+    }
+  }
+
+  /** Comes after the last snapshot, and may be repeated. Empty unless the changes are whole. */
+  public Optional<RowLog> end() {
+    if (has(BEGUN) && !has(RowLog.SEAL)) {
+      RowLog.Seal seal = seal();
+      seal = seal.lost().isEmpty() ? RowLog.verify(loop, vault, folder, seal) : seal;
+      loop.put(vault, folder, RowLog.SEAL, RowLog.Seal.CODEC.encode(seal));
+      if (!seal.lost().isEmpty()) {
+        LOG.warn("the capture does without its row changes, which were lost: {}", seal.lost());
+      }
+    }
+    return RowLog.open(loop, vault, folder);
+  }
+
+  private RowLog.Seal seal() {
+    try {
+      RowLog.Seal seal = null;
+      while (seal == null) {
+        seal =
+            loop.call(
+                    () ->
+                        Futures.retry(
+                            loop.env(),
+                            ANSWER,
+                            () -> gateway.call(RowRecorder.SEAL, folder, ANSWER)))
+                .seal();
+      }
+      return seal;
+    } catch (Failure failure) {
+      return RowLog.Seal.lost("the gateway that recorded them does not answer");
+    }
+  }
+
+  private boolean has(String key) {
+    return loop.call(() -> vault.get(folder, key)).isPresent();
+  }
+}

@@ -1,0 +1,231 @@
+package reprise.postgres.rows;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static reprise.harness.LocalCluster.awaitUntil;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import reprise.host.Credentials;
+import reprise.host.Host;
+import reprise.host.PostgresServer;
+import reprise.postgres.raw.Snapshot;
+import reprise.postgres.server.Database;
+import reprise.postgres.server.OffLoop;
+import reprise.postgres.server.ServerUrl;
+import reprise.runtime.Cluster;
+import reprise.vault.MemoryVault;
+
+/** Records row changes from a real server, with no cluster. */
+class SlotIT {
+  private static PostgresServer server;
+  private static ServerUrl url;
+  private static Database admin;
+  private static Host host;
+  private static OffLoop loop;
+
+  private final MemoryVault vault = new MemoryVault();
+  private final String folder = "capture/c/" + UUID.randomUUID();
+
+  @BeforeAll
+  static void start(@TempDir Path scratch) {
+    String newer = System.getenv("REPRISE_NEWER_POSTGRES");
+    server =
+        PostgresServer.start(
+            newer == null ? PostgresServer.installedBin() : Path.of(newer),
+            "fsync = off",
+            "wal_level = logical",
+            "max_slot_wal_keep_size = 32MB");
+    url = ServerUrl.parse(server.url());
+    admin = new Database(url);
+    admin.execute("CREATE TABLE public.t (id int PRIMARY KEY, v int)");
+    host =
+        new Host(
+            scratch,
+            new Credentials("secret", new Cluster("test", scratch, List.of(), "", Map.of()), null),
+            Duration.ZERO);
+    loop = new OffLoop(host.startLoop("slot"));
+  }
+
+  @AfterAll
+  static void stop() {
+    host.close();
+    admin.close();
+    server.close();
+  }
+
+  @AfterEach
+  void noSlotIsLeft() {
+    configure("RESET ALL");
+    awaitUntil("the slot is gone", () -> admin.rows("TABLE pg_replication_slots").isEmpty());
+    admin.execute("DELETE FROM public.t");
+  }
+
+  @Test
+  void theChangesGiveTheStateUnderAnySnapshot() {
+    Slot slot = begin();
+    Snapshot first = snapshot(admin);
+    List<CompletableFuture<Void>> writers =
+        Stream.generate(() -> CompletableFuture.runAsync(SlotIT::write, Thread::startVirtualThread))
+            .limit(6)
+            .toList();
+    var cuts = new LinkedHashMap<Snapshot, Map<String, String>>();
+    for (boolean last = false; !last; ) {
+      last = writers.stream().allMatch(CompletableFuture::isDone);
+      admin.execute("BEGIN ISOLATION LEVEL REPEATABLE READ");
+      cuts.put(
+          snapshot(admin),
+          admin.rows("TABLE public.t").stream()
+              .collect(Collectors.toMap(List::getFirst, List::getLast)));
+      admin.execute("COMMIT; SELECT pg_sleep(0.01)");
+    }
+    writers.forEach(CompletableFuture::join);
+    RowLog log = seal(slot);
+    cuts.forEach(
+        (cut, expected) -> {
+          var rows = new HashMap<String, String>();
+          log.between(
+              first,
+              cut,
+              (_, change) -> {
+                rows.remove(log.keys.before(change).get("id"));
+                if (change.kind() != RowChange.Kind.DELETE) {
+                  rows.put(change.after().get("id"), change.after().get("v"));
+                }
+              });
+          assertThat(rows).isEqualTo(expected);
+        });
+  }
+
+  private static void write() {
+    try (var database = new Database(url)) {
+      for (int i = 0; i < 300; i++) {
+        database.execute(
+            """
+            BEGIN; INSERT INTO public.t VALUES (%d, 1) ON CONFLICT (id) DO UPDATE SET v = t.v + 1;
+            SAVEPOINT s; DELETE FROM public.t WHERE id = %1$d; %s %s
+            """
+                .formatted(
+                    ThreadLocalRandom.current().nextInt(20),
+                    i % 5 == 0 ? "" : "ROLLBACK TO s;",
+                    i % 7 == 0 ? "ROLLBACK" : "COMMIT"));
+      }
+    }
+  }
+
+  @Test
+  void oddNamesAndValuesAndLargeTransactionsComeWhole() {
+    String table = "public.\"a: \"\"b\"";
+    admin.execute(
+        "CREATE TABLE %s (\"k[ ]:\" text PRIMARY KEY, b bool, bits bit(2), a int[], n numeric, big text)"
+            .formatted(table));
+    admin.execute("ALTER TABLE %s ALTER big SET STORAGE EXTERNAL".formatted(table));
+    Slot slot = begin();
+    Snapshot first = snapshot(admin);
+    admin.execute(
+        """
+        INSERT INTO %s VALUES (E'it''s \\\\ é\\n new-tuple: null', true, '01', '{1,2}', NULL, repeat('x', 9000));
+        SELECT pg_logical_emit_message(false, 'p', 'COMMIT 1');
+        UPDATE %1$s SET "k[ ]:" = 'null', n = -1.50;
+        INSERT INTO public.t SELECT i, i FROM generate_series(1, 50000) i
+        """
+            .formatted(table));
+    Snapshot last = snapshot(admin);
+    RowLog log = seal(slot);
+    var changes = new ArrayList<RowChange>();
+    log.between(first, last, (_, change) -> changes.add(change));
+    assertThat(changes).hasSize(50_002);
+    assertThat(changes.getFirst().after()).containsEntry("n", null);
+    RowChange update = changes.get(1);
+    assertThat(update.table()).isEqualTo(table);
+    assertThat(log.keys.before(update)).isEqualTo(Map.of("k[ ]:", "it's \\ é\n new-tuple: null"));
+    assertThat(update.after())
+        .isEqualTo(Map.of("k[ ]:", "null", "b", "t", "bits", "01", "a", "{1,2}", "n", "-1.50"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "max_slot_wal_keep_size = -1, could fill the disk",
+    "synchronous_standby_names = '*', would make commits wait"
+  })
+  void anUnsafeSettingEndsASlotAndPreventsAnother(String setting, String why) {
+    Slot slot = begin();
+    configure("SET " + setting);
+    assertThat(slot.sealed.join().lost()).contains(why);
+    assertThat(slot(Duration.ofSeconds(5)).begun.join()).contains(why);
+  }
+
+  @Test
+  void aWriterThatStaysOpenNeverHoldsBackMuchLog() {
+    Slot slot = begin();
+    try (var writer = new Database(url)) {
+      writer.execute("BEGIN; INSERT INTO public.t VALUES (0, 0)");
+      for (int file = 1; file < 5; file++) {
+        admin.execute("INSERT INTO public.t VALUES (" + file + ", 0); SELECT pg_switch_wal()");
+      }
+      assertThat(slot.sealed.join().lost()).contains("held back more than 32 MB");
+      assertThat(slot(Duration.ofSeconds(1)).begun.join()).contains("stayed open");
+      awaitUntil("the slot is gone", () -> admin.rows("TABLE pg_replication_slots").isEmpty());
+    }
+  }
+
+  @Test
+  void aBrokenStreamIsNeverSealedAsWhole() {
+    Slot slot = begin();
+    admin.execute("SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots");
+    admin.execute("INSERT INTO public.t VALUES (1, 1)");
+    slot.seal();
+    assertThat(slot.sealed.join().lost()).contains("terminating connection");
+  }
+
+  @Test
+  void theSlotEndsWithItsCapture() {
+    Slot slot = begin();
+    loop.call(() -> vault.delete(folder));
+    assertThat(slot.sealed.join().lost()).contains("the capture has ended");
+  }
+
+  private Slot begin() {
+    loop.put(vault, folder, "beat/live", new byte[0]);
+    Slot slot = slot(Duration.ofSeconds(30));
+    assertThat(slot.begun.join()).isEmpty();
+    return slot;
+  }
+
+  private Slot slot(Duration patience) {
+    return new Slot(loop.env(), loop.env(), url, vault, folder, patience);
+  }
+
+  private RowLog seal(Slot slot) {
+    slot.seal();
+    RowLog.Seal seal = slot.sealed.join();
+    assertThat(seal.lost()).isEmpty();
+    loop.put(vault, folder, RowLog.SEAL, RowLog.Seal.CODEC.encode(seal));
+    return RowLog.open(loop, vault, folder).orElseThrow();
+  }
+
+  private static Snapshot snapshot(Database database) {
+    return Snapshot.parse(database.text("SELECT pg_current_snapshot()"), 0);
+  }
+
+  private static void configure(String change) {
+    admin.execute("ALTER SYSTEM " + change);
+    admin.execute("SELECT pg_reload_conf(), pg_sleep(0.1)");
+  }
+}
