@@ -13,6 +13,7 @@ import reprise.model.Statement;
 import reprise.model.Touch;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.server.Raised;
+import reprise.postgres.server.Warnings;
 import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
 
@@ -227,9 +228,14 @@ public final class Footprint {
                     .toList()));
   }
 
-  /** Whether another user might get another answer. */
+  /**
+   * Whether another user might get another answer. VACUUM and GRANT only warn of a missing right.
+   */
   public boolean dependsOnUser() {
-    return effects.readsUser || call.outcome.sqlState().equals(NOT_ALLOWED);
+    boolean warned =
+        (effects.verb == Verb.MAINTENANCE || effects.verb == Verb.SCHEMA)
+            && !Warnings.ofRunning(call.warnings).isEmpty();
+    return effects.readsUser || warned || call.outcome.sqlState().equals(NOT_ALLOWED);
   }
 
   /** Whether only the number of its rows is defined. A client's row limit acts as a LIMIT does. */
