@@ -39,7 +39,7 @@ Two choices:
 - **Constraint names are compared, though a row can break two.** A restore makes constraints in production's order, and foreign keys in the order of their triggers' names, which
   sort OIDs as text. If the names still differ on an unchanged database, the request is undecidable. Numbers at the end of a foreign key's name are ignored, since a restore numbers partitions' copies afresh.
 - **Lost locks are found in the text.** No result can show one, because the replay keeps the order that the lock made. Calling every changed routine that locks untested would bar
-  all refactoring, so only the locks that it can reach are compared. A lock that stays in the text and moves to other rows is missed.
+  all refactoring, so only the locks that it can reach are compared. That missed a lock which moves to other rows, until the later fix below.
 
 One mistake: counting every error of class 42 at a commit as a deferred check took in 42P05, which a Parse of `COMMIT` can give. `TransparencyIT` caught it.
 
@@ -65,13 +65,34 @@ The options below were weighed by reading the code. Only the chosen ones were bu
 - **Reported settings are compared at their sources.** The server reports them at a Sync, and a replay's Syncs and transaction blocks are not the client's. A client's own `SET` runs as in
   production, which leaves defaults, roles and changed code.
 
+## Fixed later: what a replay does not run or see
+
+The search left four kinds of change as `consistent`. One rule now covers them: where a replay does not run what the client sent, or sees no result of it,
+and something that decides it has changed, it is untested.
+
+| Finding | Now | Test |
+|---|---|---|
+| An interrupted statement has lost a right or a column | `regressions` | `interrupted-now-refused` |
+| It would be refused by a new version | undecidable | `OverridesIT` |
+| Its routine has lost a right, or its table has a new key | undecidable | `interrupted-depends-on-change` |
+| A loop draws fewer values | `inconclusive` | `draws-less-often` |
+| A `DO` block gives `setval` a changed routine's result | undecidable | `block-sets-sequence` |
+| A lock moves to other rows, in code or in a client's statement | `inconclusive`, undecidable | `locks-moved` |
+| A login trigger is added. A user was `NOLOGIN` before the restore. | `inconclusive` | `OverridesIT`, `PreparationIT` |
+
+The choices were made by reasoning, and the rejected options were not built.
+
+- **An interrupted statement is planned and not run.** Running it would take the locks and the time that ended it. A Parse alone checks no rights on tables. `EXPLAIN` does,
+  but it folds constants and can be slow, so it has 200 ms and a 2 ms lock timeout, and only errors of class 42 count. Production may have been interrupted while it waited to parse a statement
+  that was wrong all along, so a refusal is a mismatch only if a change explains it. `EXPLAIN` sees nothing inside PL/pgSQL, so the restore also notes rights, one entry for each object and grantee.
+  That way a grant to a new role alters nothing.
+- **Conflicts are no longer exempt.** The first fix assumed that a client tries a deadlocked statement again, and that this try is judged. Nothing makes it do so.
+- **A routine's lead is compared.** Calling every changed routine that locks untested bars all refactoring. Comparing only the locking statement misses a key that comes from a variable.
+  A slice by data flow would be exact, but needs every assignment and branch of PL/pgSQL. The statements up to the last lock hold everything that can decide it, and locks tend to come first. The cost
+  is that a harmless change before the lock, or moving the lock into a helper, is now `inconclusive`.
+- **Draws are not counted.** Production's first and last value for a statement also span what other sessions drew meanwhile, so values that are left over prove nothing.
+- **A `DO` block's body is a string**, so the search for changed code had never looked into it. It does now, for every use of that search.
+
 ## Found and not fixed
-
-Each of these still ends as `consistent`.
-
-| Change | Why it stays hidden |
-|---|---|
-| A statement that was interrupted in production would now end otherwise for a cause other than changed code, such as a lost right | It is not run, and is counted as `interrupted`. |
-| A loop draws fewer values from a sequence, or a `DO` block passes a changed function's result to `setval` | Production's values are handed out, and its last positions are only bounds. |
 
 A sum of floats that is a hundred times too high ends as undecidable, although no order of rows explains a difference of that size.

@@ -30,6 +30,13 @@ public record Outcome(String sqlState, long rowCount, long digest, byte[] sample
     return !sqlState.isEmpty();
   }
 
+  /**
+   * Whether the statement itself is at fault: a syntax error, an unknown name or a missing right.
+   */
+  public boolean isRefusal() {
+    return sqlState.startsWith("42");
+  }
+
   /** What a replay answers if it cannot tell whether a difference from production matters. */
   public Outcome undecided() {
     return new Outcome(UNDECIDED + answered().sqlState, rowCount, digest, sample, micros);

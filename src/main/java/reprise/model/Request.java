@@ -46,7 +46,10 @@ public record Request(
      * of rows is a mismatch.
      */
     ROW_COUNT,
-    /** It failed from outside the data, as by a cancel. Replay repeats the effect only. */
+    /**
+     * It failed from outside the data, as by a cancel. Replay repeats the effect only, unless the
+     * back end finds that the test database would {@linkplain Outcome#isRefusal refuse} it.
+     */
     INTERRUPTED,
     /**
      * It may not be repeatable. It matches if it returns what it did in production. The back end

@@ -28,6 +28,11 @@ public record Statement(
     return new Statement(text, false, List.of(), List.of(), List.of(), List.of());
   }
 
+  /** Another text that takes the same arguments. */
+  public Statement withText(String other, List<Integer> formats) {
+    return new Statement(other, inline, parameterTypes, parameterFormats, formats, List.of());
+  }
+
   /**
    * Whether the item at {@code index} is binary, under a Bind message's list of formats. The list
    * of a Bind that failed may be too short.

@@ -198,7 +198,10 @@ public final class TerminalText {
     return switch (mismatch.check()) {
       case EXACT, ROW_COUNT, UNDECIDABLE ->
           mismatch.actual() == null ? "no mismatch was found" : "a mismatch";
-      case INTERRUPTED -> "interrupted in production, so not compared";
+      case INTERRUPTED ->
+          mismatch.actual() == null
+              ? "interrupted in production, so not compared"
+              : "a mismatch: interrupted in production, and now refused";
     };
   }
 

@@ -1,6 +1,7 @@
 package reprise.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.StringReader;
 import java.sql.Connection;
@@ -29,6 +30,43 @@ class OverridesIT {
   @AfterAll
   static void stop() {
     rig.close();
+  }
+
+  @Test
+  void aLoginTriggerThatOnlyAClientWouldMeet() throws Exception {
+    assumeUpgradeAcross17();
+    String capture = rig.capture(() -> rig.cluster.psql(Rig.GATEWAY, "SELECT 1").expect(0));
+    Ran replay =
+        rig.replayAfter(
+            capture,
+            """
+            CREATE FUNCTION gate() RETURNS event_trigger LANGUAGE plpgsql AS $$
+              BEGIN IF session_user <> 'postgres' THEN RAISE 'closed'; END IF; END $$;
+            CREATE EVENT TRIGGER gate ON login EXECUTE FUNCTION gate()
+            """);
+    assertThat(reasonOfInconclusive(replay)).contains("the login trigger gate has changed");
+  }
+
+  @Test
+  void anInterruptedStatementThatTheNewVersionRefuses() throws Exception {
+    assumeUpgradeAcross17();
+    // Version 17 has moved this column to another view.
+    String query = "SELECT checkpoints_timed, pg_sleep(30) FROM pg_stat_bgwriter";
+    String capture =
+        rig.capture(() -> rig.cluster.psql(Rig.GATEWAY, "SET statement_timeout = 500; " + query));
+    Ran replay = rig.replay(capture);
+    assertThat(reasonOfInconclusive(replay)).contains("1 request");
+    assertThat(rig.cluster.json("report", replay.json().get("run").asString()).toString())
+        .contains("42703");
+  }
+
+  private static void assumeUpgradeAcross17() throws Exception {
+    try (Connection production = rig.production.connect();
+        Connection test = rig.test.connect()) {
+      assumeTrue(
+          production.getMetaData().getDatabaseMajorVersion() < 17
+              && test.getMetaData().getDatabaseMajorVersion() >= 17);
+    }
   }
 
   @Test

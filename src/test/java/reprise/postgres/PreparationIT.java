@@ -88,8 +88,8 @@ class PreparationIT {
     assertThat(rig.replay(capture).expect(3).toString()).contains("GRANT staff TO clerk;");
 
     execute(rig.test, "GRANT staff TO clerk");
-    assertThat(rig.expectConsistent(capture).get("reason").asString())
-        .contains("clerk has NOLOGIN");
+    assertThat(rig.replay(capture).expect(4).json().get("reason").asString())
+        .contains("clerk may no longer log in to the database");
 
     execute(rig.test, "ALTER ROLE clerk LOGIN BYPASSRLS");
     assertThat(rig.expectConsistent(rig.replay(capture, "--no-restore")).get("reason").asString())

@@ -24,6 +24,7 @@ import reprise.host.PostgresServer;
  *       that clients may get.
  *   <li>{@code \counts FIELD=N ...} gives counts of the replay's result.
  *   <li>{@code \says} gives texts, one a line, that the verdict's reason has.
+ *   <li>{@code \shows} gives texts, one a line, that the run's report has.
  * </ul>
  */
 final class Script {
@@ -58,6 +59,10 @@ final class Script {
 
   List<String> reasons() {
     return text("says").lines().toList();
+  }
+
+  List<String> shown() {
+    return text("shows").lines().toList();
   }
 
   Ran captureAndReplay(Rig rig) throws Exception {

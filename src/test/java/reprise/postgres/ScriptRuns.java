@@ -62,6 +62,10 @@ abstract class ScriptRuns {
     for (String reason : script.reasons()) {
       assertThat(replay.json().get("reason").asString()).as("" + file).contains(reason);
     }
+    if (!script.shown().isEmpty()) {
+      String report = rig.cluster.json("report", replay.json().get("run").asString()).toString();
+      assertThat(report).as("" + file).contains(script.shown());
+    }
     for (String count : script.counts()) {
       String field = count.substring(0, count.indexOf('='));
       assertThat(field + "=" + replay.json().get(field)).as(file + replay.out()).isEqualTo(count);

@@ -9,6 +9,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import reprise.postgres.server.Database;
+import reprise.postgres.text.Tokens;
 
 /** The code of a restored database, and which of it may run which. */
 public record Definitions(List<Definition> all) {
@@ -22,6 +23,21 @@ public record Definitions(List<Definition> all) {
    * @param name the word by which other code comes to run it, or empty
    */
   public record Definition(String kind, String id, String name, String text) {
+    /** Its name, or else that of the table, sequence or routine which it belongs to, or empty. */
+    public String subject() {
+      return switch (kind) {
+        case "constraint", "not null", "index", "right" -> id.substring(0, id.indexOf('.'));
+        case "default", "identity" -> lastName(id.substring(0, id.lastIndexOf('.')));
+        case "sequence" -> lastName(id);
+        default -> name;
+      };
+    }
+
+    private static String lastName(String qualified) {
+      Tokens parts = Tokens.of(qualified);
+      return parts.name(parts.size() - 1);
+    }
+
     /** Names in strings count too, since dynamic SQL may run those. */
     public boolean mayUse(Set<String> names) {
       if (names.isEmpty()) {

@@ -16,6 +16,7 @@ import reprise.postgres.replay.Directions;
 import reprise.postgres.replay.UnnamedPortals;
 import reprise.postgres.server.Raised;
 import reprise.postgres.server.RowOrder;
+import reprise.postgres.text.SetCommand;
 import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
 
@@ -178,10 +179,8 @@ final class Action {
 
   /** A replay's sessions log in as a superuser, who may become anyone. */
   private boolean wasDeniedAnotherUser() {
-    Tokens command = footprint.effects.command();
     return call.outcome.sqlState().equals("42501")
-        && command.is(0, "set")
-        && command.has("session", "authorization");
+        && SetCommand.becomesAnotherUser(footprint.effects.command());
   }
 
   /** Whether replay leaves it out. */

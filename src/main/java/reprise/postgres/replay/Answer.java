@@ -75,6 +75,12 @@ final class Answer implements Pipe.Listener {
     }
   }
 
+  void noteRefusal(Frame frame) {
+    if (frame.type() == 'E' && ResultDigest.failure(frame, 0).isRefusal()) {
+      noteError(frame);
+    }
+  }
+
   void noteCommit(Frame frame) {
     reply(frame);
     if (tag.equals("ROLLBACK") && error == null) {

@@ -20,7 +20,7 @@ import reprise.postgres.server.Database;
  * servers merely print, or were set up, differently.
  */
 final class AsRestored {
-  private static final String WHO_MAY_CONNECT =
+  static final String WHO_MAY_CONNECT =
       "SELECT rolname FROM pg_roles WHERE rolcanlogin"
           + " AND has_database_privilege(oid, current_database(), 'CONNECT')";
 

@@ -18,6 +18,7 @@ import reprise.model.Outcome;
 import reprise.model.Statement;
 import reprise.postgres.base.Beginning;
 import reprise.postgres.objects.Catalog;
+import reprise.postgres.objects.ChangedCode;
 import reprise.postgres.raw.CopyData;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.server.Database;
@@ -70,6 +71,7 @@ public final class Attempt implements ReplayBackend.Sessions {
       List<String> changedDefaults,
       List<String> unlike,
       Overrides overrides,
+      Untested untested,
       ChangedRules changedRules,
       DatabaseName databaseName,
       Boolean unchanged,
@@ -89,8 +91,13 @@ public final class Attempt implements ReplayBackend.Sessions {
       unordered = Objects.requireNonNullElse(unordered, false);
       unlike = Objects.requireNonNullElse(unlike, List.of());
       overrides = Objects.requireNonNullElse(overrides, Overrides.NONE);
+      untested = Objects.requireNonNullElse(untested, Untested.NONE);
       changedRules = Objects.requireNonNullElse(changedRules, ChangedRules.NONE);
       databaseName = Objects.requireNonNullElse(databaseName, DatabaseName.UNKNOWN);
+    }
+
+    boolean isChangedCodeIn(String statement) {
+      return ChangedCode.usedBy(statement, changedCode).isPresent();
     }
 
     static Ticket parse(String attempt) {

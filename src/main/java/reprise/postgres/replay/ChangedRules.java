@@ -10,7 +10,6 @@ import reprise.postgres.base.Definitions;
 import reprise.postgres.base.Definitions.Definition;
 import reprise.postgres.objects.ChangedCode;
 import reprise.postgres.server.Raised;
-import reprise.postgres.text.Tokens;
 
 /**
  * What turns rows away in a test database, and has changed since the restore.
@@ -42,10 +41,10 @@ record ChangedRules(
   }
 
   /** Whether one of them gave a statement the error with these fields. */
-  boolean raised(Map<Character, String> error, Tokens statement) {
+  boolean raised(Map<Character, String> error, String statement) {
     return constraints.contains(error.get('t') + "." + error.getOrDefault('n', error.get('c')))
         || domains.contains(error.getOrDefault('d', ""))
-        || (Errors.isFromPolicy(error) && ChangedCode.isUsedBy(statement, secured));
+        || (Errors.isFromPolicy(error) && ChangedCode.usedBy(statement, secured).isPresent());
   }
 
   private static Set<String> constraintNames(Definitions definitions) {

@@ -11,9 +11,7 @@ import reprise.model.OutcomeBuilder;
 import reprise.model.Statement;
 import reprise.pgwire.Backend;
 import reprise.pgwire.Frame;
-import reprise.postgres.objects.ChangedCode;
 import reprise.postgres.server.ResultColumns;
-import reprise.postgres.text.Tokens;
 
 /** A statement's parameters, and the columns of its result, on the test server. */
 final class Description {
@@ -103,8 +101,7 @@ final class Description {
       int before = captured.isEmpty() ? NO_MODIFIER : captured.get(i);
       int now = column.modifier();
       boolean declared = column.table() != 0 && before != NO_MODIFIER && now != NO_MODIFIER;
-      if (before != now
-          && (declared || ChangedCode.isUsedBy(Tokens.of(text), ticket.changedCode()))) {
+      if (before != now && (declared || ticket.isChangedCodeIn(text))) {
         return Optional.of(
             "its column %s has another length or precision: the type modifier is %d, and was %d in production"
                 .formatted(column.name(), now, before));

@@ -15,7 +15,6 @@ import reprise.model.OutcomeBuilder;
 import reprise.model.Request;
 import reprise.model.Statement;
 import reprise.plan.format.Step;
-import reprise.postgres.objects.ChangedCode;
 import reprise.postgres.objects.Difference;
 import reprise.postgres.objects.Doubt;
 import reprise.postgres.server.Pipe;
@@ -37,8 +36,6 @@ final class Judge {
       Pattern.compile(
           "(?i)(timezone|datestyle|search_path|role|\\S+\\.\\S+) .*|.*(RLS|SUPERUSER|INHERIT| no"
               + " member ).*");
-
-  private static final String CONFLICT = "40";
 
   private final Attempt attempt;
   private final Connection link;
@@ -122,10 +119,6 @@ final class Judge {
     if (directions.action == Directions.Action.FAIL) {
       return completedFuture(judgeInterrupted(outcome));
     }
-    if (!outcome.failed() && needsLostSuperuser()) {
-      return completedFuture(
-          untested("only a superuser may run this, and a user no longer is one"));
-    }
     boolean differs = !outcome.sameResultAs(work.expected());
     Outcome judged = differs && areCausedBy(excuses()) ? outcome.undecided() : outcome;
     if (differs && !judged.isUndecided() && ServerObjects.isMissing(answer.errorFields())) {
@@ -133,13 +126,15 @@ final class Judge {
           ServerObjects.excuse(position, outcome, answer.errorFields(), lostNothing()));
     }
     if (directions.race == Directions.Race.NONE) {
-      return completedFuture(judged);
+      return completedFuture(unlessUntested(judged));
     }
     return attempt
         .judgeRace(directions.race, work.expected(), outcome)
         .thenApply(
             raced ->
-                raced.isUndecided() && areCausedBy(Doubt.RACED_WRITE.causes()) ? raced : judged);
+                raced.isUndecided() && areCausedBy(Doubt.RACED_WRITE.causes())
+                    ? raced
+                    : unlessUntested(judged));
   }
 
   /** Whether a failure leaves its transaction and the database as they were in production. */
@@ -149,24 +144,23 @@ final class Judge {
         || (work.kind() == Request.Kind.READ && link.isIdle());
   }
 
-  /** It is not run. After a conflict, though, its client tries again, and that try is judged. */
+  private Outcome unlessUntested(Outcome outcome) {
+    return outcome.failed()
+            || directions.action == Directions.Action.TRY
+            || !outcome.sameResultAs(work.expected())
+        ? outcome
+        : attempt.ticket.untested().despiteSuccess(text).map(Untested::because).orElse(outcome);
+  }
+
+  /** It was at most planned. Production may not have come that far, so a refusal needs a cause. */
   private Outcome judgeInterrupted(Outcome outcome) {
-    return !work.expected().sqlState().startsWith(CONFLICT) && usesChangedCode()
-        ? untested("this was interrupted in production, so the change that it uses was not run")
-        : outcome.answered();
-  }
-
-  /** A replay's sessions log in as a superuser, who may become anyone. */
-  private boolean needsLostSuperuser() {
-    if (!attempt.ticket.overrides().demotesUser()) {
-      return false;
+    Optional<String> change = attempt.ticket.untested().changeBehind(text);
+    if (outcome.answered().isRefusal()) {
+      return change.isPresent() ? outcome.answered() : outcome.undecided();
     }
-    Tokens sql = Tokens.of(text);
-    return sql.is(0, "set") && sql.has("session", "authorization") && !sql.has("default");
-  }
-
-  private static Outcome untested(String why) {
-    return OutcomeBuilder.failed("0A000", why, 0).undecided();
+    return change
+        .map(it -> Untested.because("interrupted in production, so not run after a change: " + it))
+        .orElseGet(outcome::answered);
   }
 
   private Set<Difference> excuses() {
@@ -190,12 +184,12 @@ final class Judge {
   }
 
   private boolean usesChangedCode() {
-    return ChangedCode.isUsedBy(Tokens.of(text), attempt.ticket.changedCode());
+    return attempt.ticket.isChangedCodeIn(text);
   }
 
   private boolean isFromChange(Outcome error) {
     return (Errors.isComputed(error) && usesChangedCode())
-        || attempt.ticket.changedRules().raised(answer.errorFields(), Tokens.of(text));
+        || attempt.ticket.changedRules().raised(answer.errorFields(), text);
   }
 
   /** For two with one SQLSTATE. Captures before format 4 have no digest of an error. */
@@ -240,10 +234,10 @@ final class Judge {
   }
 
   private Outcome judgeBadRow(Outcome outcome) {
-    Set<String> changed = attempt.ticket.changedCode();
     return directions.is(Directions.Flag.MAY_MEET_BAD_ROW)
-            && RowErrors.mayExplain(work, outcome, answer, changed)
-        ? RowErrors.excuse(position, work, directions, outcome, changed)
+            && RowErrors.mayExplain(work, outcome, answer)
+            && !usesChangedCode()
+        ? RowErrors.excuse(position, work, directions, outcome, attempt.ticket.changedCode())
         : outcome;
   }
 
@@ -304,15 +298,7 @@ final class Judge {
 
   /** The step is not over yet, so a second query sees the rows that the first saw. */
   private CompletableFuture<Long> ask(String query, List<Integer> formats, Pipe.Listener rows) {
-    Statement first = work.call().statement();
-    var second =
-        new Statement(
-            query,
-            first.inline(),
-            first.parameterTypes(),
-            first.parameterFormats(),
-            formats,
-            List.of());
+    Statement second = work.call().statement().withText(query, formats);
     var call = new Call(second, work.call().arguments(), work.call().context());
     directions.rowLimit = 0;
     var sender = new Sender(attempt, link, directions);

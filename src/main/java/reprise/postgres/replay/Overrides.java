@@ -3,6 +3,8 @@ package reprise.postgres.replay;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import reprise.postgres.base.Definitions;
 import reprise.postgres.base.Needs;
 import reprise.postgres.objects.Catalog;
@@ -12,10 +14,9 @@ import reprise.postgres.objects.Catalog;
  *
  * @param untested those that keep a run from being consistent
  * @param mayLock those that may take locks which production did not
- * @param demotesUser whether one of the capture's users is no longer a superuser
  */
-record Overrides(List<String> untested, List<String> mayLock, boolean demotesUser) {
-  static final Overrides NONE = new Overrides(List.of(), List.of(), false);
+record Overrides(List<String> untested, List<String> mayLock) {
+  static final Overrides NONE = new Overrides(List.of(), List.of());
 
   private static final int MAX_NAMED = 10;
 
@@ -24,8 +25,7 @@ record Overrides(List<String> untested, List<String> mayLock, boolean demotesUse
     var untested = new ArrayList<>(defaults.overridden(needs));
     untested.addAll(users.loginLimits(needs.connections()));
     untested.addAll(
-        ConcurrencyControls.changes(
-            restored, needs.connections(), new Reported(defaults.production)));
+        UnseenEffects.changes(restored, needs.connections(), new Reported(defaults.production)));
     var reported = new ArrayList<>(defaults.reported(needs));
     reported.addAll(users.reported());
     if (!reported.isEmpty()) {
@@ -33,6 +33,7 @@ record Overrides(List<String> untested, List<String> mayLock, boolean demotesUse
           "the server reports other settings to clients as they log in: "
               + String.join(", ", reported));
     }
+    untested.addAll(loginTriggers(restored));
     untested.addAll(Notifiers.changedRules(restored));
     untested.addAll(shadowedStandIns(defaults, needs, restored));
     var mayConflict = new ArrayList<>(mayLock);
@@ -46,7 +47,20 @@ record Overrides(List<String> untested, List<String> mayLock, boolean demotesUse
               + " failures that these changes add: "
               + String.join(", ", mayConflict));
     }
-    return new Overrides(untested, mayLock, users.hasDemoted());
+    return new Overrides(untested, mayLock);
+  }
+
+  private static List<String> loginTriggers(AsRestored restored) {
+    Set<String> changedCode = restored.changedCode();
+    return Stream.of(restored.original, restored.definitions)
+        .flatMap(it -> it.only("login trigger").all().stream())
+        .filter(it -> restored.isChanged(it.kind(), it.id()) || it.mayUse(changedCode))
+        .map(
+            it ->
+                "the login trigger %s has changed, and a replay logs in as the test URL's user only"
+                    .formatted(it.id()))
+        .distinct()
+        .toList();
   }
 
   private static List<String> shadowedStandIns(

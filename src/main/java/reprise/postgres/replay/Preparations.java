@@ -8,8 +8,6 @@ import java.util.concurrent.CompletableFuture;
 import reprise.model.Done;
 import reprise.model.Statement;
 import reprise.plan.format.Step;
-import reprise.postgres.objects.ChangedCode;
-import reprise.postgres.text.Tokens;
 import reprise.runtime.Futures;
 
 /**
@@ -90,7 +88,7 @@ final class Preparations {
   }
 
   private boolean mayHaveLost(Statement statement) {
-    return ChangedCode.isUsedBy(Tokens.of(statement.text()), attempt.ticket.changedCode())
+    return attempt.ticket.isChangedCodeIn(statement.text())
         || attempt.ticket.changes().stream().anyMatch(it -> it.startsWith("search_path"));
   }
 }

@@ -10,7 +10,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Failure;
 import reprise.model.Outcome;
-import reprise.model.OutcomeBuilder;
 import reprise.plan.format.Step;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.SessionState;
@@ -212,8 +211,7 @@ final class ReplaySession implements ReplayBackend.Session {
         boolean more = directions.action == Directions.Action.TRY;
         matched = more && outcome.sameResultAs(expected) ? outcome : null;
       }
-      case SKIP ->
-          outcome = OutcomeBuilder.failed("0A000", "this statement is not replayed", 0).undecided();
+      case SKIP -> outcome = Untested.because("this statement is not replayed");
       default -> {}
     }
     if (answer.tag.equals("DEALLOCATE ALL") || answer.tag.equals("DISCARD ALL")) {

@@ -10,8 +10,6 @@ import reprise.model.OutcomeBuilder;
 import reprise.model.Request;
 import reprise.plan.format.Step;
 import reprise.postgres.objects.BadRows;
-import reprise.postgres.objects.ChangedCode;
-import reprise.postgres.text.Tokens;
 import reprise.run.Finding;
 
 /**
@@ -23,11 +21,10 @@ final class RowErrors {
 
   private RowErrors() {}
 
-  /** Whether the two outcomes differ by such an error, in code that is production's. */
-  static boolean mayExplain(Step.Work work, Outcome outcome, Answer answer, Set<String> changed) {
+  /** Whether the two outcomes differ by such an error. */
+  static boolean mayExplain(Step.Work work, Outcome outcome, Answer answer) {
     return !outcome.sqlState().equals(work.expected().sqlState())
-        && (!outcome.failed() || (answer.bound && BadRows.mayCause(outcome)))
-        && !ChangedCode.isUsedBy(Tokens.of(work.call().statement().text()), changed);
+        && (!outcome.failed() || (answer.bound && BadRows.mayCause(outcome)));
   }
 
   /**

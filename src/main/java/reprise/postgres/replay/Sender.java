@@ -7,12 +7,14 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import reprise.model.Call;
 import reprise.model.Outcome;
+import reprise.model.Statement;
 import reprise.pgwire.Fields;
 import reprise.pgwire.Frame;
 import reprise.plan.format.Step;
@@ -41,6 +43,12 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
   private static final Pattern LOCALLY = Pattern.compile("(?m)\\b(true|local)\\b|^[t\\x01]$");
 
   private static final String FAIL = "SELECT 'this statement failed in production'::int";
+
+  /** A deadlock, a serialization failure, a lock that was not free, and a cancel or timeout. */
+  private static final Set<String> INTERRUPTIONS = Set.of("40P01", "40001", "55P03", "57014");
+
+  /** Less than the {@link Watchdog} allows any statement. */
+  private static final String LIMIT_PLANNING = "SET LOCAL statement_timeout = 200";
 
   /**
    * @param matched whether an earlier try of the statement gave production's result
@@ -151,7 +159,14 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
           undoTry();
         }
       }
-      case FAIL, SKIP, CONNECT, DISCONNECT, PREPARE -> {}
+      case FAIL -> {
+        if (!attempt.ticket.unchanged()
+            && INTERRUPTIONS.contains(work.expected().sqlState())
+            && shape.canBeExplained) {
+          plan(work.call(), answer);
+        }
+      }
+      case SKIP, CONNECT, DISCONNECT, PREPARE -> {}
     }
     boolean concludes =
         switch (directions.action) {
@@ -161,6 +176,22 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
     if (concludes && work.expected().failed()) {
       link.send(FAIL, List.of(), directions.action == Directions.Action.FAIL ? answer : UNHEARD);
     }
+  }
+
+  /**
+   * Finds whether the server would refuse a statement, without running it. What interrupted it may
+   * still hold its locks, or may have been its planning, so this gives up soon.
+   */
+  private void plan(Call call, Answer answer) {
+    Statement explain = call.statement().withText("EXPLAIN " + call.statement().text(), List.of());
+    var plainly = new Directions(Directions.Action.RUN);
+    if (directions.is(Directions.Flag.FOREIGN_TEXT)) {
+      plainly.flags.add(Directions.Flag.FOREIGN_TEXT);
+    }
+    link.waitBriefly(UNHEARD);
+    link.send(LIMIT_PLANNING, List.of(), UNHEARD);
+    new Sender(attempt, link, plainly)
+        .run(new Call(explain, call.arguments(), call.context()), new Answer(answer::noteRefusal));
   }
 
   private boolean setsOwnSetting(Shape shape) {

@@ -26,6 +26,7 @@ final class Shape {
   final String savepoint;
 
   final boolean resetsUser;
+  final boolean canBeExplained;
 
   /** For a LOCK, the same command with NOWAIT. */
   final @Nullable String lockCheck;
@@ -62,6 +63,9 @@ final class Shape {
     lockCheck = verb == Verb.LOCK ? withoutWaiting(sql) : null;
     setting = SetCommand.of(sql).orElse(null);
     resetsUser = SessionSetup.resetsUser(sql);
+    canBeExplained =
+        (verb == Verb.QUERY || verb == Verb.DATA)
+            && !sql.isAny(0, Set.of("call", "do", "explain", "prepare"));
     setsByName = sql.has("set_config") || sql.is(0, "do");
     needsAnswer =
         verb == Verb.MAINTENANCE

@@ -174,6 +174,7 @@ public final class TestServer implements TestDatabase {
         replaced.untested(),
         unlike(capture, beginning, layout, asRestored),
         Overrides.of(defaults, roles, needs, asRestored),
+        Untested.of(asRestored, changes, roles, needs.connections()),
         ChangedRules.of(asRestored),
         StandIns.nameOf(database),
         changes.isEmpty()

@@ -126,6 +126,9 @@ final class Users {
         if (Objects.equals(now.expired(), true) && Objects.equals(before.expired(), false)) {
           limits.add("the password of %s has expired".formatted(now.name()));
         }
+        if (isShutOut(before, now)) {
+          limits.add("%s may no longer log in to the database".formatted(now.name()));
+        }
         if (now.attributes().contains("SUPERUSER")) {
           continue;
         }
@@ -140,6 +143,13 @@ final class Users {
       }
     }
     return List.copyOf(limits);
+  }
+
+  /** A restore copies who may connect, so only another attribute can have taken that right away. */
+  private boolean isShutOut(Role before, Role now) {
+    return before.attributes().contains("LOGIN")
+        && !before.attributes().equals(now.attributes())
+        && !server.column(AsRestored.WHO_MAY_CONNECT).contains(now.name());
   }
 
   private static String tooFew(String who, long limit, int peak) {

@@ -12,10 +12,8 @@ import reprise.model.Outcome;
 import reprise.model.OutcomeBuilder;
 import reprise.model.Request;
 import reprise.plan.format.Step;
-import reprise.postgres.objects.ChangedCode;
 import reprise.postgres.objects.Difference;
 import reprise.postgres.server.Raised;
-import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
 
 /**
@@ -98,10 +96,9 @@ record Waits(
 
   /** A commit runs the deferred code of whatever came before it. */
   private boolean usesChangedCode() {
-    Set<String> changed = attempt.ticket.changedCode();
     return batch.owner.commits()
-        ? !changed.isEmpty()
-        : ChangedCode.isUsedBy(Tokens.of(text), changed);
+        ? !attempt.ticket.changedCode().isEmpty()
+        : attempt.ticket.isChangedCodeIn(text);
   }
 
   private Failure addedWait() {

@@ -29,6 +29,11 @@ public record SetCommand(String name, boolean local, Optional<String> value) {
             valueAt(sql, sql.is(name + 2, "+") ? name + 3 : name + 2).map(SetCommand::lower)));
   }
 
+  /** Whether it is a SET SESSION AUTHORIZATION that names a user. */
+  public static boolean becomesAnotherUser(Tokens sql) {
+    return sql.is(0, "set") && sql.has("session", "authorization") && !sql.has("default");
+  }
+
   private static Optional<String> valueAt(Tokens sql, int index) {
     if (index >= sql.size() || sql.is(index, "default")) {
       return Optional.empty();

@@ -71,3 +71,27 @@ SELECT 'policy', format('%s.%I', polrelid::regclass, polname), relname,
   concat_ws(' ', relrowsecurity, relforcerowsecurity, polcmd, polpermissive, polroles,
     pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid))
 FROM pg_policy JOIN relations c ON c.oid = polrelid
+UNION ALL
+SELECT 'login trigger', evtname, '', concat_ws(' ', evtfoid::regproc, evtenabled)
+FROM pg_event_trigger WHERE evtevent = 'login'
+UNION ALL
+SELECT kind, format('%s of %s', object, coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC')), '',
+  concat_ws(' ', owner, string_agg(privilege_type, ' ' ORDER BY privilege_type))
+FROM (
+  SELECT 'right', format('%s.%s', relname, relnamespace::regnamespace), relowner,
+    coalesce(relacl, acldefault(CASE relkind WHEN 'S' THEN 's' ELSE 'r' END::"char", relowner))
+  FROM pg_class WHERE relnamespace IN (TABLE spaces) AND relkind NOT IN ('i', 'I', 'c')
+  UNION ALL
+  SELECT 'right', format('%s.%s.%s', relname, attrelid::regclass, attname), NULL, attacl
+  FROM pg_attribute JOIN relations c ON c.oid = attrelid WHERE attacl IS NOT NULL
+  UNION ALL
+  SELECT 'right', format('%s.%s', proname, oid::regprocedure), proowner, coalesce(proacl, acldefault('f', proowner))
+  FROM pg_proc WHERE pronamespace IN (TABLE spaces)
+  UNION ALL
+  SELECT 'right within', 'on the schema ' || nspname, nspowner, coalesce(nspacl, acldefault('n', nspowner))
+  FROM pg_namespace WHERE oid IN (TABLE spaces)
+  UNION ALL
+  SELECT 'right within', 'on the database', datdba, coalesce(datacl, acldefault('d', datdba))
+  FROM pg_database WHERE datname = current_database()
+) AS objects (kind, object, owner, acl), aclexplode(acl)
+GROUP BY kind, object, owner, grantee

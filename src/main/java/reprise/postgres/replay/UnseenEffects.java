@@ -5,16 +5,20 @@ import static java.util.stream.Collectors.groupingBy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import reprise.postgres.base.Definitions;
 import reprise.postgres.base.Definitions.Definition;
 import reprise.postgres.text.Tokens;
@@ -25,7 +29,7 @@ import reprise.sqltext.Token;
  * and {@link Reported} settings that it sets. A replay keeps production's order and values whatever
  * these are, so no result shows a change to them.
  */
-final class ConcurrencyControls {
+final class UnseenEffects {
   private static final Set<String> SETTINGS =
       Arrays.stream(OverriddenDefault.values())
           .map(OverriddenDefault::settingName)
@@ -40,6 +44,8 @@ final class ConcurrencyControls {
   /** A routine's body is a string, and its dynamic SQL is one inside that. */
   private static final int STRING_DEPTH = 2;
 
+  private static final String COMPUTING = "routine|operator|rule";
+
   /** What some code holds, as text. {@code names} are the words by which it may run other code. */
   private record Found(
       List<String> locks,
@@ -50,18 +56,48 @@ final class ConcurrencyControls {
     Found() {
       this(new ArrayList<>(), new ArrayList<>(), new HashSet<>(), new HashSet<>(), new HashSet<>());
     }
+
+    boolean sets() {
+      return names.contains("setval");
+    }
   }
 
   private final Map<String, List<Definition>> code;
   private final Map<String, Found> read = new HashMap<>();
   private final Reported reported;
 
-  private ConcurrencyControls(Definitions definitions, Reported reported) {
+  private UnseenEffects(Definitions definitions, Reported reported) {
     this.reported = reported;
-    code =
-        definitions.only("routine|operator|trigger|rule|policy").all().stream()
-            .filter(it -> !(it.kind().equals("trigger") && it.text().matches("(?s).* [DR]")))
-            .collect(groupingBy(Definition::name));
+    code = running(definitions).all().stream().collect(groupingBy(Definition::name));
+  }
+
+  /** The changed routines, operators and views, and those that use them. */
+  static Set<String> computing(AsRestored restored) {
+    return restored
+        .definitions
+        .only(COMPUTING)
+        .withUsers(
+            Stream.of(restored.changed(), restored.replaced())
+                .flatMap(it -> it.only(COMPUTING).all().stream().map(Definition::name))
+                .toList());
+  }
+
+  /** The unchanged routines whose arguments may decide what they lock or do to sequences. */
+  static Set<String> actors(AsRestored restored, boolean concurrent) {
+    Definitions routines = restored.definitions.only("routine");
+    var names = new TreeSet<>(drawing(routines).varying());
+    names.addAll(new Actors(routines, sql -> scan(sql).sets() || (concurrent && locks(sql))).names);
+    names.removeAll(computing(restored));
+    return names;
+  }
+
+  /** Whether a client's statement has one itself. Outside a block, results show drawn values. */
+  static boolean areIn(Tokens sql, boolean concurrent) {
+    boolean block = sql.is(0, "do");
+    Found found = new Found();
+    read(sql, block ? STRING_DEPTH : 0, found, null);
+    return (concurrent && !found.locks.isEmpty())
+        || (block && (found.sets() || !found.draws.isEmpty()));
   }
 
   /**
@@ -70,11 +106,25 @@ final class ConcurrencyControls {
    * @param sessions the most that the capture has at once
    */
   static List<String> changes(AsRestored restored, int sessions, Reported reported) {
-    var before = new ConcurrencyControls(restored.original, reported);
-    var after = new ConcurrencyControls(restored.definitions, reported);
+    var before = new UnseenEffects(restored.original, reported);
+    var after = new UnseenEffects(restored.definitions, reported);
     var names = new TreeSet<>(restored.changedCode());
     names.retainAll(
         restored.definitions.all().stream().map(Definition::name).collect(Collectors.toSet()));
+    if (names.isEmpty()) {
+      return List.of();
+    }
+    Set<String> computing = computing(restored);
+    Set<String> movedLocks =
+        sessions > 1
+            ? new Actors(running(restored.original), UnseenEffects::locks)
+                .steeredOtherwise(restored, computing)
+            : new TreeSet<>();
+    Actors drawing = drawing(restored.original);
+    Set<String> varying = drawing.varying();
+    varying.addAll(drawing(restored.definitions).varying());
+    Set<String> otherDraws = drawing.steeredOtherwise(restored, computing);
+    otherDraws.retainAll(varying);
     var lostLocks = new ArrayList<String>();
     var lostDraws = new ArrayList<String>();
     var otherSettings = new ArrayList<String>();
@@ -85,9 +135,11 @@ final class ConcurrencyControls {
       now.locks.forEach(old.locks::remove);
       if (sessions > 1 && !old.locks.isEmpty()) {
         lostLocks.add("%s (%s)".formatted(name, old.locks.getFirst()));
+        movedLocks.remove(name);
       }
       if (now.draws.size() < old.draws.size()) {
         lostDraws.add(name);
+        otherDraws.remove(name);
       }
       if (!old.reported.equals(now.reported)) {
         otherReports.add(name);
@@ -98,31 +150,50 @@ final class ConcurrencyControls {
         otherSettings.add(name);
       }
     }
-    var changes = new ArrayList<String>();
-    if (!lostLocks.isEmpty()) {
-      changes.add(
-          "a replay keeps production's order, so it cannot judge code that no longer takes a lock"
-              + " as it did: "
-              + String.join(", ", lostLocks));
-    }
-    if (!lostDraws.isEmpty()) {
-      changes.add(
-          "a replay hands out production's values, so it cannot judge code that draws from"
-              + " sequences in fewer places: "
-              + String.join(", ", lostDraws));
-    }
-    if (!otherSettings.isEmpty()) {
-      changes.add(
-          "a replay does not apply the isolation level or timeout that this changed code sets: "
-              + String.join(", ", otherSettings));
-    }
-    if (!otherReports.isEmpty()) {
-      changes.add(
-          "this changed code sets otherwise what the server reports to its client, such as the time"
-              + " zone: "
-              + String.join(", ", otherReports));
-    }
-    return changes;
+    String order = "a replay keeps production's order, so it cannot judge code that ";
+    String values = "a replay hands out production's values, so it cannot judge code that ";
+    return Stream.of(
+            finding(order + "no longer takes a lock as it did", lostLocks),
+            finding(order + "may now lock other rows", movedLocks),
+            finding(values + "draws from sequences in fewer places", lostDraws),
+            finding(values + "may now draw from sequences less often", otherDraws),
+            finding(
+                "a replay does not apply the isolation level or timeout that this changed code"
+                    + " sets",
+                otherSettings),
+            finding(
+                "this changed code sets otherwise what the server reports to its client, such as"
+                    + " the time zone",
+                otherReports))
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  private static Optional<String> finding(String what, Collection<String> names) {
+    return names.isEmpty() ? Optional.empty() : Optional.of(what + ": " + String.join(", ", names));
+  }
+
+  /** All that a statement may run, so no disabled trigger. */
+  private static Definitions running(Definitions definitions) {
+    return new Definitions(
+        definitions.only(COMPUTING + "|trigger|policy").all().stream()
+            .filter(it -> !(it.kind().equals("trigger") && it.text().matches("(?s).* [DR]")))
+            .toList());
+  }
+
+  /** What a table's triggers draw shows in its rows. */
+  private static Actors drawing(Definitions definitions) {
+    return new Actors(definitions.only(COMPUTING), sql -> !scan(sql).draws.isEmpty());
+  }
+
+  private static boolean locks(Tokens sql) {
+    return !scan(sql).locks.isEmpty();
+  }
+
+  private static Found scan(Tokens sql) {
+    var found = new Found();
+    read(sql, STRING_DEPTH, found, null);
+    return found;
   }
 
   private Found reachedFrom(String name) {
@@ -143,16 +214,19 @@ final class ConcurrencyControls {
   private Found read(String name) {
     var found = new Found();
     code.getOrDefault(name, List.of())
-        .forEach(it -> read(Tokens.of(it.text()), STRING_DEPTH, found));
+        .forEach(it -> read(Tokens.of(it.text()), STRING_DEPTH, found, reported));
     found.names.retainAll(code.keySet());
     return found;
   }
 
-  private void read(Tokens sql, int depth, Found found) {
+  /** {@code reported} is null if those settings are of no interest. */
+  private static void read(Tokens sql, int depth, Found found, @Nullable Reported reported) {
     for (int i = 0; i < sql.size(); i++) {
       String name = sql.name(i);
       found.names.add(name);
-      reported.setAt(sql, i, depth < STRING_DEPTH).ifPresent(found.reported::add);
+      if (reported != null) {
+        reported.setAt(sql, i, depth < STRING_DEPTH).ifPresent(found.reported::add);
+      }
       if (SETTINGS.contains(name) || SETTINGS.contains(sql.string(i).toLowerCase(Locale.ROOT))) {
         found.settings.add(sql.slice(i, i + 3).canonical());
       } else if (name.matches("pg_(try_)?advisory_(xact_)?lock.*")) {
@@ -164,7 +238,7 @@ final class ConcurrencyControls {
       } else if (sql.is(i, "for")) {
         readRowLock(sql.slice(i, sql.find(i, Set.of(";"))), found);
       } else if (depth > 0 && sql.is(i, Token.Kind.STRING)) {
-        read(Tokens.of(sql.string(i)), depth - 1, found);
+        read(Tokens.of(sql.string(i)), depth - 1, found, reported);
       }
     }
   }
