@@ -68,9 +68,9 @@ commands invalidate the parent, and so the plan.
 
 All but the last came from cut files only.
 
-- `capture start` waits with no limit behind a prepared transaction that holds an exclusive lock.
+- `capture start` waited with no limit behind a prepared transaction that holds an exclusive lock. [That is fixed](postgres-giving-way.md#waiting-for-others).
 - Three bases do not survive a dump and restore: a language on PL/pgSQL's handler, a wrapper whose options its validator refuses, and text that is not valid UTF-8.
-  The start refuses the first two, and the restore fails on the third.
+  The start refuses the first two, and the restore failed on the third. [Now the start refuses that too](postgres-restore.md#invalid-text).
 - Code that catches the error of a missing tablespace or subscription, and then returns something else, can still be a mismatch.
 - Clients' output differs from the suites' where it shows the probes or a portal, and where a rule made in the capture returns rows. One error of `ALTER SUBSCRIPTION` is worded otherwise.
   In two specs, notices sometimes came a step later.

@@ -58,7 +58,7 @@ final class CaptureCommands {
         names = "--wait",
         paramLabel = "SECONDS",
         description =
-            "On PostgreSQL, how long to wait for a moment with no long transaction, and to try"
+            "On PostgreSQL, how long to wait for open transactions and for locks, and to try"
                 + " again after giving way to clients. The default is "
                 + CaptureSource.PATIENCE_SECONDS
                 + ".")

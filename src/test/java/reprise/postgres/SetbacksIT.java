@@ -23,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import reprise.harness.LocalCluster;
 import reprise.harness.Running;
 import reprise.runtime.Node;
+import tools.jackson.databind.JsonNode;
 
 /** Delays, damage, a killed command and a low limit, none of which may change a verdict. */
 class SetbacksIT {
@@ -57,6 +58,7 @@ class SetbacksIT {
         """
         CREATE TABLE t (id int PRIMARY KEY, v bigint NOT NULL);
         INSERT INTO t VALUES (1, 0);
+        CREATE TABLE pair (LIKE t INCLUDING ALL); INSERT INTO pair VALUES (1, 0), (2, 0);
         CREATE TABLE tokens (id int PRIMARY KEY, token uuid DEFAULT gen_random_uuid());
         """);
     capture = rig.capture(SetbacksIT::oneWaitsForAnother);
@@ -215,6 +217,56 @@ class SetbacksIT {
     }
     cluster.run("capture", "stop", "late").expect(0);
     rig.expectConsistent("late");
+  }
+
+  /** Each long transaction begins before the last one ends, so there is no quiet moment. */
+  @Test
+  void aCaptureStartsAlthoughLongTransactionsAreAlwaysOpen() throws Exception {
+    try (Connection oldest = rig.connect();
+        Connection report = cluster.connect(Rig.OTHER_GATEWAY);
+        Connection batch = rig.connect();
+        Connection other = rig.connect()) {
+      Rig.execute(oldest, "BEGIN; UPDATE pair SET v = v + 1 WHERE id = 1");
+      try (Running start = cluster.start("capture", "start", "amid", "--wait", "20")) {
+        LocalCluster.awaitUntil("it records early", () -> start.errSoFar().contains("waiting"));
+        Rig.execute(report, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT sum(v) FROM pair");
+        Rig.execute(report, "SET extra_float_digits = -5");
+        Rig.execute(batch, "SET TimeZone = 'Asia/Tokyo'");
+        Rig.execute(batch, "BEGIN; UPDATE pair SET v = v + 10 WHERE id = 2");
+        Rig.execute(
+            other, "LISTEN news; NOTIFY news, 'early'; PREPARE total AS SELECT sum(v) FROM pair");
+        Rig.execute(oldest, "COMMIT");
+        Rig.execute(other, "UPDATE pair SET v = v + 100 WHERE id = 1");
+        start.await().expect(0);
+      }
+      Rig.execute(other, "UPDATE pair SET v = v + 1000 WHERE id = 1; EXECUTE total");
+      Rig.execute(report, "SELECT sum(v) FROM pair; COMMIT");
+      Rig.execute(batch, "SELECT sum(v), timestamptz '2020-01-01 00:00Z'::text FROM pair; COMMIT");
+      Rig.execute(report, "SELECT sum(v), (1 / 3::float)::text FROM pair");
+      Rig.execute(batch, "SELECT v FROM pair WHERE id = 2");
+    }
+    JsonNode stopped = cluster.json("capture", "stop", "amid");
+    assertThat(stopped.toString()).doesNotContain("open at the start", "cannot be ruled out");
+    assertThat(rig.expectConsistent("amid").get("reads_compared").asLong()).isEqualTo(4);
+  }
+
+  @Test
+  void whatAWriterReadBeforeTheBaseIsInDoubt() throws Exception {
+    try (Connection oldest = rig.connect();
+        Connection batch = rig.connect()) {
+      Rig.execute(oldest, "BEGIN; UPDATE pair SET v = v + 1 WHERE id = 1");
+      try (Running start = cluster.start("capture", "start", "stale", "--wait", "8")) {
+        LocalCluster.awaitUntil("it records early", () -> start.errSoFar().contains("waiting"));
+        Rig.execute(batch, "BEGIN; UPDATE pair SET v = (SELECT sum(v) FROM pair) WHERE id = 2");
+        Rig.execute(oldest, "COMMIT");
+        start.await().expect(0);
+      }
+      Rig.execute(batch, "COMMIT; SELECT v FROM pair WHERE id = 2");
+    }
+    assertThat(cluster.json("capture", "stop", "stale").toString()).contains("open at the start");
+    JsonNode run = rig.replay("stale").expect(4).json();
+    assertThat(run.get("mismatches").asLong()).isZero();
+    assertThat(run.get("undecidable").asLong()).isEqualTo(1);
   }
 
   @Test

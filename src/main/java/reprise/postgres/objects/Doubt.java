@@ -56,6 +56,8 @@ public enum Doubt {
   HIDDEN_STATE(
       "belongs to a session with a temporary table, cursor or lock from before the start",
       Reach.SCHEMA),
+  BEFORE_BASE(
+      "belongs to a transaction that was open at the start, and saw older rows than the base"),
   SCHEMA_CHANGE(
       "creates code or a sequence, whose effects the catalog does not show", Reach.CATALOG),
   DEFERRED(

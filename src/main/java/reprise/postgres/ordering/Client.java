@@ -32,6 +32,9 @@ final class Client {
   /** The texts of its prepared statements that may have {@link StalePlans}. */
   final Set<String> stalePlans = new HashSet<>();
 
+  /** False while it has had only transactions that the {@link Prelude} drops. */
+  boolean arrived;
+
   boolean advisoryLocks;
 
   /** What AND CHAIN has handed on to its next transaction. */

@@ -91,6 +91,9 @@ final class Doubts {
     if (action.transaction.client.state.hidden()) {
       doubts.add(Doubt.HIDDEN_STATE);
     }
+    if (Prelude.putsInDoubt(action)) {
+      doubts.add(Doubt.BEFORE_BASE);
+    }
     if (action.verb == Verb.QUERY && action.call.is(Exchange.Flag.BOUND_EARLY)) {
       // Even under one snapshot, it misses its transaction's writes since its Bind.
       doubts.add(Doubt.CURSOR);

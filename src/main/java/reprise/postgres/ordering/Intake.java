@@ -13,6 +13,7 @@ import reprise.postgres.objects.Schema;
 import reprise.postgres.objects.Survivors;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.SessionState;
+import reprise.postgres.raw.Snapshot;
 
 /**
  * Turns one gateway's records into whole transactions. That needs nothing of other sessions, so the
@@ -31,9 +32,14 @@ public final class Intake {
     /** The record, if it is of a statement that was only prepared. */
     final @Nullable Exchange prepared;
 
-    private Arrival(Client client, Exchange record, @Nullable Transaction transaction) {
+    /** Whether the session connects at the capture's start, ahead of this. */
+    final boolean joins;
+
+    private Arrival(
+        Client client, Exchange record, @Nullable Transaction transaction, boolean joins) {
       this.client = client;
       this.transaction = transaction;
+      this.joins = joins;
       type = record.type;
       time = record.start;
       prepared = type == Exchange.Type.PREPARED ? record : null;
@@ -42,10 +48,13 @@ public final class Intake {
 
   private final Schema schema;
   private final Survivors survivors;
+  private final Prelude prelude;
   private final List<Long2ObjectMap<Client>> shares =
       Stream.<Long2ObjectMap<Client>>generate(Long2ObjectOpenHashMap::new).limit(SHARES).toList();
 
-  public Intake(Schema schema, Survivors survivors) {
+  /** {@code first} is the capture's first snapshot. */
+  public Intake(Schema schema, Survivors survivors, Snapshot first) {
+    prelude = new Prelude(schema, first);
     this.schema = schema;
     this.survivors = survivors;
   }
@@ -85,12 +94,14 @@ public final class Intake {
       byte[] state = Objects.requireNonNull(record.arguments.getFirst());
       var client = new Client(record.session, SessionState.CODEC.decode(state));
       clients.put(client.id, client);
-      return new Arrival(client, record, null);
+      client.arrived = !Prelude.hasSession(client.id);
+      return client.arrived ? new Arrival(client, record, null, false) : null;
     }
     Client client = Objects.requireNonNull(clients.get(record.session));
     client.meter.follow(record);
     if (record.type == Exchange.Type.PREPARED) {
-      return client.pending.isEmpty() ? new Arrival(client, record, null) : null;
+      boolean due = client.arrived && client.pending.isEmpty();
+      return due ? new Arrival(client, record, null, false) : null;
     }
     if (record.type == Exchange.Type.GOODBYE) {
       clients.remove(client.id);
@@ -100,6 +111,11 @@ public final class Intake {
         return null;
       }
     }
-    return new Arrival(client, record, Assembler.assemble(schema, survivors, client));
+    if (Prelude.hasSession(client.id) && !prelude.keeps(client) && !client.arrived) {
+      return null;
+    }
+    boolean joins = !client.arrived;
+    client.arrived = true;
+    return new Arrival(client, record, Assembler.assemble(schema, survivors, client), joins);
   }
 }

@@ -85,11 +85,13 @@ public final class Ordering {
   /** Takes the next from a gateway's {@link Intake}. */
   public void add(Intake.Arrival arrival) {
     Client client = arrival.client;
-    schedule(arrival.transaction);
-    if (arrival.type == Exchange.Type.HELLO) {
+    if (arrival.joins || arrival.type == Exchange.Type.HELLO) {
+      long time = arrival.joins ? first.clock() : arrival.time;
       client.lag.beginAt(first.clock());
-      timeline.at(client.line, arrival.time, () -> connect(client, arrival.time));
-    } else if (arrival.type == Exchange.Type.GOODBYE) {
+      timeline.at(client.line, time, () -> connect(client, time));
+    }
+    schedule(arrival.transaction);
+    if (arrival.type == Exchange.Type.GOODBYE) {
       Runnable disconnect = () -> disconnect(client, arrival.time);
       timeline.at(client.line, arrival.time, () -> failures.thenDisconnect(client, disconnect));
     } else if (arrival.prepared != null) {

@@ -19,6 +19,9 @@ public final class Control {
   /** The rest of a hold is kept for the snapshot, and for telling every gateway to record. */
   public static final Duration DRAIN_LIMIT = Duration.ofMillis(750);
 
+  /** A transaction of this age is likely to end soon. */
+  public static final Duration YOUNG = Duration.ofMillis(100);
+
   public static final String SET_BACK =
       "the server's clock was set back, which hides the order of requests";
 
@@ -36,13 +39,21 @@ public final class Control {
   public static final Method<Done, Long> UNSURVEYED =
       Method.of("postgres.unsurveyed", Codec.DONE, Codec.LONG);
 
-  /** Answers with each worker's oldest open transaction. It holds nobody back. */
+  /** Answers with each worker's oldest open transaction of each kind. It holds nobody back. */
   public static final Method<Done, Oldest> OLDEST =
       Method.of("postgres.oldest", Codec.DONE, Codec.json(Oldest.class));
 
   /**
+   * Records each transaction that begins from now on, ahead of the capture's first snapshot. Those
+   * may then stay open through the hold.
+   */
+  public static final Method<Start, Done> RECORD_EARLY =
+      Method.of("postgres.record-early", Codec.json(Start.class));
+
+  /**
    * Holds new transactions back for a start into the given vault folder. Answers with the name of
-   * the gateway's stream once none is open, or fails and names one.
+   * the gateway's stream once all have ended but the long ones that it records, or fails and names
+   * one.
    */
   public static final Method<String, String> HOLD =
       Method.of("postgres.hold", Codec.STRING, Codec.STRING);
@@ -85,8 +96,16 @@ public final class Control {
   /** Jumps that a gateway has seen in the last {@code nanos} are left out of its answer. */
   public record Ago(String folder, long nanos) {}
 
+  /** What an open transaction means for a start. */
+  public enum Kind {
+    UNRECORDED,
+    /** It is recorded early, and has written or is writing. */
+    WRITING,
+    READING
+  }
+
   /** A transaction's session, and its age. */
-  public record Open(String session, long millis) {}
+  public record Open(String session, long millis, Kind kind) {}
 
   public record Oldest(List<Open> transactions) {}
 

@@ -22,6 +22,8 @@ final class KnownState {
   /** Whether the latest answer still holds, or will when it comes. */
   private boolean current = true;
 
+  private boolean locksInDoubt;
+
   KnownState(Probes probes, SessionMemory memory) {
     this.probes = probes;
     this.memory = memory;
@@ -32,6 +34,16 @@ final class KnownState {
     return current ? held : null;
   }
 
+  boolean isOutdated() {
+    return !current;
+  }
+
+  /** Has the next question cover advisory locks, which holds up every session for a moment. */
+  void doubtLocks() {
+    locksInDoubt = true;
+    outdate();
+  }
+
   /** Asks the server. A Sync must follow. */
   void ask(Hints hints, Consumer<Frame> failed, Consumer<Probes.Held> found) {
     var names = new ArrayList<>(List.of("session_authorization", "role"));
@@ -39,7 +51,8 @@ final class KnownState {
     names.addAll(hints.settings());
     held = null;
     current = true;
-    probes.state(names, failed, found.andThen(answer -> held = answer));
+    probes.state(names, locksInDoubt, failed, found.andThen(answer -> held = answer));
+    locksInDoubt = false;
   }
 
   /**

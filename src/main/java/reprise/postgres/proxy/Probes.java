@@ -90,6 +90,8 @@ final class Probes {
             SELECT statement, pg_catalog.array_agg(name) AS names
             FROM pg_catalog.pg_prepared_statements WHERE from_sql GROUP BY statement) AS queries),
           'hidden', EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable)
+            OR CASE WHEN $2 THEN EXISTS (SELECT FROM pg_catalog.pg_locks
+              WHERE locktype = 'advisory' AND pid = pg_catalog.pg_backend_pid()) ELSE false END
             OR pg_catalog.pg_my_temp_schema() <> 0 AND EXISTS (SELECT FROM pg_catalog.pg_depend
               WHERE refclassid = 'pg_catalog.pg_namespace'::pg_catalog.regclass
                 AND refobjid = pg_catalog.pg_my_temp_schema()))::text, 'UTF8')
@@ -215,10 +217,10 @@ final class Probes {
         });
   }
 
-  void state(List<String> settings, Consumer<Frame> failed, Consumer<Held> found) {
+  void state(List<String> settings, boolean locks, Consumer<Frame> failed, Consumer<Held> found) {
     ask(
         Query.STATE,
-        List.of(String.join(",", settings)),
+        List.of(String.join(",", settings), Boolean.toString(locks)),
         failed,
         row -> found.accept(Json.MAPPER.readValue(row.getFirst(), Held.class)));
   }

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -105,11 +106,12 @@ public final class Proxy implements FrontDoor.Service {
             "Pauses that ended with no capture started",
             () -> holdsRunOut);
     control
-        .on(Control.OLDEST, _ -> oldest().thenApply(Control.Oldest::new))
+        .on(Control.OLDEST, _ -> oldest(false).thenApply(Control.Oldest::new))
         .answer(Control.SURVEY, this::survey)
         .on(Control.UNSURVEYED, _ -> unsurveyed())
         .on(Control.CANCEL, this::cancelHere)
         .answer(Control.DEALLOCATES, _ -> expectDeallocation())
+        .answer(Control.RECORD_EARLY, this::recordEarly)
         .on(Control.HOLD, this::hold)
         .answer(Control.RECORD, this::record)
         .answer(Control.EARLIEST, this::earliest)
@@ -207,7 +209,7 @@ public final class Proxy implements FrontDoor.Service {
     Surveyor.warmUp(next);
     var writer = new RawWriter(env, vault, next.rehearsal(), "rehearsal");
     writer.discard();
-    shareOut(new Recording.Shared(next, next.rehearsal(), writer.clock), writer, Worker::survey);
+    shareOut(new Recording.Shared(next, writer.clock), writer, Worker::survey);
     return Done.DONE;
   }
 
@@ -217,9 +219,7 @@ public final class Proxy implements FrontDoor.Service {
   }
 
   private CompletableFuture<String> hold(String folder) {
-    if (recording != null) {
-      throw Failure.badInput("another capture is recording: stop it first");
-    }
+    requireNoOther(folder);
     if (hold != null) {
       hold.end.cancel();
     }
@@ -229,7 +229,7 @@ public final class Proxy implements FrontDoor.Service {
     long deadline = env.nanoTime() + Control.DRAIN_LIMIT.toNanos();
     return Futures.repeat(
             () ->
-                oldest()
+                oldest(true)
                     .thenCompose(
                         open -> {
                           Optional<String> busy =
@@ -250,9 +250,15 @@ public final class Proxy implements FrontDoor.Service {
         .thenApply(_ -> stream(folder));
   }
 
-  private CompletableFuture<List<Control.Open>> oldest() {
-    return askAll(worker -> CompletableFuture.completedFuture(worker.oldest()))
-        .thenApply(answers -> answers.stream().flatMap(Optional::stream).toList());
+  private CompletableFuture<List<Control.Open>> oldest(boolean holdingUpOnly) {
+    return askAll(worker -> CompletableFuture.completedFuture(worker.oldest(holdingUpOnly)))
+        .thenApply(answers -> answers.stream().flatMap(List::stream).toList());
+  }
+
+  private void requireNoOther(String folder) {
+    if (recording != null && !recording.folder.equals(folder)) {
+      throw Failure.badInput("another capture is recording: stop it first");
+    }
   }
 
   /** An abandoned try may have stored blocks, so the next one's stream has another name. */
@@ -260,14 +266,27 @@ public final class Proxy implements FrontDoor.Service {
     return incarnation.name() + (abandoned.containsKey(folder) ? "-" + abandoned.get(folder) : "");
   }
 
-  private Done record(Control.Start start) {
-    if (survey == null || hold == null || !hold.folder.equals(start.folder())) {
+  private Done recordEarly(Control.Start start) {
+    requireNoOther(start.folder());
+    if (survey == null) {
       throw Failure.failed(Control.LAPSED);
     }
-    LOG.info("recording into {}", start.folder());
-    recording = new RawWriter(env, vault, start, stream(start.folder()));
-    shareOut(new Recording.Shared(survey, start, recording.clock), recording, Worker::record);
-    watchForMissedStop(recording);
+    if (recording == null) {
+      LOG.info("recording into {}", start.folder());
+      recording = new RawWriter(env, vault, start, stream(start.folder()));
+      shareOut(new Recording.Shared(survey, recording.clock), recording, Worker::record);
+      watchForMissedStop(recording);
+    }
+    return Done.DONE;
+  }
+
+  private Done record(Control.Start start) {
+    if (hold == null || !hold.folder.equals(start.folder())) {
+      throw Failure.failed(Control.LAPSED);
+    }
+    recordEarly(start);
+    Objects.requireNonNull(recording).clock.observe(start.clock(), 0, env.nanoTime());
+    tellAll(worker -> worker.open(start.advisoryLockers()));
     release();
     if (retired) {
       retire();

@@ -26,13 +26,9 @@ final class Recording {
   private static final int MAX_BATCHES_UNTAKEN = 500;
 
   /** What all of a gateway's workers have in common. */
-  record Shared(
-      Control.Survey survey,
-      Set<Integer> advisoryLockers,
-      ServerClock clock,
-      PlainTables plainTables) {
-    Shared(Control.Survey survey, Control.Start start, ServerClock clock) {
-      this(survey, start.advisoryLockers(), clock, new PlainTables(survey.hazards().columns()));
+  record Shared(Control.Survey survey, ServerClock clock, PlainTables plainTables) {
+    Shared(Control.Survey survey, ServerClock clock) {
+      this(survey, clock, new PlainTables(survey.hazards().columns()));
     }
   }
 
@@ -43,7 +39,10 @@ final class Recording {
   final Heard heard;
   final PlainTables plainTables;
   final Set<String> answering;
-  final Set<Integer> advisoryLockers;
+  Set<Integer> advisoryLockers = Set.of();
+
+  /** Whether the capture's first snapshot is still to come. */
+  boolean early = true;
 
   /** What {@link Hazards#PLANNED} gave last, or 0 if it cannot be asked. */
   long planned;
@@ -63,9 +62,13 @@ final class Recording {
     shapes = new Shapes(shared.survey);
     plainTables = shared.plainTables;
     answering = shared.survey.hazards().answering();
-    advisoryLockers = shared.advisoryLockers;
     planned = shared.survey.hazards().planned();
     keepHandingOver();
+  }
+
+  void open(Set<Integer> lockers) {
+    early = false;
+    advisoryLockers = lockers;
   }
 
   /** No later than the server's clock reads now. */

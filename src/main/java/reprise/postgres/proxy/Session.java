@@ -1,5 +1,6 @@
 package reprise.postgres.proxy;
 
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import reprise.gateway.FrontDoor;
@@ -59,7 +60,7 @@ final class Session {
             server,
             frame -> {
               Recording recording = worker.recording();
-              if (frame.type() == 'A' && login != null && recording != null) {
+              if (frame.type() == 'A' && recording != null && hearsOfTheCapture(recording)) {
                 recording.heard.add(frame, recording.now());
               }
               if (tap == null || !tap.claims(frame)) {
@@ -81,14 +82,38 @@ final class Session {
     client.wire().resume();
   }
 
-  /** Whether it keeps a capture from starting. */
+  /** Whether it has a transaction open. */
   boolean isBusy() {
     return login != null && (!pipe.isIdle() || (tap != null && tap.isRestating()));
   }
 
-  /** When its open transaction began, in the loop's nanoseconds. */
-  long busySince() {
-    return busySince;
+  /** That of its open transaction. */
+  Duration age() {
+    return Duration.ofNanos(worker.env.nanoTime() - busySince);
+  }
+
+  Control.Kind kind() {
+    if (tap == null || tap.recording != worker.recording()) {
+      return Control.Kind.UNRECORDED;
+    }
+    return tap.isWriting() ? Control.Kind.WRITING : Control.Kind.READING;
+  }
+
+  /** A recorded transaction is waited for only while it is likely to end soon. */
+  boolean holdsUpAStart() {
+    return isBusy()
+        && switch (kind()) {
+          case UNRECORDED -> true;
+          case WRITING -> age().compareTo(Control.DRAIN_LIMIT) < 0;
+          case READING -> age().compareTo(Control.YOUNG) < 0;
+        };
+  }
+
+  /** A transaction that is open now may yet take advisory locks, which outlast it. */
+  void captureOpened() {
+    if (isBusy()) {
+      known.doubtLocks();
+    }
   }
 
   boolean isMeantBy(Startup.Cancel request) {
@@ -192,15 +217,12 @@ final class Session {
       // Requests that are sent ahead wait for the login's end, so that nothing runs unseen.
       return type == 'p' || type == 'X';
     }
-    Recording recording = worker.recording();
-    if (recording == null && surveyed && (tap != null || pipe.isIdle())) {
-      recording = worker.rehearsal();
-    }
     if (tap != null) {
       tap.proceed();
-      if (tap.recording != recording && tap.isQuiet()) {
-        dropTap();
-      }
+    }
+    Recording recording = recordingDue();
+    if (tap != null && (tap.recording != recording || isGreetingStale(tap)) && tap.isQuiet()) {
+      dropTap();
     }
     if (next == null || login == null || (tap == null && type == 'X')) {
       return next != null;
@@ -215,10 +237,32 @@ final class Session {
     if (tap != null) {
       return admitsTapped(tap, next);
     }
-    return !worker.isHolding()
+    return !(worker.isHolding() || (worker.recording() != null && worker.recording() != spoilt))
         || pipe.isCopyingIn()
         || "dcf".indexOf(type) >= 0
         || !(pipe.isIdle() || pipe.awaitsReady());
+  }
+
+  /** A session joins a recording only between transactions. */
+  private @Nullable Recording recordingDue() {
+    Recording recording = worker.recording();
+    if (recording == null) {
+      return surveyed && (tap != null || pipe.isIdle()) ? worker.rehearsal() : null;
+    }
+    if (isBusy()) {
+      return tap == null ? null : tap.recording;
+    }
+    return worker.isHolding() ? null : recording;
+  }
+
+  /** Early transactions are mostly dropped, so none may rest on what an earlier one has set. */
+  private boolean isGreetingStale(Tap tap) {
+    return tap.early && !isBusy() && (!tap.recording.early || known.isOutdated());
+  }
+
+  /** What a long transaction has kept waiting may be from before the capture. */
+  private boolean hearsOfTheCapture(Recording recording) {
+    return login != null && !recording.early && (tap == null || !tap.early);
   }
 
   private boolean admitsTapped(Tap tap, Frame next) {

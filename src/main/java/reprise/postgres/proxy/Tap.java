@@ -31,6 +31,10 @@ final class Tap {
   private static final Piece FLUSH = new Piece(Frontend.Signal.FLUSH, Piece.Audience.PROXY);
 
   final Recording recording;
+
+  /** Whether it is from before the capture's first snapshot. */
+  final boolean early;
+
   final Pipe pipe;
   final Probes probes;
   final Diary diary;
@@ -74,7 +78,8 @@ final class Tap {
     this.recording = recording;
     this.pipe = pipe;
     this.client = client;
-    diary = new Diary(recording, session, () -> running);
+    early = recording.early;
+    diary = new Diary(recording, early ? session | Exchange.EARLY_SESSION : session, () -> running);
     this.memory = memory;
     this.reported = reported;
     this.cancel = cancel;
@@ -112,6 +117,11 @@ final class Tap {
   /** Whether nothing is under way, so that the session can go on without its tap. */
   boolean isQuiet() {
     return !isRestating() && pipe.isSettled() && !copySyncs.isSkipping();
+  }
+
+  /** Whether its open transaction has written, or runs a statement that may. */
+  boolean isWriting() {
+    return diary.transaction.hasWritten() || (running != null && running.verb() != Verb.QUERY);
   }
 
   /** Takes a message that no request waits for. Returns false if it goes to the client. */

@@ -1,13 +1,12 @@
 package reprise.postgres.proxy;
 
 import java.time.Duration;
-import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -109,15 +108,22 @@ final class Worker {
     }
   }
 
-  /** The oldest of the transactions that keep a capture from starting. */
-  Optional<Control.Open> oldest() {
-    long now = env.nanoTime();
-    return sessions.stream()
-        .filter(Session::isBusy)
-        .max(Comparator.comparingLong(session -> now - session.busySince()))
+  /** The oldest open transaction of each kind. */
+  List<Control.Open> oldest(boolean holdingUpOnly) {
+    var oldest = new EnumMap<Control.Kind, Session>(Control.Kind.class);
+    for (Session session : sessions) {
+      if (holdingUpOnly ? session.holdsUpAStart() : session.isBusy()) {
+        oldest.merge(
+            session.kind(),
+            session,
+            (one, other) -> one.age().compareTo(other.age()) > 0 ? one : other);
+      }
+    }
+    return oldest.values().stream()
         .map(
             session ->
-                new Control.Open(session.toString(), (now - session.busySince()) / 1_000_000));
+                new Control.Open(session.toString(), session.age().toMillis(), session.kind()))
+        .toList();
   }
 
   void release() {
@@ -128,6 +134,7 @@ final class Worker {
   void survey(Recording.Shared shared, RawWriter.Feed feed) {
     endSurvey();
     var rehearsal = new Recording(env, shared, feed);
+    rehearsal.open(Set.of());
     rehearsal.discard();
     var mine = new Surveyor(env, shared.survey(), rehearsal, sessions);
     surveyor = mine;
@@ -158,9 +165,16 @@ final class Worker {
     return surveyor == null ? 0 : surveyor.left();
   }
 
+  /** The survey goes on, since it tells when a session must be greeted afresh. */
   void record(Recording.Shared shared, RawWriter.Feed feed) {
-    endSurvey();
     recording = new Recording(env, shared, feed);
+  }
+
+  /** The capture's first snapshot has been taken. */
+  void open(Set<Integer> advisoryLockers) {
+    endSurvey();
+    Objects.requireNonNull(recording).open(advisoryLockers);
+    sessions.forEach(Session::captureOpened);
   }
 
   /** Completes once its last records have been handed over. */

@@ -26,6 +26,12 @@ public final class Exchange {
   /** The outcome of what returns no rows and takes no time. */
   public static final Outcome NOTHING = new Outcome("", 0, 0, new byte[0], 0);
 
+  /**
+   * Marks a session's ID in what is recorded ahead of a capture's first snapshot, up to the end of
+   * the transaction that is open then. The session goes on under its plain ID.
+   */
+  public static final long EARLY_SESSION = 1L << 52;
+
   /** Set in the first byte since format 4: the optional fields come before the COPY data. */
   private static final int HAS_OPTIONAL = 0x80;
 
@@ -177,6 +183,9 @@ public final class Exchange {
 
   /** If it was bound again, how many transactions ended between its first Bind and its last. */
   public int endedWhileBinding;
+
+  /** Whether it ran under an older snapshot than the capture's first. This is not stored. */
+  public boolean beforeBase;
 
   public Exchange(Type type, long session) {
     this.type = type;

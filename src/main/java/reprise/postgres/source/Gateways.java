@@ -2,7 +2,6 @@ package reprise.postgres.source;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,14 +53,18 @@ final class Gateways {
     }
   }
 
-  /** The oldest transaction that is open on any gateway. */
-  Optional<Control.Open> oldest() {
+  /** The oldest open transactions of each kind. */
+  List<Control.Open> oldest() {
     return all(Control.OLDEST, Done.DONE).stream()
         .flatMap(answer -> answer.transactions().stream())
-        .max(Comparator.comparingLong(Control.Open::millis));
+        .toList();
   }
 
-  /** Returns the name of each gateway's stream once none has a transaction open. */
+  void recordEarly(Control.Start start) {
+    all(Control.RECORD_EARLY, start);
+  }
+
+  /** Returns the name of each gateway's stream once a snapshot may be taken. */
   List<String> hold(String folder) {
     return all(Control.HOLD, folder);
   }

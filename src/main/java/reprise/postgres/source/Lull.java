@@ -1,6 +1,7 @@
 package reprise.postgres.source;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -11,15 +12,17 @@ import reprise.runtime.Futures;
 
 /**
  * Watches production, and pauses nobody, until a hold is likely to succeed: when every open
- * transaction is young. What counts as young grows as patience runs out, since some workloads have
- * no better moment.
+ * transaction is young or recorded. What counts as young grows as patience runs out, since some
+ * workloads have no better moment.
  */
 final class Lull {
   private static final Logger LOG = LoggerFactory.getLogger(Lull.class);
-  private static final Duration YOUNG = Duration.ofMillis(100);
   private static final Duration POLL = Duration.ofMillis(10);
   private static final Duration FIRST_WORD = Duration.ofSeconds(1);
   private static final Duration BETWEEN_WORDS = Duration.ofSeconds(10);
+
+  /** A recorded writer may leave doubts, so it is waited for with this share of the patience. */
+  private static final int SHARE_FOR_WRITERS = 4;
 
   private final OffLoop loop;
   private final Gateways gateways;
@@ -34,12 +37,19 @@ final class Lull {
     this.patience = patience;
   }
 
-  /** Fails, and names the oldest transaction's session, if patience runs out. */
-  void await() {
-    while (true) {
+  /**
+   * Fails, and names the oldest transaction's session, if patience runs out.
+   *
+   * @param recordEarly is run once, if no such moment comes at first
+   */
+  void await(Runnable recordEarly) {
+    for (boolean early = false; ; ) {
       Duration waited = Duration.ofNanos(System.nanoTime() - began);
-      Optional<Control.Open> oldest = gateways.oldest();
-      if (oldest.isEmpty() || oldest.get().millis() <= youngMillis(waited)) {
+      Optional<Control.Open> oldest =
+          gateways.oldest().stream()
+              .filter(open -> isInTheWay(open, waited))
+              .max(Comparator.comparingLong(Control.Open::millis));
+      if (oldest.isEmpty()) {
         return;
       }
       String obstacle =
@@ -49,16 +59,30 @@ final class Lull {
         throw Failure.failed(
             obstacle + ": end it, or --wait longer than " + patience.toSeconds() + " s");
       }
+      if (!early && waited.compareTo(FIRST_WORD) >= 0) {
+        recordEarly.run();
+        early = true;
+      }
       if (waited.compareTo(nextWord) >= 0) {
         nextWord = waited.plus(BETWEEN_WORDS);
-        LOG.warn("waiting for a moment with no long transaction: {}", obstacle);
+        LOG.warn("waiting for a long transaction to end: {}", obstacle);
       }
       loop.call(() -> Futures.sleep(loop.env(), POLL));
     }
   }
 
-  private double youngMillis(Duration waited) {
-    double spent = Math.min(1, (waited.toMillis() + 1.0) / (patience.toMillis() + 1));
-    return YOUNG.toMillis() + spent * Control.DRAIN_LIMIT.minus(YOUNG).toMillis();
+  private boolean isInTheWay(Control.Open open, Duration waited) {
+    Duration forWriters = patience.dividedBy(SHARE_FOR_WRITERS);
+    return switch (open.kind()) {
+      case UNRECORDED -> open.millis() > youngMillis(waited, patience);
+      case WRITING ->
+          waited.compareTo(forWriters) < 0 && open.millis() > youngMillis(waited, forWriters);
+      case READING -> false;
+    };
+  }
+
+  private static double youngMillis(Duration waited, Duration limit) {
+    double spent = Math.min(1, (waited.toMillis() + 1.0) / (limit.toMillis() + 1));
+    return Control.YOUNG.toMillis() + spent * Control.DRAIN_LIMIT.minus(Control.YOUNG).toMillis();
   }
 }

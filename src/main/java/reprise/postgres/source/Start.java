@@ -71,7 +71,7 @@ final class Start {
     this.tries = tries;
   }
 
-  /** Waits this long, at most, for a moment with no long transaction. */
+  /** Waits this long, at most, for the transactions that it cannot record. */
   Opening run(Duration patience) {
     Database database = reader.present();
     requireFit(database);
@@ -85,11 +85,7 @@ final class Start {
     reader.thaw();
     Set<Long> contended = TableScans.families(database, tries.contended);
     Map<String, Survivors.Wanted> wanted = Survivors.wanted(new Schema(earlier.catalog()));
-    Begun begun =
-        beginRecording(
-            new Control.Survey(
-                hints, hazards, new Control.Start(folder, Moment.clock(database), Set.of())),
-            patience);
+    Begun begun = beginRecording(new Control.Survey(hints, hazards, startNow()), patience);
     long xid = begun.snapshot.xmax();
     var scans =
         new TableScans(
@@ -158,7 +154,7 @@ final class Start {
     var lull = new Lull(loop, gateways, patience);
     for (int tried = 1; ; tried++) {
       try {
-        lull.await();
+        lull.await(() -> gateways.recordEarly(startNow()));
         // This rehearsal fails after an abort, so that nobody pauses in vain.
         HazardFinder.advisoryLockers(reader.present());
         long began = System.nanoTime();
@@ -192,6 +188,10 @@ final class Start {
         gateways.survey(survey);
       }
     }
+  }
+
+  private Control.Start startNow() {
+    return new Control.Start(folder, Moment.clock(reader.present()), Set.of());
   }
 
   /** A restore fills materialized views afresh, so a base can do without their digests. */

@@ -181,7 +181,9 @@ final class Stop {
     long blocks = streams.stream().mapToLong(stream -> stream.keys().size()).sum();
     RawStream.merge(
         streams.stream()
-            .map(stream -> new RawStream(stream, new Intake(schema, survivors), ending.after()))
+            .map(
+                stream ->
+                    new RawStream(stream, new Intake(schema, survivors, first), ending.after()))
             .toList(),
         ordering,
         done -> report("ordering blocks", done, blocks));

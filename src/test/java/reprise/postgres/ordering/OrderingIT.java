@@ -61,7 +61,10 @@ class OrderingIT {
             new Snapshot(XID + 1, new long[0], 99),
             List.of(),
             batch -> requests.addAll(batch.get()));
-    new Intake(schema, new Survivors(schema, _ -> List.of(), Set::of))
+    new Intake(
+            schema,
+            new Survivors(schema, _ -> List.of(), Set::of),
+            new Snapshot(XID, new long[0], 0))
         .take(List.of(hello(1), hello(2), hello(3), write, loser, commit, seen))
         .forEach(ordering::add);
     ordering.finish();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLEngine;
 import org.junit.jupiter.api.Test;
@@ -134,8 +135,8 @@ class SessionTest {
                 var worker = new Worker(env, URL, new Deallocation(Futures::done));
                 var writer = new RawWriter(env, new MemoryVault(), ProxyTest.START, "gateway.1");
                 worker.record(
-                    new Recording.Shared(ProxyTest.SURVEY, ProxyTest.START, writer.clock),
-                    writer.newFeed());
+                    new Recording.Shared(ProxyTest.SURVEY, writer.clock), writer.newFeed());
+                worker.open(Set.of());
                 var client = new Peer(true);
                 var server =
                     connect(
