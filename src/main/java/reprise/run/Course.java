@@ -26,6 +26,11 @@ public final class Course {
       logSums[stretch] += Math.round(SCALE * Math.log((double) Math.max(1, micros)));
     }
 
+    private void add(int stretch, Sums other, int itsStretch) {
+      counts[stretch] += other.counts[itsStretch];
+      logSums[stretch] += other.logSums[itsStretch];
+    }
+
     private double mean(int stretch) {
       return (double) logSums[stretch] / SCALE / (double) counts[stretch];
     }
@@ -51,6 +56,15 @@ public final class Course {
     all.add(stretch, micros);
     if (micros > INSTANT_MICROS) {
       waited.add(stretch, micros);
+    }
+  }
+
+  /** Adds the course of a slice that covers the run from one share of it to another. */
+  void add(Course slice, double from, double to) {
+    for (int part = 0; part < STRETCHES; part++) {
+      int stretch = (int) (STRETCHES * from + (part + 0.5) * (to - from));
+      all.add(stretch, slice.all, part);
+      waited.add(stretch, slice.waited, part);
     }
   }
 

@@ -22,7 +22,7 @@ import reprise.vault.Vault;
 /**
  * One run's blobs in the vault. Each coordinator writes under a term of its own, so that one that
  * wakes from a pause cannot disturb its successor. Checkpoints form a chain, each naming its
- * parent.
+ * parent. A try at a slice is a run named {@code RUN/TRY}, and its blobs lie in RUN's folder.
  */
 record RunFolder(Env env, Vault vault, String run) {
   static final String PREFIX = "run/";
@@ -35,6 +35,7 @@ record RunFolder(Env env, Vault vault, String run) {
   static final String CHECKPOINTS = "checkpoint/";
   static final String TIMINGS = "timings/";
   static final String RESULTS = "result/";
+  static final String SLICES = "slices/";
 
   private static final Logger LOG = LoggerFactory.getLogger(RunFolder.class);
   private static final int FORMAT = 2;
@@ -46,6 +47,23 @@ record RunFolder(Env env, Vault vault, String run) {
         new Codec<>(
             (entry, out) -> out.string(entry.parent).value(entry.checkpoint, Checkpoint.CODEC),
             in -> new Entry(in.string(), in.value(Checkpoint.CODEC)));
+  }
+
+  /** The run that this is a slice of, or else itself. */
+  RunFolder whole() {
+    return new RunFolder(env, vault, run.split("/", -1)[0]);
+  }
+
+  boolean isSlice() {
+    return run.contains("/");
+  }
+
+  private String vaultFolder() {
+    return PREFIX + whole().run;
+  }
+
+  private String vaultKey(String key) {
+    return isSlice() ? "try" + run.substring(run.indexOf('/')) + "/" + key : key;
   }
 
   /** Sorts by term, then by sequence. */
@@ -78,7 +96,7 @@ record RunFolder(Env env, Vault vault, String run) {
     return Refusals.<Optional<byte[]>>recover(
             getBytes(key).thenApply(Optional::of),
             why -> {
-              LOG.warn("{}; `reprise runs delete {}` removes that run", why, run);
+              LOG.warn("{}; `reprise runs delete {}` removes that run", why, whole().run);
               return completedFuture(Optional.empty());
             })
         .thenApply(found -> found.map(bytes -> decode(bytes, codec)));
@@ -95,7 +113,9 @@ record RunFolder(Env env, Vault vault, String run) {
   }
 
   CompletableFuture<List<String>> keys(String kind) {
-    return Futures.retry(env, PATIENCE, () -> vault.keys(PREFIX + run, kind));
+    int prefix = vaultKey("").length();
+    return Futures.retry(env, PATIENCE, () -> vault.keys(vaultFolder(), vaultKey(kind)))
+        .thenApply(keys -> keys.stream().map(key -> key.substring(prefix)).toList());
   }
 
   CompletableFuture<Optional<String>> lastKey(String kind) {
@@ -113,11 +133,11 @@ record RunFolder(Env env, Vault vault, String run) {
   }
 
   private CompletableFuture<Done> putBytes(String key, byte[] bytes) {
-    return Futures.retry(env, PATIENCE, () -> vault.put(PREFIX + run, key, bytes));
+    return Futures.retry(env, PATIENCE, () -> vault.put(vaultFolder(), vaultKey(key), bytes));
   }
 
   private CompletableFuture<byte[]> getBytes(String key) {
-    return Futures.retry(env, PATIENCE, () -> vault.get(PREFIX + run, key))
+    return Futures.retry(env, PATIENCE, () -> vault.get(vaultFolder(), vaultKey(key)))
         .thenApply(
             found ->
                 found.orElseThrow(() -> Failure.failed("run " + run + " has lost its " + key)));

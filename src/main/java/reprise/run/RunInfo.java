@@ -1,6 +1,9 @@
 package reprise.run;
 
 import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import reprise.plan.format.Plan;
 
 /**
@@ -10,6 +13,8 @@ import reprise.plan.format.Plan;
  * @param speed times production's pace, or 0 for flat out
  * @param fault what {@code --inject} planted, or empty
  * @param allowUndecidable the percentage of requests that may be undecidable in a consistent run
+ * @param slice the part of the capture that it replays, or null for all of it
+ * @param cuts in a sliced run, where each slice begins and then where the last ends; else empty
  */
 public record RunInfo(
     String run,
@@ -21,9 +26,99 @@ public record RunInfo(
     boolean skipIdle,
     boolean unordered,
     String fault,
-    double allowUndecidable) {
+    double allowUndecidable,
+    @Nullable Slice slice,
+    List<Long> cuts) {
+  /** A run of an earlier release has no cuts. */
+  public RunInfo {
+    cuts = Objects.requireNonNullElse(cuts, List.of());
+  }
+
+  /** A run of the whole capture on one test database. */
+  public RunInfo(
+      String run,
+      String capture,
+      Plan plan,
+      Instant started,
+      boolean restore,
+      double speed,
+      boolean skipIdle,
+      boolean unordered,
+      String fault,
+      double allowUndecidable) {
+    this(
+        run,
+        capture,
+        plan,
+        started,
+        restore,
+        speed,
+        skipIdle,
+        unordered,
+        fault,
+        allowUndecidable,
+        null,
+        List.of());
+  }
+
+  /** How many slices the run is cut into, or 0 if it is not sliced. */
+  public int slices() {
+    return Math.max(0, cuts.size() - 1);
+  }
+
+  public RunInfo withSlice(Slice part) {
+    return new RunInfo(
+        run,
+        capture,
+        plan,
+        started,
+        restore,
+        speed,
+        skipIdle,
+        unordered,
+        fault,
+        allowUndecidable,
+        part,
+        cuts);
+  }
+
+  public RunInfo withCuts(List<Long> positions) {
+    return new RunInfo(
+        run,
+        capture,
+        plan,
+        started,
+        restore,
+        speed,
+        skipIdle,
+        unordered,
+        fault,
+        allowUndecidable,
+        slice,
+        positions);
+  }
+
+  /** A try at one of this run's slices. The undecidable share is judged over the whole run. */
+  public RunInfo tryAt(int index, String name) {
+    var part = new Slice(cuts.get(index), cuts.get(index + 1) - 1);
+    return new RunInfo(
+        name, capture, plan, started, restore, speed, skipIdle, unordered, fault, 100, part,
+        List.of());
+  }
+
   RunInfo startedAt(Instant when) {
     return new RunInfo(
-        run, capture, plan, when, restore, speed, skipIdle, unordered, fault, allowUndecidable);
+        run,
+        capture,
+        plan,
+        when,
+        restore,
+        speed,
+        skipIdle,
+        unordered,
+        fault,
+        allowUndecidable,
+        slice,
+        cuts);
   }
 }

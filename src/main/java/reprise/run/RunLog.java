@@ -100,6 +100,16 @@ public final class RunLog {
     return folder.put(head, RunFolder.Entry.CODEC, entry);
   }
 
+  /** A name for a try at one of the run's slices. No other coordinator gives it. */
+  public String nameTry() {
+    return folder.run() + "/" + Long.toHexString(term) + "-" + ++sequence;
+  }
+
+  /** Replaces the ledger before. */
+  public CompletableFuture<Done> save(SliceLedger ledger) {
+    return folder.put(RunFolder.key(RunFolder.SLICES, term, ++sequence), SliceLedger.CODEC, ledger);
+  }
+
   /** Saves the timings so far. A coordinator's death loses the samples since the last call. */
   public CompletableFuture<Done> save(Timings timings) {
     return folder.put(

@@ -1,6 +1,7 @@
 package reprise.run;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toMap;
 
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -11,10 +12,12 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -53,6 +56,9 @@ public final class Runs {
 
   /** Dates the run after every earlier one, so that a clock set back cannot hide it behind them. */
   public CompletableFuture<Done> create(RunInfo info) {
+    if (folder(info.run()).isSlice()) {
+      return folder(info.run()).put(RunFolder.INFO, INFO, info);
+    }
     return Futures.retry(env, RunFolder.PATIENCE, this::list)
         .thenApply(
             earlier ->
@@ -187,6 +193,7 @@ public final class Runs {
 
   public CompletableFuture<Set<StatementName>> accepted(String run) {
     return folder(run)
+        .whole()
         .last(RunFolder.ACCEPTED, StatementName.LIST)
         .thenApply(names -> Set.copyOf(names.orElse(List.of())));
   }
@@ -220,6 +227,36 @@ public final class Runs {
                         .toList()));
   }
 
+  /** Empty for a run that is not sliced. */
+  public CompletableFuture<SliceLedger> slices(String run) {
+    return folder(run)
+        .last(RunFolder.SLICES, SliceLedger.CODEC)
+        .thenApply(ledger -> ledger.orElse(SliceLedger.EMPTY));
+  }
+
+  /** Where a run's findings are: in its finished slices in order, or else in its own folder. */
+  private CompletableFuture<List<Part>> parts(String run) {
+    return slices(run)
+        .thenApply(
+            ledger -> {
+              var parts = new ArrayDeque<Part>();
+              long through = Long.MAX_VALUE;
+              for (SliceLedger.Finished slice : ledger.finished().reversed()) {
+                parts.addFirst(new Part(folder(slice.run()), through));
+                through = slice.from() - 1;
+              }
+              return parts.isEmpty() ? List.of(new Part(folder(run), through)) : List.copyOf(parts);
+            });
+  }
+
+  private <T> CompletableFuture<List<T>> eachPart(
+      String run, Function<Part, CompletableFuture<T>> read) {
+    return parts(run).thenCompose(parts -> Futures.all(parts.stream().map(read).toList()));
+  }
+
+  /** No later part has a finding up to {@code through}. This one may have some beyond it. */
+  private record Part(RunFolder folder, long through) {}
+
   public CompletableFuture<Timings> timings(String run) {
     return folder(run)
         .last(RunFolder.TIMINGS, TimingsCodec.CODEC)
@@ -233,7 +270,6 @@ public final class Runs {
   public CompletableFuture<Done> findings(
       String run, long most, Function<List<Finding>, CompletableFuture<?>> consumer) {
     long[] left = {most};
-    RunFolder folder = folder(run);
     var unordered = new PriorityQueue<Finding>(Comparator.comparingLong(Finding::request));
     var batch = new ArrayList<Finding>();
     Function<Long, CompletableFuture<Done>> release =
@@ -254,33 +290,42 @@ public final class Runs {
                   batch.clear();
                   return consumer.apply(full).thenApply(_ -> true);
                 });
-    return checkpointsWithFindings(folder)
+    BiFunction<Part, String, CompletableFuture<Done>> read =
+        (part, key) ->
+            left[0] == 0
+                ? Futures.done()
+                : part.folder
+                    .get(key, RunFolder.Entry.CODEC)
+                    .thenApply(RunFolder.Entry::checkpoint)
+                    .thenCompose(
+                        checkpoint -> {
+                          unordered.addAll(checkpoint.findings());
+                          return release.apply(Math.min(part.through, checkpoint.compared()));
+                        });
+    return eachPart(
+            run,
+            part -> checkpointsWithFindings(part.folder).thenApply(keys -> Map.entry(part, keys)))
         .thenCompose(
-            keys ->
+            all ->
                 Futures.forEach(
-                    keys,
+                    all,
                     1,
-                    key ->
-                        left[0] == 0
-                            ? Futures.done()
-                            : folder
-                                .get(key, RunFolder.Entry.CODEC)
-                                .thenCompose(
-                                    entry -> {
-                                      unordered.addAll(entry.checkpoint().findings());
-                                      return release.apply(entry.checkpoint().compared());
-                                    })))
+                    one ->
+                        Futures.forEach(one.getValue(), 1, key -> read.apply(one.getKey(), key))))
         .thenCompose(_ -> release.apply(Long.MAX_VALUE));
   }
 
   /** In the order of their first requests. */
   public CompletableFuture<List<Undecidable.Group>> undecidableGroups(String run) {
-    return folder(run)
-        .last(RunFolder.CHECKPOINTS, RunFolder.Entry.CODEC)
+    return eachPart(run, part -> part.folder.last(RunFolder.CHECKPOINTS, RunFolder.Entry.CODEC))
         .thenApply(
             last ->
                 last.stream()
+                    .flatMap(Optional::stream)
                     .flatMap(entry -> entry.checkpoint().undecidable().groups().stream())
+                    .collect(toMap(Undecidable.Group::key, group -> group, Undecidable.Group::plus))
+                    .values()
+                    .stream()
                     .sorted(Comparator.comparingLong(Undecidable.Group::firstRequest))
                     .toList());
   }
@@ -290,10 +335,16 @@ public final class Runs {
    * number of those that were only counted.
    */
   public CompletableFuture<Long> undecidableResults(String run, Consumer<Finding> consumer) {
+    return eachPart(run, part -> undecidableResults(part.folder, consumer))
+        .thenApply(onlyCounted -> onlyCounted.stream().mapToLong(Long::longValue).sum());
+  }
+
+  private static CompletableFuture<Long> undecidableResults(
+      RunFolder folder, Consumer<Finding> consumer) {
     long[] counted = {0};
     long[] kept = {0};
     return walkBack(
-            folder(run),
+            folder,
             (_, checkpoint) -> {
               long soFar = checkpoint.standing().counts().undecidable();
               counted[0] = Math.max(counted[0], soFar);
@@ -304,11 +355,13 @@ public final class Runs {
         .thenApply(_ -> counted[0] - kept[0]);
   }
 
+  /** A try at a slice goes only with its run. */
   public CompletableFuture<Done> delete(String run) {
     return folder(run)
         .lastKey(RunFolder.INFO)
         .thenApply(key -> key.orElseThrow(() -> unknown(run)))
-        .thenCompose(_ -> vault.delete(RunFolder.PREFIX + run));
+        .thenCompose(
+            _ -> folder(run).isSlice() ? Futures.done() : vault.delete(RunFolder.PREFIX + run));
   }
 
   /** The keys come oldest first. */

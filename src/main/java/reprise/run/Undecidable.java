@@ -50,6 +50,10 @@ public record Undecidable(List<Group> groups, List<Finding> kept) {
           | way >>> (Long.SIZE - StatementName.SPARE_BITS);
     }
 
+    public Group plus(Group other) {
+      return new Group(key, count + other.count, Math.min(firstRequest, other.firstRequest));
+    }
+
     public static StatementName nameIn(long key) {
       return new StatementName(key >>> StatementName.SPARE_BITS);
     }

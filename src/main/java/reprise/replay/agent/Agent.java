@@ -23,7 +23,7 @@ import reprise.runtime.RpcServer;
 import reprise.vault.Vault;
 import reprise.vault.Vaults;
 
-/** A node that feeds its lanes to the test gateways and judges their results. */
+/** Feeds lanes to one test database and judges their results. An agent node has one for each. */
 public final class Agent {
   private static final Logger LOG = LoggerFactory.getLogger(Agent.class);
 
@@ -44,9 +44,9 @@ public final class Agent {
   private long lastPoll;
   private long judged;
 
-  private Agent(Env env, Cluster cluster) {
+  private Agent(Env env, Cluster cluster, Vault vault) {
     this.env = env;
-    vault = Vaults.connect(env, cluster);
+    this.vault = vault;
     plans = new Plans(env, vault);
     for (Node gateway : cluster.nodes(Node.Role.GATEWAY, Node.Side.TEST)) {
       gateways.put(gateway.name(), new GatewayFeeder(env, gateway));
@@ -55,13 +55,27 @@ public final class Agent {
 
   /** Adds its handler to {@code control}. */
   public static CompletableFuture<Done> start(Env env, Cluster cluster, RpcServer control) {
-    var agent = new Agent(env, cluster);
-    control.answer(Poll.METHOD, agent::poll);
+    Vault vault = Vaults.connect(env, cluster);
+    var agents = new TreeMap<Integer, Agent>();
+    control.answer(
+        Poll.METHOD,
+        poll ->
+            agents
+                .computeIfAbsent(
+                    poll.testDatabase(),
+                    number -> new Agent(env, cluster.onTestDatabase(number), vault))
+                .poll(poll));
     env.metrics()
         .counter(
-            "judged_requests", "Replayed requests that this agent compared.", () -> agent.judged);
-    env.metrics().gauge("lanes", "Lanes that this agent holds.", () -> agent.lanes.size());
-    Futures.every(env, ABANDONED, agent::dropIfAbandoned);
+            "judged_requests",
+            "Replayed requests that this agent compared.",
+            () -> agents.values().stream().mapToLong(agent -> agent.judged).sum());
+    env.metrics()
+        .gauge(
+            "lanes",
+            "Lanes that this agent holds.",
+            () -> agents.values().stream().mapToLong(agent -> agent.lanes.size()).sum());
+    Futures.every(env, ABANDONED, () -> agents.values().forEach(Agent::dropIfAbandoned));
     return Futures.done();
   }
 

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +43,7 @@ final class AgentPool {
   final CompletableFuture<String> failed = new CompletableFuture<>();
 
   private final Env env;
+  private final int testDatabase;
   private final RunInfo info;
   private final Ledger ledger;
   private final Confirmations confirmations;
@@ -60,6 +62,7 @@ final class AgentPool {
 
   private final class Member {
     final String name;
+    final boolean spare;
     final RpcClient client;
 
     /** The epoch of each lane that it holds. */
@@ -79,7 +82,8 @@ final class AgentPool {
 
     long restsUntil = env.nanoTime();
 
-    Member(Node node) {
+    Member(Node node, boolean spare) {
+      this.spare = spare;
       name = node.name();
       client = new RpcClient(env, node.control());
     }
@@ -95,14 +99,21 @@ final class AgentPool {
 
   AgentPool(Job job, Ledger ledger, Confirmations confirmations) {
     env = job.env();
+    testDatabase = job.cluster().testDatabase();
     info = job.info();
     repair = job.repair();
     this.ledger = ledger;
     this.confirmations = confirmations;
     gatewayOfLane = job.gatewayOfLane(ledger);
     attempt = ledger.standing().attempt();
-    members = job.cluster().nodes(Node.Role.AGENT).stream().map(Member::new).toList();
-    yetToAnswer = members.size();
+    AgentShare share =
+        info.slice() == null ? AgentShare.all(job.cluster()) : AgentShare.of(job.cluster());
+    members =
+        Stream.concat(
+                share.own().stream().map(node -> new Member(node, false)),
+                share.spares().stream().map(node -> new Member(node, true)))
+            .toList();
+    yetToAnswer = share.own().size();
     unheld.addAll(gatewayOfLane.keySet());
     members.forEach(this::poll);
   }
@@ -151,7 +162,13 @@ final class AgentPool {
                 new Poll.Lease(
                     lane, epoch, requireNonNull(gatewayOfLane.get(lane)), ledger.mark(lane))));
     return new Poll(
-        info.run(), ledger.nextEpoch(), attempt, info.plan(), !info.unordered(), leases);
+        testDatabase,
+        info.run(),
+        ledger.nextEpoch(),
+        attempt,
+        info.plan(),
+        !info.unordered(),
+        leases);
   }
 
   private void poll(Member member) {
@@ -188,7 +205,7 @@ final class AgentPool {
     member.answering = error == null;
     if (!member.tried) {
       member.tried = true;
-      yetToAnswer--;
+      yetToAnswer -= member.spare ? 0 : 1;
     }
     if (error == null) {
       record(member, poll, answer);
@@ -254,15 +271,19 @@ final class AgentPool {
       }
       taker.epochs.put(unheld.remove(), ledger.nextEpoch());
     }
-    while (betweenPolls.epochs.size() > 1) {
+    while (!betweenPolls.epochs.isEmpty()) {
       Member taker = leastBusy();
-      if (taker == null
-          || taker.isResting()
-          || betweenPolls.epochs.size() <= taker.epochs.size() * 3 / 2 + 2) {
+      if (taker == null || taker.isResting() || !shouldPass(betweenPolls, taker)) {
         return;
       }
       taker.epochs.put(betweenPolls.epochs.pollLastEntry().getKey(), ledger.nextEpoch());
     }
+  }
+
+  private static boolean shouldPass(Member giver, Member taker) {
+    return giver.spare == taker.spare
+        ? giver.epochs.size() > taker.epochs.size() * 3 / 2 + 2
+        : giver.spare;
   }
 
   /** When a gateway is lost all agents rest, and the lanes must still be spread over them. */
@@ -271,6 +292,7 @@ final class AgentPool {
         .filter(member -> member.answering)
         .min(
             Comparator.comparing(Member::isResting)
+                .thenComparing(member -> member.spare)
                 .thenComparingInt(member -> member.epochs.size()))
         .orElse(null);
   }

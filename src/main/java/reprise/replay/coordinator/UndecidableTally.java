@@ -40,11 +40,7 @@ final class UndecidableTally {
   boolean add(long wanted, Finding finding) {
     long key = hasRoomFor(wanted) ? wanted : Group.OTHERS;
     long request = finding.request();
-    Group group =
-        groups.merge(
-            key,
-            new Group(key, 1, request),
-            (old, _) -> new Group(key, old.count() + 1, Math.min(old.firstRequest(), request)));
+    Group group = groups.merge(key, new Group(key, 1, request), Group::plus);
     boolean keep = ++total <= KEPT_RESULTS || group.firstRequest() == request;
     if (keep) {
       kept.add(finding);

@@ -13,10 +13,17 @@ import reprise.runtime.Method;
  * last poll. When an answer is lost, the lanes start again from their marks under new epochs, so
  * that nothing is counted twice or never.
  *
+ * @param testDatabase the one that the lanes are for: an agent serves a run on each
  * @param epoch grows with each poll of a run
  */
 public record Poll(
-    String run, long epoch, String attempt, Plan plan, boolean keepFindings, List<Lease> lanes) {
+    int testDatabase,
+    String run,
+    long epoch,
+    String attempt,
+    Plan plan,
+    boolean keepFindings,
+    List<Lease> lanes) {
   private static final Codec<Plan> PLAN = Codec.json(Plan.class);
 
   private static final Codec<Lease> LEASE =
@@ -75,7 +82,8 @@ public record Poll(
           "agent.poll",
           new Codec<>(
               (poll, out) ->
-                  out.string(poll.run)
+                  out.varint(poll.testDatabase)
+                      .string(poll.run)
                       .varint(poll.epoch)
                       .string(poll.attempt)
                       .value(poll.plan, PLAN)
@@ -83,6 +91,7 @@ public record Poll(
                       .list(poll.lanes, LEASE),
               in ->
                   new Poll(
+                      in.smallVarint(),
                       in.string(),
                       in.varint(),
                       in.string(),

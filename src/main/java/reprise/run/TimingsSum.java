@@ -1,0 +1,70 @@
+package reprise.run;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.HdrHistogram.Histogram;
+
+/** Adds the timings of slices up to those of their run. */
+public final class TimingsSum {
+  private final Map<String, Timings.Shape> shapes = new LinkedHashMap<>();
+  private final SortedMap<Long, Timings.Second> timeline = new TreeMap<>();
+  private final Histogram readyToSent = Timings.histogram();
+  private final Histogram behindSchedule = Timings.histogram();
+  private long databaseMicros;
+  private long graphMicros;
+  private long replayerMicros;
+
+  /**
+   * @param firstSecond when the slice's requests began, in the run's time
+   * @param from the share of the capture that lies before the slice
+   * @param to the share that lies before its end
+   */
+  public void add(Timings slice, long firstSecond, double from, double to) {
+    for (Timings.Shape shape : slice.shapes()) {
+      Timings.Shape sum =
+          shapes.computeIfAbsent(
+              shape.statement(),
+              text -> new Timings.Shape(text, Timings.histogram(), Timings.histogram()));
+      sum.production().add(shape.production());
+      sum.replay().add(shape.replay());
+      sum.course().add(shape.course(), from, to);
+    }
+    for (Timings.Second one : slice.timeline()) {
+      long second = firstSecond + one.second();
+      timeline.merge(
+          second,
+          new Timings.Second(second, one.requests(), one.p50Micros(), one.p99Micros()),
+          TimingsSum::together);
+    }
+    readyToSent.add(slice.readyToSent());
+    behindSchedule.add(slice.behindSchedule());
+    databaseMicros += slice.databaseMicros();
+    graphMicros += slice.graphMicros();
+    replayerMicros += slice.replayerMicros();
+  }
+
+  /** A second of several slices has the mean of their medians, and their worst p99. */
+  private static Timings.Second together(Timings.Second a, Timings.Second b) {
+    long requests = a.requests() + b.requests();
+    return new Timings.Second(
+        a.second(),
+        requests,
+        (a.p50Micros() * a.requests() + b.p50Micros() * b.requests()) / Math.max(1, requests),
+        Math.max(a.p99Micros(), b.p99Micros()));
+  }
+
+  /** Shares its histograms, so it must be used at once. */
+  public Timings timings() {
+    return new Timings(
+        List.copyOf(shapes.values()),
+        List.copyOf(timeline.values()),
+        databaseMicros,
+        graphMicros,
+        replayerMicros,
+        readyToSent,
+        behindSchedule);
+  }
+}
