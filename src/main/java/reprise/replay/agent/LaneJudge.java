@@ -107,7 +107,8 @@ final class LaneJudge {
   private void count(Step step, Step.Work work, Outcome actual) {
     Outcome expected = work.expected();
     long read = work.kind() == Request.Kind.READ ? 1 : 0;
-    if (work.check() == Request.Check.INTERRUPTED && !actual.isUndecided() && !actual.isRefusal()) {
+    boolean newlyRefused = actual.isRefusal() && !actual.sameResultAs(expected);
+    if (work.check() == Request.Check.INTERRUPTED && !actual.isUndecided() && !newlyRefused) {
       counts = counts.plus(new Counts(1, read, 0, 0, 0, 0, 1));
       return;
     }
