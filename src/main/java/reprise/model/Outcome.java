@@ -14,6 +14,9 @@ package reprise.model;
 public record Outcome(String sqlState, long rowCount, long digest, byte[] sample, long micros) {
   private static final String UNDECIDED = "?";
 
+  /** What a slice answers for a request that another slice judges. */
+  public static final Outcome ELSEWHERE = new Outcome("-", 0, 0, new byte[0], 0);
+
   public static Outcome readFrom(ByteReader in) {
     return new Outcome(in.string(), in.varint(), in.int64(), in.bytes(), in.varint());
   }
@@ -51,6 +54,10 @@ public record Outcome(String sqlState, long rowCount, long digest, byte[] sample
 
   public boolean isUndecided() {
     return sqlState.startsWith(UNDECIDED);
+  }
+
+  public boolean isElsewhere() {
+    return sqlState.equals(ELSEWHERE.sqlState);
   }
 
   public boolean sameResultAs(Outcome other) {

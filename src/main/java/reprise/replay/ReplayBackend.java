@@ -2,6 +2,7 @@ package reprise.replay;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import reprise.model.Failure;
 import reprise.model.Outcome;
 import reprise.plan.format.Step;
 
@@ -31,6 +32,27 @@ public interface ReplayBackend {
      * attempt cannot go on.
      */
     CompletableFuture<Outcome> execute(long position, Step.Work work);
+
+    /**
+     * In a slice, runs a commit whose effect the next slice takes from production. If it succeeds
+     * and leaves other {@code rows} than production's, its outcome is an error.
+     */
+    default CompletableFuture<Outcome> executeAndReadBack(
+        long position, Step.Work commit, byte[] rows) {
+      return CompletableFuture.failedFuture(noSlices());
+    }
+
+    /**
+     * In a slice, commits production's {@code rows} in place of a transaction that is not run. They
+     * take part in conflict checks like any commit's.
+     */
+    default CompletableFuture<Outcome> apply(long position, byte[] rows) {
+      return CompletableFuture.failedFuture(noSlices());
+    }
+
+    private static Failure noSlices() {
+      return Failure.refused("this test database cannot replay a slice");
+    }
 
     /**
      * Offers the next step while earlier ones are under way, since it waits for nothing else. If

@@ -19,6 +19,10 @@ public record Mark(long page, long settled, long compared) {
           (mark, out) -> out.varint(mark.page).varint(mark.settled).varint(mark.compared),
           in -> new Mark(in.varint(), in.varint(), in.varint()));
 
+  public static long leastSettled(List<Mark> marks) {
+    return marks.stream().mapToLong(Mark::settled).min().orElseThrow();
+  }
+
   public static long leastCompared(List<Mark> marks) {
     return marks.stream().mapToLong(Mark::compared).min().orElseThrow();
   }

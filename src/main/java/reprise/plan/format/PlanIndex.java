@@ -79,12 +79,17 @@ public final class PlanIndex {
   public long pageFrom(int lane, long from) {
     for (long number = Math.max(0, from);
         number >> 32 < pages.length;
-        number = ((number >> 32) + 1) << 32) {
+        number = firstPageOf((int) (number >> 32) + 1)) {
       if ((number & 0xFFFFFFFFL) < pages[(int) (number >> 32)][lane]) {
         return number;
       }
     }
     return -1;
+  }
+
+  /** No page of this chunk or a later one has a lower number. */
+  public static long firstPageOf(int chunk) {
+    return (long) chunk << 32;
   }
 
   public static String pageKey(int lane, long number) {

@@ -66,7 +66,9 @@ final class LaneJudge {
   /** Takes the result of the step that it last arrived at. */
   void judge(Step step, @Nullable Outcome actual) {
     Step.Work work = step.work();
-    if (work == null || step.position() <= reached.position) {
+    if (work == null
+        || step.position() <= reached.position
+        || (actual != null && actual.isElsewhere())) {
       return;
     }
     if (work.closes() || work.lastOfSession()) {
@@ -107,8 +109,7 @@ final class LaneJudge {
   private void count(Step step, Step.Work work, Outcome actual) {
     Outcome expected = work.expected();
     long read = work.kind() == Request.Kind.READ ? 1 : 0;
-    boolean newlyRefused = actual.isRefusal() && !actual.sameResultAs(expected);
-    if (work.check() == Request.Check.INTERRUPTED && !actual.isUndecided() && !newlyRefused) {
+    if (work.check() == Request.Check.INTERRUPTED && !actual.isUndecided() && !actual.isRefusal()) {
       counts = counts.plus(new Counts(1, read, 0, 0, 0, 0, 1));
       return;
     }

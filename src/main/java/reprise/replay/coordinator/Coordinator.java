@@ -43,7 +43,7 @@ final class Coordinator {
 
     ledger = new Ledger(job, from, timings);
     pacer = new Pacer(env, job.info(), ledger::nextEpoch);
-    watch = new Watch(job.info(), job.capture().requests(), ledger, pacer, job.progress());
+    watch = new Watch(job.info(), job.requests(), ledger, pacer, job.progress());
   }
 
   /** Fences the test database's earlier attempt, and names the next. */
@@ -155,7 +155,9 @@ final class Coordinator {
         peers,
         lanes,
         ledger.saved().marks(),
-        job.info().unordered());
+        job.info().unordered(),
+        job.capture().name(),
+        job.info().slice());
   }
 
   private CompletableFuture<RunResult> conclude(CompletableFuture<Ending> attempt) {
@@ -214,13 +216,7 @@ final class Coordinator {
     return ledger
         .save()
         .thenCompose(_ -> job.gateways().askAll(GateControl.LEAVE, job.claim()))
-        .thenCompose(
-            _ ->
-                Futures.retry(
-                    env,
-                    Job.PATIENCE,
-                    () ->
-                        job.database().finish(job.capture(), job.info().run(), standing.attempt())))
+        .thenCompose(_ -> Futures.retry(env, Job.PATIENCE, () -> job.finish(standing.attempt())))
         .thenApply(state -> Verdicts.ofFinished(job, standing, ledger.saved().undecidable(), state))
         .exceptionally(
             error ->

@@ -44,6 +44,14 @@ record Job(
   /** How long a run waits for a test database, a gateway or an agent before it stops. */
   static final Duration PATIENCE = Duration.ofMinutes(2);
 
+  long requests() {
+    return capture.requests();
+  }
+
+  CompletableFuture<TestDatabase.FinalState> finish(String attempt) {
+    return database.finish(capture, info.run(), attempt);
+  }
+
   GateControl.Claim claim() {
     return new GateControl.Claim(info.run(), log.term());
   }

@@ -40,7 +40,14 @@ final class Pacer {
 
   void pause(boolean wanted) {
     paused = wanted;
-    if (paused && !held) {
+    if (paused) {
+      hold();
+    }
+  }
+
+  /** Stops the clock until a request waits for nothing else. */
+  void hold() {
+    if (!held) {
       held = true;
       version = versions.getAsLong();
     }

@@ -77,7 +77,8 @@ final class Watch {
                 ? "finishing"
                 : "request " + Math.max(1, oldest.position()) + " waits for " + oldest.waitsFor();
     long done = counts.requests();
-    long atAverageRate = done == 0 ? -1 : (requests - done) * ledger.elapsedMillis() / done / 1000;
+    long left = Math.max(0, requests - done);
+    long atAverageRate = done == 0 ? -1 : left * ledger.elapsedMillis() / done / 1000;
     return new RunStatus(
         info.run(),
         info.capture(),
@@ -86,7 +87,7 @@ final class Watch {
         requests,
         counts.mismatches(),
         rate,
-        rate == 0 ? atAverageRate : (requests - done) / rate,
+        rate == 0 ? atAverageRate : left / rate,
         waitingFor);
   }
 }

@@ -19,6 +19,8 @@ import reprise.run.RunLog;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.RpcServer;
+import reprise.vault.Vault;
+import reprise.vault.Vaults;
 
 /** A test gateway's door for replays. It holds one attempt, and knows who may drive it. */
 public final class Gate {
@@ -27,6 +29,7 @@ public final class Gate {
   private final Env env;
   private final Cluster cluster;
   private final ReplayBackend backend;
+  private final Vault vault;
   private Claim claim = new Claim("", 0);
   private int attemptNumber;
   private @Nullable HeldAttempt held;
@@ -39,6 +42,7 @@ public final class Gate {
     this.env = env;
     this.cluster = cluster;
     this.backend = backend;
+    vault = Vaults.connect(env, cluster);
   }
 
   public static void start(Env env, Cluster cluster, RpcServer control, ReplayBackend backend) {
@@ -79,7 +83,8 @@ public final class Gate {
           join.lanes().size());
       dropAttempt();
       attemptNumber = join.number();
-      held = new HeldAttempt(env, cluster, backend.join(join.attempt()), join, () -> replayed++);
+      var sessions = SliceSessions.around(env, vault, backend.join(join.attempt()), join);
+      held = new HeldAttempt(env, cluster, sessions, join, () -> replayed++);
     }
     return Done.DONE;
   }

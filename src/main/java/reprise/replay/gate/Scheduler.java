@@ -247,6 +247,8 @@ final class Scheduler {
     }
     if (error != null) {
       broken = new Broken(Failure.describe(error), Failure.is(Failure.Kind.UNREACHABLE, error));
+    } else if (outcome.isElsewhere()) {
+      finish(session, outcome);
     } else {
       times.latency.recordValue(outcome.micros());
       times.databaseMicros += outcome.micros();

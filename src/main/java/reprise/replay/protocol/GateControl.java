@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import reprise.model.Codec;
 import reprise.model.Done;
 import reprise.run.Mark;
+import reprise.run.Slice;
 import reprise.runtime.Method;
 
 /** What a coordinator, or a user's command, says to a test gateway. */
@@ -51,6 +52,8 @@ public final class GateControl {
    * @param number counts the run's attempts, so that a late message cannot bring one back
    * @param lanes those that this gateway runs
    * @param marks where each of the plan's lanes starts
+   * @param capture the capture's name
+   * @param slice null if the whole capture is replayed
    */
   public record Join(
       Claim claim,
@@ -59,7 +62,9 @@ public final class GateControl {
       List<String> peers,
       List<Integer> lanes,
       List<Mark> marks,
-      boolean unordered) {}
+      boolean unordered,
+      String capture,
+      @Nullable Slice slice) {}
 
   /**
    * The coordinator's heartbeat.

@@ -16,11 +16,13 @@ import reprise.model.Call;
 import reprise.model.Failure;
 import reprise.model.Outcome;
 import reprise.model.Request;
+import reprise.model.Statement;
 import reprise.model.Touch;
 import reprise.pgtypes.SqlError;
 import reprise.plan.format.Step;
 import reprise.replay.ReplayBackend;
 import reprise.store.kv.Codecs;
+import reprise.store.kv.CommitResult;
 import reprise.store.kv.SnapshotTooOld;
 import reprise.store.kv.Storage;
 import reprise.store.kv.Ticket;
@@ -86,6 +88,9 @@ public final class StoreReplay implements ReplayBackend {
     /** Why a write of the transaction could not be repeated. */
     private @Nullable Throwable writeLost;
 
+    /** What production's commit wrote, while a commit that is read back is under way. */
+    private @Nullable WriteSet toReadBack;
+
     Replayed(Attempt attempt) {
       this.attempt = attempt;
     }
@@ -97,6 +102,29 @@ public final class StoreReplay implements ReplayBackend {
               || !(work.opens() || work.kind() == Request.Kind.COMMIT)
           ? run(position, work)
           : attempt.admission.await(position).thenCompose(_ -> run(position, work));
+    }
+
+    @Override
+    public CompletableFuture<Outcome> executeAndReadBack(
+        long position, Step.Work commit, byte[] rows) {
+      toReadBack = Codecs.WRITES.decode(rows);
+      return execute(position, commit).whenComplete((_, _) -> toReadBack = null);
+    }
+
+    @Override
+    public CompletableFuture<Outcome> apply(long position, byte[] rows) {
+      var call = new Call(Statement.COMMIT, List.of(), Context.rowChanges(rows).encode());
+      return execute(
+          position,
+          new Step.Work(
+              Request.Kind.COMMIT,
+              true,
+              true,
+              false,
+              0,
+              call,
+              Outcomes.done(0),
+              Request.Check.EXACT));
     }
 
     private CompletableFuture<Outcome> run(long position, Step.Work work) {
@@ -226,7 +254,20 @@ public final class StoreReplay implements ReplayBackend {
       // The plan orders only the writes that production committed. Any others would race.
       boolean trial = work.expected().failed();
       return open.commit(writes, new Ticket(attempt.number, position, trial))
-          .thenApply(result -> ended(work, Outcomes.of(result, clock.micros() - began)));
+          .thenCompose(result -> outcome(result, clock.micros() - began, position, work));
+    }
+
+    private CompletableFuture<Outcome> outcome(
+        CommitResult result, long micros, long position, Step.Work work) {
+      if (toReadBack == null || !result.committed()) {
+        return completedFuture(ended(work, Outcomes.of(result, micros)));
+      }
+      return ReadBack.check(storage, result.timestamp(), toReadBack)
+          .thenApply(
+              error ->
+                  ended(
+                      work, error.map(it -> Outcomes.of(it, micros)).orElse(Outcomes.done(micros))))
+          .exceptionallyCompose(error -> skipIfSaved(position, work, error));
     }
 
     private OpenTransaction begin(@Nullable Ticket snapshotTicket) {
