@@ -7,6 +7,7 @@ import shlex
 import subprocess
 import sys
 import tempfile
+import time
 
 LAUNCHER = pathlib.Path(__file__).resolve().parent.parent / "reprise"
 
@@ -20,6 +21,11 @@ def run(*command, exits=(0,)):
 
 def reprise(command, exits=(0,)):
     return json.loads(run(LAUNCHER, "--json", *shlex.split(command), exits=exits))
+
+
+def timed(command):
+    start = time.monotonic()
+    return reprise(command), round(time.monotonic() - start, 2)
 
 
 @contextlib.contextmanager
