@@ -46,6 +46,13 @@ public final class Captures {
   /** What {@link #verify} found of each part that the capture needs. */
   public record Verified(Manifest capture, List<Vault.Copies> parts) {}
 
+  /** The row changes that a capture's streams have kept, and how many commits they should have. */
+  public record Changes(List<ChangeBlock> blocks, long commits) {
+    public boolean complete() {
+      return blocks.stream().mapToLong(ChangeBlock::commits).sum() == commits;
+    }
+  }
+
   private final Env env;
   private final Vault vault;
   private final Catalog catalog;
@@ -54,6 +61,10 @@ public final class Captures {
     this.env = env;
     this.vault = vault;
     catalog = new Catalog(env, vault);
+  }
+
+  public Vault vault() {
+    return vault;
   }
 
   /** The key of a part of the base, in the capture's folder. */
@@ -234,6 +245,17 @@ public final class Captures {
                     .flatMap(seal -> seal.blocks().stream())
                     .sorted(Comparator.comparing(BlockInfo::lowest).thenComparing(BlockInfo::key))
                     .toList());
+  }
+
+  /** Of a complete capture, whose streams have as many commits as production made. */
+  public CompletableFuture<Changes> changes(Manifest capture) {
+    return Futures.done()
+        .thenCompose(_ -> seals(requireComplete(capture)))
+        .thenApply(
+            seals ->
+                new Changes(
+                    seals.values().stream().flatMap(seal -> seal.changes().stream()).toList(),
+                    seals.values().stream().mapToLong(seal -> seal.totals().commits()).sum()));
   }
 
   /** Refused, naming the place, if no good copy is left. */

@@ -14,13 +14,14 @@ final class Layout {
   static final String CLOSING = "closing";
   static final String MANIFEST = "manifest";
   static final String BLOCKS = "block/";
+  static final String CHANGES = "changes/";
   static final String NOTES = "note/";
   static final String SEALS = "seal/";
 
   /** What else a replay on PostgreSQL needs, such as the pieces of a large COPY. */
   static final String POSTGRES = "postgres/";
 
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9._-]{0,63}");
 
   private Layout() {}
@@ -62,9 +63,9 @@ final class Layout {
         (value, out) -> out.int8(VERSION).value(value, body),
         in -> {
           int version = in.int8();
-          if (version != VERSION) {
+          if (version < 1 || version > VERSION) {
             throw Failure.refused(
-                "the capture is in format " + version + ", and this release reads " + VERSION);
+                "the capture is in format " + version + ", and this release reads 1 to " + VERSION);
           }
           return in.value(body);
         });

@@ -88,6 +88,7 @@ final class Proof {
         (stream, seal) -> {
           keys.add(Layout.SEALS + stream);
           seal.blocks().forEach(block -> keys.add(block.key()));
+          seal.changes().forEach(block -> keys.add(block.key()));
         });
     return keys;
   }

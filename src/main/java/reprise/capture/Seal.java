@@ -10,8 +10,9 @@ import reprise.model.OrderKey;
  * A stream's last word: every block that it has.
  *
  * @param sessions sorted
+ * @param changes none in version 1
  */
-record Seal(Note totals, List<BlockInfo> blocks, long[] sessions) {
+record Seal(Note totals, List<BlockInfo> blocks, long[] sessions, List<ChangeBlock> changes) {
   private static final Codec<OrderKey> KEY =
       new Codec<>(
           (key, out) -> out.signed(key.major()).signed(key.minor()),
@@ -36,15 +37,19 @@ record Seal(Note totals, List<BlockInfo> blocks, long[] sessions) {
       out.varint(session - last);
       last = session;
     }
+    out.list(changes, ChangeBlock.CODEC);
   }
 
   private static Seal read(ByteReader in) {
-    var seal = new Seal(in.value(Note.CODEC), in.list(BLOCK), new long[in.count()]);
+    Note totals = in.value(Note.CODEC);
+    List<BlockInfo> blocks = in.list(BLOCK);
+    long[] sessions = new long[in.count()];
     long last = 0;
-    for (int i = 0; i < seal.sessions.length; i++) {
+    for (int i = 0; i < sessions.length; i++) {
       last += in.varint();
-      seal.sessions[i] = last;
+      sessions[i] = last;
     }
-    return seal;
+    return new Seal(
+        totals, blocks, sessions, in.hasMore() ? in.list(ChangeBlock.CODEC) : List.of());
   }
 }

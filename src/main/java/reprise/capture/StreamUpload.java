@@ -32,6 +32,8 @@ final class StreamUpload {
 
   private record Room(long bytes, CompletableFuture<Done> made) {}
 
+  final ChangeWriter changes;
+
   private final Env env;
   private final Vault vault;
   private final String folder;
@@ -64,6 +66,7 @@ final class StreamUpload {
     this.folder = folder;
     this.name = name;
     gaps = new GapLog(name);
+    changes = new ChangeWriter(env, name, this::put);
   }
 
   /** The batch for the next block, which must be sent before the seal. */
@@ -107,14 +110,17 @@ final class StreamUpload {
 
   CompletableFuture<Done> seal() {
     sealing = true;
-    return holdsAtMost(0)
+    return changes
+        .flush()
+        .thenCombine(holdsAtMost(0), (changed, _) -> changed)
         .thenCompose(
-            _ -> {
+            changed -> {
               Note totals = totals();
               return env.offload(
                   () ->
                       Seal.CODEC.encode(
-                          new Seal(totals, blocks, sessions.longStream().sorted().toArray())));
+                          new Seal(
+                              totals, blocks, sessions.longStream().sorted().toArray(), changed)));
             })
         .thenCompose(seal -> put(Layout.SEALS + name, seal));
   }
@@ -192,7 +198,14 @@ final class StreamUpload {
 
   private Note totals() {
     Instant until = unconfirmed.isEmpty() ? now() : unconfirmed.firstEntry().getValue();
-    return new Note(requests, commits, sessions.size(), bytes, rowBytes, until, gaps.gaps());
+    return new Note(
+        requests,
+        commits,
+        sessions.size(),
+        bytes + changes.storedBytes(),
+        rowBytes,
+        until,
+        gaps.gaps());
   }
 
   private CompletableFuture<Done> put(String key, byte[] blob) {

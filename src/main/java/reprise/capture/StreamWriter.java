@@ -84,6 +84,12 @@ public final class StreamWriter {
     return upload.holdsAtMost(bufferBytes);
   }
 
+  /** Takes the rows of the stream's commits, numbered by their timestamps. The seal lists them. */
+  public ChangeWriter changes() {
+    requireOpen();
+    return upload.changes;
+  }
+
   /** Says that something was served unrecorded just now. */
   public void markGap(String cause) {
     markGap(now(), cause);

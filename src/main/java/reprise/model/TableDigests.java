@@ -11,7 +11,18 @@ public record TableDigests(SortedMap<String, Digest> tables) {
   public static final TableDigests NONE = new TableDigests(new TreeMap<>());
 
   /** One table's rows. */
-  public record Digest(long rows, long sum) {}
+  public record Digest(long rows, long sum) {
+    public Digest plus(Digest other) {
+      return new Digest(rows + other.rows, sum + other.sum);
+    }
+  }
+
+  /** The first few of these tables, in words. */
+  public static String some(List<String> tables) {
+    int shown = Math.min(tables.size(), 5);
+    return String.join(", ", tables.subList(0, shown))
+        + (tables.size() > shown ? " and " + (tables.size() - shown) + " more tables" : "");
+  }
 
   /** The tables that differ, or that only one side has. */
   public List<String> differences(TableDigests other) {

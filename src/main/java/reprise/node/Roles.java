@@ -24,6 +24,9 @@ public final class Roles {
   public static CompletableFuture<Done> start(
       Env env, Cluster whole, Node node, RpcServer control) {
     Cluster cluster = whole.seenBy(node);
+    if (node.role() == Node.Role.STORE && node.side() == Node.Side.TEST) {
+      StoreBackend.serveRestores(env, cluster, control);
+    }
     CompletableFuture<?> started =
         switch (node.role()) {
           case GATEWAY -> startGateway(env, cluster, node, control);

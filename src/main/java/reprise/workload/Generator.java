@@ -8,12 +8,12 @@ import reprise.capture.Captures;
 import reprise.capture.Manifest;
 import reprise.capture.StreamWriter;
 import reprise.model.Done;
-import reprise.model.Request;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Progress;
 import reprise.store.backend.Clock;
 import reprise.store.backend.StoreSource;
+import reprise.store.backend.Tape;
 import reprise.vault.Vault;
 
 /**
@@ -74,25 +74,30 @@ public final class Generator {
   }
 
   private CompletableFuture<Done> run(StreamWriter stream) {
+    Tape tape = Tape.of(stream);
     var pipeline =
         new Object() {
-          CompletableFuture<List<Request>> next = simulate();
+          CompletableFuture<VirtualProduction.Batch> next = simulate();
         };
     return Futures.repeat(
         () ->
             pipeline.next.thenCompose(
                 batch -> {
-                  if (batch.isEmpty()) {
+                  if (batch.requests().isEmpty()) {
                     return completedFuture(false);
                   }
                   pipeline.next = simulate();
-                  generated += batch.size();
+                  generated += batch.requests().size();
                   progress.update("generating requests", generated, requests, "");
-                  return stream.appendAll(batch).thenApply(_ -> true);
+                  batch.changes().forEach(change -> change.accept(tape));
+                  return stream
+                      .appendAll(batch.requests())
+                      .thenCompose(_ -> stream.changes().room())
+                      .thenApply(_ -> true);
                 }));
   }
 
-  private CompletableFuture<List<Request>> simulate() {
+  private CompletableFuture<VirtualProduction.Batch> simulate() {
     return env.offload(() -> production.advance(BATCH_REQUESTS));
   }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
 import reprise.model.Failure;
@@ -22,6 +23,7 @@ import reprise.store.backend.Session;
 import reprise.store.backend.Sessions;
 import reprise.store.backend.Tape;
 import reprise.store.kv.MemoryStore;
+import reprise.store.kv.WriteSet;
 import reprise.store.sql.RowSink;
 import reprise.store.sql.Settings;
 import reprise.store.sql.table.Memory;
@@ -41,10 +43,13 @@ final class VirtualProduction {
   private final Sessions sessions;
   private final PriorityQueue<Seat> seats = new PriorityQueue<>();
   private final RowDigest rows = new RowDigest();
-  private List<Request> stamped = new ArrayList<>();
+  private Batch stamped = new Batch(List.of(), List.of());
   private long now;
   private long sessionsOpened;
   private long undrawnRequests;
+
+  /** What the gateway has put on its tape. */
+  record Batch(List<Request> requests, List<Consumer<Tape>> changes) {}
 
   VirtualProduction(Application application, long requests) {
     this.application = application;
@@ -71,9 +76,9 @@ final class VirtualProduction {
   }
 
   /** Runs until about that many more requests are stamped. Empty once all have been. */
-  List<Request> advance(int requests) {
-    stamped = new ArrayList<>(requests + 2);
-    while (stamped.size() < requests && !seats.isEmpty()) {
+  Batch advance(int requests) {
+    stamped = new Batch(new ArrayList<>(requests + 2), new ArrayList<>());
+    while (stamped.requests.size() < requests && !seats.isEmpty()) {
       Seat seat = seats.remove();
       now = seat.due;
       if (seat.inTransaction || undrawnRequests > 0) {
@@ -166,7 +171,12 @@ final class VirtualProduction {
   private final class Collector implements Tape {
     @Override
     public void append(Request request) {
-      stamped.add(request);
+      stamped.requests.add(request);
+    }
+
+    @Override
+    public void changed(long timestamp, int witness, WriteSet writes) {
+      stamped.changes.add(tape -> tape.changed(timestamp, witness, writes));
     }
 
     @Override

@@ -130,7 +130,7 @@ class WorkloadTest {
     application.tables.forEach(production::load);
     production.store.openWindow("capture").join();
     var all = new ArrayList<Request>();
-    while (all.addAll(production.advance(1000))) {
+    while (all.addAll(production.advance(1000).requests())) {
       assertThat(all.size()).isLessThanOrEqualTo(requests);
     }
     return all;

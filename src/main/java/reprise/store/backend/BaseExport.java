@@ -3,7 +3,6 @@ package reprise.store.backend;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +13,7 @@ import reprise.model.TableDigests;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.store.kv.Row;
+import reprise.store.kv.RowPack;
 import reprise.store.kv.Snapshot;
 import reprise.store.kv.Storage;
 import reprise.vault.Vault;
@@ -22,7 +22,6 @@ import reprise.vault.Vault;
 final class BaseExport {
   private static final int TABLES_AT_ONCE = 8;
   private static final int PARTS_AT_ONCE = 8;
-  private static final int PART_BYTES = 4 << 20;
   private static final int PAGE_BYTES = 1 << 20;
   private static final int FIRST_PAGE_ROWS = 32;
 
@@ -32,8 +31,7 @@ final class BaseExport {
   private final Vault vault;
   private final String folder;
   private final ArrayDeque<CompletableFuture<Done>> saving = new ArrayDeque<>();
-  private List<BasePart.Rows> pending = new ArrayList<>();
-  private long pendingBytes;
+  private RowPack.Builder pending = new RowPack.Builder();
   private int parts;
 
   BaseExport(Env env, Storage storage, Snapshot base, Vault vault, String folder) {
@@ -46,7 +44,7 @@ final class BaseExport {
 
   /** Returns the number of parts, once all are durable. */
   CompletableFuture<Integer> run(TableDigests tables, Map<String, Long> sequences) {
-    pending.add(BasePart.Rows.ofSequences(sequences));
+    pending.addSequences(sequences);
     return Futures.forEach(
             tables.tables().entrySet(),
             TABLES_AT_ONCE,
@@ -58,15 +56,14 @@ final class BaseExport {
 
   /** Completes once there is room for more. */
   private CompletableFuture<Done> savePart() {
-    if (pending.isEmpty()) {
+    if (pending.size() == 0) {
       return Futures.done();
     }
-    var part = new BasePart(pending);
+    RowPack.Builder part = pending;
     String key = Captures.baseKey(parts++);
-    pending = new ArrayList<>();
-    pendingBytes = 0;
+    pending = new RowPack.Builder();
     saving.add(
-        env.offload(part::encode)
+        env.offload(() -> part.finish().stored())
             .thenCompose(
                 bytes ->
                     Futures.retry(env, StoreSource.PATIENCE, () -> vault.put(folder, key, bytes))));
@@ -105,14 +102,13 @@ final class BaseExport {
         return completedFuture(false);
       }
       boolean more = rows.size() == limit;
-      var run = new BasePart.Rows(table, rows);
-      long bytes = run.bytes();
+      int before = pending.size();
+      int bytes = pending.add(table, rows).size() - before;
       from = Row.keyAfter(rows.getLast().key());
       limit = Math.clamp((long) PAGE_BYTES * rows.size() / bytes, 1, limit * 16);
       found += rows.size();
-      pending.add(run);
-      pendingBytes += bytes;
-      return (pendingBytes < PART_BYTES ? Futures.done() : savePart()).thenApply(_ -> more);
+      return (pending.size() < RowPack.USUAL_BYTES ? Futures.done() : savePart())
+          .thenApply(_ -> more);
     }
   }
 }

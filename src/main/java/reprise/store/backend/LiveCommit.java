@@ -61,7 +61,7 @@ final class LiveCommit {
     Outcome outcome = Outcomes.of(result, micros());
     Recording recording = gateway.recordings.of(result.window(), result.timestamp());
     if (stamper != null && stamper.recording == recording) {
-      stamper.committed(result, open.writes(), Witness.of(writes), sent, outcome);
+      stamper.committed(result, writes, open.writes(), sent, outcome);
     } else {
       if (stamper != null) {
         stamper.rollback();

@@ -11,6 +11,7 @@ import reprise.model.Request.Kind;
 import reprise.model.Statement;
 import reprise.model.Touch;
 import reprise.store.kv.CommitResult;
+import reprise.store.kv.WriteSet;
 
 /**
  * Records one transaction by the footprint rule. Its first request is held back until the end, when
@@ -73,9 +74,13 @@ final class Stamper {
    * The store's answer to a commit, in this window. One that lost reads what it would have written.
    */
   void committed(
-      CommitResult result, List<Touch> writes, int witness, long arrived, Outcome outcome) {
+      CommitResult result, WriteSet rows, List<Touch> writes, long arrived, Outcome outcome) {
     footprint.read(writes);
     if (releaseOpener(false)) {
+      int witness = Witness.of(rows);
+      if (result.committed()) {
+        recording.tape.changed(result.timestamp(), witness, rows);
+      }
       OrderKey key =
           result.committed()
               ? new OrderKey(result.timestamp(), 0)

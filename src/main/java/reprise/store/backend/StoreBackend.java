@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.concurrent.CompletableFuture;
 import reprise.capture.CaptureSource;
-import reprise.capture.Captures;
 import reprise.capture.StreamWriter;
 import reprise.gateway.FrontDoor;
 import reprise.gateway.Incarnation;
@@ -15,6 +14,9 @@ import reprise.runtime.Env;
 import reprise.runtime.Node;
 import reprise.runtime.RpcServer;
 import reprise.store.cluster.StoreClient;
+import reprise.store.cuts.LocalWorker;
+import reprise.store.cuts.RemoteWorker;
+import reprise.store.cuts.WorkerService;
 import reprise.store.sql.table.Memory;
 import reprise.vault.Vault;
 import reprise.vault.Vaults;
@@ -53,8 +55,13 @@ public final class StoreBackend {
 
   public static TestDatabase testDatabase(Env env, Cluster cluster) {
     return new TestStore(
-        env,
         new StoreClient(env, cluster, Node.Side.TEST, ""),
-        new Captures(env, Vaults.connect(env, cluster)));
+        new RemoteWorker(env, cluster.nodes(Node.Role.STORE, Node.Side.TEST)));
+  }
+
+  /** Lets a node of a test store restore it. */
+  public static void serveRestores(Env env, Cluster cluster, RpcServer control) {
+    var store = new StoreClient(env, cluster, Node.Side.TEST, "");
+    WorkerService.start(env, new LocalWorker(env, Vaults.connect(env, cluster), store), control);
   }
 }

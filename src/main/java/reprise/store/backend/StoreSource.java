@@ -2,6 +2,7 @@ package reprise.store.backend;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
+import static reprise.store.cuts.Digests.rowData;
 
 import java.time.Duration;
 import java.time.Instant;
@@ -70,13 +71,6 @@ public final class StoreSource implements CaptureSource {
     this.vault = vault;
     this.clock = clock;
     this.gateways = gateways;
-  }
-
-  /** The digests of row data alone: a test database's schema may differ on purpose. */
-  static TableDigests rowData(TableDigests all) {
-    var tables = new TreeMap<>(all.tables());
-    tables.remove(Storage.CATALOG);
-    return new TableDigests(tables);
   }
 
   @Override

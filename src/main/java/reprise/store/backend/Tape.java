@@ -5,11 +5,16 @@ import java.util.concurrent.CompletableFuture;
 import reprise.capture.StreamWriter;
 import reprise.model.Done;
 import reprise.model.Request;
+import reprise.store.kv.Codecs;
+import reprise.store.kv.WriteSet;
 
 /** Where one gateway's stamped requests go during one capture. They are not in key order. */
 public interface Tape {
   /** Must never wait. */
   void append(Request request);
+
+  /** Takes the rows of a commit that took effect, with their {@link Witness}. It never waits. */
+  void changed(long timestamp, int witness, WriteSet writes);
 
   void markGap(Instant since, String cause);
 
@@ -21,6 +26,11 @@ public interface Tape {
       @Override
       public void append(Request request) {
         stream.append(request);
+      }
+
+      @Override
+      public void changed(long timestamp, int witness, WriteSet writes) {
+        stream.changes().add(timestamp, witness, writes, Codecs.WRITES, writes.bytes(0));
       }
 
       @Override

@@ -1,22 +1,29 @@
 package reprise.store.backend;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import reprise.capture.CaptureSource;
 import reprise.capture.Captures;
 import reprise.capture.Manifest;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.model.TableDigests;
+import reprise.replay.Cut;
 import reprise.replay.TestDatabase;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Progress;
+import reprise.store.cuts.CutWorker;
+import reprise.store.cuts.Digests;
+import reprise.store.cuts.LocalWorker;
 import reprise.store.kv.Snapshot;
 import reprise.store.kv.SnapshotTooOld;
 import reprise.store.kv.Storage;
@@ -24,21 +31,46 @@ import reprise.store.kv.StoreAdmin;
 
 /** A store as the test database. */
 public final class TestStore implements TestDatabase {
-  private static final int PARTS_AT_ONCE = 8;
-
-  private final Env env;
   private final Storage storage;
   private final StoreAdmin admin;
-  private final Captures captures;
+  private final CutWorker worker;
 
-  /** The latest timestamp at which the store was seen to hold the base. */
+  /** Null for the base. */
+  private final @Nullable Cut start;
+
+  private final List<Cut> known;
+
+  /** The latest timestamp at which the store was seen to hold its starting state. */
   private long readyAt = -1;
 
-  public <S extends Storage & StoreAdmin> TestStore(Env env, S store, Captures captures) {
-    this.env = env;
-    this.storage = store;
-    this.admin = store;
-    this.captures = captures;
+  /** Its rows pass through this process. */
+  <S extends Storage & StoreAdmin> TestStore(Env env, S store, Captures captures) {
+    this(store, new LocalWorker(env, captures.vault(), store));
+  }
+
+  <S extends Storage & StoreAdmin> TestStore(S store, CutWorker worker) {
+    this(store, store, worker, null, List.of());
+  }
+
+  private TestStore(
+      Storage storage, StoreAdmin admin, CutWorker worker, @Nullable Cut start, List<Cut> known) {
+    this.storage = storage;
+    this.admin = admin;
+    this.worker = worker;
+    this.start = start;
+    this.known = known;
+  }
+
+  @Override
+  public CompletableFuture<List<Cut>> cuts(
+      Manifest capture, List<Long> positions, Progress progress) {
+    return checkSuits(capture)
+        .thenCompose(_ -> worker.scan(new CutWorker.Scan(capture, positions), progress));
+  }
+
+  @Override
+  public TestDatabase startingAt(Cut cut, List<Cut> others) {
+    return new TestStore(storage, admin, worker, cut, others);
   }
 
   @Override
@@ -49,24 +81,67 @@ public final class TestStore implements TestDatabase {
   @Override
   public CompletableFuture<Done> restoreIf(
       Supplier<CompletableFuture<Done>> stillWanted, Manifest capture, Progress progress) {
-    int parts = capture.opening().baseParts();
-    var loaded = new int[1];
+    Cut cut = start;
     return checkSuits(capture)
         .thenCompose(_ -> atLatest(now -> stillWanted.get().thenApply(_ -> now.timestamp())))
-        .thenCompose(admin::reset)
         .thenCompose(
-            _ ->
-                Futures.forEach(
-                    IntStream.range(0, parts).boxed().toList(),
-                    PARTS_AT_ONCE,
-                    part ->
-                        load(capture, part)
-                            .thenRun(() -> progress.update("restore", ++loaded[0], parts, ""))));
+            seen -> {
+              Function<@Nullable Long, CompletableFuture<Done>> load =
+                  held -> worker.load(new CutWorker.Load(capture, held, cut, seen), progress);
+              return cut == null
+                  ? load.apply(null)
+                  : advance(cut, load)
+                      .thenCompose(reached -> reached ? Futures.done() : load.apply(null))
+                      .thenCompose(_ -> checkStillReady(capture));
+            });
+  }
+
+  /** Whether the store held this cut or a known earlier one, and now provably holds this one. */
+  private CompletableFuture<Boolean> advance(
+      Cut cut, Function<@Nullable Long, CompletableFuture<Done>> load) {
+    return digests()
+        .thenApply(
+            found ->
+                Stream.concat(Stream.of(cut), known.stream())
+                    .filter(it -> it.position() <= cut.position())
+                    .filter(it -> it.digests().equals(found))
+                    .max(Comparator.comparingLong(Cut::position)))
+        .thenCompose(
+            held ->
+                held.isEmpty()
+                    ? completedFuture(false)
+                    : load.apply(held.get().lastCommit())
+                        .thenCompose(_ -> atLatest(now -> compare(cut, now)))
+                        .thenApply(List::isEmpty));
   }
 
   @Override
   public CompletableFuture<Done> checkReady(Manifest capture) {
-    return checkSuits(capture).thenCompose(_ -> atLatest(now -> checkBase(capture, now)));
+    return checkSuits(capture).thenCompose(_ -> checkStillReady(capture));
+  }
+
+  private CompletableFuture<Done> checkCut(Cut cut, Snapshot now) {
+    return compare(cut, now)
+        .thenApply(
+            different -> {
+              if (different.isEmpty()) {
+                return Done.DONE;
+              }
+              throw Failure.failed(
+                  "the test database does not hold production's state before request %s: it differs in %s"
+                      .formatted(cut.position(), TableDigests.some(different)));
+            });
+  }
+
+  private CompletableFuture<List<String>> compare(Cut cut, Snapshot now) {
+    return admin
+        .digests(now)
+        .thenApply(
+            found -> {
+              List<String> different = cut.digests().differences(Digests.withSchema(found));
+              readyAt = different.isEmpty() ? now.timestamp() : -1;
+              return different;
+            });
   }
 
   private CompletableFuture<Done> checkBase(Manifest capture, Snapshot now) {
@@ -82,7 +157,7 @@ public final class TestStore implements TestDatabase {
                   "the test database does not hold the base of capture "
                       + capture.name()
                       + ": the rows of "
-                      + some(different)
+                      + TableDigests.some(different)
                       + " differ. Run: reprise restore "
                       + capture.name());
             });
@@ -101,7 +176,11 @@ public final class TestStore implements TestDatabase {
   }
 
   private CompletableFuture<Done> checkStillReady(Manifest capture) {
-    return atLatest(now -> now.timestamp() == readyAt ? Futures.done() : checkBase(capture, now));
+    return atLatest(
+        now ->
+            now.timestamp() == readyAt
+                ? Futures.done()
+                : start == null ? checkBase(capture, now) : checkCut(start, now));
   }
 
   @Override
@@ -135,6 +214,18 @@ public final class TestStore implements TestDatabase {
                     .thenApply(foreign -> new FinalState(found, foreign)));
   }
 
+  @Override
+  public CompletableFuture<TableDigests> digests() {
+    return atLatest(admin::digests).thenApply(Digests::withSchema);
+  }
+
+  @Override
+  public CompletableFuture<FinalState> finishSlice(Manifest capture, String run, String attempt) {
+    return admin
+        .endRun(run, Long.parseLong(attempt))
+        .thenApply(foreign -> new FinalState(TableDigests.NONE, foreign));
+  }
+
   private CompletableFuture<Done> checkSuits(Manifest capture) {
     CaptureSource.Opening opening = capture.opening();
     if (!opening.backend().equals(StoreSource.BACKEND)) {
@@ -158,32 +249,13 @@ public final class TestStore implements TestDatabase {
             });
   }
 
-  private CompletableFuture<Done> load(Manifest capture, int part) {
-    return captures
-        .readBase(capture, part)
-        .thenCompose(bytes -> env.offload(() -> BasePart.decode(bytes)))
-        .thenCompose(decoded -> Futures.forEach(decoded.runs(), 4, this::load));
-  }
-
-  private CompletableFuture<Done> load(BasePart.Rows run) {
-    return run.table().equals(BasePart.SEQUENCES)
-        ? admin.advanceSequences(run.asSequences())
-        : admin.load(run.table(), run.rows());
-  }
-
   private CompletableFuture<TableDigests> rowData(Snapshot snapshot) {
-    return admin.digests(snapshot).thenApply(StoreSource::rowData);
+    return admin.digests(snapshot).thenApply(Digests::rowData);
   }
 
   private <T> CompletableFuture<T> atLatest(Function<Snapshot, CompletableFuture<T>> work) {
     return storage
         .snapshot(null)
         .thenCompose(now -> work.apply(now).whenComplete((_, _) -> storage.release(now)));
-  }
-
-  private static String some(List<String> tables) {
-    int shown = Math.min(tables.size(), 5);
-    return String.join(", ", tables.subList(0, shown))
-        + (tables.size() > shown ? " and " + (tables.size() - shown) + " more tables" : "");
   }
 }

@@ -3,6 +3,7 @@ package reprise.store.backend;
 import reprise.model.Hashes;
 import reprise.model.Outcome;
 import reprise.pgtypes.SqlError;
+import reprise.store.kv.RowHashes;
 import reprise.store.kv.WriteSet;
 
 /**
@@ -18,7 +19,7 @@ final class Witness {
 
   /** From a sum of hashes, so that their order does not matter. */
   static int of(long sum) {
-    return (int) (sum >>> 32);
+    return RowHashes.brief(sum);
   }
 
   static int of(WriteSet writes) {
@@ -27,7 +28,7 @@ final class Witness {
       long table = Hashes.of(written.table());
       sum += table;
       for (WriteSet.Change change : written.changes()) {
-        sum += Hashes.of(table, Hashes.of(change.key()));
+        sum += RowHashes.ofKey(table, change.key(), 0, change.key().length);
       }
     }
     return of(sum);

@@ -69,7 +69,7 @@ final class Replica implements Voter.Listener {
     ask(SequencerCalls.END_RUN, (it, end) -> it.endRun(end.run(), end.attempt()));
     tell(SequencerCalls.UNPIN, Ledger::unpin);
     tell(SequencerCalls.RESET, (it, reset) -> it.reset(reset.request(), reset.seen()));
-    tell(SequencerCalls.LOAD, Ledger::load);
+    tell(SequencerCalls.LOAD, (it, load) -> it.load(load.rows(), load.seen()));
     tell(SequencerCalls.FORGET_BELOW, (it, low) -> it.forgetBelow(low.attempt(), low.position()));
     server.on(SequencerCalls.ALLOWANCE, it -> serving().runAhead(it.attempt()).next(it.known()));
     server.answer(

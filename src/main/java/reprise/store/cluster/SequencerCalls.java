@@ -11,7 +11,7 @@ import reprise.store.kv.Allowance;
 import reprise.store.kv.Codecs;
 import reprise.store.kv.CommitResult;
 import reprise.store.kv.PlantedFault;
-import reprise.store.kv.RowPage;
+import reprise.store.kv.RowPack;
 import reprise.store.kv.Snapshot;
 import reprise.store.kv.StoreAdmin.ClosedWindow;
 import reprise.store.kv.Ticket;
@@ -108,7 +108,12 @@ final class SequencerCalls {
           new Codec<>(
               (it, out) -> out.signed(it.request()).varint(it.seen()),
               in -> new Reset(in.signed(), in.varint())));
-  static final Method<RowPage, Done> LOAD = Method.of("store.load", Codecs.PAGE);
+  static final Method<Load, Done> LOAD =
+      Method.of(
+          "store.load",
+          new Codec<>(
+              (it, out) -> out.bytes(it.rows.stored()).varint(it.seen),
+              in -> new Load(new RowPack(in.bytes()), in.varint())));
   static final Method<Attempt, Long> BEGIN_ATTEMPT =
       Method.of(
           "store.beginAttempt",
@@ -176,6 +181,8 @@ final class SequencerCalls {
   record End(String run, long attempt) {}
 
   record Reset(long request, long seen) {}
+
+  record Load(RowPack rows, long seen) {}
 
   record Settle(String incarnation, long snapshot, long transaction) {}
 

@@ -16,7 +16,7 @@ import reprise.runtime.Node;
 import reprise.store.kv.Allowance;
 import reprise.store.kv.CommitResult;
 import reprise.store.kv.Row;
-import reprise.store.kv.RowPage;
+import reprise.store.kv.RowPack;
 import reprise.store.kv.SentCommit;
 import reprise.store.kv.Snapshot;
 import reprise.store.kv.Storage;
@@ -164,11 +164,10 @@ public final class StoreClient implements Storage, StoreAdmin {
   }
 
   @Override
-  public CompletableFuture<Done> load(String table, List<Row> rows) {
-    RowPage page = RowPage.of(table, rows);
-    return page.packed().length > MAX_WRITE_BYTES
+  public CompletableFuture<Done> load(RowPack rows, long seen) {
+    return rows.stored().length > MAX_WRITE_BYTES
         ? tooLarge()
-        : sequencer.call(SequencerCalls.LOAD, page);
+        : sequencer.call(SequencerCalls.LOAD, new SequencerCalls.Load(rows, seen));
   }
 
   @Override

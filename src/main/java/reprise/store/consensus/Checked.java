@@ -10,7 +10,7 @@ import reprise.runtime.Halt;
 /** The frame around all that a voter stores: length, CRC-32C, then a format version and a body. */
 final class Checked {
   private static final int HEADER_BYTES = 8;
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   private Checked() {}
 
@@ -36,8 +36,9 @@ final class Checked {
     }
     var body = new ByteReader(in.array(), in.skip(length), length);
     int version = body.int8();
-    if (version != VERSION) {
-      throw new Halt("the store's log has format " + version + ", and this release reads 1");
+    if (version < 1 || version > VERSION) {
+      throw new Halt(
+          "the store's log has format " + version + ", and this release reads 1 to " + VERSION);
     }
     return body;
   }

@@ -226,8 +226,10 @@ public final class Ledger {
   }
 
   /** A restore that wakes from a pause must not write under the run that overtook it. */
-  public void load(RowPage rows) {
-    if (run != null) {
+  public void load(RowPack rows, long seen) {
+    if (windows.current() != null) {
+      throw Failure.refused("the store cannot be loaded while a capture is recording");
+    } else if (run != null && run.base > seen) {
       throw overtaken(run);
     }
     decide(new LogRecord.Loaded(timestamp + 1, rows));
@@ -329,9 +331,12 @@ public final class Ledger {
       }
       case LogRecord.Fenced fenced -> conflicts.fence(fenced.transaction(), timestamp);
       case LogRecord.Loaded load -> {
-        conflicts.addExclusive(load.rows().table(), load.timestamp());
-        schemaChanges.noteWrite(load.rows().table(), load.timestamp());
-        bulkBytes += load.rows().packed().length;
+        attemptLive = false;
+        run = null;
+        retention = new Retention(load.timestamp(), false);
+        forgetConflictsUpTo(load.timestamp());
+        schemaChanges = new SchemaChanges(List.of(load.timestamp()));
+        bulkBytes += load.rows().plainBytes();
       }
       case LogRecord.TicketLost lost -> run().apply(lost);
       case LogRecord.TicketSnapshot taken -> run().apply(taken);

@@ -36,7 +36,8 @@ public sealed interface LogRecord {
   /** The transaction has not committed, and now never will. */
   record Fenced(long transaction) implements LogRecord {}
 
-  record Loaded(long timestamp, RowPage rows) implements Timed {}
+  /** Rows in bulk. It ends the run, and every earlier snapshot. */
+  record Loaded(long timestamp, RowPack rows) implements Timed {}
 
   /** A ticket's commit lost a conflict. */
   record TicketLost(long position, long after) implements LogRecord {}

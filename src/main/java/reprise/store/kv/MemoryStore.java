@@ -129,8 +129,8 @@ public final class MemoryStore implements Storage, StoreAdmin {
   }
 
   @Override
-  public CompletableFuture<Done> load(String table, List<Row> loaded) {
-    return perform(() -> ledger.load(RowPage.of(table, loaded)));
+  public CompletableFuture<Done> load(RowPack loaded, long seen) {
+    return perform(() -> ledger.load(loaded, seen));
   }
 
   @Override

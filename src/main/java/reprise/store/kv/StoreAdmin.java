@@ -38,8 +38,11 @@ public interface StoreAdmin {
    */
   CompletableFuture<Done> reset(long seen);
 
-  /** Writes rows in bulk after a reset, with no conflict check. */
-  CompletableFuture<Done> load(String table, List<Row> rows);
+  /**
+   * Writes rows in bulk, with no conflict check, and ends any replay and every snapshot. It fails
+   * as {@link #reset} does.
+   */
+  CompletableFuture<Done> load(RowPack rows, long seen);
 
   /** The last value that each sequence has handed out. */
   CompletableFuture<Map<String, Long>> sequences();

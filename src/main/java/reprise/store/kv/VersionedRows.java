@@ -3,6 +3,7 @@ package reprise.store.kv;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -96,11 +97,7 @@ public final class VersionedRows {
     switch (record) {
       case LogRecord.Committed commit ->
           commit.writes().tables().forEach(writes -> write(writes, commit.timestamp()));
-      case LogRecord.Loaded load -> {
-        String table = load.rows().table();
-        RowTree tree = trees(table).lastEntry().getValue();
-        load.rows().forEach((key, _, value) -> put(table, tree, key, load.timestamp(), value));
-      }
+      case LogRecord.Loaded load -> load(load.rows(), load.timestamp());
       case LogRecord.Origin origin -> {
         if (origin.empty()) {
           tables.clear();
@@ -199,10 +196,7 @@ public final class VersionedRows {
   }
 
   public static void addUp(SortedMap<String, Digest> total, SortedMap<String, Digest> part) {
-    part.forEach(
-        (table, digest) ->
-            total.merge(
-                table, digest, (a, b) -> new Digest(a.rows() + b.rows(), a.sum() + b.sum())));
+    part.forEach((table, digest) -> total.merge(table, digest, Digest::plus));
   }
 
   /** About {@code maxBytes} of the kept versions up to a timestamp, for a checkpoint. */
@@ -263,6 +257,25 @@ public final class VersionedRows {
     for (WriteSet.Change change : writes.changes()) {
       put(writes.table(), tree, change.key(), at, change.value());
     }
+  }
+
+  private void load(RowPack pack, long at) {
+    var none = new Retention(at, false);
+    retain(none, 0);
+    pack.forEach(
+        (table, emptied) -> {
+          RowTree tree = emptied ? treeSince(table, at) : trees(table).lastEntry().getValue();
+          return (bytes, keyAt, keyLength, valueAt, valueLength) ->
+              put(
+                  table,
+                  tree,
+                  Arrays.copyOfRange(bytes, keyAt, keyAt + keyLength),
+                  at,
+                  valueLength == RowPack.DELETED
+                      ? null
+                      : Arrays.copyOfRange(bytes, valueAt, valueAt + valueLength));
+        });
+    retain(none, SWEEPS_PER_HORIZON);
   }
 
   private void put(String table, RowTree tree, byte[] key, long at, byte @Nullable [] value) {

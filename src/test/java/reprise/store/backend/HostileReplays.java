@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -26,7 +27,9 @@ import reprise.model.Touch;
 import reprise.plan.format.Plan;
 import reprise.plan.format.Step;
 import reprise.plan.read.Plans;
+import reprise.replay.Cut;
 import reprise.replay.ReplayBackend;
+import reprise.replay.RowChanges;
 import reprise.replay.TestDatabase;
 import reprise.runtime.Env;
 import reprise.runtime.Progress;
@@ -85,6 +88,56 @@ final class HostileReplays {
           .as("%s, order %d", sim, order)
           .isEqualTo(new Verdict(List.of(), List.of()));
     }
+  }
+
+  /**
+   * A store that has run the requests one by one must be at each cut as it passes it. Another is
+   * restored to the cuts in any order, from the base or by net changes.
+   */
+  void assertCutsHold(int count) {
+    var database = new TestStore(env, new MemoryStore("cut"), captures);
+    List<Long> positions = sim.random().longs(count, 1, requests.size() + 2).boxed().toList();
+    List<Cut> cuts = sim.await(database.cuts(capture, positions, Progress.NONE));
+    var serial = new MemoryStore("serial");
+    var passing = new TestStore(env, serial, captures);
+    sim.await(passing.restore(capture, Progress.NONE));
+    var backend =
+        new StoreReplay(serial, Memory.ofHeap(), Clock.of(env))
+            .join(String.valueOf(sim.await(serial.beginAttempt("run", true, ""))));
+    var sessions = new HashMap<Long, ReplayBackend.Session>();
+    int next = 0;
+    for (Cut cut : cuts.stream().sorted(Comparator.comparingLong(Cut::position)).toList()) {
+      for (; next + 1 < cut.position(); next++) {
+        Request request = requests.get(next);
+        var session = sessions.computeIfAbsent(request.session(), backend::open);
+        sim.await(session.execute(next + 1, work(request, false)));
+      }
+      assertThat(sim.await(passing.digests())).as("%s, %s", sim, cut).isEqualTo(cut.digests());
+    }
+    for (Cut cut : cuts) {
+      sim.await(database.startingAt(cut, cuts).restore(capture, Progress.NONE));
+      assertThat(sim.await(database.digests())).as("%s, %s", sim, cut).isEqualTo(cut.digests());
+    }
+    long from = positions.getFirst();
+    var changes = new RowChanges(env, captures.vault());
+    assertThat(sim.await(changes.between(capture, from, from + 100)).keySet())
+        .containsExactlyElementsOf(
+            LongStream.range(from, Math.min(from + 100, requests.size() + 1))
+                .filter(id -> requests.get((int) id - 1).key().minor() == 0)
+                .boxed()
+                .toList());
+  }
+
+  private static Step.Work work(Request request, boolean last) {
+    return new Step.Work(
+        request.kind(),
+        request.opens(),
+        request.closes(),
+        last,
+        request.startMicros(),
+        request.call(),
+        request.outcome(),
+        request.check());
   }
 
   /** Orders the requests by other stamps, to show what goes wrong without the real ones. */
@@ -181,17 +234,7 @@ final class HostileReplays {
       int index = queues.get(session).remove();
       boolean last = queues.get(session).isEmpty();
       Request request = requests.get(index);
-      var work =
-          new Step.Work(
-              request.kind(),
-              request.opens(),
-              request.closes(),
-              last,
-              request.startMicros(),
-              request.call(),
-              request.outcome(),
-              request.check());
-      Outcome actual = sim.await(sessions.get(session).execute(index + 1, work));
+      Outcome actual = sim.await(sessions.get(session).execute(index + 1, work(request, last)));
       if (!actual.sameResultAs(request.outcome())) {
         mismatches.add(
             "%d %s: %s/%d, not %s/%d"

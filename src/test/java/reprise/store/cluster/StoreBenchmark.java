@@ -27,6 +27,7 @@ import reprise.runtime.Futures;
 import reprise.runtime.Node;
 import reprise.store.kv.MemoryStore;
 import reprise.store.kv.Row;
+import reprise.store.kv.RowPack;
 import reprise.store.kv.Snapshot;
 import reprise.store.kv.Storage;
 import reprise.store.kv.StoreAdmin;
@@ -119,10 +120,12 @@ class StoreBenchmark {
         part -> {
           int first = part * ROWS_PER_LOAD;
           return store.load(
-              TABLES.get(first / ROWS),
-              IntStream.range(first, first + ROWS_PER_LOAD)
-                  .mapToObj(i -> new Row(key(i % ROWS), VALUE))
-                  .toList());
+              RowPack.of(
+                  TABLES.get(first / ROWS),
+                  IntStream.range(first, first + ROWS_PER_LOAD)
+                      .mapToObj(i -> new Row(key(i % ROWS), VALUE))
+                      .toList()),
+              0);
         });
   }
 

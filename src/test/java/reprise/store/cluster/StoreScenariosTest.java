@@ -22,6 +22,7 @@ import reprise.sim.Simulation;
 import reprise.store.kv.CommitResult;
 import reprise.store.kv.Model;
 import reprise.store.kv.Row;
+import reprise.store.kv.RowPack;
 import reprise.store.kv.Snapshot;
 import reprise.store.kv.Ticket;
 import reprise.store.kv.WriteSet;
@@ -245,7 +246,7 @@ class StoreScenariosTest {
   void aLongScanMergesThePartitionsInOrder() {
     List<Row> rows =
         LongStream.range(0, 12_000).mapToObj(i -> new Row(key(i), new byte[300])).toList();
-    sim.await(client.load("big", rows));
+    sim.await(client.load(RowPack.of("big", rows), 0));
     Snapshot snapshot = sim.await(client.snapshot(null));
     assertThat(Model.show(sim.await(client.scan(snapshot, "big", key(5), null, 11_000))))
         .isEqualTo(Model.show(rows.subList(5, 11_005)));

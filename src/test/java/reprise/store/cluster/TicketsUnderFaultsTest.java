@@ -17,6 +17,7 @@ import reprise.sim.Machine;
 import reprise.store.kv.MemoryStore;
 import reprise.store.kv.Model;
 import reprise.store.kv.Row;
+import reprise.store.kv.RowPack;
 import reprise.store.kv.Snapshot;
 import reprise.store.kv.Storage;
 import reprise.store.kv.StoreAdmin;
@@ -80,11 +81,11 @@ class TicketsUnderFaultsTest {
   }
 
   private long restoreAndBegin(StoreAdmin admin, String fault) {
-    await(admin.load("left over", List.of(new Row(Model.key(1), Model.key(1)))));
+    await(admin.load(RowPack.of("left over", List.of(new Row(Model.key(1), Model.key(1)))), 0));
     await(admin.reset(Long.MAX_VALUE));
     List<Row> rows =
         LongStream.range(0, KEYS).mapToObj(i -> new Row(Model.key(37 * i), Model.key(i))).toList();
-    await(admin.load("orders", rows));
+    await(admin.load(RowPack.of("orders", rows), 0));
     return await(admin.beginAttempt("run", true, fault));
   }
 

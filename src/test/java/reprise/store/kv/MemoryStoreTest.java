@@ -116,7 +116,7 @@ class MemoryStoreTest {
   void aLateLoadCannotWriteUnderARun() {
     store.beginAttempt("run", true, "").join();
     List<Row> late = List.of(new Row(key(1), text("base")));
-    assertFails(store.load("t", late), Failure.Kind.FAILED, "has begun");
+    assertFails(store.load(RowPack.of("t", late), 0), Failure.Kind.FAILED, "has begun");
     assertThat(store.digests(store.snapshot(null).join()).join().tables()).doesNotContainKey("t");
   }
 
@@ -136,7 +136,10 @@ class MemoryStoreTest {
     commit(put("gone", 1, "x"));
     commit(put("gone", 1, null));
     var loaded = new MemoryStore();
-    loaded.load("t", List.of(new Row(key(2), text("two")), new Row(key(1), text("one")))).join();
+    loaded
+        .load(
+            RowPack.of("t", List.of(new Row(key(2), text("two")), new Row(key(1), text("one")))), 0)
+        .join();
     var digests = loaded.digests(loaded.snapshot(null).join()).join();
     assertThat(store.digests(store.snapshot(null).join()).join()).isEqualTo(digests);
     commit(put("t", 2, "Two"));
@@ -148,7 +151,12 @@ class MemoryStoreTest {
   @ValueSource(strings = {"stale-read", "lost-write", "phantom"})
   void aPlantedFaultStrikesSoonAndSeldom(String fault) {
     long[] counts = new long[50];
-    store.load("t", LongStream.range(0, 50).mapToObj(i -> new Row(key(i), key(0))).toList()).join();
+    store
+        .load(
+            RowPack.of(
+                "t", LongStream.range(0, 50).mapToObj(i -> new Row(key(i), key(0))).toList()),
+            0)
+        .join();
     long attempt = store.beginAttempt("run", true, fault).join();
     int wrong = 0;
     for (int i = 0; i < 1000; i++) {

@@ -1,0 +1,18 @@
+package reprise.replay;
+
+import java.util.SortedMap;
+import reprise.model.TableDigests;
+
+/**
+ * Production's state before a request: the base and every commit with a lower ID.
+ *
+ * @param position that request's ID, or one more than the last
+ * @param lastCommit the number, among the {@link RowChanges}, up to which commits are in it
+ * @param digests of each table's rows, and under {@link #SCHEMA} of the tables' definitions
+ * @param emptied for each table that was emptied or dropped before the cut, the number of the last
+ *     commit that did so
+ */
+public record Cut(
+    long position, long lastCommit, TableDigests digests, SortedMap<String, Long> emptied) {
+  public static final String SCHEMA = "(the schema)";
+}

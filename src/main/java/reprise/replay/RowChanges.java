@@ -1,0 +1,182 @@
+package reprise.replay;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import reprise.capture.Captures;
+import reprise.capture.ChangeBlock;
+import reprise.capture.Manifest;
+import reprise.capture.block.BlockReader;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.plan.input.BlockFetch;
+import reprise.plan.input.MergedBlocks;
+import reprise.plan.input.Ranks;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+import reprise.vault.Vault;
+
+/** Finds what production's commits changed, by their request IDs. */
+public final class RowChanges {
+  private static final int READS_AT_ONCE = 8;
+
+  /**
+   * Where all of a capture's row changes are.
+   *
+   * @param byId whether commits are numbered by their request IDs, and not by their timestamps
+   */
+  public record Index(String folder, boolean byId, List<ChangeBlock> blocks) {}
+
+  private record Opened(Ranks ranks, Index index) {}
+
+  private interface KeyVisitor {
+    void visit(long id, long major, long minor);
+  }
+
+  private final Env env;
+  private final Captures captures;
+  private final Map<String, CompletableFuture<Opened>> opened = new HashMap<>();
+
+  /** It remembers where the blocks are of each capture that it has been asked about. */
+  public RowChanges(Env env, Vault vault) {
+    this.env = env;
+    captures = new Captures(env, vault);
+  }
+
+  /** Refused if the capture has none. */
+  public CompletableFuture<Index> index(Manifest capture) {
+    return open(capture).thenApply(Opened::index);
+  }
+
+  /** The positions that bound slices of equal length, from 1 to one past the last request. */
+  public CompletableFuture<List<Long>> evenCuts(Manifest capture, int slices) {
+    return open(capture)
+        .thenApply(
+            it ->
+                LongStream.rangeClosed(0, slices)
+                    .map(cut -> 1 + cut * it.ranks.requests() / slices)
+                    .distinct()
+                    .boxed()
+                    .toList());
+  }
+
+  /** The number up to which commits come before this position. */
+  public CompletableFuture<Long> lastCommitBefore(Manifest capture, long position) {
+    return open(capture)
+        .thenCompose(
+            it -> {
+              if (position < 1 || position > it.ranks.requests() + 1) {
+                throw Failure.badInput("capture " + capture.name() + " has no request " + position);
+              }
+              long[] last = {position - 1};
+              return it.index.byId || position == 1
+                  ? completedFuture(last[0])
+                  : keys(capture, it, last[0], last[0], (_, major, _) -> last[0] = major)
+                      .thenApply(_ -> last[0]);
+            });
+  }
+
+  /** By request ID, the rows of each commit from {@code from} up to but without {@code to}. */
+  public CompletableFuture<SortedMap<Long, byte[]>> between(Manifest capture, long from, long to) {
+    var ids = new Long2LongOpenHashMap();
+    return open(capture)
+        .thenCompose(
+            it ->
+                keys(
+                        capture,
+                        it,
+                        Math.max(1, from),
+                        Math.min(to - 1, it.ranks.requests()),
+                        (id, major, minor) -> {
+                          if (minor == 0) {
+                            ids.put(it.index.byId ? id : major, id);
+                          }
+                        })
+                    .thenCompose(_ -> read(it.index, ids)));
+  }
+
+  private CompletableFuture<SortedMap<Long, byte[]>> read(Index index, Long2LongOpenHashMap ids) {
+    var wanted = ids.keySet().longStream().summaryStatistics();
+    var found = new TreeMap<Long, byte[]>();
+    return Futures.forEach(
+            index.blocks.stream()
+                .filter(block -> block.overlaps(wanted.getMin() - 1, wanted.getMax()))
+                .toList(),
+            READS_AT_ONCE,
+            block ->
+                captures
+                    .readBlock(index.folder, block.key())
+                    .thenCompose(stored -> env.offload(() -> pick(stored, ids)))
+                    .thenAccept(found::putAll))
+        .thenApply(
+            _ -> {
+              if (found.size() != ids.size()) {
+                throw Failure.failed("the capture's row changes lack some of its commits");
+              }
+              return found;
+            });
+  }
+
+  private static Map<Long, byte[]> pick(byte[] stored, Long2LongOpenHashMap ids) {
+    var picked = new HashMap<Long, byte[]>();
+    ChangeBlock.read(
+        stored,
+        (number, _, rows) -> {
+          if (ids.containsKey(number)) {
+            picked.put(ids.get(number), rows.raw(rows.remaining()));
+          }
+        });
+    return picked;
+  }
+
+  /** The visitor runs on another thread. */
+  private CompletableFuture<Done> keys(
+      Manifest capture, Opened it, long first, long last, KeyVisitor visitor) {
+    if (first > last) {
+      return Futures.done();
+    }
+    Ranks.Slice slice = it.ranks.slice(first, last);
+    return BlockFetch.of(captures, capture.folder(), slice, BlockReader.Need.STAMPS)
+        .thenCompose(
+            blocks ->
+                env.offload(
+                    () -> {
+                      MergedBlocks.visit(
+                          slice,
+                          blocks,
+                          (_, heads, _) ->
+                              (id, at) -> visitor.visit(id, heads.major()[at], heads.minor()[at]));
+                      return Done.DONE;
+                    }));
+  }
+
+  private CompletableFuture<Opened> open(Manifest capture) {
+    CompletableFuture<Opened> known = opened.get(capture.folder());
+    if (known == null || known.isCompletedExceptionally()) {
+      known =
+          captures.blocks(capture).thenApply(Ranks::new).thenCombine(find(capture), Opened::new);
+      opened.put(capture.folder(), known);
+    }
+    return known;
+  }
+
+  private CompletableFuture<Index> find(Manifest capture) {
+    return captures
+        .changes(capture)
+        .thenApply(
+            own -> {
+              if (!own.complete()) {
+                throw Failure.refused(
+                    "capture " + capture.name() + " has no row changes, so it cannot be cut");
+              }
+              return new Index(capture.folder(), false, own.blocks());
+            });
+  }
+}

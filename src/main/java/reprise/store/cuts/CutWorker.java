@@ -1,0 +1,27 @@
+package reprise.store.cuts;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import reprise.capture.Manifest;
+import reprise.model.Done;
+import reprise.replay.Cut;
+import reprise.runtime.Progress;
+
+/** Does the work on a test store that has to read all of a capture's rows. */
+public interface CutWorker {
+  /** See {@link reprise.replay.TestDatabase#cuts}. */
+  CompletableFuture<List<Cut>> scan(Scan task, Progress progress);
+
+  /** Ends any other load. It does not verify the result. */
+  CompletableFuture<Done> load(Load task, Progress progress);
+
+  record Scan(Manifest capture, List<Long> positions) {}
+
+  /**
+   * @param held the last commit of the cut that the store holds, or null to start from nothing
+   * @param cut null for the base
+   * @param seen see {@link reprise.store.kv.StoreAdmin#reset}
+   */
+  record Load(Manifest capture, @Nullable Long held, @Nullable Cut cut, long seen) {}
+}

@@ -1,0 +1,151 @@
+package reprise.store.cuts;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import reprise.capture.ChangeBlock;
+import reprise.model.ByteReader;
+import reprise.model.Failure;
+import reprise.model.Hashes;
+import reprise.store.kv.RowHashes;
+import reprise.store.kv.RowPack;
+import reprise.store.kv.WriteSet;
+
+/**
+ * The row versions of one blob, by table, left where they lie. Tables fall into groups, each of
+ * which one thread can take on its own.
+ */
+final class RowBatch {
+  static final int GROUPS = 16;
+
+  /** The commit number of the base's rows. */
+  static final long BASE = 0;
+
+  private final Long2ObjectOpenHashMap<Table> tables = new Long2ObjectOpenHashMap<>();
+  private final List<List<Table>> groups =
+      Stream.<List<Table>>generate(ArrayList::new).limit(GROUPS).toList();
+  private long commits;
+  private long commit = BASE;
+  private long hashSum;
+
+  /** One table's versions. */
+  final class Table implements RowPack.Rows {
+    final String name;
+
+    /** The last commit that emptied it, if any. */
+    long emptiedBy = BASE;
+
+    private final long hash;
+    private final LongArrayList keysAndCommits = new LongArrayList();
+    private final IntArrayList places = new IntArrayList();
+    private byte[] plain = {};
+
+    private Table(String name, long hash) {
+      this.name = name;
+      this.hash = hash;
+    }
+
+    @Override
+    public void row(byte[] bytes, int keyAt, int keyLength, int valueAt, int valueLength) {
+      long key = RowHashes.ofKey(hash, bytes, keyAt, keyLength);
+      hashSum += key;
+      plain = bytes;
+      keysAndCommits.add(key);
+      keysAndCommits.add(commit);
+      places.add(keyAt);
+      places.add(keyLength);
+      places.add(valueAt);
+      places.add(valueLength);
+    }
+
+    int size() {
+      return keysAndCommits.size() / 2;
+    }
+
+    /** A hash of the version's key. */
+    long key(int version) {
+      return keysAndCommits.getLong(2 * version);
+    }
+
+    long commit(int version) {
+      return keysAndCommits.getLong(2 * version + 1);
+    }
+
+    void visit(int version, RowPack.Rows to) {
+      int[] all = places.elements();
+      int at = 4 * version;
+      to.row(plain, all[at], all[at + 1], all[at + 2], all[at + 3]);
+    }
+  }
+
+  static RowBatch ofBase(byte[] part) {
+    var batch = new RowBatch();
+    new RowPack(part)
+        .forEach(
+            (table, _) -> {
+              byte[] name = table.getBytes(UTF_8);
+              return batch.table(name, 0, name.length);
+            });
+    return batch;
+  }
+
+  /** A block's commits above {@code after}, up to {@code through}. Checks their hashes. */
+  static RowBatch ofChanges(byte[] block, long after, long through) {
+    var batch = new RowBatch();
+    ChangeBlock.read(
+        block,
+        (number, hash, rows) -> {
+          if (number > after && number <= through) {
+            batch.add(number, hash, rows);
+          }
+        });
+    return batch;
+  }
+
+  List<Table> group(int group) {
+    return groups.get(group);
+  }
+
+  long commits() {
+    return commits;
+  }
+
+  /**
+   * Reads {@link reprise.store.kv.Codecs#WRITES} in place: decoding takes several times as long.
+   */
+  private void add(long number, int hash, ByteReader in) {
+    commits++;
+    commit = number;
+    hashSum = 0;
+    for (int left = in.count(); left > 0; left--) {
+      int length = in.smallVarint();
+      Table table = table(in.array(), in.skip(length), length);
+      hashSum += table.hash;
+      if (in.int8() == WriteSet.Scope.CLEAR.ordinal()) {
+        table.emptiedBy = Math.max(table.emptiedBy, number);
+      }
+      RowPack.readChanges(in, table);
+    }
+    if (RowHashes.brief(hashSum) != hash) {
+      throw Failure.failed(
+          "the capture's row changes are wrong: those of commit %s do not have its write-set hash"
+              .formatted(number));
+    }
+  }
+
+  private Table table(byte[] bytes, int nameAt, int nameLength) {
+    long hash = Hashes.of(bytes, nameAt, nameLength);
+    Table table = tables.get(hash);
+    if (table == null) {
+      table = new Table(new String(bytes, nameAt, nameLength, UTF_8), hash);
+      tables.put(hash, table);
+      groups.get(Math.floorMod(hash, GROUPS)).add(table);
+    }
+    return table;
+  }
+}
