@@ -135,8 +135,8 @@ final class Build {
   }
 
   /**
-   * A refusal may come from another command that shared this build, finished it and deleted its
-   * intermediates. Any other would only recur, so the build is deleted.
+   * A refusal may come from another command that shared this build, and finished it. Any other
+   * would only recur, so the build is deleted.
    */
   private CompletableFuture<Plan> afterFailure(Throwable error) {
     if (!Failure.isRejection(error)) {

@@ -1,5 +1,6 @@
 package reprise.plan.build;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.time.Duration;
@@ -7,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -21,18 +23,19 @@ import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.plan.stages.Stage;
 import reprise.plan.stages.Task;
+import reprise.runtime.Address;
 import reprise.runtime.Env;
+import reprise.runtime.Futures;
 import reprise.runtime.Node;
 import reprise.runtime.RpcClient;
 
 /**
  * Hands tasks to planners until each has a result. A planner that stops answering loses its tasks
- * to the others, and a task that is slow gets a second copy.
+ * to the others, and a task that is slow gets a second copy. It remembers which planners have run
+ * each task, since they hold its intermediates.
  */
 final class Dispatcher {
   private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
-  private static final Duration HEARTBEAT = Duration.ofMillis(200);
-  private static final Duration SILENCE = Duration.ofSeconds(2);
   private static final Duration TASK_TIMEOUT = Duration.ofHours(1);
   private static final long REST_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -76,12 +79,16 @@ final class Dispatcher {
     }
   }
 
+  /** {@code holders} has the latest first, and {@code at} is when that one was heard of. */
+  private record Made(Task.Result result, List<Worker> holders, long at) {}
+
   private final Env env;
   private final int limit;
   private final List<Worker> workers = new ArrayList<>();
   private final ArrayDeque<Assignment> queue = new ArrayDeque<>();
   private final Set<Assignment> active = new LinkedHashSet<>();
   private final Map<Stage, LongSummaryStatistics> durations = new EnumMap<>(Stage.class);
+  private final Map<Task.Id, Made> made = new HashMap<>();
   private long lastSuccess;
   private @Nullable Throwable ended;
 
@@ -97,12 +104,35 @@ final class Dispatcher {
     tick();
   }
 
+  /** Learns what the planners have finished of a build that an earlier command began. */
+  CompletableFuture<?> carryOn(String folder) {
+    return Futures.all(
+        workers.stream()
+            .map(
+                worker ->
+                    worker
+                        .client
+                        .call(PlannerCalls.HOLDINGS, folder, PlannerCalls.SILENCE)
+                        .exceptionally(_ -> new PlannerCalls.Holdings(List.of()))
+                        .thenAccept(
+                            held -> held.tasks().forEach(t -> note(t.id(), t.result(), worker))))
+            .toList());
+  }
+
   CompletableFuture<Task.Result> run(Task task) {
     if (ended != null) {
       return failedFuture(ended);
     }
+    Made earlier = made.get(task.id());
+    if (earlier != null && !task.again()) {
+      return completedFuture(earlier.result);
+    }
     var assignment = new Assignment(task);
-    queue.add(assignment);
+    if (task.again()) {
+      queue.addFirst(assignment);
+    } else {
+      queue.add(assignment);
+    }
     assign();
     return assignment.result;
   }
@@ -121,7 +151,7 @@ final class Dispatcher {
 
   private void tick() {
     if (ended == null) {
-      env.schedule(HEARTBEAT, this::tick);
+      env.schedule(PlannerCalls.HEARTBEAT, this::tick);
       workers.stream().filter(worker -> !worker.pinging).forEach(this::ping);
       assign();
     }
@@ -131,7 +161,7 @@ final class Dispatcher {
     worker.pinging = true;
     worker
         .client
-        .call(Task.CORES, Done.DONE, SILENCE)
+        .call(PlannerCalls.CORES, Done.DONE, PlannerCalls.SILENCE)
         .whenComplete(
             (cores, error) -> {
               worker.pinging = false;
@@ -139,13 +169,21 @@ final class Dispatcher {
                 worker.slots = (int) Math.ceilDiv(cores, worker.neighbours);
                 assign();
               } else {
-                worker.slots = 0;
-                worker.client.close();
-                if (workers.stream().allMatch(other -> other.slots == 0)) {
-                  trouble("no planner answers: " + Failure.describe(error));
-                }
+                lose(worker, error);
               }
             });
+  }
+
+  private void lose(Worker worker, Throwable error) {
+    boolean news = worker.slots > 0;
+    worker.slots = 0;
+    worker.client.close();
+    List<Worker> left = workers.stream().filter(other -> other.slots > 0).toList();
+    if (left.isEmpty()) {
+      trouble("no planner answers: " + Failure.describe(error));
+    } else if (news && ended == null) {
+      left.forEach(other -> other.client.tell(PlannerCalls.SILENT, worker.node.control()));
+    }
   }
 
   private void assign() {
@@ -175,33 +213,46 @@ final class Dispatcher {
         && env.nanoTime() - assignment.started > SLOW_NANOS + 3 * others.getAverage();
   }
 
+  /** A task that runs again avoids its holders, as its readers may be cut off from just those. */
   private @Nullable Worker idlest(Assignment assignment) {
     if (limit > 0 && workers.stream().mapToInt(worker -> worker.running).sum() >= limit) {
       return null;
     }
+    List<Worker> holders = holders(assignment.task.id());
     return workers.stream()
         .filter(worker -> worker.slots > 0 && env.nanoTime() - worker.restUntil >= 0)
         .filter(worker -> limit > 0 || worker.running < worker.slots)
         .filter(worker -> !assignment.copies.contains(worker))
-        .min(Comparator.comparingDouble(Worker::loadWithOneMore))
+        .min(
+            Comparator.<Worker, Boolean>comparing(holders::contains)
+                .thenComparingDouble(Worker::loadWithOneMore))
         .orElse(null);
   }
 
   private void send(Assignment assignment, Worker worker) {
     worker.running++;
     assignment.copies.add(worker);
+    long sent = env.nanoTime();
+    var call =
+        new PlannerCalls.Run(
+            assignment.task, assignment.task.producers().stream().map(this::sources).toList());
     worker
         .client
-        .call(Task.RUN, assignment.task, TASK_TIMEOUT)
+        .call(PlannerCalls.RUN, call, TASK_TIMEOUT)
         .whenCompleteAsync(
             (result, error) -> {
               worker.running--;
               assignment.copies.remove(worker);
+              if (error == null && result.lost().isEmpty()) {
+                note(assignment.task.id(), result, worker);
+              }
               if (active.contains(assignment)) {
-                if (error == null) {
-                  succeeded(assignment, result);
-                } else {
+                if (error != null) {
                   failed(assignment, worker, error);
+                } else if (result.lost().stream().anyMatch(id -> isMadeAfter(id, sent))) {
+                  requeue(assignment);
+                } else {
+                  succeeded(assignment, result);
                 }
               }
               assign();
@@ -224,11 +275,35 @@ final class Dispatcher {
       return;
     }
     worker.restUntil = env.nanoTime() + REST_NANOS;
+    requeue(assignment);
+    trouble(assignment.task.id() + " on " + worker.node.name() + ": " + Failure.describe(error));
+  }
+
+  private void requeue(Assignment assignment) {
     if (assignment.copies.isEmpty()) {
       active.remove(assignment);
       queue.addFirst(assignment);
     }
-    trouble(assignment.task.id() + " on " + worker.node.name() + ": " + Failure.describe(error));
+  }
+
+  private void note(Task.Id id, Task.Result result, Worker worker) {
+    List<Worker> holders =
+        Stream.concat(Stream.of(worker), holders(id).stream()).distinct().toList();
+    made.put(id, new Made(result, holders, env.nanoTime()));
+  }
+
+  private List<Worker> holders(Task.Id id) {
+    Made found = made.get(id);
+    return found == null ? List.of() : found.holders;
+  }
+
+  private List<Address> sources(Task.Id id) {
+    return holders(id).stream().filter(w -> w.slots > 0).map(w -> w.node.control()).toList();
+  }
+
+  private boolean isMadeAfter(Task.Id id, long time) {
+    Made found = made.get(id);
+    return found != null && found.at - time > 0;
   }
 
   private void trouble(String what) {

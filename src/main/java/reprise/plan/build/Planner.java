@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,16 +35,19 @@ public final class Planner {
 
   private final Env env;
   private final Vault vault;
-
+  private final Spill spill;
+  private final Shuffle shuffle;
   private final Allowance memory;
   private final Allowance reading;
   private final Allowance storing;
   private final Map<Key, CompletableFuture<Task.Result>> underWay = new HashMap<>();
   private long tasksRun;
 
-  private Planner(Env env, Vault vault) {
+  private Planner(Env env, Vault vault, Node node) {
     this.env = env;
     this.vault = vault;
+    spill = new Spill(env, vault);
+    shuffle = new Shuffle(env, node.control(), spill);
     // The rest of the heap is slack for the collector, and for estimates that are too low.
     memory = new Allowance(env, Runtime.getRuntime().maxMemory() / 3 * 2);
     reading = new Allowance(env, TRANSFERS);
@@ -53,29 +57,36 @@ public final class Planner {
   /** Adds its handlers to {@code control}, and completes once the node may listen. */
   public static CompletableFuture<Done> start(
       Env env, Cluster cluster, Node node, RpcServer control) {
-    serve(env, Vaults.connect(env, cluster), control);
+    serve(env, Vaults.connect(env, cluster), node, control);
     return Futures.done();
   }
 
-  static void serve(Env env, Vault vault, RpcServer control) {
-    var planner = new Planner(env, vault);
-    control.on(Task.RUN, planner::accept);
-    control.answer(Task.CORES, _ -> (long) Runtime.getRuntime().availableProcessors());
+  static void serve(Env env, Vault vault, Node node, RpcServer control) {
+    var planner = new Planner(env, vault, node);
+    control.on(PlannerCalls.RUN, planner::accept);
+    control.answer(PlannerCalls.SILENT, planner.shuffle::avoid);
+    control.on(PlannerCalls.READ, planner.spill::read);
+    control.answer(
+        PlannerCalls.HOLDINGS, folder -> new PlannerCalls.Holdings(planner.spill.finished(folder)));
+    control.answer(PlannerCalls.CORES, _ -> (long) Runtime.getRuntime().availableProcessors());
     Metrics metrics = env.metrics();
     metrics.counter("plan_tasks_total", "Planning tasks computed", () -> planner.tasksRun);
     metrics.gauge("plan_memory_bytes", "Memory set aside for tasks", planner.memory::inUse);
+    metrics.gauge("plan_spilled_bytes", "Intermediates on the disk", planner.spill::bytes);
   }
 
   /** A task that is sent again, after a lost connection or coordinator, joins its first run. */
-  private CompletableFuture<Task.Result> accept(Task task) {
+  private CompletableFuture<Task.Result> accept(PlannerCalls.Run call) {
+    Task task = call.task();
+    spill.refuseIfEnded(task.job().folder());
+    Optional<Task.Result> earlier = spill.result(task);
+    if (earlier.isPresent() && !task.again()) {
+      return completedFuture(earlier.get());
+    }
     var key = new Key(task.job().folder(), task.id(), task.again());
     CompletableFuture<Task.Result> result = underWay.get(key);
     if (result == null) {
-      var run = new TaskRun(env, vault, task);
-      result =
-          run.earlierResult()
-              .thenCompose(
-                  earlier -> earlier.isPresent() ? completedFuture(earlier.get()) : run(task, run));
+      result = run(task, new TaskRun(env, vault, spill, shuffle, call));
       underWay.put(key, result);
       result.whenComplete((_, _) -> underWay.remove(key));
     }

@@ -16,6 +16,7 @@ import reprise.plan.input.Ranks;
 import reprise.plan.stages.Job;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
+import reprise.runtime.Futures;
 import reprise.runtime.Node;
 import reprise.runtime.Progress;
 import reprise.vault.Vault;
@@ -72,40 +73,42 @@ public final class Planning {
         .blocks(capture)
         .thenCompose(blocks -> env.offload(() -> new Ranks(blocks)))
         .thenCompose(
-            ranks ->
-                job(env, vault, capture, options, ranks.requests())
-                    .thenCompose(
-                        job -> {
-                          var dispatcher = new Dispatcher(env, planners, options.workers);
-                          var tasks = new Tasks(dispatcher, job, ranks, capture);
-                          return new Build(env, vault, job, tasks, progress)
-                              .run()
-                              .whenComplete(
-                                  (_, _) -> dispatcher.close(Failure.failed("planning has ended")));
-                        }));
+            ranks -> {
+              var chunks = new Chunks(ranks.requests(), chunks(capture, options, ranks.requests()));
+              return new PlanFolders(vault, capture.folder())
+                  .choose(options.objects, chunks.count(), env.random())
+                  .thenCompose(
+                      chosen -> {
+                        Job job = job(capture, options, chosen.folder(), chunks);
+                        var dispatcher = new Dispatcher(env, planners, options.workers);
+                        var tasks = new Tasks(dispatcher, job, ranks, capture);
+                        return (chosen.begunBefore()
+                                ? dispatcher.carryOn(job.folder())
+                                : Futures.done())
+                            .thenCompose(_ -> new Build(env, vault, job, tasks, progress).run())
+                            .whenComplete(
+                                (_, _) -> dispatcher.close(Failure.failed("planning has ended")));
+                      });
+            });
   }
 
-  private static CompletableFuture<Job> job(
-      Env env, Vault vault, Manifest capture, Options options, long requests) {
+  private static int chunks(Manifest capture, Options options, long requests) {
     long usual =
         Math.max(
             Math.ceilDiv(requests, CHUNK_REQUESTS),
             Math.ceilDiv(capture.bytes() - capture.rowBytes(), CHUNK_BYTES));
-    int chunks =
-        Math.clamp(
-            options.chunks > 0 ? options.chunks : usual, 1, Math.clamp(requests, 1, MAX_CHUNKS));
-    boolean imported = capture.opening().backend().equals("import");
-    return new PlanFolders(vault, capture.folder())
-        .choose(options.objects, chunks, env.random())
-        .thenApply(
-            folder ->
-                new Job(
-                    capture.folder(),
-                    folder,
-                    new Chunks(requests, chunks),
-                    parts(requests, chunks),
-                    options.objects,
-                    imported));
+    return Math.clamp(
+        options.chunks > 0 ? options.chunks : usual, 1, Math.clamp(requests, 1, MAX_CHUNKS));
+  }
+
+  private static Job job(Manifest capture, Options options, String folder, Chunks chunks) {
+    return new Job(
+        capture.folder(),
+        folder,
+        chunks,
+        parts(chunks.requests(), chunks.count()),
+        options.objects,
+        capture.opening().backend().equals("import"));
   }
 
   /** Parts grow with the capture, so that a seam task's memory does not. */

@@ -14,7 +14,6 @@ import java.util.concurrent.CompletableFuture;
 import reprise.capture.Captures;
 import reprise.capture.block.BlockReader;
 import reprise.capture.block.CallFormat;
-import reprise.model.Codec;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.plan.input.BlockFetch;
@@ -26,32 +25,34 @@ import reprise.plan.stages.ChunkScan;
 import reprise.plan.stages.Job;
 import reprise.plan.stages.ObjectSeam;
 import reprise.plan.stages.SessionSeam;
-import reprise.plan.stages.Stage;
 import reprise.plan.stages.Task;
+import reprise.runtime.Address;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.vault.Vault;
 
-/**
- * Runs one task: reads its inputs, computes off the loop and stores its outputs. Its result is
- * stored last, so a task with a stored result has finished, and no reader sees a part of one.
- */
+/** Runs one task: reads its inputs, computes off the loop and stores its outputs. */
 final class TaskRun {
-  private static final Codec<Task.Result> RESULT = Task.RUN.reply();
   private static final int BATCH_BYTES = 4 << 20;
   private static final int READS_AHEAD = 32;
 
   private final Env env;
   private final Vault vault;
+  private final Spill spill;
+  private final Shuffle shuffle;
   private final Task task;
+  private final List<List<Address>> holders;
   private final Job job;
   private final int index;
   private final List<Task.Id> lost = new ArrayList<>();
 
-  TaskRun(Env env, Vault vault, Task task) {
+  TaskRun(Env env, Vault vault, Spill spill, Shuffle shuffle, PlannerCalls.Run call) {
     this.env = env;
     this.vault = vault;
-    this.task = task;
+    this.spill = spill;
+    this.shuffle = shuffle;
+    this.task = call.task();
+    this.holders = call.holders();
     this.job = task.job();
     this.index = task.id().index();
   }
@@ -63,14 +64,6 @@ final class TaskRun {
             Failure.unwrap(error) instanceof Failure
                 ? completedFuture(Optional.empty())
                 : failedFuture(error));
-  }
-
-  /** The result of an earlier run of the task, if it may be used. */
-  CompletableFuture<Optional<Task.Result>> earlierResult() {
-    return task.again()
-        ? completedFuture(Optional.empty())
-        : orLost(vault.get(job.workFolder(), resultKey()))
-            .thenApply(blob -> blob.map(RESULT::decode));
   }
 
   CompletableFuture<Task.Result> run(Allowance reading, Allowance storing) {
@@ -91,19 +84,13 @@ final class TaskRun {
           blocks(BlockReader.Need.STAMPS)
               .thenApply(blocks -> () -> ChunkOrder.run(job, index, slice(), blocks));
       case SCAN ->
-          input(Stage.ORDER, index)
-              .thenApply(stamps -> () -> ChunkScan.run(job, index, task.survey(), stamps));
-      case OBJECTS ->
-          inputs(Stage.SCAN).thenApply(exports -> () -> ObjectSeam.run(job, index, exports));
-      case SESSIONS ->
-          inputs(Stage.SCAN)
-              .thenCombine(
-                  inputs(Stage.OBJECTS),
-                  (local, crossing) -> () -> SessionSeam.run(job, index, local, crossing));
+          inputs().thenApply(in -> () -> ChunkScan.run(job, index, task.survey(), in.getFirst()));
+      case OBJECTS -> inputs().thenApply(exports -> () -> ObjectSeam.run(job, index, exports));
+      case SESSIONS -> inputs().thenApply(edges -> () -> SessionSeam.run(job, index, edges));
       case LAYOUT ->
           blocks(BlockReader.Need.CALLS)
               .thenCombine(
-                  inputs(Stage.SESSIONS),
+                  inputs(),
                   (blocks, edges) -> () -> ChunkLayout.run(job, index, slice(), blocks, edges));
     };
   }
@@ -116,32 +103,32 @@ final class TaskRun {
     return BlockFetch.of(new Captures(env, vault), job.capture(), slice(), need);
   }
 
-  /** What each task of an earlier stage left for this one. */
-  private CompletableFuture<List<byte[]>> inputs(Stage from) {
-    return Prefetch.list(from.tasks(job), READS_AHEAD, producer -> input(from, producer));
+  /** What each producer left for this task. A lost input reads as empty, so that all are found. */
+  private CompletableFuture<List<byte[]>> inputs() {
+    List<Task.Id> producers = task.producers();
+    return Prefetch.list(
+        producers.size(), READS_AHEAD, i -> input(producers.get(i), holders.get(i)));
   }
 
-  /** A lost input reads as empty, so that one run finds all that are lost. */
-  private CompletableFuture<byte[]> input(Stage from, int producer) {
-    return orLost(vault.get(job.workFolder(), from.key(producer, task.id().stage(), index)))
+  private CompletableFuture<byte[]> input(Task.Id producer, List<Address> from) {
+    return shuffle
+        .read(new PlannerCalls.Intermediate(job.folder(), producer, task.id()), from)
         .thenApply(
             blob -> {
               if (blob.isEmpty()) {
-                lost.add(new Task.Id(from, producer));
+                lost.add(producer);
               }
               return blob.orElse(CallFormat.NO_BYTES);
             });
   }
 
   private CompletableFuture<Task.Result> store(Task.Output output) {
-    Task.Result result = output.result();
-    return putAll(job.folder(), output.plan())
-        .thenCompose(_ -> putAll(job.workFolder(), output.work()))
-        .thenCompose(_ -> putAll(job.workFolder(), Map.of(resultKey(), RESULT.encode(result))))
-        .thenApply(_ -> result);
+    return putAll(output.plan())
+        .thenCompose(_ -> spill.keep(task, output))
+        .thenApply(_ -> output.result());
   }
 
-  private CompletableFuture<Done> putAll(String folder, Map<String, byte[]> blobs) {
+  private CompletableFuture<Done> putAll(Map<String, byte[]> blobs) {
     var batches = new ArrayList<Map<String, byte[]>>();
     long bytes = BATCH_BYTES;
     for (Map.Entry<String, byte[]> blob : blobs.entrySet()) {
@@ -152,10 +139,6 @@ final class TaskRun {
       batches.getLast().put(blob.getKey(), blob.getValue());
       bytes += blob.getValue().length;
     }
-    return Futures.forEach(batches, 2, batch -> vault.putRecomputable(folder, batch));
-  }
-
-  private String resultKey() {
-    return task.id().stage().resultKey(index);
+    return Futures.forEach(batches, 2, batch -> vault.putRecomputable(job.folder(), batch));
   }
 }

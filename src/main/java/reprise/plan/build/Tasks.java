@@ -74,7 +74,7 @@ final class Tasks {
   static <T> CompletableFuture<T> unlessHopeless(int losses, Supplier<CompletableFuture<T>> retry) {
     return losses < MAX_LOSSES
         ? retry.get()
-        : failedFuture(Failure.failed("the recorders keep losing the plan's data"));
+        : failedFuture(Failure.failed("the nodes keep losing the plan's data"));
   }
 
   private CompletableFuture<Task.Result> run(Task.Id id, boolean again, int losses) {

@@ -22,9 +22,15 @@ public final class PlanFolders {
   public static final String INDEX_KEY = "index";
   private static final String BEGUN_KEY = "begun";
   private static final String DESCRIPTION_KEY = "plan";
+
+  /** Ends the name of a folder in which an earlier release kept a build's intermediates. */
   private static final String WORK = ".work";
+
   private static final int SERIAL_DIGITS = 9;
   private static final Codec<Plan> CODEC = Codec.json(Plan.class);
+
+  /** A build's folder, and whether an earlier command began the build. */
+  public record Chosen(String folder, boolean begunBefore) {}
 
   private final Vault vault;
   private final String prefix;
@@ -32,10 +38,6 @@ public final class PlanFolders {
   public PlanFolders(Vault vault, String captureFolder) {
     this.vault = vault;
     this.prefix = captureFolder + "/plan-";
-  }
-
-  public static String workOf(String folder) {
-    return folder + WORK;
   }
 
   public static String pageKey(int chunk, int lane, int index) {
@@ -62,38 +64,47 @@ public final class PlanFolders {
     return vault.get(folder, DESCRIPTION_KEY).thenApply(blob -> blob.map(CODEC::decode));
   }
 
+  /** Whether the build has been neither finished nor deleted. */
+  public CompletableFuture<Boolean> isUnderWay(String folder) {
+    return vault
+        .get(folder, BEGUN_KEY)
+        .thenCombine(finished(folder), (begun, plan) -> begun.isPresent() && plan.isEmpty());
+  }
+
   /**
    * The latest build if it is unfinished and has these options, or else a new folder. That is
    * marked before any task can write there, so that a later command finds it.
    */
-  public CompletableFuture<String> choose(
+  public CompletableFuture<Chosen> choose(
       Plan.Granularity objects, int chunks, RandomGenerator random) {
     String options = "-" + objects.name().toLowerCase(Locale.ROOT) + "-" + chunks + "-";
     return builds()
         .thenCompose(
             folders -> {
               if (folders.isEmpty()) {
-                return completedFuture(name(1, options, random));
+                return completedFuture(new Chosen(name(1, options, random), false));
               }
               String last = folders.getLast();
               boolean same = last.startsWith(options, prefix.length() + SERIAL_DIGITS);
               return finished(last)
                   .thenApply(
                       plan ->
-                          same && plan.isEmpty() ? last : name(serial(last) + 1, options, random));
+                          same && plan.isEmpty()
+                              ? new Chosen(last, true)
+                              : new Chosen(name(serial(last) + 1, options, random), false));
             })
-        .thenCompose(folder -> vault.put(folder, BEGUN_KEY, new byte[0]).thenApply(_ -> folder));
+        .thenCompose(
+            chosen -> vault.put(chosen.folder, BEGUN_KEY, new byte[0]).thenApply(_ -> chosen));
   }
 
   /**
-   * Makes the plan exist. Then it deletes the intermediates, earlier builds that were given up, and
-   * earlier plans with the same bytes. Other plans stay, as runs may refer to them.
+   * Makes the plan exist. Then it deletes earlier builds that were given up, and earlier plans with
+   * the same bytes. Other plans stay, as runs may refer to them.
    */
   public CompletableFuture<Done> publish(Plan plan, byte[] index) {
     return vault
         .put(plan.folder(), INDEX_KEY, index)
         .thenCompose(_ -> vault.put(plan.folder(), DESCRIPTION_KEY, CODEC.encode(plan)))
-        .thenCompose(_ -> vault.delete(workOf(plan.folder())))
         .thenCompose(_ -> deleteEarlier(plan, plan.digest()::equals));
   }
 
@@ -104,13 +115,16 @@ public final class PlanFolders {
         .thenCompose(
             folders ->
                 Futures.forEach(
-                    folders.stream().filter(folder -> folder.compareTo(plan.folder()) < 0).toList(),
+                    folders.stream()
+                        .filter(
+                            folder -> folder.compareTo(plan.folder()) < 0 || folder.endsWith(WORK))
+                        .toList(),
                     4,
                     folder -> deleteIf(folder, chosen)));
   }
 
   public CompletableFuture<Done> abandon(String folder) {
-    return vault.delete(workOf(folder)).thenCompose(_ -> vault.delete(folder));
+    return vault.delete(folder);
   }
 
   private CompletableFuture<Done> deleteIf(String folder, Predicate<String> chosen) {

@@ -43,7 +43,7 @@ public final class ChunkOrder {
       survey.put(names.get(table), order.uses[table]);
     }
     return new Task.Output(
-        Map.of(Stage.ORDER.key(chunk, Stage.SCAN, chunk), order.stamps.finish(names)),
+        Map.of(new Task.Id(Stage.SCAN, chunk), order.stamps.finish(names)),
         Map.of(PlanFolders.commitsKey(chunk), order.commits.finish(names)),
         new Task.Result(List.of(), order.accesses, List.of(), survey, null));
   }

@@ -42,16 +42,16 @@ public final class ChunkScan {
     var scan = new ChunkScan(job, chunk);
     scan.group(new Stamps(stamps), new ObjectMap(survey));
     scan.spans.write(scan.edges::lane);
-    var blobs = new LinkedHashMap<String, byte[]>();
+    var blobs = new LinkedHashMap<Task.Id, byte[]>();
     var exports = new ByteWriter();
     for (int part = 0; part < job.parts(); part++) {
       exports.truncate(0);
       for (int group = job.firstOfPart(part); group < job.firstOfPart(part + 1); group++) {
         scan.scan(scan.groups[group], exports);
       }
-      blobs.put(Stage.SCAN.key(chunk, Stage.OBJECTS, part), exports.toArray());
+      blobs.put(new Task.Id(Stage.OBJECTS, part), exports.toArray());
     }
-    return scan.edges.output(job, new Task.Id(Stage.SCAN, chunk), blobs);
+    return scan.edges.output(job, blobs);
   }
 
   private void group(Stamps stamps, ObjectMap objects) {

@@ -2,7 +2,6 @@ package reprise.plan.stages;
 
 import reprise.plan.format.Chunks;
 import reprise.plan.format.Plan;
-import reprise.plan.format.PlanFolders;
 import reprise.plan.format.Step;
 
 /**
@@ -20,11 +19,6 @@ public record Job(
     int parts,
     Plan.Granularity objects,
     boolean imported) {
-  /** Where intermediate results are kept until the plan is finished. */
-  public String workFolder() {
-    return PlanFolders.workOf(folder);
-  }
-
   /** The first lane of a part of the sessions, and the first group of a part of the objects. */
   int firstOfPart(int part) {
     return part * Step.LANES / parts;

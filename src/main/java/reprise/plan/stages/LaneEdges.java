@@ -26,7 +26,7 @@ final class LaneEdges implements EdgeSink {
   }
 
   /** The other blobs, and one for each part, with a {@link Runs run} for each of its lanes. */
-  Task.Output output(Job job, Task.Id task, Map<String, byte[]> others) {
+  Task.Output output(Job job, Map<Task.Id, byte[]> others) {
     var blobs = new LinkedHashMap<>(others);
     var sizes = new ArrayList<Integer>();
     var out = new ByteWriter();
@@ -35,7 +35,7 @@ final class LaneEdges implements EdgeSink {
       for (int lane = job.firstOfPart(part); lane < job.firstOfPart(part + 1); lane++) {
         Runs.write(lane(lane), out);
       }
-      blobs.put(task.stage().key(task.index(), Stage.SESSIONS, part), out.toArray());
+      blobs.put(new Task.Id(Stage.SESSIONS, part), out.toArray());
       sizes.add(out.size());
     }
     return Task.Output.of(blobs, sizes);

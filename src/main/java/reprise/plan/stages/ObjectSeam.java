@@ -35,7 +35,7 @@ public final class ObjectSeam {
       }
       seam.memo.clear();
     }
-    return seam.edges.output(job, new Task.Id(Stage.OBJECTS, part), Map.of());
+    return seam.edges.output(job, Map.of());
   }
 
   private void add(ByteReader in, long firstId) {

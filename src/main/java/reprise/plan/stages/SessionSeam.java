@@ -45,9 +45,10 @@ public final class SessionSeam implements EdgeSink {
   }
 
   /** Leaves for each chunk two {@link Runs} a lane: its joins, and its {@link SettledEdges}. */
-  public static Task.Output run(Job job, int part, List<byte[]> ofChunks, List<byte[]> ofObjects) {
-    List<ByteReader> local = ofChunks.stream().map(ByteReader::new).toList();
-    List<ByteReader> crossing = ofObjects.stream().map(ByteReader::new).toList();
+  public static Task.Output run(Job job, int part, List<byte[]> ofProducers) {
+    List<ByteReader> inputs = ofProducers.stream().map(ByteReader::new).toList();
+    List<ByteReader> local = inputs.subList(0, job.chunks().count());
+    List<ByteReader> crossing = inputs.subList(local.size(), inputs.size());
     List<ByteWriter> chunks = Stream.generate(ByteWriter::new).limit(local.size()).toList();
     var seam = new SessionSeam(job);
     for (int lane = job.firstOfPart(part); lane < job.firstOfPart(part + 1); lane++) {
@@ -56,9 +57,9 @@ public final class SessionSeam implements EdgeSink {
           crossing.stream().map(Runs::next).toList(),
           chunks);
     }
-    var blobs = new LinkedHashMap<String, byte[]>();
+    var blobs = new LinkedHashMap<Task.Id, byte[]>();
     for (int chunk = 0; chunk < chunks.size(); chunk++) {
-      blobs.put(Stage.SESSIONS.key(part, Stage.LAYOUT, chunk), chunks.get(chunk).toArray());
+      blobs.put(new Task.Id(Stage.LAYOUT, chunk), chunks.get(chunk).toArray());
     }
     return Task.Output.of(blobs, List.of());
   }

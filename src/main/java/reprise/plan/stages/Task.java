@@ -2,16 +2,15 @@ package reprise.plan.stages;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import reprise.model.Codec;
-import reprise.model.Done;
 import reprise.plan.format.LaidOut;
 import reprise.plan.input.Ranks;
 import reprise.plan.objects.Survey;
-import reprise.runtime.Method;
 
 /**
- * One pure function from vault blobs to vault blobs.
+ * One pure function from blobs to blobs.
  *
  * @param slice the blocks of its chunk, if it reads the capture
  * @param survey each table's {@link Survey} bits, if it scans
@@ -25,11 +24,23 @@ public record Task(
     Map<String, Integer> survey,
     long memory,
     boolean again) {
-  public static final Method<Task, Result> RUN =
-      Method.of("plan.run", Codec.json(Task.class), Codec.json(Result.class));
 
-  /** Asks a planner for its number of cores. It is also the heartbeat. */
-  public static final Method<Done, Long> CORES = Method.of("plan.cores", Codec.DONE, Codec.LONG);
+  /** The tasks that leave this one a blob each. */
+  public List<Id> producers() {
+    return switch (id.stage) {
+      case ORDER -> List.of();
+      case SCAN -> List.of(new Id(Stage.ORDER, id.index));
+      case OBJECTS -> allOf(Stage.SCAN);
+      case SESSIONS -> allOf(Stage.SCAN, Stage.OBJECTS);
+      case LAYOUT -> allOf(Stage.SESSIONS);
+    };
+  }
+
+  private List<Id> allOf(Stage... stages) {
+    return Stream.of(stages)
+        .flatMap(stage -> IntStream.range(0, stage.tasks(job)).mapToObj(i -> new Id(stage, i)))
+        .toList();
+  }
 
   /** {@code index} is a chunk or a part. */
   public record Id(Stage stage, int index) {
@@ -52,10 +63,13 @@ public record Task(
       Map<String, Integer> survey,
       @Nullable LaidOut laidOut) {}
 
-  /** What a task computed: blobs for later stages, blobs of the plan, and its result. */
-  public record Output(Map<String, byte[]> work, Map<String, byte[]> plan, Result result) {
+  /**
+   * What a task computed: a blob for each later task that needs one, blobs of the plan, and its
+   * result.
+   */
+  public record Output(Map<Id, byte[]> work, Map<String, byte[]> plan, Result result) {
     /** The output of a task whose load is the bytes that it wrote. */
-    static Output of(Map<String, byte[]> work, List<Integer> edgeBytes) {
+    static Output of(Map<Id, byte[]> work, List<Integer> edgeBytes) {
       long bytes = work.values().stream().mapToLong(blob -> blob.length).sum();
       return new Output(work, Map.of(), new Result(List.of(), bytes, edgeBytes, Map.of(), null));
     }

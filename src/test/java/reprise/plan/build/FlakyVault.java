@@ -13,7 +13,7 @@ import reprise.model.Done;
 import reprise.vault.MemoryVault;
 import reprise.vault.Vault;
 
-/** A vault in memory whose recomputable blobs can be lost, and whose reads can hang. */
+/** A vault in memory whose recomputable blobs can be lost, and whose writes can hang. */
 public final class FlakyVault implements Vault {
   private final MemoryVault vault = new MemoryVault();
   private final Set<String> lost = new HashSet<>();
@@ -29,6 +29,9 @@ public final class FlakyVault implements Vault {
 
   @Override
   public CompletableFuture<Done> putRecomputable(String folder, Map<String, byte[]> blobs) {
+    if (blobs.keySet().stream().anyMatch(hangs)) {
+      return new CompletableFuture<>();
+    }
     for (String key : new TreeSet<>(blobs.keySet())) {
       boolean wasLost = lost.remove(folder + key);
       if (!wasLost && loses.test(key)) {
@@ -40,11 +43,9 @@ public final class FlakyVault implements Vault {
 
   @Override
   public CompletableFuture<Optional<byte[]>> get(String folder, String key, int maxBytes) {
-    return hangs.test(key)
-        ? new CompletableFuture<>()
-        : vault
-            .get(folder, key, maxBytes)
-            .thenApply(blob -> blob.filter(_ -> !lost.contains(folder + key)));
+    return vault
+        .get(folder, key, maxBytes)
+        .thenApply(blob -> blob.filter(_ -> !lost.contains(folder + key)));
   }
 
   /** Lost blobs are listed, as is one whose last copy is damaged. */

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -20,9 +21,10 @@ import reprise.model.Failure;
 import reprise.model.Hashes;
 import reprise.plan.build.Histories.Style;
 import reprise.plan.format.Plan;
-import reprise.plan.stages.Stage;
+import reprise.plan.format.PlanFolders;
 import reprise.runtime.Node;
 import reprise.sim.Machine;
+import reprise.sim.SimDisk;
 import reprise.sim.Simulation;
 import reprise.vault.MemoryVault;
 
@@ -142,11 +144,10 @@ class PlanFaultTest {
     var vault = new FlakyVault();
     var rig = new PlanRig(1, vault);
     Manifest capture = rig.capture("c", Histories.of(1, Style.PLAIN, 300));
-    var reads = new AtomicInteger();
-    String input = Stage.ORDER.key(5, Stage.SCAN, 5);
-    vault.hangs = key -> key.equals(input) && reads.getAndIncrement() == 0;
+    var writes = new AtomicInteger();
+    vault.hangs = key -> key.equals(PlanFolders.graphKey(5)) && writes.getAndIncrement() == 0;
     rig.sim.await(rig.start(capture, options(4)), ofSeconds(4));
-    assertThat(reads).hasValue(2);
+    assertThat(writes).hasValue(2);
   }
 
   @Test
@@ -161,6 +162,47 @@ class PlanFaultTest {
       assertThat(contents(rig, rig.plan(capture, CHUNKS))).isEqualTo(bytes);
       assertThat(rig.tasksRun()).isGreaterThan(2 * TASKS);
     }
+  }
+
+  @Test
+  void plannersThatCannotReachEachOtherFinishThePlan() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      var rig = new PlanRig(seed, 2);
+      Manifest capture = rig.capture("c", Histories.of(seed, Style.EVERY_MODE, 300));
+      String digest = rig.plan(capture, CHUNKS).digest();
+      rig.sim.network().partition(rig.planners.subList(0, 1), rig.planners.subList(1, 2));
+      assertThat(rig.plan(capture, CHUNKS).digest()).isEqualTo(digest);
+    }
+  }
+
+  @Test
+  void aPlannerWithABadDiskDoesNotChangeThePlan() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      var rig = new PlanRig(seed, 2);
+      Manifest capture = rig.capture("c", Histories.of(seed, Style.EVERY_MODE, 300));
+      String digest = rig.plan(capture, CHUNKS).digest();
+      CompletableFuture<Plan> build = rig.start(capture, options(4));
+      int tasks = TASKS + 2 + 2 * (seed % 12);
+      rig.sim.runUntil(() -> rig.tasksRun() >= tasks, ofSeconds(60));
+      SimDisk disk = rig.planners.getFirst().disk();
+      disk.setFull(seed % 2 == 0);
+      IntStream.range(0, 50).forEach(_ -> disk.flipByte(_ -> true));
+      assertThat(rig.sim.await(build).digest()).isEqualTo(digest);
+    }
+  }
+
+  @Test
+  void intermediatesAreDeletedOnceTheBuildIsFinishedOrReplaced() {
+    var rig = new PlanRig(1, 2);
+    Manifest capture = rig.capture("c", Histories.of(1, Style.PLAIN, 300));
+    rig.start(capture, options(4));
+    rig.sim.runUntil(() -> rig.tasksRun() >= CHUNKS, ofSeconds(60));
+    rig.restartCoordinator();
+    rig.sim.runFor(ofSeconds(5));
+    assertThat(rig.planners).allMatch(planner -> !planner.disk().files().isEmpty());
+    rig.plan(capture, CHUNKS + 1);
+    rig.sim.runFor(ofSeconds(2));
+    assertThat(rig.planners).allMatch(planner -> planner.disk().files().isEmpty());
   }
 
   @Test

@@ -74,7 +74,7 @@ public final class PlanRig {
                         node.host(),
                         nodeEnv -> {
                           var control = new RpcServer(nodeEnv);
-                          Planner.serve(nodeEnv, shared, control);
+                          Planner.serve(nodeEnv, shared, node, control);
                           return control.listen(node.control());
                         }))
             .toList();

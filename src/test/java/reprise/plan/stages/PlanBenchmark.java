@@ -126,10 +126,10 @@ final class PlanBenchmark {
   private static long planOnThisThread(Ranks.Slice slice, List<BlockReader> blocks) {
     var job = new Job("", "", new Chunks(slice.last(), 1), 1, Plan.Granularity.ROW, false);
     Task.Output ordered = ChunkOrder.run(job, 0, slice, blocks);
-    byte[] stamps = ordered.work().get(Stage.ORDER.key(0, Stage.SCAN, 0));
+    byte[] stamps = ordered.work().get(new Task.Id(Stage.SCAN, 0));
     Task.Output scanned = ChunkScan.run(job, 0, ordered.result().survey(), stamps);
-    byte[] edges = scanned.work().get(Stage.SCAN.key(0, Stage.SESSIONS, 0));
-    Task.Output kept = SessionSeam.run(job, 0, List.of(edges), List.of());
+    byte[] edges = scanned.work().get(new Task.Id(Stage.SESSIONS, 0));
+    Task.Output kept = SessionSeam.run(job, 0, List.of(edges));
     return ChunkLayout.run(job, 0, slice, blocks, List.copyOf(kept.work().values()))
         .result()
         .laidOut()
