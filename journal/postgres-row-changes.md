@@ -23,3 +23,21 @@ the classic way to fill a production disk.
 A commit can be in the log before the slot's start and still be invisible to the first snapshot, if it waits for a synchronous standby just then. It is
 then missing from the stream. So nothing concludes from a transaction's absence that it changed no rows: it is handled as without row changes.
 Checking the stream against the physical log was dropped, since an `ON CONFLICT` that loses its race writes to that log and decodes to nothing.
+
+## Writes past the gateways
+
+Such a commit is found in the ordering pass: an ID that a snapshot sees, that no recorded commit has, and that the stream does have. It becomes a transaction
+of one more session, with the stamps of its rows, so the rules for waits, races and failures apply to it unchanged. Its commit's time in the log comes
+before it freed its locks, which is what the timeline needs.
+
+- **Stamping a synthetic `UPDATE`** with the statement analysis would have been less code. But that follows triggers, which do not run, and
+  would have put the step in doubt for their clocks.
+- **The stream has whole rows, not the columns that changed.** Applying one overwrites whatever a regression had left in the other columns, and the run
+  would pass. Shipping each row's previous version in the step needs the last version of every key in the stop's memory. So the test server keeps
+  what each update found, and the verdict compares that in one more pass over the stream.
+- **Generated values came from the rows at the capture's end,** on the proof that no captured statement had altered them. A stray breaks that proof. They
+  now come from the stream, and a probe's log position says which statement inserted which rows.
+- **A stray's locks are invisible** until its commit. That matters only to a `SKIP LOCKED` that was thought to be alone on its table, which gives a doubt.
+
+`status` cannot wait for the ordering pass. So gateways keep a bit for each ID that they recorded, and whoever reads the log or the stream asks them about
+the commits that would be gaps. Reading the whole trail in `status` would have been simpler, and would take minutes late in a large capture.

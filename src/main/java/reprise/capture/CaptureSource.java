@@ -39,6 +39,11 @@ public interface CaptureSource {
    */
   CompletableFuture<Done> abandon(String folder);
 
+  /** The gaps that it has seen so far in a recording, besides those in the streams' notes. */
+  default CompletableFuture<List<Gap>> gapsSoFar(String folder) {
+    return CompletableFuture.completedFuture(List.of());
+  }
+
   /** The folders that are being recorded into, as far as it can tell without the recorders. */
   CompletableFuture<List<String>> recording();
 

@@ -13,6 +13,6 @@ public record Gap(Instant from, Instant to, String cause) {
 
   @Override
   public String toString() {
-    return "from " + from + " to " + to + ": " + cause;
+    return (from.equals(to) ? "at " + from : "from " + from + " to " + to) + ": " + cause;
   }
 }

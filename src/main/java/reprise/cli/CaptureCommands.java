@@ -9,12 +9,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import reprise.capture.CaptureSource;
 import reprise.capture.Captures;
+import reprise.capture.Gap;
 import reprise.capture.Manifest;
 import reprise.capture.lines.Export;
 import reprise.capture.lines.Import;
@@ -240,12 +242,20 @@ final class CaptureCommands {
         .list()
         .thenApply(
             all -> all.stream().filter(c -> c.state() == Manifest.State.RECORDING).findFirst())
-        .thenApply(
+        .thenCompose(
             recording ->
-                new BaseCommand.Reply(
-                    0,
-                    recording.map(CaptureText::json),
-                    recording.map(CaptureText::soFar).orElse("")));
+                recording.isEmpty()
+                    ? CompletableFuture.completedFuture(new BaseCommand.Reply(0, recording, ""))
+                    : source(context)
+                        .gapsSoFar(recording.get().folder())
+                        .exceptionally(_ -> List.of())
+                        .thenApply(seen -> soFar(recording.get(), seen)));
+  }
+
+  private static BaseCommand.Reply soFar(Manifest capture, List<Gap> seen) {
+    List<Gap> gaps = Stream.concat(capture.gaps().stream(), seen.stream()).toList();
+    return new BaseCommand.Reply(
+        0, CaptureText.json(capture).putPOJO("gaps", gaps), CaptureText.soFar(capture, gaps));
   }
 
   private static BaseCommand.Reply made(Manifest capture, String whyEmpty) {

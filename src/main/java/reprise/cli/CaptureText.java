@@ -4,7 +4,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
 import reprise.capture.CaptureSource;
+import reprise.capture.Gap;
 import reprise.capture.Manifest;
 import reprise.model.Json;
 import reprise.report.Words;
@@ -74,14 +76,17 @@ final class CaptureText {
     return String.join("\n", lines);
   }
 
-  static String soFar(Manifest capture) {
+  static String soFar(Manifest capture, List<Gap> gaps) {
     return String.format(
         Locale.ROOT,
-        "recording %s since %s: %,d requests, %,d bytes a copy%n",
+        "recording %s since %s: %,d requests, %,d bytes a copy%n%s",
         capture.name(),
         time(capture.opening().wallMicros()),
         capture.requests(),
-        capture.bytes());
+        capture.bytes(),
+        gaps.stream()
+            .map(gap -> "warning: it has a gap " + gap + "\n")
+            .collect(Collectors.joining()));
   }
 
   static String table(List<Manifest> captures, List<String> unfinished) {

@@ -17,6 +17,7 @@ import reprise.postgres.rows.RowRecorder;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.ServerUrl;
 import reprise.postgres.source.Production;
+import reprise.postgres.wal.Alarm;
 import reprise.postgres.wal.Watch;
 import reprise.replay.ReplayBackend;
 import reprise.replay.TestDatabase;
@@ -56,11 +57,20 @@ public final class PostgresBackend {
                     ? CompletableFuture.completedFuture(url.database())
                     : env.offload(() -> testDatabaseName(cluster, url)));
     if (production) {
-      proxy.answer(
-          control,
-          cluster.nodes(Node.Role.GATEWAY, side).stream().filter(it -> !it.equals(node)).toList());
-      Watch.answer(env, url, vault, control);
-      new RowRecorder(env, url, vault).answer(control);
+      List<Node> others =
+          cluster.nodes(Node.Role.GATEWAY, side).stream().filter(it -> !it.equals(node)).toList();
+      proxy.answer(control, others);
+      var rows = new RowRecorder(env, url, vault);
+      var alarm =
+          new Alarm(
+              env,
+              vault,
+              control,
+              others,
+              (folder, it) ->
+                  proxy.accountsFor(folder, it) || (it.onlyRows() && rows.isRecording(folder)));
+      rows.answer(control, alarm::check);
+      Watch.answer(env, url, vault, alarm, control);
     } else {
       control.answer(Attempt.CAPACITY, _ -> (long) FrontDoor.sessionLimit(env, 1));
     }

@@ -3,7 +3,6 @@ package reprise.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -209,7 +208,7 @@ class FootprintIT {
     Template template = Template.of(sql);
     call.statement = template.statement();
     call.arguments = template.arguments();
-    var writer = new Writer(new Survivors(schema, _ -> List.of(), Set::of), 0, false, List.of());
+    var writer = new Writer(Survivors.none(schema), 0, false, List.of());
     return new Footprint(schema, schema.effects(call.statement.text()), call, writer);
   }
 

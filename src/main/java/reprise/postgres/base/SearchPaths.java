@@ -10,9 +10,9 @@ import reprise.postgres.server.Database;
  * Lends functions a search path while a restore runs them. A dump's own path is empty, and from
  * version 17 on so is that of any index build or refresh, so bare names in their code would fail.
  */
-final class SearchPaths {
+public final class SearchPaths {
   /** A path of the database's own schemas, as far as a path can sensibly go. */
-  static final String EVERY_SCHEMA =
+  public static final String EVERY_SCHEMA =
       """
       (SELECT string_agg(quote_ident(nspname), ', ') FROM (SELECT nspname FROM pg_namespace
         WHERE nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'reprise')

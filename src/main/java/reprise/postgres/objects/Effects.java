@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.text.OrderBy;
 import reprise.postgres.text.Outside;
@@ -187,6 +188,13 @@ public final class Effects {
 
   long count(Table table, Mode mode) {
     return accesses.stream().filter(it -> it.table == table && it.mode == mode).count();
+  }
+
+  /** The names of those in which it may update or delete rows. */
+  public Stream<String> rewrittenTables() {
+    return accesses.stream()
+        .filter(it -> it.mode == Mode.UPDATE || it.mode == Mode.DELETE)
+        .map(it -> it.table.name);
   }
 
   public boolean mayWrite() {

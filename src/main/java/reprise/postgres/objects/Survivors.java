@@ -12,10 +12,12 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Touch;
 import reprise.postgres.raw.Exchange;
+import reprise.postgres.rows.RowIndex;
 
 /**
  * The rows that a capture wrote and that are still there at its end. They hold generated values
- * which neither a probe nor a RETURNING showed. A table is loaded only once a statement needs it.
+ * which neither a probe nor a RETURNING showed. A table is loaded only once a statement needs it,
+ * and never if its row changes were recorded: a write past the gateways may have altered its rows.
  */
 public final class Survivors {
   private static final Row AMBIGUOUS = new Row("", Map.of());
@@ -33,6 +35,8 @@ public final class Survivors {
   public record Wanted(
       String qualified, List<String> columns, List<String> serials, boolean hasHeirs) {}
 
+  final @Nullable RowIndex rowChanges;
+
   private final Schema schema;
   private final Function<Wanted, List<List<String>>> written;
   private final Supplier<Set<String>> statements;
@@ -49,10 +53,17 @@ public final class Survivors {
   public Survivors(
       Schema schema,
       Function<Wanted, List<List<String>>> written,
-      Supplier<Set<String>> statements) {
+      Supplier<Set<String>> statements,
+      @Nullable RowIndex changes) {
+    this.rowChanges = changes;
     this.schema = schema;
     this.written = written;
     this.statements = statements;
+  }
+
+  /** One that knows no row. */
+  public static Survivors none(Schema schema) {
+    return new Survivors(schema, _ -> List.of(), Set::of, null);
   }
 
   /** By qualified name, each table whose rows may be asked for. */
@@ -111,10 +122,16 @@ public final class Survivors {
     return tables.computeIfAbsent(table.name, _ -> read(table));
   }
 
+  private boolean hasRowChanges(Table table) {
+    return rowChanges != null
+        && table.parts.stream()
+            .anyMatch(it -> rowChanges.keys.tables().containsKey(it.qualified()));
+  }
+
   private Stored read(Table table) {
     var stored = new Stored(new HashMap<>(), new HashMap<>());
     Wanted wanted = wanted(schema, table).orElse(null);
-    if (wanted == null) {
+    if (wanted == null || hasRowChanges(table)) {
       return stored;
     }
     List<String> columns = wanted.columns;

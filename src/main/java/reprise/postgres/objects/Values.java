@@ -196,6 +196,9 @@ public final class Values {
     Table table = value.table();
     List<String> values = table == null ? selected(draw) : returned(value);
     if (values.isEmpty() && table != null) {
+      values = insertedDraws(table, value, draw);
+    }
+    if (values.isEmpty() && table != null) {
       values = draw.count() > 0 ? writer.drawn(table, value, draw) : allDraws(table, value, step);
     }
     writer.noteGiven(value);
@@ -203,17 +206,23 @@ public final class Values {
     return !values.isEmpty() && keepsOrder();
   }
 
-  /** For draws that no probe saw: the sequence has a cache, or the client may not look at it. */
-  private List<String> allDraws(Table table, Effects.Generated value, long step) {
-    if (!wroteRows() || schema.sequences(value.sequence()).size() > 1) {
-      return List.of();
-    }
-    // A column that is no integer may show a value in another form.
-    boolean integer =
-        table.maskWhere(
+  private List<String> insertedDraws(Table table, Effects.Generated value, Exchange.Draw draw) {
+    List<String> values =
+        showsDraws(table, value) ? writer.inserted(table, value, effects, call) : List.of();
+    return draw.count() < 0 || draw.count() == values.size() ? values : List.of();
+  }
+
+  /** A column that is no integer may show a value in another form. */
+  private boolean showsDraws(Table table, Effects.Generated value) {
+    return schema.sequences(value.sequence()).size() == 1
+        && table.maskWhere(
                 it -> it.name().equals(value.column()) && KeyValues.Family.INTEGER.has(it.type()))
             != 0;
-    return (integer ? writer.all(table, value) : List.<String>of())
+  }
+
+  /** For draws that no probe saw: the sequence has a cache, or the client may not look at it. */
+  private List<String> allDraws(Table table, Effects.Generated value, long step) {
+    return (wroteRows() && showsDraws(table, value) ? writer.all(table, value) : List.<String>of())
         .stream()
             .sorted(Comparator.comparingLong(it -> Long.parseLong(it) * Long.signum(step)))
             .toList();
@@ -233,6 +242,7 @@ public final class Values {
       return false;
     }
     List<String> values = returned(value);
+    values = values.isEmpty() ? writer.inserted(table, value, effects, call) : values;
     List<Effects.Access> inserts =
         effects.accesses.stream()
             .filter(access -> access.table() == table && access.mode() == Effects.Mode.INSERT)

@@ -1,9 +1,14 @@
 package reprise.postgres.objects;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import reprise.postgres.raw.Exchange;
+import reprise.postgres.rows.RowChange;
+import reprise.postgres.rows.RowIndex;
 
 /** A transaction, and the generated values that its surviving rows show. */
 public final class Writer {
@@ -16,6 +21,9 @@ public final class Writer {
   /** Columns whose values for the whole transaction went to an earlier statement. */
   private final Set<Effects.Generated> givenWhole = new HashSet<>(0);
 
+  private boolean lookedUp;
+  private RowIndex.@Nullable Commit commit;
+
   public Writer(Survivors survivors, long xid, boolean committed, List<Effects> statements) {
     this.survivors = survivors;
     this.xid = xid;
@@ -26,6 +34,43 @@ public final class Writer {
   /** Whether it may have written rows under other IDs than its own. */
   public boolean nests() {
     return statements.stream().anyMatch(Effects::maySubcommit);
+  }
+
+  /** The lasting row changes that one of its statements made, if they are known. */
+  Optional<List<RowChange>> changes(Exchange call) {
+    if (committed && !lookedUp && survivors.rowChanges != null) {
+      lookedUp = true;
+      commit = survivors.rowChanges.find(xid).orElse(null);
+    }
+    return Optional.ofNullable(commit).map(it -> it.between(call.loggedFrom, call.loggedTo));
+  }
+
+  /** All that a statement made for a column, if its row changes show each. Otherwise none. */
+  List<String> inserted(Table table, Effects.Generated value, Effects effects, Exchange call) {
+    boolean droppedNone =
+        !effects.mayDropRows.contains(table)
+            || (effects.listedRows > 0
+                && effects.listedRows == call.outcome.rowCount()
+                && effects.accesses.stream().anyMatch(it -> it.own() && it.table() == table));
+    if (!droppedNone
+        || !ownsEach(effects, value)
+        || effects.given.contains(value)
+        || effects.maySubcommit()
+        || effects.count(table, Effects.Mode.INSERT) != 1) {
+      return List.of();
+    }
+    var values = new ArrayList<String>();
+    List<String> names = table.qualifiedNames();
+    for (RowChange change : changes(call).orElse(List.of())) {
+      if (names.contains(change.table())) {
+        String cell = change.after().get(value.column());
+        if (change.kind() != RowChange.Kind.INSERT || cell == null || cell.isEmpty()) {
+          return List.of();
+        }
+        values.add(cell);
+      }
+    }
+    return values;
   }
 
   /** The values of one statement's draw, or none. A row that it updated has its ID too. */
@@ -61,13 +106,17 @@ public final class Writer {
 
   /** Whether each value that a statement takes ends up in a row, and each of its rows has one. */
   private static boolean storesEach(Effects effects, Table table, Effects.Generated value) {
+    return ownsEach(effects, value)
+        && (effects.count(table, Effects.Mode.INSERT) == 0
+            || (!effects.mayDropRows.contains(table) && !effects.given.contains(value)));
+  }
+
+  /** Whether no other column or code of a statement can take such a value. */
+  private static boolean ownsEach(Effects effects, Effects.Generated value) {
     boolean sharesSequence =
         !value.sequence().isEmpty()
             && effects.generated.stream()
                 .anyMatch(it -> it.sequence().equals(value.sequence()) && !it.equals(value));
-    return !effects.isObscure()
-        && !sharesSequence
-        && (effects.count(table, Effects.Mode.INSERT) == 0
-            || (!effects.mayDropRows.contains(table) && !effects.given.contains(value)));
+    return !effects.isObscure() && !sharesSequence;
   }
 }

@@ -219,6 +219,15 @@ final class Doubts {
     }
   }
 
+  /** A stray's rows cannot be applied if those that it needs, or their keys, may differ. */
+  void followStray(Action write) {
+    if (taints.reach(write.footprint.uses)) {
+      write.footprint.changes.forEach(
+          it -> taint(it.rows(), Table.ALL, Doubt.INHERITED, write.call.statement));
+    }
+    aftermath.follow(write, false);
+  }
+
   /** For a command that is not replayed, and that has committed a part of its work. */
   void noteHalfDone(Action action) {
     aboutObjects.add(Doubt.AFTER_UNREPLAYED);

@@ -3,6 +3,7 @@ package reprise.postgres.ordering;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,9 +30,13 @@ public final class Ledger {
 
   public final Fileless fileless = new Fileless();
 
+  /** The strays whose row changes cannot be applied, each with its name and why, in words. */
+  public final Map<Long, String> unapplied = new LinkedHashMap<>();
+
   private final Snapshot first;
   private final long base;
   private final BitSet recorded = new BitSet();
+  private final BitSet applied = new BitSet();
   private final Map<Unseen, BitSet> claimed = new EnumMap<>(Unseen.class);
   private final List<Claim> claims = new ArrayList<>();
 
@@ -41,11 +46,12 @@ public final class Ledger {
   private long notedAt;
   private Snapshot latest;
   private boolean drops;
+  private boolean lockedUnseen;
 
   Ledger(Snapshot first) {
     this.first = first;
     latest = first;
-    base = first.running().length == 0 ? first.xmax() : first.running()[0];
+    base = first.lowestUnseen();
     lowestNext.put(Long.MIN_VALUE, first.xmax());
     for (Unseen work : Unseen.values()) {
       claimed.put(work, new BitSet());
@@ -67,6 +73,21 @@ public final class Ledger {
     return latest.sees(xid) && !first.sees(xid) && !recorded.get(bit(xid));
   }
 
+  /** Whether a replay makes the stray's changes to logged tables. */
+  public boolean isApplied(long stray) {
+    return applied.get(bit(stray));
+  }
+
+  /** Whether a client may have skipped an applied stray's locks, and is not in doubt for that. */
+  public boolean lockedUnseen() {
+    return lockedUnseen;
+  }
+
+  void noteApplied(long stray, boolean mayHaveBeenSkipped) {
+    applied.set(bit(stray));
+    lockedUnseen |= mayHaveBeenSkipped;
+  }
+
   public LongStream strays() {
     return LongStream.range(base, latest.xmax()).filter(this::isStray);
   }
@@ -82,6 +103,9 @@ public final class Ledger {
 
   /** Takes a transaction as it ends. */
   void account(Transaction transaction) {
+    if (transaction.stray) {
+      return;
+    }
     if (transaction.committed && transaction.xid != 0) {
       recorded.set(bit(transaction.xid));
       drops |= transaction.mayDrop;

@@ -1,7 +1,9 @@
 package reprise.postgres.ordering;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import reprise.model.Touch;
 
 /** Which tables have had their rows locked by one session only, which then had none to skip. */
@@ -9,6 +11,7 @@ final class Lockers {
   private static final Long SEVERAL = Long.MIN_VALUE;
 
   private final Map<String, Long> byTable = new HashMap<>();
+  private final Set<String> searchedAlone = new HashSet<>();
 
   /** Takes a statement as it begins. */
   void note(Action action) {
@@ -21,9 +24,19 @@ final class Lockers {
   /** An advisory lock may be held by a session that no gateway has seen take it. */
   boolean isAlone(Action action) {
     Long own = action.transaction.client.id;
-    return !action.footprint.effects.usesAdvisoryLocks()
-        && own.equals(byTable.getOrDefault(Touch.EVERY_TABLE, own))
-        && action.footprint.needs.stream()
-            .allMatch(it -> own.equals(byTable.getOrDefault(it.table(), own)));
+    boolean alone =
+        !action.footprint.effects.usesAdvisoryLocks()
+            && own.equals(byTable.getOrDefault(Touch.EVERY_TABLE, own))
+            && action.footprint.needs.stream()
+                .allMatch(it -> own.equals(byTable.getOrDefault(it.table(), own)));
+    if (alone) {
+      action.footprint.needs.forEach(it -> searchedAlone.add(it.table()));
+    }
+    return alone;
+  }
+
+  /** A stray shows only at its commit, and may have held its rows long before. */
+  boolean mayHaveBeenSkipped(Action stray) {
+    return stray.footprint.effects.rewrittenTables().anyMatch(searchedAlone::contains);
   }
 }

@@ -27,6 +27,8 @@ import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.raw.Snapshot;
 import reprise.postgres.replay.Directions;
+import reprise.postgres.rows.RowIndex;
+import reprise.postgres.rows.RowUse;
 import reprise.postgres.text.Verb;
 
 /**
@@ -38,8 +40,9 @@ public final class Ordering {
   private static final long CONNECT_AHEAD_MICROS = 100_000;
   private static final int BATCH = 4096;
 
-  /** What the pass found besides the order. */
-  public record Summary(List<CaptureSource.Caveat> caveats, Needs needs, Ledger ledger) {}
+  /** What the pass found besides the order. {@code rows} is null without row changes. */
+  public record Summary(
+      List<CaptureSource.Caveat> caveats, Needs needs, Ledger ledger, @Nullable RowUse rows) {}
 
   private final Schema schema;
   private final Snapshot first;
@@ -50,6 +53,7 @@ public final class Ordering {
   private final Doubts doubts;
   private final Stamper stamper;
   private final PendingFailures failures;
+  private final @Nullable Strays strays;
   private final Set<Client> connected = new LinkedHashSet<>();
   private final ArrayDeque<Integer> freeConnections = new ArrayDeque<>();
   private final Set<String> users = new TreeSet<>();
@@ -70,6 +74,7 @@ public final class Ordering {
       Snapshot first,
       Snapshot last,
       List<String> jumps,
+      @Nullable RowIndex rows,
       Consumer<Supplier<List<Request>>> batches) {
     this.schema = schema;
     this.first = first;
@@ -79,7 +84,8 @@ public final class Ordering {
     doubts = new Doubts(schema);
     stamper = new Stamper(output, doubts, ledger);
     failures = new PendingFailures(stamper);
-    timeline = new Timeline(first, last, stamper::observe, this::fire);
+    strays = rows == null ? null : new Strays(schema, rows, ledger);
+    timeline = new Timeline(first, last, stamper::observe, this::scheduleStray, this::fire);
   }
 
   /** Takes the next from a gateway's {@link Intake}. */
@@ -127,7 +133,7 @@ public final class Ordering {
             doubts.aftermath.followsPlans,
             usage,
             doubts.aftermath.hasRaces);
-    return new Summary(doubts.caveats(), needs, ledger);
+    return new Summary(doubts.caveats(), needs, ledger, strays == null ? null : strays.use());
   }
 
   private void fire(Runnable event) {
@@ -170,6 +176,22 @@ public final class Ordering {
       timeline.atCommit(client.line, transaction.xid, transaction.closing, close);
     } else {
       timeline.at(client.line, transaction.closing, close);
+    }
+  }
+
+  private void scheduleStray(long xid) {
+    Strays.Stray stray = strays == null ? null : strays.take(xid).orElse(null);
+    if (stray != null) {
+      Client client = stray.transaction().client;
+      long time = stray.transaction().closing;
+      Runnable apply =
+          () -> {
+            if (!connected.contains(client)) {
+              connect(client, time);
+            }
+            stamper.apply(stray);
+          };
+      timeline.atCommit(new Timeline.Line(), xid, time, apply);
     }
   }
 

@@ -147,6 +147,23 @@ final class Stamper {
     close(action.transaction);
   }
 
+  void apply(Strays.Stray stray) {
+    Transaction transaction = stray.transaction();
+    Action write = transaction.actions.getFirst();
+    deferrals.releaseBefore(write);
+    advance(transaction);
+    ledger.noteApplied(transaction.xid, doubts.lockers.mayHaveBeenSkipped(write));
+    doubts.followStray(write);
+    for (byte[] edits : stray.steps()) {
+      var directions = new Directions(Directions.Action.APPLY);
+      directions.edits = edits;
+      output.add(
+          new Step(transaction.client, transaction, transaction.closing, directions)
+              .touch(write.footprint.reads));
+    }
+    close(transaction);
+  }
+
   void close(Transaction transaction) {
     deferrals.releaseOf(transaction.client);
     doubledKeys.closed(transaction);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import reprise.model.Failure;
 import reprise.postgres.raw.Snapshot;
 
@@ -47,6 +48,7 @@ final class Timeline {
   }
 
   private final Consumer<Snapshot> observer;
+  private final LongConsumer unrecorded;
   private final Executor firing;
   private final PriorityQueue<Event> timed = new PriorityQueue<>();
   private final PriorityQueue<Sighting> snapshots = new PriorityQueue<>();
@@ -57,9 +59,16 @@ final class Timeline {
 
   /**
    * Nothing fires after the last snapshot, whose clock must be from before it was taken. {@code
-   * firing} runs the events and the observer, in order.
+   * firing} runs the events and the observer, in order. {@code unrecorded} gets each ID that ends
+   * with no commit here, and may still add one.
    */
-  Timeline(Snapshot first, Snapshot last, Consumer<Snapshot> observer, Executor firing) {
+  Timeline(
+      Snapshot first,
+      Snapshot last,
+      Consumer<Snapshot> observer,
+      LongConsumer unrecorded,
+      Executor firing) {
+    this.unrecorded = unrecorded;
     this.firing = firing;
     this.observer = observer;
     current = first;
@@ -112,6 +121,9 @@ final class Timeline {
     snapshot.forEachEndedSince(
         current,
         xid -> {
+          if (!commits.containsKey(xid) && snapshot.sees(xid)) {
+            unrecorded.accept(xid);
+          }
           if (commits.containsKey(xid) && snapshot.sees(xid)) {
             seen.add(commits.remove(xid));
           }

@@ -38,6 +38,9 @@ final class Transaction {
   boolean dependsOnUser;
   boolean mayDrop;
 
+  /** Whether it passed no gateway, and is applied as rows. It has no request. */
+  boolean stray;
+
   /** Whether it has one snapshot, and may give a unique key to a row. */
   boolean takesKeys;
 
@@ -95,7 +98,7 @@ final class Transaction {
     var releases = new ArrayList<List<Touch>>();
     endCounts = end != null;
     for (Action action : actions) {
-      endCounts |= committed && action.isCommittedWrite();
+      endCounts |= committed && !stray && action.isCommittedWrite();
       dependsOnUser |= action.footprint.dependsOnUser();
       mayDrop |= action.mayDrop();
       takesKeys = takesKeys || (oneSnapshot && !UniqueKeys.taken(action.footprint).isEmpty());

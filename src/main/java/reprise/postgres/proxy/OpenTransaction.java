@@ -13,6 +13,7 @@ final class OpenTransaction {
   private @Nullable Snapshot unrecorded;
   private long unrecordedStart;
   private long parsedAt = Long.MAX_VALUE;
+  private long described;
   private boolean probed;
   private boolean aborted;
 
@@ -75,6 +76,11 @@ final class OpenTransaction {
     if (latest != null) {
       exchange.xid = latest.xid();
       exchange.now = latest.now();
+      if (latest.logged() > described) {
+        exchange.loggedFrom = described;
+        exchange.loggedTo = latest.logged();
+        described = latest.logged();
+      }
       exchange.set(Exchange.Flag.ONE_SNAPSHOT, !latest.readCommitted());
       exchange.set(Exchange.Flag.SERIALIZABLE, latest.isolation().equals("serializable"));
     }

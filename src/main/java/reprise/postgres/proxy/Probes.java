@@ -36,7 +36,10 @@ final class Probes {
       """
       SELECT pg_catalog.pg_current_snapshot(), pg_catalog.pg_current_xact_id_if_assigned(),
         pg_catalog.clock_timestamp(), pg_catalog.now(),
-        pg_catalog.current_setting('transaction_isolation')
+        pg_catalog.current_setting('transaction_isolation'),
+        CASE WHEN pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL
+          AND pg_catalog.current_setting('wal_level') = 'logical'
+          THEN pg_catalog.pg_current_wal_insert_lsn() END
       """;
 
   /**
@@ -112,9 +115,11 @@ final class Probes {
    * What a snapshot probe found.
    *
    * @param xid 0 if the transaction has none
+   * @param logged where the server's log ends, if the transaction has an ID and may be decoded
    * @param plainTable whether it asked about a table, and reading that runs no code
    */
-  record Reading(Snapshot snapshot, long xid, long now, String isolation, boolean plainTable) {
+  record Reading(
+      Snapshot snapshot, long xid, long now, String isolation, long logged, boolean plainTable) {
     boolean readCommitted() {
       return isolation.startsWith("read ");
     }
@@ -168,7 +173,8 @@ final class Probes {
                   xid,
                   number(row.get(3), 0) + EPOCH_MICROS,
                   text(row.get(4)),
-                  table != null && isTrue(row.get(5))));
+                  number(row.get(5), 0),
+                  table != null && isTrue(row.get(6))));
         });
   }
 

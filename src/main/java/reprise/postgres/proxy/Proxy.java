@@ -23,6 +23,7 @@ import reprise.gateway.Seat;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.pgwire.Startup;
+import reprise.postgres.raw.Suspect;
 import reprise.postgres.server.Dialer;
 import reprise.postgres.server.OffLoop;
 import reprise.postgres.server.ServerUrl;
@@ -181,6 +182,11 @@ public final class Proxy implements FrontDoor.Service {
   @Override
   public boolean isRecording() {
     return recording != null || (stopped != null && !stopped.sealed.isDone());
+  }
+
+  /** Whether a commit is no gap in the capture with this folder, for all that it knows. */
+  public boolean accountsFor(String folder, Suspect suspect) {
+    return recording == null || !recording.folder.equals(folder) || recording.accountsFor(suspect);
   }
 
   /** Call it from any loop. A gateway that does not answer is not waited for long. */

@@ -1,5 +1,6 @@
 package reprise.postgres.proxy;
 
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +12,7 @@ import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.postgres.raw.CopyData;
 import reprise.postgres.raw.Exchange;
+import reprise.postgres.raw.Suspect;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.vault.Vault;
@@ -32,6 +34,9 @@ final class RawWriter {
   /** The memory of the COPY pieces that are not durable yet. Every worker adds to it. */
   private final AtomicLong pieceBytes = new AtomicLong();
 
+  /** A bit for the low 32 bits of each recorded transaction's ID. */
+  private final Int2LongOpenHashMap xids = new Int2LongOpenHashMap();
+
   private long records;
   private boolean closed;
 
@@ -48,6 +53,11 @@ final class RawWriter {
     var feed = new Feed();
     feeds.add(feed);
     return feed;
+  }
+
+  /** Whether it has recorded the commit, or began after it. */
+  boolean accountsFor(Suspect suspect) {
+    return suspect.micros() < began || (xids.get(suspect.xid() >>> 6) & 1L << suspect.xid()) != 0;
   }
 
   /** Takes no more records. What was written is deleted with its capture. */
@@ -97,6 +107,7 @@ final class RawWriter {
             long common = feeds.stream().mapToLong(feed -> feed.horizon).min().orElseThrow();
             for (Exchange exchange : batch) {
               exchange.horizon = common;
+              xids.mergeLong((int) exchange.xid >>> 6, 1L << exchange.xid, (a, b) -> a | b);
               stream.append(exchange.toRequest(++records));
             }
             horizon = reached;

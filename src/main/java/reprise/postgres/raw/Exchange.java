@@ -48,7 +48,9 @@ public final class Exchange {
               e -> e.describedParameters,
               (e, v) -> e.describedParameters = v)
           .with(Codecs.listOf(Codec.STRING), e -> e.warnings, (e, v) -> e.warnings = v)
-          .with(Codecs.NATURAL, e -> e.endedWhileBinding, (e, v) -> e.endedWhileBinding = v);
+          .with(Codecs.NATURAL, e -> e.endedWhileBinding, (e, v) -> e.endedWhileBinding = v)
+          .with(Codec.LONG, e -> e.loggedFrom, (e, v) -> e.loggedFrom = v)
+          .with(Codec.LONG, e -> e.loggedTo, (e, v) -> e.loggedTo = v);
 
   /** What a record stands for. */
   public enum Type {
@@ -186,6 +188,11 @@ public final class Exchange {
 
   /** Whether it ran under an older snapshot than the capture's first. This is not stored. */
   public boolean beforeBase;
+
+  /** Its transaction's row changes in this stretch of the server's log are its own. */
+  public long loggedFrom;
+
+  public long loggedTo;
 
   public Exchange(Type type, long session) {
     this.type = type;

@@ -27,6 +27,11 @@ public record Snapshot(long xmax, long[] running, long clock) {
     return xmax - running.length;
   }
 
+  /** It sees every ID below this. */
+  public long lowestUnseen() {
+    return running.length == 0 ? xmax : running[0];
+  }
+
   /** The whole ID of its time that has these low 32 bits. */
   public long widen(int xid) {
     return xmax + (xid - (int) xmax);

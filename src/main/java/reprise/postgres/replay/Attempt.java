@@ -22,6 +22,7 @@ import reprise.postgres.objects.ChangedCode;
 import reprise.postgres.raw.CopyData;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.server.Database;
+import reprise.postgres.server.Login;
 import reprise.postgres.server.OffLoop;
 import reprise.postgres.server.ServerUrl;
 import reprise.postgres.text.DatabaseName;

@@ -18,6 +18,7 @@ import reprise.pgwire.Frame;
 import reprise.pgwire.Frontend;
 import reprise.pgwire.Wire;
 import reprise.postgres.raw.CopyData;
+import reprise.postgres.server.Login;
 import reprise.postgres.server.Pipe;
 import reprise.postgres.text.Sql;
 import reprise.runtime.Env;

@@ -75,6 +75,11 @@ final class Contents {
         .forEach(this::excuse);
   }
 
+  /** For a difference that the last rows no longer show. */
+  void addDifference(String name) {
+    found.put(name, Digests.UNKNOWN);
+  }
+
   private void excuse(String name) {
     found.put(name, expected.tables().get(name));
     uncompared.add(name);

@@ -11,6 +11,7 @@ import reprise.postgres.objects.Values;
 import reprise.postgres.raw.Codecs;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.OptionalFields;
+import reprise.postgres.rows.Edit;
 import reprise.postgres.server.Raised;
 import reprise.postgres.server.ResultColumns;
 import reprise.postgres.server.RowOrder;
@@ -47,7 +48,9 @@ public final class Directions {
     CONNECT,
     DISCONNECT,
     /** Only parse and describe it, outside any transaction. */
-    PREPARE
+    PREPARE,
+    /** It has no statement, and makes its {@link #edits}. */
+    APPLY
   }
 
   /** What comes before the statement, and how it is sent. */
@@ -119,7 +122,8 @@ public final class Directions {
               Codecs.listOf(Codecs.HASH),
               d -> d.describedParameters,
               (d, v) -> d.describedParameters = v)
-          .with(Codecs.listOf(Codec.STRING), d -> d.warnings, (d, v) -> d.warnings = v);
+          .with(Codecs.listOf(Codec.STRING), d -> d.warnings, (d, v) -> d.warnings = v)
+          .with(Codec.BYTES, d -> d.edits, (d, v) -> d.edits = v);
 
   public Action action;
   public Race race = Race.NONE;
@@ -176,6 +180,9 @@ public final class Directions {
 
   /** What production's first rows have in the other columns, as {@link SteadyColumns#hashes}. */
   public byte[] steadyRows = RowOrder.NONE;
+
+  /** Production's row changes, as {@link Edit#encode} gives them, or nothing. */
+  public byte[] edits = RowOrder.NONE;
 
   public Directions(Action action) {
     this.action = action;

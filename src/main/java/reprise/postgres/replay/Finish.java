@@ -61,6 +61,10 @@ record Finish(
                         + " would settle that."));
       }
     }
+    RowFindings rows = rowFindings(database, doubtful);
+    rows.compareRows();
+    rows.overwritten.forEach(table -> contents.addDifference(table + " before it was overwritten"));
+    notes.addAll(rows.notes);
     if (!ticket.added().isEmpty()) {
       notes.add(
           "Added since the restore, and not compared: "
@@ -90,8 +94,18 @@ record Finish(
         foreignWrites,
         doubtful,
         String.join(" ", notes),
-        doubt(),
-        untested(positions, last, catalog));
+        doubt(rows),
+        untested(positions, rows, last, catalog));
+  }
+
+  private RowFindings rowFindings(Database database, List<String> doubtful) {
+    CaptureSource.Closing closing = Objects.requireNonNull(capture.closing());
+    return new RowFindings(
+        loop,
+        vault,
+        database,
+        ticket,
+        table -> covers(doubtful, table) || isInDoubt(closing, table));
   }
 
   private Optional<Finding> firstMismatch() {
@@ -104,15 +118,17 @@ record Finish(
   }
 
   boolean vouchesForMismatches(Database database) {
-    return foreignWrites(database) == 0 && doubt().isEmpty();
+    return foreignWrites(database) == 0 && doubt(rowFindings(database, List.of())).isEmpty();
   }
 
   private static long foreignWrites(Database database) {
     return database.number("SELECT count(DISTINCT xmin::text) FROM reprise.foreign_writes");
   }
 
-  private String doubt() {
-    return firstMismatch().flatMap(RowErrors::doubt).orElseGet(this::doubtAboutRestore);
+  private String doubt(RowFindings rows) {
+    return firstMismatch()
+        .flatMap(RowErrors::doubt)
+        .orElseGet(() -> rows.doubt.isEmpty() ? doubtAboutRestore() : rows.doubt);
   }
 
   private String doubtAboutRestore() {
@@ -122,7 +138,7 @@ record Finish(
             .formatted(String.join(", or ", ticket.unlike()));
   }
 
-  private String untested(Positions positions, Catalog production, Catalog test) {
+  private String untested(Positions positions, RowFindings rows, Catalog production, Catalog test) {
     var untested = new ArrayList<>(positions.findings());
     var changed = new HashSet<>(ticket.changedCode());
     if (ticket.changes().stream().anyMatch(it -> it.startsWith("session_replication_role"))) {
@@ -136,6 +152,7 @@ record Finish(
               .formatted(String.join(", ", ticket.changedDefaults())));
     }
     untested.addAll(ticket.overrides().untested());
+    untested.addAll(rows.untested);
     untested.addAll(loop.call(() -> new Runs(loop.env(), vault).remarks(ticket.run())));
     return String.join("; ", untested);
   }

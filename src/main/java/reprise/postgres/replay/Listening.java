@@ -13,6 +13,7 @@ import reprise.pgwire.Fields;
 import reprise.pgwire.Frame;
 import reprise.pgwire.Wire;
 import reprise.postgres.server.Database;
+import reprise.postgres.server.Login;
 import reprise.postgres.server.ServerUrl;
 import reprise.postgres.text.Sql;
 import reprise.runtime.Env;

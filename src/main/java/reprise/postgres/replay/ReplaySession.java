@@ -211,6 +211,7 @@ final class ReplaySession implements ReplayBackend.Session {
         boolean more = directions.action == Directions.Action.TRY;
         matched = more && outcome.sameResultAs(expected) ? outcome : null;
       }
+      case APPLY -> RowFunctions.requireSuccess(outcome);
       case SKIP -> outcome = Untested.because("this statement is not replayed");
       default -> {}
     }

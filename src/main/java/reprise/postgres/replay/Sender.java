@@ -166,6 +166,9 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
           plan(work.call(), answer);
         }
       }
+      case APPLY ->
+          RowFunctions.apply(
+              attempt, link, RowFunctions.Origin.STRAY, directions.edits, answer::noteError);
       case SKIP, CONNECT, DISCONNECT, PREPARE -> {}
     }
     boolean concludes =

@@ -26,6 +26,7 @@ import reprise.postgres.base.Needs;
 import reprise.postgres.base.Restore;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.objects.Schema;
+import reprise.postgres.rows.RowUse;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.OffLoop;
 import reprise.postgres.server.ServerUrl;
@@ -148,6 +149,9 @@ public final class TestServer implements TestDatabase {
     var replaced = new ReplacedValues(asRestored, production, test, settings);
     var columnDefaults = new ColumnDefaults(database, production, test, replaced);
     StandIns.install(database, asRestored, columnDefaults, replaced, run);
+    if (RowUse.read(loop, vault, capture.folder()).isPresent()) {
+      RowFunctions.install(database, capture.folder());
+    }
     // Without production's last catalog, the final state can only be compared by whole rows.
     var layout = new Layout(beginning.format().hasEnd() ? captured : catalog, catalog);
     requireBase(database, capture, layout);

@@ -93,7 +93,7 @@ final class Part {
       long position = in.varint();
       String line = new String(lines, in.skip(length), length, UTF_8);
       if (line.startsWith(COMMIT)) {
-        committed = ChronoUnit.MICROS.between(Instant.EPOCH, timeOfCommit(line));
+        committed = timeOfCommit(line);
       } else {
         changes.add(RowChange.parse(position, line));
       }
@@ -102,8 +102,9 @@ final class Part {
   }
 
   /** The line ends as in {@code (at 2027-01-06 05:38:04.12+00)}. */
-  static Instant timeOfCommit(String line) {
+  static long timeOfCommit(String line) {
     String time = line.substring(line.indexOf("(at ") + 4, line.length() - 1);
-    return OffsetDateTime.parse(time.replace(' ', 'T') + ":00").toInstant();
+    return ChronoUnit.MICROS.between(
+        Instant.EPOCH, OffsetDateTime.parse(time.replace(' ', 'T') + ":00").toInstant());
   }
 }

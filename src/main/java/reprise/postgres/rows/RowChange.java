@@ -2,6 +2,7 @@ package reprise.postgres.rows;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Failure;
 
@@ -30,6 +31,20 @@ public record RowChange(
     UPDATE,
     DELETE,
     TRUNCATE
+  }
+
+  /** About how many characters it takes to write out. */
+  public int size() {
+    return table.length()
+        + Stream.of(before, after)
+            .flatMap(row -> row.entrySet().stream())
+            .mapToInt(cell -> cell.getKey().length() + String.valueOf(cell.getValue()).length())
+            .sum();
+  }
+
+  /** Reads only the table and the kind of change, from the start of such a line. */
+  static RowChange head(String start) {
+    return new Cursor(start).head(0);
   }
 
   /** Reads a line of the {@code test_decoding} plugin. */

@@ -32,6 +32,17 @@ public final class RowLog {
     void visit(long xid, RowChange change);
   }
 
+  /** The changes between a capture's two ends. */
+  public record Window(RowLog log, Snapshot first, Snapshot last) {
+    public RowKeys keys() {
+      return log.keys;
+    }
+
+    public void forEach(Visitor visitor) {
+      log.between(first, last, visitor);
+    }
+  }
+
   public final RowKeys keys;
 
   private final OffLoop loop;

@@ -2,11 +2,14 @@ package reprise.postgres.rows;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Codec;
+import reprise.postgres.raw.Suspect;
 import reprise.postgres.server.ServerUrl;
 import reprise.runtime.Env;
 import reprise.runtime.Method;
@@ -39,17 +42,27 @@ public final class RowRecorder {
     this.vault = vault;
   }
 
-  public void answer(RpcServer control) {
-    control.on(START, this::start).on(SEAL, this::seal);
+  /** Whether it is recording those of the capture with this folder. */
+  public boolean isRecording(String folder) {
+    Slot slot = slots.get(folder);
+    return slot != null && !slot.sealed.isDone();
   }
 
-  private CompletableFuture<String> start(Start start) {
+  /** {@code alarm} takes a folder, and commits whose rows could not be applied, on any thread. */
+  public void answer(RpcServer control, BiConsumer<String, List<Suspect>> alarm) {
+    control
+        .on(START, start -> start(start, new Lookout(it -> alarm.accept(start.folder, it))))
+        .on(SEAL, this::seal);
+  }
+
+  private CompletableFuture<String> start(Start start, Lookout lookout) {
     Env own = loop == null ? env.fork("row-changes") : loop;
     loop = own;
     slots.values().removeIf(slot -> slot.sealed.isDone());
     Duration patience = Duration.ofMillis(start.patienceMillis);
     return slots
-        .computeIfAbsent(start.folder, folder -> new Slot(env, own, url, vault, folder, patience))
+        .computeIfAbsent(
+            start.folder, folder -> new Slot(env, own, url, vault, folder, lookout, patience))
         .begun
         .thenApplyAsync(why -> why, env);
   }

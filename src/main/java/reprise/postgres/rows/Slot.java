@@ -13,8 +13,8 @@ import org.slf4j.LoggerFactory;
 import reprise.capture.Captures;
 import reprise.model.Done;
 import reprise.model.Failure;
-import reprise.postgres.replay.Login;
 import reprise.postgres.server.Database;
+import reprise.postgres.server.Login;
 import reprise.postgres.server.OffLoop;
 import reprise.postgres.server.ServerUrl;
 import reprise.runtime.Env;
@@ -45,6 +45,7 @@ final class Slot {
   private final ServerUrl url;
   private final Vault vault;
   private final String folder;
+  private final Lookout lookout;
   private final Thread thread;
   private volatile boolean sealing;
 
@@ -53,7 +54,15 @@ final class Slot {
    * @param own the stream's loop
    * @param patience how long to wait for the transactions that are writing to end
    */
-  Slot(Env main, Env own, ServerUrl url, Vault vault, String folder, Duration patience) {
+  Slot(
+      Env main,
+      Env own,
+      ServerUrl url,
+      Vault vault,
+      String folder,
+      Lookout lookout,
+      Duration patience) {
+    this.lookout = lookout;
     this.main = new OffLoop(main);
     this.own = new OffLoop(own);
     this.url = url.withApplication(ServerUrl.applicationOf(folder) + "rows");
@@ -78,7 +87,9 @@ final class Slot {
               () ->
                   new Login(own.env(), url)
                       .open(url.database(), settings)
-                      .thenApply(it -> new Subscription(own.env(), it.wire(), name, this::store)));
+                      .thenApply(
+                          it ->
+                              new Subscription(own.env(), it.wire(), name, lookout, this::store)));
       try {
         sealed.complete(record(database, stream, patience));
       } finally {
@@ -102,6 +113,7 @@ final class Slot {
           "a transaction that had written stayed open for " + patience.toSeconds() + " s");
     }
     RowKeys keys = RowKeys.read(database);
+    lookout.keys = keys;
     begun.complete("");
     while (!sealing && !stream.ended.isDone()) {
       requireSafety(database);

@@ -37,6 +37,7 @@ final class Subscription implements Wire.Handler {
   private final Env env;
   private final Wire wire;
   private final String slot;
+  private final Lookout lookout;
   private final BiFunction<Integer, byte[], CompletableFuture<Done>> store;
   private Part part = new Part();
   private int parts;
@@ -52,7 +53,12 @@ final class Subscription implements Wire.Handler {
 
   /** {@code store} takes a part's number and bytes, and may complete on any thread. */
   Subscription(
-      Env env, Wire wire, String slot, BiFunction<Integer, byte[], CompletableFuture<Done>> store) {
+      Env env,
+      Wire wire,
+      String slot,
+      Lookout lookout,
+      BiFunction<Integer, byte[], CompletableFuture<Done>> store) {
+    this.lookout = lookout;
     this.env = env;
     this.wire = wire;
     this.slot = slot;
@@ -125,6 +131,7 @@ final class Subscription implements Wire.Handler {
   /** What {@code pg_logical_emit_message} wrote is passed over. */
   private void takeLine(long position, ByteReader line) {
     if (startsWith(line, RowChange.PREFIX)) {
+      lookout.change(line);
       part.add(position, line);
     } else if (startsWith(line, BEGIN)) {
       line.skip(BEGIN.length());
@@ -132,6 +139,7 @@ final class Subscription implements Wire.Handler {
       inTransaction = true;
       part.begin(xid);
     } else if (startsWith(line, Part.COMMIT)) {
+      lookout.commit(xid, line);
       part.add(position, line);
       part.end();
       inTransaction = false;
@@ -156,6 +164,7 @@ final class Subscription implements Wire.Handler {
     if (!complete && !ended.isDone()) {
       cut();
       confirm();
+      lookout.report();
       env.schedule(TICK, this::tick);
     }
   }

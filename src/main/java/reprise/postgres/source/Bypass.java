@@ -42,6 +42,7 @@ final class Bypass {
   private final Supplier<Set<String>> statements;
   private final boolean minimalLog;
   private final Ledger ledger;
+  private final Set<String> decoded;
   private final BitSet mayBeAnalyses = new BitSet();
   private final BitSet early = new BitSet();
   private final BitSet traceless = new BitSet();
@@ -49,8 +50,17 @@ final class Bypass {
   private @Nullable String gap;
   private @Nullable String doubt;
 
-  /** {@code statements} gives the text of every statement in the capture. */
-  Bypass(SnapshotReader reader, Ledger ledger, Ending ending, Supplier<Set<String>> statements) {
+  /**
+   * @param statements gives the text of every statement in the capture
+   * @param decoded the tables whose row changes were recorded
+   */
+  Bypass(
+      SnapshotReader reader,
+      Ledger ledger,
+      Ending ending,
+      Supplier<Set<String>> statements,
+      Set<String> decoded) {
+    this.decoded = decoded;
     this.reader = reader;
     this.ledger = ledger;
     this.ending = ending;
@@ -63,6 +73,10 @@ final class Bypass {
     Map<Object, String> gone = fileless(first);
     gone.keySet().removeAll(fileless(ending.moment().catalog()).keySet());
     boolean dropped = !ledger.fileless.accountsFor(List.copyOf(gone.values()));
+    ledger.unapplied.forEach(this::judgeUnapplied);
+    if (ledger.lockedUnseen()) {
+      doubt = "a write past the gateways may have held locks that a client skipped";
+    }
     trail.forEach(writer -> judge(writer, dropped));
     judgeAnalyses();
     String unread = ending.unread();
@@ -92,18 +106,26 @@ final class Bypass {
     return new Finding(gap, gap == null ? doubt : null);
   }
 
+  private void judgeUnapplied(long xid, String what) {
+    if (gap == null && !ledger.mayBe(Unseen.WRITES_ROWS, xid)) {
+      gap = what + PAST;
+    }
+  }
+
   private void judge(Writer writer, boolean dropped) {
     long xid = ledger.widen(writer.xid());
     if (gap != null || !ledger.isStray(xid)) {
       return;
     }
     committed.set(bit(xid));
-    boolean catalog = writer.has(Mark.CATALOG) && !writer.dropsNoData();
+    boolean catalog = writer.changesCatalog();
+    boolean applied = ledger.isApplied(xid);
+    traceless.set(bit(xid), applied || traceless.get(bit(xid)));
     if (writer.has(Mark.EARLY)) {
       early.set(bit(xid));
     } else if (writer.marks() == 0) {
       traceless.set(bit(xid));
-    } else if (catalog || writer.has(Mark.ROWS)) {
+    } else if (catalog || (writer.has(Mark.ROWS) && !applied)) {
       if (ledger.mayBe(Unseen.WRITES_ROWS, xid)
           || (catalog && ledger.mayBe(Unseen.CHANGES_CATALOG, xid))) {
         doubt(
@@ -111,7 +133,12 @@ final class Bypass {
       } else if (writer.mayBeAnalysis()) {
         mayBeAnalyses.set(bit(xid));
       } else {
-        gap = "a transaction " + (catalog ? "changed the catalog" : wrote(writer.file())) + PAST;
+        gap =
+            "transaction "
+                + xid
+                + " "
+                + (catalog ? "changed the catalog" : wrote(writer.file()))
+                + PAST;
       }
     } else if (writer.has(Mark.CATALOG) && dropped) {
       if (ledger.drops()) {
@@ -223,8 +250,11 @@ final class Bypass {
     doubt = doubt == null ? "a write past the gateways cannot be ruled out, as " + why : doubt;
   }
 
+  /** Those in which only a row can show a write. */
   private List<Digests.Source> tables() {
-    return Digests.storedTables(database);
+    return Digests.storedTables(database).stream()
+        .filter(it -> !decoded.contains(it.name()))
+        .toList();
   }
 
   /** Their names by their IDs. A routine is known by its code, and so are a domain's checks. */

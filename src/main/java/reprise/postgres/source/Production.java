@@ -6,10 +6,13 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import reprise.capture.CaptureSource;
 import reprise.capture.Captures;
+import reprise.capture.Gap;
 import reprise.model.Done;
 import reprise.model.Failure;
+import reprise.postgres.base.Beginning;
 import reprise.postgres.server.OffLoop;
 import reprise.postgres.server.ServerUrl;
+import reprise.postgres.wal.Alarm;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
@@ -99,6 +102,17 @@ public final class Production implements CaptureSource {
       loop.call(() -> Futures.sleep(env, BETWEEN_LOOKS));
     }
     return error;
+  }
+
+  @Override
+  public CompletableFuture<List<Gap>> gapsSoFar(String folder) {
+    return env.offload(
+        () ->
+            Alarm.gaps(
+                loop,
+                vault,
+                folder,
+                () -> Beginning.read(loop, vault, folder).moment().snapshot()));
   }
 
   @Override

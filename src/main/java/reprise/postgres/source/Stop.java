@@ -12,6 +12,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import reprise.capture.CaptureSource;
 import reprise.capture.Gap;
 import reprise.capture.SealedStream;
@@ -30,6 +32,8 @@ import reprise.postgres.ordering.Ordering;
 import reprise.postgres.proxy.Control;
 import reprise.postgres.raw.ClockJumps;
 import reprise.postgres.raw.Snapshot;
+import reprise.postgres.rows.RowIndex;
+import reprise.postgres.rows.RowUse;
 import reprise.postgres.server.OffLoop;
 import reprise.postgres.server.ServerUrl;
 import reprise.postgres.wal.Trail;
@@ -41,6 +45,7 @@ import reprise.vault.Vault;
  * in order as the capture's one stream. Each stage saves its result, so a stop may be repeated.
  */
 final class Stop {
+  private static final Logger LOG = LoggerFactory.getLogger(Stop.class);
   private static final String ANSWERS = "postgres/answers";
   private static final String CLOSING = "postgres/closing";
 
@@ -170,14 +175,16 @@ final class Stop {
             beginning.moment().catalog(),
             ending.moment().catalog(),
             streams.stream().flatMap(RawBlocks::statements));
-    gateways.rowChanges(vault, folder).end();
     var draft = new Draft(loop, vault, folder);
     Snapshot first = beginning.moment().snapshot();
+    RowIndex rows =
+        gateways.rowChanges(vault, folder).end().map(log -> new RowIndex(log, first)).orElse(null);
     Supplier<Set<String>> statements =
         () -> streams.stream().flatMap(RawBlocks::statements).collect(Collectors.toSet());
-    var survivors = new Survivors(schema, table -> written(table, first, ending), statements);
+    var survivors = new Survivors(schema, table -> written(table, first, ending), statements, rows);
     List<String> jumps = loop.call(() -> vault.keys(folder, ClockJumps.KEYS));
-    var ordering = new Ordering(schema, first, ending.moment().snapshot(), jumps, draft::append);
+    var ordering =
+        new Ordering(schema, first, ending.moment().snapshot(), jumps, rows, draft::append);
     long blocks = streams.stream().mapToLong(stream -> stream.keys().size()).sum();
     RawStream.merge(
         streams.stream()
@@ -189,14 +196,20 @@ final class Stop {
         done -> report("ordering blocks", done, blocks));
     Ordering.Summary summary = ordering.finish();
     draft.seal();
+    Set<String> decoded = rows == null ? Set.of() : rows.keys.tables().keySet();
     Bypass.Finding bypass =
         visit(
             reader ->
-                new Bypass(reader, summary.ledger(), ending, statements)
+                new Bypass(reader, summary.ledger(), ending, statements, decoded)
                     .find(
                         new Trail(loop, vault, Control.rawFolder(folder)),
                         beginning.moment().catalog()));
     Optional.ofNullable(bypass.gap()).ifPresent(gap);
+    RowUse use = summary.rows();
+    if (use != null && gaps.isEmpty()) {
+      use.save(loop, vault, folder);
+      use.note().forEach(LOG::warn);
+    }
     loop.put(vault, folder, Needs.KEY, Needs.CODEC.encode(summary.needs()));
     return new CaptureSource.Closing(
         List.of(draft.name),

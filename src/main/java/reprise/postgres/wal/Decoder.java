@@ -11,6 +11,7 @@ import java.util.StringJoiner;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import reprise.model.Failure;
+import reprise.pgtypes.Timestamps;
 import reprise.postgres.server.Database;
 import reprise.postgres.wal.Writer.Mark;
 
@@ -76,6 +77,9 @@ final class Decoder {
 
   /** The catalog table in each file, or empty for a file of the user's. */
   private final Int2ObjectMap<String> catalogs = new Int2ObjectOpenHashMap<>();
+
+  /** The server's clock at the end of the latest transaction. */
+  long endedMicros;
 
   Decoder(Database database, List<Writer> open, Consumer<Writer> commits) {
     this.database = database;
@@ -173,7 +177,8 @@ final class Decoder {
     while (header == ORIGIN || header == TOP_XID) {
       header = Byte.toUnsignedInt(skip(record, header == ORIGIN ? 2 : 4).get());
     }
-    skip(record, (header == SHORT_DATA ? 1 : 4) + Long.BYTES);
+    endedMicros =
+        skip(record, header == SHORT_DATA ? 1 : 4).getLong() - Timestamps.fromUnixMicros(0);
     int parts = (info & HAS_INFO) == 0 ? 0 : record.getInt();
     skip(record, (parts & HAS_DATABASE) == 0 ? 0 : 8);
     var children = new Writer(0, 0, 0);

@@ -8,6 +8,7 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import reprise.model.Codec;
 import reprise.model.Failure;
+import reprise.postgres.raw.Suspect;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.OffLoop;
 import reprise.runtime.Futures;
@@ -80,7 +81,7 @@ public final class Trail {
 
   private void reach(Database database, Part from, long goal) {
     for (Part part = from; part.position < goal; ) {
-      Part next = follow(database, part, goal);
+      Part next = follow(database, part, goal, _ -> {});
       if (next.position == part.position) {
         throw Failure.failed("the server does not write out its log");
       }
@@ -95,8 +96,8 @@ public final class Trail {
   }
 
   /** Follows the log for a round, and returns the key of the part that this adds. */
-  String extend(Database database) {
-    return save(follow(database, newest(), Long.MAX_VALUE));
+  String extend(Database database, Consumer<Suspect> suspects) {
+    return save(follow(database, newest(), Long.MAX_VALUE, suspects));
   }
 
   /** In the order of their positions. */
@@ -104,7 +105,7 @@ public final class Trail {
     return loop.call(() -> vault.keys(folder, PARTS));
   }
 
-  private Part follow(Database database, Part from, long goal) {
+  private Part follow(Database database, Part from, long goal, Consumer<Suspect> suspects) {
     var commits = new ArrayList<Writer>();
     var decoder = new Decoder(database, from.open, commits::add);
     var log = new LogFiles(database, from.position);
@@ -113,7 +114,11 @@ public final class Trail {
     while (log.position() < goal && commits.size() < MAX_COMMITS) {
       ByteBuffer record = log.next();
       if (record != null) {
+        int known = commits.size();
         decoder.take(record);
+        if (commits.size() > known) {
+          commits.getLast().suspect(decoder.endedMicros).ifPresent(suspects);
+        }
       } else if (System.nanoTime() - deadline > 0) {
         break;
       } else {

@@ -1,5 +1,6 @@
 package reprise.postgres.wal;
 
+import java.util.ArrayList;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.capture.Captures;
@@ -7,6 +8,7 @@ import reprise.model.Codec;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.postgres.proxy.Control;
+import reprise.postgres.raw.Suspect;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.OffLoop;
 import reprise.postgres.server.ServerUrl;
@@ -35,11 +37,13 @@ public final class Watch {
   private final Captures captures;
   private final String folder;
   private final Trail trail;
+  private final Alarm alarm;
 
   /** The newest part, when this gateway last looked or added one. */
   private String known = "";
 
-  private Watch(Env env, ServerUrl url, Vault vault, String folder) {
+  private Watch(Env env, ServerUrl url, Vault vault, Alarm alarm, String folder) {
+    this.alarm = alarm;
     this.url = url;
     this.folder = folder;
     loop = new OffLoop(env);
@@ -47,11 +51,11 @@ public final class Watch {
     trail = new Trail(loop, vault, Control.rawFolder(folder));
   }
 
-  public static void answer(Env env, ServerUrl url, Vault vault, RpcServer control) {
+  public static void answer(Env env, ServerUrl url, Vault vault, Alarm alarm, RpcServer control) {
     control.answer(
         START,
         start -> {
-          var watch = new Watch(env, url, vault, start.folder);
+          var watch = new Watch(env, url, vault, alarm, start.folder);
           Thread.ofPlatform().daemon().name("log-watch").start(() -> watch.run(start.leads));
           return Done.DONE;
         });
@@ -66,7 +70,9 @@ public final class Watch {
         String newest = trail.keys().stream().reduce("", (_, later) -> later);
         if (first || newest.equals(known)) {
           try (var database = new Database(url)) {
-            known = trail.extend(database);
+            var suspects = new ArrayList<Suspect>();
+            known = trail.extend(database, suspects::add);
+            alarm.check(folder, suspects);
           }
           continue;
         }

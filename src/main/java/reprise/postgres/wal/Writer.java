@@ -1,6 +1,8 @@
 package reprise.postgres.wal;
 
+import java.util.Optional;
 import reprise.model.Codec;
+import reprise.postgres.raw.Suspect;
 
 /**
  * A transaction, and what the log shows of its writes. Index entries, row locks, sequences and the
@@ -15,6 +17,10 @@ public record Writer(int xid, int marks, int file) {
       new Codec<>(
           (it, out) -> out.int32(it.xid).int8(it.marks).signed(it.file),
           in -> new Writer(in.int32(), in.int8(), (int) in.signed()));
+
+  private static final String CHANGED_CATALOG =
+      "changed the catalog. If a client's VACUUM FULL, CLUSTER or index build did that, it is only"
+          + " a doubt";
 
   /** A kind of write. */
   public enum Mark {
@@ -51,6 +57,21 @@ public record Writer(int xid, int marks, int file) {
   /** Whether it changed no more than a few rows of the catalog, under no exclusive lock. */
   public boolean mayBeAnalysis() {
     return (marks & ~Mark.HARMLESS.bit()) == Mark.CATALOG.bit();
+  }
+
+  /** Whether it did more to the catalog than the end of a session with temporary tables does. */
+  public boolean changesCatalog() {
+    return has(Mark.CATALOG) && !dropsNoData();
+  }
+
+  /** Empty if it can be no gap by the log alone. */
+  Optional<Suspect> suspect(long micros) {
+    if (changesCatalog() && !mayBeAnalysis()) {
+      return Optional.of(new Suspect(xid, micros, CHANGED_CATALOG, false));
+    }
+    return has(Mark.ROWS)
+        ? Optional.of(new Suspect(xid, micros, "wrote rows", true))
+        : Optional.empty();
   }
 
   Writer and(Writer other) {

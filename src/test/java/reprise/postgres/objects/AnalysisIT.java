@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -293,7 +292,7 @@ final class AnalysisIT {
     Template template = Template.of(sql);
     call.statement = template.statement();
     call.arguments = template.arguments();
-    var writer = new Writer(new Survivors(schema, _ -> List.of(), Set::of), 0, false, List.of());
+    var writer = new Writer(Survivors.none(schema), 0, false, List.of());
     return new Footprint(schema, schema.effects(call.statement.text()), call, writer);
   }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import reprise.host.PostgresServer;
 import reprise.model.Outcome;
@@ -60,11 +59,9 @@ class OrderingIT {
             new Snapshot(XID, new long[0], 0),
             new Snapshot(XID + 1, new long[0], 99),
             List.of(),
+            null,
             batch -> requests.addAll(batch.get()));
-    new Intake(
-            schema,
-            new Survivors(schema, _ -> List.of(), Set::of),
-            new Snapshot(XID, new long[0], 0))
+    new Intake(schema, Survivors.none(schema), new Snapshot(XID, new long[0], 0))
         .take(List.of(hello(1), hello(2), hello(3), write, loser, commit, seen))
         .forEach(ordering::add);
     ordering.finish();

@@ -209,7 +209,7 @@ class SlotIT {
   }
 
   private Slot slot(Duration patience) {
-    return new Slot(loop.env(), loop.env(), url, vault, folder, patience);
+    return new Slot(loop.env(), loop.env(), url, vault, folder, new Lookout(_ -> {}), patience);
   }
 
   private RowLog seal(Slot slot) {

@@ -1,4 +1,4 @@
-package reprise.postgres.replay;
+package reprise.postgres.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -27,8 +27,6 @@ import reprise.pgwire.Frame;
 import reprise.pgwire.Frontend;
 import reprise.pgwire.Startup;
 import reprise.pgwire.Wire;
-import reprise.postgres.server.Dialer;
-import reprise.postgres.server.ServerUrl;
 import reprise.runtime.Env;
 
 /** Logs connections in as a URL's user. */
@@ -88,7 +86,7 @@ public final class Login {
           }
         }
         case Backend.Report report when report.error() -> {
-          String why = "the test server refused a connection: " + report.message();
+          String why = url.address() + " refused a connection: " + report.message();
           boolean full = report.sqlState().equals("53300");
           ready.completeExceptionally(full ? Failure.unreachable(why) : Failure.failed(why));
         }
@@ -100,12 +98,13 @@ public final class Login {
 
     @Override
     public void violated(String why) {
-      ready.completeExceptionally(Failure.failed("could not log in to the test server: " + why));
+      ready.completeExceptionally(
+          Failure.failed("could not log in to " + url.address() + ": " + why));
     }
 
     @Override
     public void closed() {
-      ready.completeExceptionally(Failure.unreachable("the test server closed a new connection"));
+      ready.completeExceptionally(Failure.unreachable(url.address() + " closed a new connection"));
     }
 
     private void answer(Backend.Authentication request) throws ScramException {

@@ -1,0 +1,113 @@
+package reprise.postgres.replay;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import reprise.postgres.base.Beginning;
+import reprise.postgres.base.End;
+import reprise.postgres.base.Moment;
+import reprise.postgres.rows.RowLog;
+import reprise.postgres.rows.RowUse;
+import reprise.postgres.server.Database;
+import reprise.postgres.server.OffLoop;
+import reprise.vault.Vault;
+
+/** What production's row changes add to a run's verdict. Without them, that is nothing. */
+final class RowFindings {
+  /** A missing row and a taken key show only that the rows had come to differ before. */
+  private static final Set<String> FROM_OTHER_ROWS = Set.of("P0002", "23505");
+
+  final List<String> notes = new ArrayList<>();
+  final List<String> untested = new ArrayList<>();
+
+  /** The tables and partitions whose rows differed before production's were written over them. */
+  final List<String> overwritten = new ArrayList<>();
+
+  /** Why a difference would prove no regression, or empty. */
+  String doubt = "";
+
+  private final OffLoop loop;
+  private final Vault vault;
+  private final Database database;
+  private final Attempt.Ticket ticket;
+  private final Predicate<String> inDoubt;
+  private final Optional<RowUse> use;
+
+  /** {@code inDoubt} tells of a table whether it may differ without a regression. */
+  RowFindings(
+      OffLoop loop,
+      Vault vault,
+      Database database,
+      Attempt.Ticket ticket,
+      Predicate<String> inDoubt) {
+    this.loop = loop;
+    this.vault = vault;
+    this.database = database;
+    this.ticket = ticket;
+    this.inDoubt = inDoubt;
+    use = RowUse.read(loop, vault, ticket.captureFolder());
+    use.ifPresent(
+        it -> {
+          judgeStrays(it);
+          judgeFailures();
+        });
+  }
+
+  /** For a run that has reached its end. */
+  void compareRows() {
+    if (use.isEmpty()) {
+      return;
+    }
+    String folder = ticket.captureFolder();
+    RowLog log = RowLog.open(loop, vault, folder).orElseThrow();
+    Moment first = Beginning.read(loop, vault, folder).moment();
+    Moment last = End.read(loop, vault, folder).moment();
+    var window = new RowLog.Window(log, first.snapshot(), last.snapshot());
+    Overwrites.differences(database, window).forEach(this::judgeOverwrite);
+  }
+
+  private void judgeStrays(RowUse strays) {
+    notes.addAll(strays.note());
+    List<String> changed = strays.tables().stream().filter(ticket::isChangedCodeIn).toList();
+    if (!changed.isEmpty()) {
+      notRun("the writes to %s that passed no gateway".formatted(String.join(", ", changed)));
+    }
+  }
+
+  private void notRun(String writes) {
+    untested.add("production's rows stand in for what the change would make of " + writes);
+    if (!ticket.added().isEmpty()) {
+      doubt = untested.getLast() + ", so the added tables and columns may lack their part";
+    }
+  }
+
+  private void judgeFailures() {
+    for (List<String> failure :
+        database.rows(
+            "SELECT relation, state, min(problem) FROM reprise.applied WHERE state IS NOT NULL"
+                + " GROUP BY 1, 2 ORDER BY 1, 2")) {
+      String table = failure.get(0);
+      String words =
+          "production's rows could not be applied%s: %s"
+              .formatted(table.isEmpty() ? "" : " to " + table, failure.get(2));
+      if (!inDoubt.test(table)) {
+        untested.add(words);
+        doubt = FROM_OTHER_ROWS.contains(failure.get(1)) ? doubt : words;
+      }
+    }
+  }
+
+  private void judgeOverwrite(String table, String difference) {
+    if (inDoubt.test(table)) {
+      return;
+    }
+    notes.add(difference);
+    if (use.orElseThrow().schemaChanged()) {
+      untested.add("a row of " + table + " differed, unless a client's schema change rewrote it");
+    } else {
+      overwritten.add(table);
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package reprise.postgres.replay;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import reprise.model.Failure;
+import reprise.model.Outcome;
+import reprise.postgres.base.SearchPaths;
+import reprise.postgres.server.Database;
+import reprise.postgres.server.Pipe;
+
+/**
+ * The test database's functions that write production's rows. They run with their owner's rights,
+ * and only for a caller who knows the capture's folder, whose name is random.
+ */
+final class RowFunctions {
+  private static final String APPLY = "SELECT reprise.apply($1, $2, $3)";
+
+  /** Why a step writes production's rows. */
+  enum Origin {
+    STRAY
+  }
+
+  private RowFunctions() {}
+
+  static void install(Database database, String folder) {
+    database.execute("BEGIN READ WRITE");
+    database.execute(Database.script(RowFunctions.class, "rows.sql"));
+    database.rows(
+        "INSERT INTO reprise.rows_run VALUES (sha256(convert_to(?, 'UTF8')),"
+            + " pg_current_xact_id()::xid) RETURNING true",
+        folder);
+    var settings = new StringBuilder("SET row_security = off");
+    Database.PRINTING.forEach(
+        (name, value) -> settings.append(" SET %s = '%s'".formatted(name, value)));
+    // Operators of keys, and the functions that checks and indexes call by bare names.
+    String path =
+        database.text(
+            "SELECT concat_ws(', ', 'pg_catalog', %s, 'pg_temp')"
+                .formatted(SearchPaths.EVERY_SCHEMA));
+    for (String function : List.of("reprise.apply")) {
+      database.execute(
+          "ALTER FUNCTION %s %s SET search_path = %s; GRANT EXECUTE ON FUNCTION %1$s TO PUBLIC"
+              .formatted(function, settings, path));
+    }
+    database.execute("COMMIT");
+  }
+
+  /** The functions note what goes wrong with the rows themselves. */
+  static void requireSuccess(Outcome outcome) {
+    if (outcome.failed()) {
+      throw Failure.failed(
+          "production's rows could not be applied: " + new String(outcome.sample(), UTF_8));
+    }
+  }
+
+  static void apply(
+      Attempt attempt, Connection link, Origin origin, byte[] edits, Pipe.Listener listener) {
+    link.send(
+        APPLY,
+        List.of(
+            attempt.ticket.captureFolder(),
+            origin.name(),
+            SessionSetup.bytea(new String(edits, UTF_8))),
+        listener);
+  }
+}
