@@ -15,4 +15,7 @@
       <text x="${drawing.textX()}" y="${stop.y() + 4}">@if(stop.skipped() == 0)<tspan>${stop.id()}</tspan> @endif${stop.caption()}</text>
     @endfor
   </svg>
+  @if(mismatch.command() != null)
+    <p class="note">To see it again: <code>${mismatch.command()}</code></p>
+  @endif
 </article>

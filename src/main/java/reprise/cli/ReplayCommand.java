@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,8 @@ import reprise.capture.Manifest;
 import reprise.model.Failure;
 import reprise.plan.build.Planning;
 import reprise.plan.format.Plan;
+import reprise.plan.read.PlanRepair;
+import reprise.plan.read.Trace;
 import reprise.replay.coordinator.Replays;
 import reprise.report.Report;
 import reprise.report.Reports;
@@ -31,6 +34,7 @@ import reprise.run.RunInfo;
 import reprise.run.RunResult;
 import reprise.run.RunResult.Verdict;
 import reprise.run.Runs;
+import reprise.run.Slice;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
@@ -88,9 +92,16 @@ final class ReplayCommand extends ClusterCommand {
   double allowUndecidable;
 
   @Option(
+      names = "--from",
+      paramLabel = "REQUEST",
+      description = "Start with this request's transaction, on the rows that production had then.")
+  @Nullable Long from;
+
+  @Option(
       names = "--until",
       paramLabel = "REQUEST",
-      description = "Stop after this request. The run can be resumed.")
+      description =
+          "Stop after this request. The run can be resumed. With --from, it ends the stretch.")
   long until = Long.MAX_VALUE;
 
   @Option(
@@ -105,6 +116,7 @@ final class ReplayCommand extends ClusterCommand {
       @Nullable String run,
       Verdict verdict,
       String reason,
+      @Nullable Slice stretch,
       long requests,
       long reads,
       long readsCompared,
@@ -125,6 +137,7 @@ final class ReplayCommand extends ClusterCommand {
           run,
           result.verdict(),
           result.reason(),
+          written.content().stretch(),
           counts.requests(),
           counts.reads(),
           counts.readsCompared(),
@@ -145,6 +158,7 @@ final class ReplayCommand extends ClusterCommand {
           null,
           Verdict.REFUSED,
           reason,
+          null,
           0,
           0,
           0,
@@ -184,13 +198,15 @@ final class ReplayCommand extends ClusterCommand {
                       ? replays.resumable(capture).thenApply(this::checkSameOptions)
                       : Planning.findOrBuild(
                               env, context.cluster(), vault, capture, context.progress())
-                          .thenApply(plan -> newRun(env, runs, plan));
+                          .thenCompose(
+                              plan -> narrowed(newRun(env, runs, plan), context, vault, capture));
               return chosen.thenCompose(
                   info -> {
                     context.onInterrupt(replays::interrupt);
+                    long stopAfter = from == null ? until : Long.MAX_VALUE;
                     return (resume
-                            ? replays.resume(capture, info, until)
-                            : replays.start(capture, info, until))
+                            ? replays.resume(capture, info, stopAfter)
+                            : replays.start(capture, info, stopAfter))
                         .thenCompose(result -> report(context, vault, info, result));
                   });
             })
@@ -215,6 +231,14 @@ final class ReplayCommand extends ClusterCommand {
     }
     if (until < 1) {
       throw Failure.badInput("--until takes a request ID, from 1");
+    }
+    if (from != null && (from < 1 || from > until)) {
+      throw Failure.badInput("--from takes a request ID, from 1 up to that of --until");
+    }
+    if (from != null && noRestore) {
+      throw Failure.badInput(
+          "--from restores the rows that production had at that request, so it cannot take"
+              + " --no-restore");
     }
     if (!fault.isEmpty()) {
       if (cluster.usesPostgres()) {
@@ -257,12 +281,34 @@ final class ReplayCommand extends ClusterCommand {
             || (allowUndecidable != 0 && allowUndecidable != info.allowUndecidable())
             || (unordered && !info.unordered())
             || (skipIdle && !info.skipIdle())
-            || (noRestore && info.restore());
+            || (noRestore && info.restore())
+            || (from != null && !isSameStretch(info, from));
     if (differs) {
       throw Failure.badInput(
           "run " + info.run() + " began with other options; give --resume alone to keep them");
     }
     return info;
+  }
+
+  private boolean isSameStretch(RunInfo info, long request) {
+    Slice slice = info.slice();
+    return slice != null
+        && slice.from() <= request
+        && slice.until() == Math.min(until, info.plan().requests());
+  }
+
+  /** A slice judges the transactions that begin in it, so it starts where the request's does. */
+  private CompletableFuture<RunInfo> narrowed(
+      RunInfo whole, Context context, Vault vault, Manifest capture) {
+    if (from == null) {
+      return completedFuture(whole);
+    }
+    var traces = new ArrayList<Trace>();
+    long last = Math.min(until, whole.plan().requests());
+    return new PlanRepair(context.env(), context.cluster(), vault)
+        .plans()
+        .trace(whole.plan(), capture, new long[] {from}, traces::add)
+        .thenApply(_ -> whole.withSlice(new Slice(traces.getFirst().transaction(), last)));
   }
 
   private static void nameCaveats(Manifest capture) {

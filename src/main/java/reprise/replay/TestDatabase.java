@@ -1,5 +1,6 @@
 package reprise.replay;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -54,6 +55,14 @@ public interface TestDatabase {
   /** As {@link #finish}, with no digests. */
   default CompletableFuture<FinalState> finishSlice(Manifest capture, String run, String attempt) {
     return CompletableFuture.failedFuture(noCuts());
+  }
+
+  /**
+   * After a slice has finished, tries to put the rows that these commits wrote back as they were at
+   * the last {@link #digests}. It may miss some, so the next restore must check.
+   */
+  default CompletableFuture<Done> rewind(String run, Collection<byte[]> commits) {
+    return Futures.done();
   }
 
   private static Failure noCuts() {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import reprise.capture.Manifest;
 import reprise.model.ByteReader;
 import reprise.model.Call;
 import reprise.model.Outcome;
@@ -12,6 +13,7 @@ import reprise.model.Statement;
 import reprise.pgtypes.Display;
 import reprise.pgwire.Fields;
 import reprise.plan.read.Trace;
+import reprise.run.RunInfo;
 import reprise.sqltext.Lexer;
 import reprise.sqltext.Template;
 import reprise.sqltext.Token;
@@ -20,8 +22,17 @@ import reprise.sqltext.Token;
  * Turns what was captured into text. All of it passes through here on its way to a report.
  *
  * @param values false to leave out parameters, literals, comments, rows and error messages
+ * @param repeatable the run, if a stretch of it can be replayed by itself
  */
-record Decoder(boolean values) {
+record Decoder(boolean values, @Nullable RunInfo repeatable) {
+  Decoder(boolean values) {
+    this(values, null);
+  }
+
+  static Decoder of(boolean values, RunInfo run, Manifest capture) {
+    return new Decoder(values, capture.opening().backend().equals("store") ? run : null);
+  }
+
   Mismatch mismatch(Trace trace, @Nullable Outcome actual, @Nullable Long cause) {
     Call call = trace.request().call();
     Statement statement = call.statement();
@@ -40,7 +51,26 @@ record Decoder(boolean values) {
             trace.path().stream().map(Trace.Hop::id).toList(),
             trace.fromBase(),
             cause,
+            repeatable != null && cause != null && cause == trace.id()
+                ? command(repeatable, trace)
+                : null,
             trace.path()));
+  }
+
+  /** The commit that starts the path must run too: as production's rows it could not go wrong. */
+  private static String command(RunInfo run, Trace trace) {
+    long from =
+        trace.fromBase()
+            ? trace.transaction()
+            : Math.min(trace.transaction(), trace.sourceTransaction());
+    return "reprise replay "
+        + run.capture()
+        + " --from "
+        + from
+        + " --until "
+        + trace.id()
+        + " --speed max"
+        + (run.fault().isEmpty() ? "" : " --inject " + run.fault());
   }
 
   /** As much of a mismatch as may be shown. */
@@ -61,6 +91,7 @@ record Decoder(boolean values) {
         whole.path(),
         whole.fromBase(),
         whole.cause(),
+        whole.command(),
         whole.hops().stream()
             .map(hop -> new Trace.Hop(hop.id(), hop.session(), sql(hop.statement())))
             .toList());

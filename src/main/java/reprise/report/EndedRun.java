@@ -18,6 +18,7 @@ record EndedRun(RunInfo info, RunResult result, Timings timings) {
         info.capture(),
         result.verdict(),
         result.reason(),
+        info.slice(),
         info.started(),
         pace(),
         info.fault(),

@@ -16,6 +16,8 @@ import reprise.plan.read.Trace;
  * @param actual null if the run has no finding for the request
  * @param cause the first cause that it follows from, which may be the request itself; null in
  *     {@code explain}, which looks at no other request
+ * @param command for a first cause, one that replays only the stretch that leads to it; null if the
+ *     back end cannot do that
  */
 public record Mismatch(
     long request,
@@ -29,6 +31,7 @@ public record Mismatch(
     List<Long> path,
     boolean fromBase,
     @Nullable Long cause,
+    @Nullable String command,
     @JsonIgnore List<Trace.Hop> hops) {
   private static final int EXAMPLE_ROWS = 10;
   private static final int EXAMPLE_PARAMETERS = 50;
@@ -50,6 +53,7 @@ public record Mismatch(
         path,
         fromBase,
         cause,
+        command,
         hops);
   }
 }

@@ -2,10 +2,12 @@ package reprise.report;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.run.RunResult.FinalState;
 import reprise.run.RunResult.Verdict;
+import reprise.run.Slice;
 
 /**
  * All that is reported of one run: the content of {@code report.json}, and what the other outputs
@@ -14,6 +16,7 @@ import reprise.run.RunResult.Verdict;
  *
  * @param version of this format
  * @param reason why the run is inconclusive, or else a note to read the verdict with, or empty
+ * @param stretch the part of the capture that was replayed, or null for all of it
  * @param pace how the run was paced, in words
  * @param fault what {@code --inject} planted, or empty
  * @param values false if parameters, literals, rows and error messages are left out
@@ -26,6 +29,7 @@ public record Report(
     String capture,
     Verdict verdict,
     String reason,
+    @Nullable Slice stretch,
     Instant started,
     String pace,
     String fault,
@@ -94,7 +98,19 @@ public record Report(
           case REGRESSIONS -> regressions();
           case REFUSED, INCONCLUSIVE -> "";
         };
-    return (grounds + " " + Words.visible(reason)).strip();
+    return Stream.of(stretchNote(), grounds, Words.visible(reason))
+        .filter(part -> !part.isEmpty())
+        .collect(Collectors.joining(" "));
+  }
+
+  private String stretchNote() {
+    return stretch == null
+        ? ""
+        : "This verdict covers only the transactions that begin from request "
+            + stretch.from()
+            + " to "
+            + stretch.until()
+            + ".";
   }
 
   private String regressions() {

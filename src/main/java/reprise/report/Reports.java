@@ -66,12 +66,17 @@ public final class Reports {
    * saved.
    */
   public CompletableFuture<Written<Report>> write(String run, boolean values, Progress progress) {
-    var decoder = new Decoder(values);
     return ended(run)
         .thenCompose(
             ended ->
                 capture(ended.info())
-                    .thenCompose(capture -> report(ended, capture, decoder, progress)))
+                    .thenCompose(
+                        capture ->
+                            report(
+                                ended,
+                                capture,
+                                Decoder.of(values, ended.info(), capture),
+                                progress)))
         .thenCompose(report -> env.offload(() -> save(report)));
   }
 
@@ -89,15 +94,22 @@ public final class Reports {
    */
   public <T> CompletableFuture<Done> mismatches(
       String run, boolean values, Function<Mismatch, T> format, Consumer<T> consumer) {
-    var decoder = new Decoder(values);
-    Function<Traced, T> decode =
-        one -> format.apply(decoder.mismatch(one.trace(), one.actual(), one.cause()));
     return runs.info(run)
         .thenCompose(
             info ->
                 capture(info)
                     .thenCompose(
-                        capture -> trace(info, capture, Long.MAX_VALUE, decode, consumer)));
+                        capture -> {
+                          Decoder decoder = Decoder.of(values, info, capture);
+                          return trace(
+                              info,
+                              capture,
+                              Long.MAX_VALUE,
+                              one ->
+                                  format.apply(
+                                      decoder.mismatch(one.trace(), one.actual(), one.cause())),
+                              consumer);
+                        }));
   }
 
   /** Any request of the run's capture, a mismatch or not. */

@@ -103,6 +103,9 @@ public final class TerminalText {
             .map(stop -> stop.skipped() > 0 ? "…" : Long.toString(stop.id()))
             .collect(joining(" -> "));
     line(out, "  path:     %s%s", mismatch.fromBase() ? "base -> " : "", path);
+    if (mismatch.command() != null) {
+      line(out, "  again:    %s", Words.visible(mismatch.command()));
+    }
     return out.toString();
   }
 

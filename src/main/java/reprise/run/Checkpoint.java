@@ -1,6 +1,7 @@
 package reprise.run;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import reprise.model.Codec;
 
 /**
@@ -32,6 +33,7 @@ public record Checkpoint(
    * The run's totals, and where its sessions are.
    *
    * @param gateways the names of those that hold the attempt's sessions
+   * @param differingAtCut the tables that differed at a slice's end; null until they are compared
    */
   public record Standing(
       String attempt,
@@ -40,7 +42,8 @@ public record Checkpoint(
       long elapsedMillis,
       long longestStallMs,
       int takeovers,
-      int attempts) {}
+      int attempts,
+      @Nullable List<String> differingAtCut) {}
 
   /** Every request up to this position has been judged, in every lane. */
   public long compared() {
@@ -49,6 +52,6 @@ public record Checkpoint(
 
   /** No request up to this position is ever repeated, in any lane. */
   public long settled() {
-    return marks.stream().mapToLong(Mark::settled).min().orElseThrow();
+    return Mark.leastSettled(marks);
   }
 }

@@ -153,7 +153,9 @@ public final class Runs {
                 Futures.all(
                     all.stream()
                         .filter(info -> info.plan().capture().equals(captureFolder))
-                        .filter(info -> info.restore() && info.fault().isEmpty())
+                        .filter(
+                            info ->
+                                info.restore() && info.fault().isEmpty() && info.slice() == null)
                         .map(test)
                         .toList()))
         .thenApply(passed -> passed.contains(true));

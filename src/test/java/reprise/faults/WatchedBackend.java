@@ -1,6 +1,7 @@
 package reprise.faults;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import reprise.faults.check.Fact;
 import reprise.model.Done;
 import reprise.model.Outcome;
@@ -47,8 +48,25 @@ public record WatchedBackend(ReplayBackend real, Observer observer) implements R
   private record WatchedSession(Session real, long attempt, Observer observer) implements Session {
     @Override
     public CompletableFuture<Outcome> execute(long position, Step.Work work) {
+      return watch(position, () -> real.execute(position, work));
+    }
+
+    @Override
+    public CompletableFuture<Outcome> executeAndReadBack(
+        long position, Step.Work commit, byte[] rows) {
+      return watch(position, () -> real.executeAndReadBack(position, commit, rows));
+    }
+
+    @Override
+    public CompletableFuture<Outcome> apply(long position, byte[] rows) {
+      return watch(position, () -> real.apply(position, rows));
+    }
+
+    private CompletableFuture<Outcome> watch(
+        long position, Supplier<CompletableFuture<Outcome>> request) {
       observer.record(new Fact.Started(attempt, position, observer.now()));
-      return real.execute(position, work)
+      return request
+          .get()
           .thenApply(
               outcome -> {
                 observer.record(

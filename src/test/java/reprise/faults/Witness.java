@@ -29,6 +29,7 @@ import reprise.postgres.replay.Directions;
 import reprise.report.Reports;
 import reprise.run.RunResult;
 import reprise.run.Runs;
+import reprise.run.Slice;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
@@ -160,11 +161,15 @@ public final class Witness {
         .thenRun(
             () -> {
               RunResult result = saved.join().orElseThrow();
+              Slice slice = info.join().slice();
               observer.record(
                   new Fact.Ran(
                       run,
                       info.join().capture(),
                       info.join().fault(),
+                      slice == null
+                          ? Fact.Stretch.ALL
+                          : new Fact.Stretch(slice.from(), slice.until()),
                       began,
                       ended,
                       result.verdict().name().toLowerCase(Locale.ROOT),

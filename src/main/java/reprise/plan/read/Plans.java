@@ -45,6 +45,10 @@ public final class Plans {
     return new PlanFolders(vault, capture.folder()).latest(_ -> true);
   }
 
+  public CompletableFuture<PlanIndex> index(Plan plan) {
+    return blobsOf(plan).index();
+  }
+
   /**
    * The lane's first page whose number is at least {@code fromNumber}. Past the lane's end, that is
    * an empty last page.

@@ -5,12 +5,15 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.model.Done;
 import reprise.model.Failure;
+import reprise.plan.format.Page;
+import reprise.plan.format.PlanIndex;
 import reprise.plan.format.StatementCache;
 import reprise.plan.read.Plans;
 import reprise.replay.protocol.PageQueue;
@@ -122,12 +125,22 @@ public final class Agent {
             env,
             poll.attempt(),
             lease,
-            number -> plans.page(poll.plan(), lease.lane(), number),
+            (number, needed) -> page(poll, lease.lane(), number, needed),
             new PageQueue(statements),
             judge,
             gateway::hurry);
     gateway.add(feed);
     return feed;
+  }
+
+  private CompletableFuture<Optional<Page>> page(Poll poll, int lane, long number, boolean needed) {
+    return plans
+        .index(poll.plan())
+        .thenCompose(
+            index ->
+                needed || index.pageFrom(lane, number) < PlanIndex.firstPageOf(poll.lastChunk() + 1)
+                    ? plans.page(poll.plan(), lane, number).thenApply(Optional::of)
+                    : CompletableFuture.completedFuture(Optional.empty()));
   }
 
   private void hold(Map<Integer, LaneFeed> leased) {

@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import reprise.model.ByteReader;
 import reprise.model.Done;
@@ -28,12 +28,18 @@ final class LaneFeed {
   private static final Duration FETCH_PAUSE = Duration.ofMillis(500);
   private static final Duration FETCH_PATIENCE = Duration.ofMillis(300);
 
+  /** Where a lane's pages come from. */
+  interface Source {
+    /** The first from that number on. Empty if it lies past a slice's end and is not needed yet. */
+    CompletableFuture<Optional<Page>> page(long number, boolean needed);
+  }
+
   final String attempt;
   final long takenNanos;
 
   private final Env env;
   private final Poll.Lease lease;
-  private final LongFunction<CompletableFuture<Page>> source;
+  private final Source source;
   private final PageQueue pages;
   private final LaneJudge judge;
   private final Runnable onPage;
@@ -45,6 +51,7 @@ final class LaneFeed {
   private int resultByte;
   private @Nullable Failure failure;
   private boolean fetching;
+  private boolean pastSlice;
   private long askedNanos;
   private boolean vaultAway;
   private boolean pageLost;
@@ -55,7 +62,7 @@ final class LaneFeed {
       Env env,
       String attempt,
       Poll.Lease lease,
-      LongFunction<CompletableFuture<Page>> source,
+      Source source,
       PageQueue pages,
       LaneJudge judge,
       Runnable onPage) {
@@ -175,15 +182,16 @@ final class LaneFeed {
     fetching = true;
     askedNanos = env.nanoTime();
     long number = Math.max(lease.mark().page(), pages.lastNumber() + 1);
-    Futures.detach(env, source.apply(number).handleAsync(this::fetched, env));
+    Futures.detach(env, source.page(number, pastSlice).handleAsync(this::fetched, env));
   }
 
-  private Done fetched(Page page, @Nullable Throwable error) {
+  private Done fetched(Optional<Page> page, @Nullable Throwable error) {
     fetching = false;
     vaultAway = error != null && Failure.is(Failure.Kind.UNREACHABLE, error);
     pageLost = error != null && Failure.is(Failure.Kind.REFUSED, error);
     if (error == null) {
-      pages.add(page);
+      pastSlice |= page.isEmpty();
+      page.ifPresent(pages::add);
       moveOn();
       onPage.run();
       fetch();
@@ -196,6 +204,9 @@ final class LaneFeed {
   }
 
   private boolean isFarEnoughAhead() {
+    if (pastSlice) {
+      return pages.peek() != null;
+    }
     Collection<Page> ahead = pages.pages();
     return ahead.size() >= MAX_PAGES_AHEAD
         || (ahead.size() >= MIN_PAGES_AHEAD

@@ -18,9 +18,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.model.Done;
 import reprise.model.Failure;
+import reprise.plan.format.Chunks;
 import reprise.plan.read.PlanRepair;
 import reprise.replay.protocol.Poll;
 import reprise.run.RunInfo;
+import reprise.run.Slice;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Node;
@@ -161,12 +163,14 @@ final class AgentPool {
             leases.add(
                 new Poll.Lease(
                     lane, epoch, requireNonNull(gatewayOfLane.get(lane)), ledger.mark(lane))));
+    Slice slice = info.slice();
     return new Poll(
         testDatabase,
         info.run(),
         ledger.nextEpoch(),
         attempt,
         info.plan(),
+        slice == null ? info.plan().chunks() : Chunks.of(info.plan()).holding(slice.until()),
         !info.unordered(),
         leases);
   }

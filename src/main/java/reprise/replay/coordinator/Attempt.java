@@ -48,6 +48,7 @@ final class Attempt {
   private final long comparedAtStart;
   private final List<Heartbeat> links;
   private final AgentPool agents;
+  private final @Nullable SliceEnd sliceEnd;
   private final CompletableFuture<Ending> ended = new CompletableFuture<>();
   private long agentsSeenNanos;
   private long forgotten;
@@ -82,6 +83,7 @@ final class Attempt {
         ledger.standing().gateways().stream()
             .map(gateway -> new Heartbeat(gateway, env.nanoTime()))
             .toList();
+    sliceEnd = job.end();
     var confirmations = new Confirmations(job, name);
     confirmations.refused.thenAccept(why -> ended.complete(new Ending.Lost(why, List.of())));
     agents = new AgentPool(job, ledger, confirmations);
@@ -95,6 +97,10 @@ final class Attempt {
     keepUp(() -> ledger.pause(BEAT_INTERVAL), this::supervise);
     keepUp(() -> CHECKPOINT_INTERVAL, ledger::save);
     keepUp(() -> ledger.pause(BEAT_INTERVAL), this::tellDatabase);
+    if (sliceEnd != null) {
+      keepUp(
+          () -> ledger.pause(BEAT_INTERVAL), () -> sliceEnd.compareIfReached(job, ledger, pacer));
+    }
     return ended.whenComplete((_, _) -> agents.close()).thenCompose(this::holdIfStopped);
   }
 
@@ -123,7 +129,7 @@ final class Attempt {
             job.claim(),
             name,
             pacer.pace(),
-            horizon,
+            sliceEnd == null ? horizon : Math.min(horizon, sliceEnd.horizon(ledger)),
             saved.equals(link.told) ? List.of() : saved.marks(),
             watch.status());
     long sent = env.nanoTime();
@@ -219,7 +225,7 @@ final class Attempt {
       agentsSeenNanos = env.nanoTime();
     }
     long compared = ledger.compared();
-    if (compared == Mark.END.compared()) {
+    if (sliceEnd == null ? compared == Mark.END.compared() : sliceEnd.isPassed(ledger)) {
       ended.complete(new Ending.Complete());
     } else if (compared >= job.until() && job.until() < job.info().plan().requests()) {
       ended.complete(new Ending.Stopped("it reached request " + job.until(), true));
@@ -249,7 +255,10 @@ final class Attempt {
   }
 
   private CompletableFuture<Done> forget(long settled) {
-    if (settled <= forgotten || settled == Mark.END.settled()) {
+    // A rewind reads the rows as they were at the cut.
+    if (settled <= forgotten
+        || settled == Mark.END.settled()
+        || (sliceEnd != null && sliceEnd.isReached(ledger))) {
       return Futures.done();
     }
     return job.database()

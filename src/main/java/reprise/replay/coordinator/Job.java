@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import reprise.capture.Manifest;
 import reprise.model.Done;
 import reprise.plan.read.PlanRepair;
@@ -13,6 +14,7 @@ import reprise.replay.TestDatabase;
 import reprise.replay.protocol.GateControl;
 import reprise.run.RunInfo;
 import reprise.run.RunLog;
+import reprise.run.Slice;
 import reprise.run.StatementName;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
@@ -21,6 +23,8 @@ import reprise.runtime.Progress;
 /**
  * What one command works with while it drives a run.
  *
+ * @param database for a slice, one that starts at its cut
+ * @param end null in a whole replay
  * @param doubt why a difference would prove no regression, or empty
  * @param accepted the statements whose requests may be undecidable in a consistent run
  * @param until the last request to replay
@@ -31,6 +35,7 @@ record Job(
     Cluster cluster,
     PlanRepair repair,
     TestDatabase database,
+    @Nullable SliceEnd end,
     TestGateways gateways,
     Manifest capture,
     String doubt,
@@ -44,12 +49,17 @@ record Job(
   /** How long a run waits for a test database, a gateway or an agent before it stops. */
   static final Duration PATIENCE = Duration.ofMinutes(2);
 
+  /** About how many requests the run judges. */
   long requests() {
-    return capture.requests();
+    Slice slice = info.slice();
+    return slice == null ? capture.requests() : slice.length();
   }
 
+  /** A slice has compared its rows already, at the cut. */
   CompletableFuture<TestDatabase.FinalState> finish(String attempt) {
-    return database.finish(capture, info.run(), attempt);
+    return end == null
+        ? database.finish(capture, info.run(), attempt)
+        : database.finishSlice(capture, info.run(), attempt);
   }
 
   GateControl.Claim claim() {

@@ -5,8 +5,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
+import reprise.plan.format.Chunks;
 import reprise.plan.format.Plan;
+import reprise.plan.format.PlanIndex;
 import reprise.plan.format.Step;
 import reprise.replay.protocol.Poll;
 import reprise.run.Checkpoint;
@@ -14,6 +18,7 @@ import reprise.run.Counts;
 import reprise.run.Finding;
 import reprise.run.Mark;
 import reprise.run.RunLog;
+import reprise.run.Slice;
 import reprise.run.Timings;
 import reprise.run.Undecidable;
 import reprise.runtime.Env;
@@ -42,6 +47,7 @@ final class Ledger {
   private long longestStallMs;
   private int takeovers;
   private int attempts;
+  private @Nullable List<String> differingAtCut;
   private long epochs;
   private long timingsSavedMillis;
   private Checkpoint saved;
@@ -49,7 +55,7 @@ final class Ledger {
 
   Ledger(Job job, Checkpoint from, Timings timings) {
     env = job.env();
-    requests = job.capture().requests();
+    requests = job.requests();
     log = job.log();
     saved = from;
     marks = new ArrayList<>(from.marks());
@@ -62,16 +68,32 @@ final class Ledger {
     longestStallMs = standing.longestStallMs();
     takeovers = standing.takeovers();
     attempts = standing.attempts();
+    differingAtCut = standing.differingAtCut();
     timingsSavedMillis = standing.elapsedMillis();
     originNanos = env.nanoTime() - standing.elapsedMillis() * 1_000_000;
   }
 
   /** Where a run stands before its first attempt. */
-  static Checkpoint origin(Plan plan) {
+  static CompletableFuture<Checkpoint> origin(Job job) {
+    Plan plan = job.info().plan();
+    Slice slice = job.info().slice();
+    if (slice == null) {
+      return CompletableFuture.completedFuture(origin(plan.lanes().stream(), Mark.START));
+    }
+    long page = PlanIndex.firstPageOf(Chunks.of(plan).holding(slice.from()));
+    return Futures.retry(job.env(), Job.PATIENCE, () -> job.repair().plans().index(plan))
+        .thenApply(
+            index ->
+                origin(
+                    plan.lanes().stream().filter(lane -> index.pageFrom(lane, page) >= 0),
+                    new Mark(page, slice.from() - 1, slice.from() - 1)));
+  }
+
+  private static Checkpoint origin(Stream<Integer> lanesWithSteps, Mark start) {
     var marks = new ArrayList<>(Collections.nCopies(Step.LANES, Mark.END));
-    plan.lanes().forEach(lane -> marks.set(lane, Mark.START));
+    lanesWithSteps.forEach(lane -> marks.set(lane, start));
     return new Checkpoint(
-        new Checkpoint.Standing("", List.of(), Counts.ZERO, 0, 0, 0, 0),
+        new Checkpoint.Standing("", List.of(), Counts.ZERO, 0, 0, 0, 0, null),
         marks,
         List.of(),
         Undecidable.NONE);
@@ -111,6 +133,10 @@ final class Ledger {
     return finding.actual().sample().length + 32L;
   }
 
+  void noteCut(List<String> differing) {
+    differingAtCut = differing;
+  }
+
   void countTakeover() {
     takeovers++;
   }
@@ -132,6 +158,11 @@ final class Ledger {
     return Mark.leastCompared(marks);
   }
 
+  /** Every transaction of the run that began up to this position has ended. */
+  long settled() {
+    return Mark.leastSettled(marks);
+  }
+
   /** True while so many findings are unsaved that no more should be collected. */
   boolean isBackedUp() {
     return findingBytes > UNSAVED_BYTES;
@@ -149,7 +180,14 @@ final class Ledger {
 
   Checkpoint.Standing standing() {
     return new Checkpoint.Standing(
-        attempt, gateways, counts, elapsedMillis(), longestStallMs, takeovers, attempts);
+        attempt,
+        gateways,
+        counts,
+        elapsedMillis(),
+        longestStallMs,
+        takeovers,
+        attempts,
+        differingAtCut);
   }
 
   /** The last checkpoint that the vault has confirmed. */

@@ -21,6 +21,8 @@ import reprise.capture.Manifest;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.plan.read.PlanRepair;
+import reprise.replay.Cut;
+import reprise.replay.RowChanges;
 import reprise.replay.TestDatabase;
 import reprise.replay.protocol.GateControl;
 import reprise.replay.protocol.GateControl.Holding;
@@ -30,6 +32,7 @@ import reprise.run.Mark;
 import reprise.run.RunInfo;
 import reprise.run.RunResult;
 import reprise.run.Runs;
+import reprise.run.Slice;
 import reprise.run.StatementName;
 import reprise.run.Timings;
 import reprise.runtime.Cluster;
@@ -48,17 +51,22 @@ public final class Replays {
   private final Cluster cluster;
   private final PlanRepair repair;
   private final Runs runs;
+  private final RowChanges changes;
   private final TestDatabase database;
   private final TestGateways gateways;
   private final Progress progress;
   private final CompletableFuture<Done> interrupted = new CompletableFuture<>();
   private @Nullable List<StatementName> toAccept;
 
+  /** Those of the slice that is being run, if it is one, and any others that are known. */
+  private List<Cut> cuts = List.of();
+
   public Replays(Env env, Cluster cluster, Vault vault, TestDatabase database, Progress progress) {
     this.env = env;
     this.cluster = cluster;
     repair = new PlanRepair(env, cluster, vault);
     runs = new Runs(env, vault);
+    changes = new RowChanges(env, vault);
     this.database = database;
     this.progress = progress;
     gateways = new TestGateways(env, cluster);
@@ -100,10 +108,57 @@ public final class Replays {
   /** Runs a new replay, up to request {@code until}. One that is refused leaves no run behind. */
   public CompletableFuture<RunResult> start(Manifest capture, RunInfo info, long until) {
     return clearTestSide(capture)
-        .thenCompose(_ -> saveAccepted(info))
-        .thenCompose(_ -> runs.create(info))
-        .thenCompose(_ -> claim(capture, info, until))
+        .thenCompose(_ -> findCuts(capture, info))
+        .thenCompose(_ -> create(capture, info, until))
         .thenCompose(job -> untilInterrupted(info, toItsEnd(job, begin(job))));
+  }
+
+  /**
+   * Runs one slice of many, for a caller that has the test database to itself. It completes only
+   * once the run has let go of the database, even if it is interrupted.
+   *
+   * @param known the slice's two cuts, and any others at which the database may stand
+   */
+  public CompletableFuture<RunResult> startSlice(Manifest capture, RunInfo info, List<Cut> known) {
+    cuts = known;
+    return gateways
+        .clear()
+        .thenCompose(_ -> create(capture, info, Long.MAX_VALUE))
+        .thenCompose(job -> toItsEnd(job, begin(job)).thenCompose(result -> rewound(job, result)));
+  }
+
+  /** It only saves the next slice a restore, and that slice checks the rows itself. */
+  private CompletableFuture<RunResult> rewound(Job job, RunResult result) {
+    if (result.finalState() != RunResult.FinalState.EQUAL) {
+      return completedFuture(result);
+    }
+    return requireNonNull(job.end())
+        .rewind(job, changes)
+        .handle(
+            (_, error) -> {
+              if (error != null) {
+                LOG.info("the test database stays past its cut: {}", Failure.describe(error));
+              }
+              return result;
+            });
+  }
+
+  private CompletableFuture<Job> create(Manifest capture, RunInfo info, long until) {
+    return saveAccepted(info)
+        .thenCompose(_ -> runs.create(info))
+        .thenCompose(_ -> claim(capture, info, until));
+  }
+
+  private CompletableFuture<?> findCuts(Manifest capture, RunInfo info) {
+    Slice slice = info.slice();
+    return slice == null
+        ? Futures.done()
+        : Futures.retry(env, Job.PATIENCE, () -> database.cuts(capture, slice.cuts(), progress))
+            .thenAccept(found -> cuts = found);
+  }
+
+  private Cut cutAt(long position) {
+    return cuts.stream().filter(cut -> cut.position() == position).findAny().orElseThrow();
   }
 
   /** The capture's latest run. Bad input if its final verdict has been reported. */
@@ -146,6 +201,7 @@ public final class Replays {
         info,
         () ->
             refuseIfRunning(info.run())
+                .thenCompose(_ -> findCuts(capture, info))
                 .thenCompose(_ -> saveAccepted(info))
                 .thenCompose(_ -> claim(capture, info, until))
                 .thenCompose(job -> unlessFinished(info, () -> goOn.apply(job))));
@@ -199,6 +255,7 @@ public final class Replays {
 
   private CompletableFuture<Job> claim(
       Manifest capture, RunInfo info, Set<StatementName> accepted, long until) {
+    Slice slice = info.slice();
     return runs.claim(info.run())
         .thenCombine(
             doubt(capture),
@@ -207,7 +264,8 @@ public final class Replays {
                     env,
                     cluster,
                     repair,
-                    database,
+                    slice == null ? database : database.startingAt(cutAt(slice.from()), cuts),
+                    slice == null ? null : new SliceEnd(cutAt(slice.until() + 1)),
                     gateways,
                     capture,
                     doubt,
@@ -227,22 +285,33 @@ public final class Replays {
             Job.PATIENCE,
             () ->
                 (job.info().restore()
-                        ? database.restoreIf(job.log()::checkCurrent, capture, progress)
+                        ? job.database().restoreIf(job.log()::checkCurrent, capture, progress)
                         : job.log().checkCurrent())
-                    .thenCompose(_ -> database.checkReady(capture)))
+                    .thenCompose(_ -> job.database().checkReady(capture)))
         .thenCompose(_ -> Coordinator.beginAttempt(job, true))
-        .exceptionallyCompose(
-            error ->
-                Failure.isRejection(error)
-                    ? job.log()
-                        .checkCurrent()
-                        .thenCompose(_ -> runs.delete(job.info().run()))
-                        .thenCompose(_ -> failedFuture(error))
-                    : failedFuture(error))
-        .thenCompose(
-            attempt ->
-                new Coordinator(job, Ledger.origin(job.info().plan()), Timings.none())
-                    .startIn(attempt));
+        .handle(
+            (attempt, error) ->
+                error == null
+                    ? atOrigin(job).thenCompose(it -> it.startIn(attempt))
+                    : notBegun(job, error))
+        .thenCompose(Function.identity());
+  }
+
+  private CompletableFuture<RunResult> notBegun(Job job, Throwable error) {
+    if (Failure.isRejection(error)) {
+      return job.log()
+          .checkCurrent()
+          .thenCompose(_ -> runs.delete(job.info().run()))
+          .thenCompose(_ -> failedFuture(error));
+    }
+    // A slice whose starting state is wrong must say so as its verdict.
+    return job.end() == null
+        ? failedFuture(error)
+        : atOrigin(job).thenCompose(it -> it.endWith(Coordinator.stoppedBy(error, false)));
+  }
+
+  private static CompletableFuture<Coordinator> atOrigin(Job job) {
+    return Ledger.origin(job).thenApply(origin -> new Coordinator(job, origin, Timings.none()));
   }
 
   private CompletableFuture<RunResult> takeOver(Job job) {
@@ -354,8 +423,8 @@ public final class Replays {
 
   private CompletableFuture<RunResult> startOver(Job job, String why) {
     LOG.warn("{}: starting the run over", why);
-    return job.log()
-        .startOver(Ledger.origin(job.info().plan()))
+    return Ledger.origin(job)
+        .thenCompose(job.log()::startOver)
         .thenCompose(_ -> gateways.clear())
         .thenCompose(_ -> begin(job));
   }

@@ -1,6 +1,7 @@
 package reprise.replay.coordinator;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import java.util.List;
 import java.util.Locale;
@@ -55,7 +56,9 @@ final class Verdicts {
     Manifest capture = job.capture();
     RunInfo info = job.info();
     CaptureSource.Closing closing = requireNonNull(capture.closing());
-    List<String> differing = closing.digests().differences(state.digests());
+    List<String> differing =
+        requireNonNullElseGet(
+            standing.differingAtCut(), () -> closing.digests().differences(state.digests()));
     FinalState finalState = differing.isEmpty() ? FinalState.EQUAL : FinalState.DIFFERENT;
     Counts counts = standing.counts();
     String spoiled = spoiled(capture, info, counts, state);
@@ -105,7 +108,7 @@ final class Verdicts {
           + state.foreignWrites()
           + " commits)";
     }
-    return counts.requests() == capture.requests()
+    return info.slice() != null || counts.requests() == capture.requests()
         ? ""
         : "it judged " + counts.requests() + " of " + capture.requests() + " requests";
   }
@@ -117,7 +120,10 @@ final class Verdicts {
           + String.join(", ", differing);
     }
     if (counts.requests() == counts.interrupted()) {
-      return "the capture has no request to compare. Did the clients use the production gateways?";
+      // A slice has still compared the rows at its end.
+      return info.slice() != null
+          ? ""
+          : "the capture has no request to compare. Did the clients use the production gateways?";
     }
     long notAccepted = counts.undecidable() - accepted;
     double percent = 100.0 * notAccepted / counts.requests();

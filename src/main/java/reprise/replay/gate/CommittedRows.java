@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import reprise.capture.Captures;
 import reprise.capture.Manifest;
 import reprise.model.Failure;
+import reprise.replay.RowChanges;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.vault.Vault;
@@ -22,6 +23,7 @@ final class CommittedRows {
   private static final Duration PATIENCE = Duration.ofMinutes(1);
 
   private final Env env;
+  private final RowChanges changes;
   private final CompletableFuture<Manifest> capture;
   private final SequencedMap<Long, CompletableFuture<SortedMap<Long, byte[]>>> ranges =
       new LinkedHashMap<>(KEPT_RANGES, 0.75f, true);
@@ -29,6 +31,7 @@ final class CommittedRows {
 
   CommittedRows(Env env, Vault vault, String captureName) {
     this.env = env;
+    changes = new RowChanges(env, vault);
     capture = Futures.retry(env, PATIENCE, () -> new Captures(env, vault).get(captureName));
   }
 
@@ -64,11 +67,6 @@ final class CommittedRows {
   private CompletableFuture<SortedMap<Long, byte[]>> read(long from) {
     return capture.thenCompose(
         manifest ->
-            Futures.retry(
-                env,
-                PATIENCE,
-                () ->
-                    CompletableFuture.failedFuture(
-                        Failure.refused(manifest.name() + " has no row changes at " + from))));
+            Futures.retry(env, PATIENCE, () -> changes.between(manifest, from, from + RANGE)));
   }
 }

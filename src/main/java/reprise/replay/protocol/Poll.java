@@ -15,6 +15,7 @@ import reprise.runtime.Method;
  *
  * @param testDatabase the one that the lanes are for: an agent serves a run on each
  * @param epoch grows with each poll of a run
+ * @param lastChunk the plan's pages after it are fetched only once they are needed
  */
 public record Poll(
     int testDatabase,
@@ -22,6 +23,7 @@ public record Poll(
     long epoch,
     String attempt,
     Plan plan,
+    int lastChunk,
     boolean keepFindings,
     List<Lease> lanes) {
   private static final Codec<Plan> PLAN = Codec.json(Plan.class);
@@ -87,6 +89,7 @@ public record Poll(
                       .varint(poll.epoch)
                       .string(poll.attempt)
                       .value(poll.plan, PLAN)
+                      .varint(poll.lastChunk)
                       .bool(poll.keepFindings)
                       .list(poll.lanes, LEASE),
               in ->
@@ -96,6 +99,7 @@ public record Poll(
                       in.varint(),
                       in.string(),
                       in.value(PLAN),
+                      in.smallVarint(),
                       in.bool(),
                       in.list(LEASE))),
           new Codec<>(

@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import reprise.model.Done;
 import reprise.pgtypes.SqlError;
 import reprise.runtime.Futures;
@@ -16,7 +15,7 @@ import reprise.store.kv.WriteSet;
 /** Compares what a store holds right after a commit with what production's commit wrote. */
 final class ReadBack {
   private static final String DATA_CORRUPTED = "XX001";
-  private static final int KEYS_AT_ONCE = 1024;
+  private static final int KEYS_AT_ONCE = 64;
 
   private final Storage storage;
   private final Snapshot after;
@@ -36,24 +35,22 @@ final class ReadBack {
   }
 
   private CompletableFuture<Done> compare(WriteSet.TableWrites writes) {
-    List<WriteSet.Change> all = writes.changes();
-    List<List<WriteSet.Change>> batches =
-        IntStream.iterate(0, from -> from < all.size(), from -> from + KEYS_AT_ONCE)
-            .mapToObj(from -> all.subList(from, Math.min(all.size(), from + KEYS_AT_ONCE)))
-            .toList();
-    return Futures.forEach(batches, 1, batch -> compare(writes.table(), batch))
+    return Futures.forEach(
+            writes.changes(), KEYS_AT_ONCE, change -> compare(writes.table(), change))
         .thenCompose(_ -> writes.scope() == WriteSet.Scope.CLEAR ? count(writes) : Futures.done());
   }
 
-  private CompletableFuture<Done> compare(String table, List<WriteSet.Change> changes) {
+  /** A scan always asks the shard. A cache of rows would hide a write that the shard has lost. */
+  private CompletableFuture<Done> compare(String table, WriteSet.Change change) {
+    byte[] key = change.key();
     return storage
-        .get(after, table, changes.stream().map(WriteSet.Change::key).toList())
+        .scan(after, table, key, Arrays.copyOf(key, key.length + 1), 1)
         .thenApply(
             found ->
                 note(
                     table,
-                    IntStream.range(0, changes.size())
-                        .allMatch(i -> Arrays.equals(found.get(i), changes.get(i).value()))));
+                    Arrays.equals(
+                        found.isEmpty() ? null : found.getFirst().value(), change.value())));
   }
 
   /** A table that was emptied holds the commit's own rows and no others. */

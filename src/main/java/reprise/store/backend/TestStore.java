@@ -1,8 +1,10 @@
 package reprise.store.backend;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +44,9 @@ public final class TestStore implements TestDatabase {
 
   /** The latest timestamp at which the store was seen to hold its starting state. */
   private long readyAt = -1;
+
+  /** The snapshot of the last {@link #digests}. The run's tickets keep its rows readable. */
+  private @Nullable Snapshot digested;
 
   /** Its rows pass through this process. */
   <S extends Storage & StoreAdmin> TestStore(Env env, S store, Captures captures) {
@@ -216,7 +221,8 @@ public final class TestStore implements TestDatabase {
 
   @Override
   public CompletableFuture<TableDigests> digests() {
-    return atLatest(admin::digests).thenApply(Digests::withSchema);
+    return atLatest(now -> admin.digests(now).whenComplete((_, _) -> digested = now))
+        .thenApply(Digests::withSchema);
   }
 
   @Override
@@ -224,6 +230,16 @@ public final class TestStore implements TestDatabase {
     return admin
         .endRun(run, Long.parseLong(attempt))
         .thenApply(foreign -> new FinalState(TableDigests.NONE, foreign));
+  }
+
+  /** A new attempt first fences the commits that are still on their way. */
+  @Override
+  public CompletableFuture<Done> rewind(String run, Collection<byte[]> commits) {
+    return admin
+        .beginAttempt(run, false, "")
+        .thenCompose(_ -> Undo.of(storage, requireNonNull(digested), commits))
+        .thenCompose(undo -> atLatest(now -> storage.commit(now, undo, null)))
+        .thenApply(_ -> Done.DONE);
   }
 
   private CompletableFuture<Done> checkSuits(Manifest capture) {

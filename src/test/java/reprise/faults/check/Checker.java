@@ -114,7 +114,7 @@ public final class Checker {
   }
 
   private void checkRuns(String name, Contents capture, Graph graph) {
-    Map<String, List<Long>> causesOfBug = new HashMap<>();
+    Map<List<Object>, List<Long>> causesOfBug = new HashMap<>();
     for (Ran run : history.all(Ran.class, it -> it.capture().equals(name))) {
       var executions = new Executions(history, run, capture, graph);
       executions.check(found);
@@ -126,7 +126,8 @@ public final class Checker {
               .map(Reported::request)
               .sorted()
               .toList();
-      List<Long> earlier = causesOfBug.computeIfAbsent(run.bug(), _ -> causes);
+      List<Long> earlier =
+          causesOfBug.computeIfAbsent(List.of(run.bug(), run.stretch()), _ -> causes);
       found.require(
           causes.equals(earlier),
           FIRST_CAUSES_ARE_STABLE,

@@ -23,6 +23,9 @@ import reprise.faults.check.Fact.Started;
 final class Executions {
   private final Contents capture;
   private final Graph graph;
+  private final Fact.Stretch stretch;
+  private final Set<Long> own = new HashSet<>();
+  private final Set<Long> commits;
   private final List<Started> starts;
   private final List<Finished> finishes;
   private final Map<Long, Long> firstFinish = new HashMap<>();
@@ -34,6 +37,18 @@ final class Executions {
   Executions(History history, Ran run, Contents capture, Graph graph) {
     this.capture = capture;
     this.graph = graph;
+    stretch = run.stretch();
+    commits = Set.copyOf(capture.commits.values());
+    var openers = new HashMap<Long, Long>();
+    for (Captured request : capture.requests) {
+      if (request.opens()) {
+        openers.put(request.session(), request.id());
+      }
+      long opener = openers.getOrDefault(request.session(), request.id());
+      if (stretch.from() <= opener && opener <= stretch.until()) {
+        own.add(request.id());
+      }
+    }
     Set<Long> attempts = new HashSet<>();
     history
         .all(Started.class, it -> isDuring(run, it.at()))
@@ -52,6 +67,16 @@ final class Executions {
         answers.computeIfAbsent(finish.request(), _ -> new ArrayList<>()).add(finish.answer());
       }
     }
+  }
+
+  /** The requests that the run was to judge. */
+  List<Captured> ownRequests() {
+    return capture.requests.stream().filter(it -> own.contains(it.id())).toList();
+  }
+
+  /** Whether the run must have left a commit's rows, whoever judged it. */
+  boolean reaches(long commit) {
+    return commit <= stretch.until() || own.contains(commit);
   }
 
   /** One answer for each attempt that ran the request. */
@@ -85,6 +110,13 @@ final class Executions {
           "request %s ran twice in attempt %s",
           request,
           start.attempt());
+      found.require(
+          own.contains(request)
+              || (request >= stretch.from() && capture.request(request).kind().equals("commit")),
+          WRITES_APPLY_ONCE,
+          "request %s ran, and is not in %s",
+          request,
+          stretch);
       attemptBegan.merge(start.attempt(), start.at(), Math::min);
       for (List<Long> predecessors : List.of(graph.planned(request), graph.observed(request))) {
         for (long predecessor : predecessors) {
@@ -99,8 +131,11 @@ final class Executions {
       }
     }
     for (Captured request : capture.requests) {
+      long id = request.id();
+      boolean due =
+          own.contains(id) || (commits.contains(id) && id >= stretch.from() && reaches(id));
       found.require(
-          !answers(request.id()).isEmpty(), WRITES_APPLY_ONCE, "%s never finished", request);
+          !due || !answers(id).isEmpty(), WRITES_APPLY_ONCE, "%s never finished", request);
     }
     checkFencing(startedAt, attemptBegan, found);
   }
@@ -108,7 +143,7 @@ final class Executions {
   /** Once a later attempt is at work, an earlier one gets no snapshot and commits nothing. */
   private void checkFencing(
       Map<Execution, Long> startedAt, NavigableMap<Long, Long> attemptBegan, Violations found) {
-    Set<Long> fenced = new HashSet<>(capture.commits.values());
+    Set<Long> fenced = new HashSet<>(commits);
     fenced.addAll(capture.openers.values());
     for (Finished finish : finishes) {
       var successor = attemptBegan.higherEntry(finish.attempt());
@@ -125,16 +160,25 @@ final class Executions {
     }
   }
 
-  /** A join node finishes with the last of its predecessors. Chains of them can be long. */
+  /** A join node, or a request of another slice that has no rows to apply. */
+  private boolean onlyOrders(long node) {
+    return graph.isJoin(node)
+        || (node >= stretch.from()
+            && !own.contains(node)
+            && !commits.contains(node)
+            && !firstFinish.containsKey(node));
+  }
+
+  /** What only orders finishes with the last of its predecessors. Chains of those can be long. */
   private long finishOf(long node, Map<Long, Long> joins) {
-    if (!graph.isJoin(node)) {
-      return firstFinish.getOrDefault(node, Fact.NEVER);
+    if (!onlyOrders(node)) {
+      return node < stretch.from() ? 0 : firstFinish.getOrDefault(node, Fact.NEVER);
     }
     var stack = new ArrayDeque<>(List.of(node));
     while (!joins.containsKey(node)) {
       List<Long> sources = graph.planned(stack.element());
       List<Long> unknown =
-          sources.stream().filter(it -> graph.isJoin(it) && !joins.containsKey(it)).toList();
+          sources.stream().filter(it -> onlyOrders(it) && !joins.containsKey(it)).toList();
       if (unknown.isEmpty()) {
         joins.put(
             stack.pop(), sources.stream().mapToLong(it -> finishOf(it, joins)).max().orElse(0));

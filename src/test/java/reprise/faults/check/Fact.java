@@ -136,12 +136,14 @@ public sealed interface Fact {
    * A run that reached its end, from its first command to the answer of its last.
    *
    * @param bug what was planted, or empty
+   * @param stretch what it was to replay
    * @param rows the test database's rows after it
    */
   record Ran(
       String run,
       String capture,
       String bug,
+      Stretch stretch,
       long began,
       long ended,
       String verdict,
@@ -150,6 +152,11 @@ public sealed interface Fact {
       boolean finalStateEqual,
       List<String> rows)
       implements Fact {}
+
+  /** The transactions that begin at these requests, both included. */
+  record Stretch(long from, long until) {
+    public static final Stretch ALL = new Stretch(1, NEVER);
+  }
 
   /** A mismatch as it was reported. It is a first cause if {@code cause} is {@code request}. */
   record Reported(String run, long request, List<Long> path, boolean fromBase, long cause)

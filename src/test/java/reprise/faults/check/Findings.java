@@ -29,12 +29,15 @@ record Findings(
     Violations found) {
 
   void check() {
-    long requests = capture.requests.stream().filter(it -> !it.kind().equals("auxiliary")).count();
+    List<Captured> own = executions.ownRequests();
+    boolean whole = run.stretch().equals(Fact.Stretch.ALL);
+    long requests = own.stream().filter(it -> !it.kind().equals("auxiliary")).count();
     require(run.requests() == requests, "it judged %s requests of %s", run.requests(), requests);
     boolean clean = reported.isEmpty() && run.finalStateEqual();
     boolean comparedNothing =
-        capture.requests.stream()
-            .allMatch(it -> it.kind().equals("auxiliary") || it.is(Mark.INTERRUPTED));
+        whole
+            && own.stream()
+                .allMatch(it -> it.kind().equals("auxiliary") || it.is(Mark.INTERRUPTED));
     String verdict = !clean ? "regressions" : comparedNothing ? "inconclusive" : "consistent";
     require(
         run.mismatches() == reported.size() && run.verdict().equals(verdict),
@@ -53,7 +56,8 @@ record Findings(
         run.run(),
         reported.size(),
         run.finalStateEqual());
-    if (bugFree || run.finalStateEqual()) {
+    // A slice compares the rows at its cut, and reports a later lost write as a mismatch.
+    if (bugFree || (whole ? run.finalStateEqual() : clean)) {
       checkRows();
     }
   }
@@ -62,7 +66,11 @@ record Findings(
   private void checkEachOnce() {
     Set<Long> listed = new HashSet<>();
     reported.forEach(it -> require(listed.add(it.request()), "%s is reported twice", it.request()));
-    for (Captured request : capture.requests) {
+    List<Captured> own = executions.ownRequests();
+    require(
+        own.stream().map(Captured::id).toList().containsAll(listed),
+        "it reports requests of another slice");
+    for (Captured request : own) {
       List<Answer> answers = executions.answers(request.id());
       boolean judged =
           !request.is(Mark.INTERRUPTED)
@@ -86,7 +94,7 @@ record Findings(
   /** The product's marks excuse other answers only for the 0.1% that a run may leave undecided. */
   private void checkExcuses(long requests) {
     List<Long> excused =
-        capture.requests.stream()
+        executions.ownRequests().stream()
             .filter(
                 it -> it.is(Mark.UNDECIDABLE) && !executions.answers(it.id()).contains(it.answer()))
             .map(Captured::id)
@@ -175,8 +183,9 @@ record Findings(
     Work work = clients.byTag.get(tag);
     return work != null
         && (capture.commits.containsKey(work)
-            || (work.sent.end() == End.COMMITTED
-                && capture.before(work.sent.endAnswered(), capture.window.stopCalled())));
+            ? executions.reaches(capture.commits.get(work))
+            : work.sent.end() == End.COMMITTED
+                && capture.before(work.sent.endAnswered(), capture.window.stopCalled()));
   }
 
   private boolean require(boolean holds, String otherwise, Object... details) {

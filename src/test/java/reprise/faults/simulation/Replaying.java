@@ -21,6 +21,7 @@ import reprise.replay.coordinator.Replays;
 import reprise.run.RunInfo;
 import reprise.run.RunResult;
 import reprise.run.Runs;
+import reprise.run.Slice;
 import reprise.runtime.Env;
 import reprise.runtime.Node.Role;
 import reprise.runtime.Node.Side;
@@ -47,6 +48,7 @@ final class Replaying {
   private final String bug;
   private final Scope scope;
   private final double speed;
+  private Slice slice;
   private String run;
 
   Replaying(
@@ -58,6 +60,13 @@ final class Replaying {
     this.bug = bug;
     this.scope = scope;
     speed = scope == Scope.NOTHING ? 0 : world.pick(List.of(0.0, 0.0, 0.3, 1.0, 3.0));
+  }
+
+  /** Replays only that much of the capture. */
+  Replaying narrowedTo(Slice part) {
+    world.tell("narrowing the replay to " + part);
+    slice = part;
+    return this;
   }
 
   void run() {
@@ -81,6 +90,10 @@ final class Replaying {
                 .run(run, began, ended)
                 .thenApply(_ -> run));
     world.count("runs");
+    if (slice != null) {
+      world.count("slices");
+      world.count("slices with further attempts", Math.min(1, result.attempts() - 1));
+    }
     world.count("agents taken over", result.takeovers());
     world.count("further attempts", result.attempts() - 1);
     world.count("mismatches", result.counts().mismatches());
@@ -122,7 +135,7 @@ final class Replaying {
     Supplier<List<Machine>> targets = scope == Scope.ONE_AGENT ? () -> agent : this::targets;
     mayhem.spread(2, Duration.ofSeconds(2), targets);
     int[] left = {world.random.nextInt(1, 7)};
-    int oneIn = (int) capture.requests() / left[0] + 1;
+    int oneIn = (int) (slice == null ? capture.requests() : slice.length()) / left[0] + 1;
     boolean wakesEarly = world.oneIn(2);
     world.onRequest =
         () -> {
@@ -188,7 +201,8 @@ final class Replaying {
     Instant now = Instant.ofEpochMilli(env.wallMicros() / 1000);
     run = runs.newName(now);
     boolean skipIdle = world.oneIn(4);
-    return new RunInfo(run, capture.name(), plan, now, true, speed, skipIdle, false, bug, 0);
+    var whole = new RunInfo(run, capture.name(), plan, now, true, speed, skipIdle, false, bug, 0);
+    return slice == null ? whole : whole.withSlice(slice);
   }
 
   private CompletableFuture<RunResult> resume(Replays replays) {

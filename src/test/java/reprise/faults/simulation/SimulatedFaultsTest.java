@@ -19,6 +19,7 @@ class SimulatedFaultsTest {
             "agents taken over",
             "further attempts",
             "resumes",
+            "slices with further attempts",
             "seeds with a checkpoint",
             "statements with too old a snapshot",
             "mismatches")) {

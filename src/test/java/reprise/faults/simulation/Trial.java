@@ -18,6 +18,7 @@ import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.plan.build.Planning;
 import reprise.plan.format.Plan;
+import reprise.run.Slice;
 import reprise.runtime.Env;
 import reprise.runtime.Node.Role;
 import reprise.runtime.Node.Side;
@@ -119,6 +120,24 @@ final class Trial {
     } else if (world.oneIn(3)) {
       new Replaying(world, mayhem, operator, capture, "", Replaying.Scope.NOTHING)
           .runWithIntruder();
+    }
+    if (capture.requests() > 0 && world.oneIn(2)) {
+      replaySlice(capture, bug, scope);
+    }
+  }
+
+  /** A short slice is mostly its two cuts. */
+  private void replaySlice(Manifest capture, String bug, Replaying.Scope scope) {
+    long from = world.random.nextLong(1, capture.requests() + 1);
+    long longest = world.oneIn(2) ? 20 : capture.requests();
+    var slice =
+        new Slice(from, Math.min(capture.requests(), from + world.random.nextLong(longest)));
+    new Replaying(world, mayhem, operator, capture, bug, scope).narrowedTo(slice).run();
+    if (!bug.isEmpty()) {
+      mayhem.settle();
+      new Replaying(world, mayhem, operator, capture, bug, Replaying.Scope.NOTHING)
+          .narrowedTo(slice)
+          .run();
     }
   }
 

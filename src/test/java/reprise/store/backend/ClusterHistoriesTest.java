@@ -49,7 +49,7 @@ class ClusterHistoriesTest {
     Env env = sim.client("user");
     Vault vault = Vaults.connect(env, cluster);
     var captures = new Captures(env, vault);
-    Manifest capture = capture(nodes, env, captures);
+    Manifest capture = capture(nodes, env, captures, 300);
 
     var options = new Planning.Options(0, 1 + sim.random().nextInt(7), Plan.Granularity.ROW);
     Plan plan = sim.await(Planning.build(env, cluster, vault, capture, options, Progress.NONE));
@@ -66,7 +66,7 @@ class ClusterHistoriesTest {
   }
 
   /** In half of the runs, a store node restarts while the clients run. */
-  private static Manifest capture(SimCluster nodes, Env env, Captures captures) {
+  static Manifest capture(SimCluster nodes, Env env, Captures captures, int leastMillis) {
     Simulation sim = nodes.sim();
     Cluster cluster = nodes.cluster();
     Address gateway = cluster.nodes(Node.Role.GATEWAY, Node.Side.PRODUCTION).getFirst().data();
@@ -83,7 +83,7 @@ class ClusterHistoriesTest {
     sim.runFor(Duration.ofMillis(50));
     CaptureSource source = StoreBackend.captureSource(env, cluster);
     sim.await(captures.start("it", source));
-    sim.runFor(Duration.ofMillis(300));
+    sim.runFor(Duration.ofMillis(leastMillis));
     if (sim.random().nextBoolean()) {
       List<Node> stores = cluster.nodes(Node.Role.STORE, Node.Side.PRODUCTION);
       nodes.machine(stores.get(sim.random().nextInt(stores.size()))).restart();

@@ -1,0 +1,82 @@
+package reprise.replay.coordinator;
+
+import java.util.concurrent.CompletableFuture;
+import reprise.model.Done;
+import reprise.replay.Cut;
+import reprise.replay.RowChanges;
+import reprise.run.Checkpoint;
+import reprise.runtime.Futures;
+
+/**
+ * Takes a run over its slice's end. Nothing after the cut starts until the rows have been compared
+ * there and the answer is saved. The <i>tail</i> then runs until the slice's own transactions have
+ * ended.
+ */
+final class SliceEnd {
+  /** How far the tail first reaches: a sixth of a second, at 25,000 requests a second. */
+  private static final long FIRST_TAIL = 4096;
+
+  /** Each further reach costs a round of polls, so they grow. */
+  private static final int GROWTH = 3;
+
+  /** The rows of a longer tail would be too many to pass through the command. */
+  private static final long LONGEST_REWOUND = 500_000;
+
+  private final Cut cut;
+  private final long last;
+  private long horizon;
+
+  SliceEnd(Cut cut) {
+    this.cut = cut;
+    last = cut.position() - 1;
+    horizon = last;
+  }
+
+  /** No step above this position may start. */
+  long horizon(Ledger ledger) {
+    long judged = ledger.compared();
+    boolean stillOpen = isCompared(ledger.saved().standing()) && ledger.settled() < last;
+    if (stillOpen && judged >= horizon) {
+      horizon = judged + Math.max(FIRST_TAIL, GROWTH * (judged - last));
+    }
+    return horizon;
+  }
+
+  boolean isReached(Ledger ledger) {
+    return ledger.compared() >= last;
+  }
+
+  /** Only the slice's own transactions hold a lane's mark back. */
+  boolean isPassed(Ledger ledger) {
+    return isCompared(ledger.standing()) && ledger.settled() >= last;
+  }
+
+  CompletableFuture<Done> compareIfReached(Job job, Ledger ledger, Pacer pacer) {
+    if (!isReached(ledger) || isCompared(ledger.standing())) {
+      return Futures.done();
+    }
+    pacer.hold();
+    return Futures.retry(job.env(), Job.PATIENCE, job.database()::digests)
+        .thenCompose(
+            found -> {
+              // A later attempt may have got there first, and let the tail change the rows.
+              if (!isCompared(ledger.standing())) {
+                ledger.noteCut(cut.digests().differences(found));
+              }
+              return ledger.save();
+            });
+  }
+
+  /** Takes the tail's commits back, so that the database can go on to the next slice. */
+  CompletableFuture<Done> rewind(Job job, RowChanges changes) {
+    return horizon == last || horizon - last > LONGEST_REWOUND
+        ? Futures.done()
+        : changes
+            .between(job.capture(), cut.position(), horizon + 1)
+            .thenCompose(tail -> job.database().rewind(job.info().run(), tail.values()));
+  }
+
+  private static boolean isCompared(Checkpoint.Standing standing) {
+    return standing.differingAtCut() != null;
+  }
+}

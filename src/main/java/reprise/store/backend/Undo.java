@@ -1,0 +1,54 @@
+package reprise.store.backend;
+
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import reprise.runtime.Futures;
+import reprise.store.kv.Codecs;
+import reprise.store.kv.Snapshot;
+import reprise.store.kv.Storage;
+import reprise.store.kv.WriteSet;
+
+/**
+ * Builds the writes that take commits back. It does not refill a table that one of them emptied.
+ */
+final class Undo {
+  private Undo() {}
+
+  /** Gives each key in the encoded write sets the value that it had {@code before}. */
+  static CompletableFuture<WriteSet> of(
+      Storage storage, Snapshot before, Collection<byte[]> commits) {
+    var keys = new TreeMap<String, SortedSet<byte[]>>();
+    for (byte[] commit : commits) {
+      for (WriteSet.TableWrites writes : Codecs.WRITES.decode(commit).tables()) {
+        SortedSet<byte[]> ofTable =
+            keys.computeIfAbsent(writes.table(), _ -> new TreeSet<>(Arrays::compareUnsigned));
+        writes.changes().forEach(change -> ofTable.add(change.key()));
+      }
+    }
+    return Futures.all(
+            keys.entrySet().stream()
+                .map(table -> read(storage, before, table.getKey(), List.copyOf(table.getValue())))
+                .toList())
+        .thenApply(WriteSet::new);
+  }
+
+  private static CompletableFuture<WriteSet.TableWrites> read(
+      Storage storage, Snapshot before, String table, List<byte[]> keys) {
+    return storage
+        .get(before, table, keys)
+        .thenApply(
+            values ->
+                new WriteSet.TableWrites(
+                    table,
+                    WriteSet.Scope.ROWS,
+                    IntStream.range(0, keys.size())
+                        .mapToObj(i -> new WriteSet.Change(keys.get(i), values.get(i)))
+                        .toList()));
+  }
+}
