@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -13,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -31,8 +33,8 @@ import reprise.runtime.RpcClient;
 
 /**
  * Hands tasks to planners until each has a result. A planner that stops answering loses its tasks
- * to the others, and a task that is slow gets a second copy. It remembers which planners have run
- * each task, since they hold its intermediates.
+ * to the others, and a task that is slow gets a second copy. It remembers which planners hold each
+ * task's intermediates.
  */
 final class Dispatcher {
   private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
@@ -213,19 +215,32 @@ final class Dispatcher {
         && env.nanoTime() - assignment.started > SLOW_NANOS + 3 * others.getAverage();
   }
 
-  /** A task that runs again avoids its holders, as its readers may be cut off from just those. */
+  /**
+   * A task that runs again avoids its last planner, as its readers may be cut off from that one.
+   */
   private @Nullable Worker idlest(Assignment assignment) {
     if (limit > 0 && workers.stream().mapToInt(worker -> worker.running).sum() >= limit) {
       return null;
     }
-    List<Worker> holders = holders(assignment.task.id());
+    List<Worker> last = holders(assignment.task.id()).stream().limit(1).toList();
     return workers.stream()
         .filter(worker -> worker.slots > 0 && env.nanoTime() - worker.restUntil >= 0)
         .filter(worker -> limit > 0 || worker.running < worker.slots)
         .filter(worker -> !assignment.copies.contains(worker))
         .min(
-            Comparator.<Worker, Boolean>comparing(holders::contains)
+            Comparator.<Worker, Boolean>comparing(last::contains)
                 .thenComparingDouble(Worker::loadWithOneMore))
+        .orElse(null);
+  }
+
+  /** The next planner that answers, and one on another machine if there is such a one. */
+  private @Nullable Worker backupOf(Worker worker) {
+    var others = new ArrayList<>(workers);
+    Collections.rotate(others, -workers.indexOf(worker));
+    return others.stream()
+        .skip(1)
+        .filter(other -> other.slots > 0)
+        .min(Comparator.comparing(other -> other.node.host().equals(worker.node.host())))
         .orElse(null);
   }
 
@@ -233,9 +248,12 @@ final class Dispatcher {
     worker.running++;
     assignment.copies.add(worker);
     long sent = env.nanoTime();
+    Worker backup = backupOf(worker);
     var call =
         new PlannerCalls.Run(
-            assignment.task, assignment.task.producers().stream().map(this::sources).toList());
+            assignment.task,
+            assignment.task.producers().stream().map(this::sources).toList(),
+            backup == null ? null : backup.node.control());
     worker
         .client
         .call(PlannerCalls.RUN, call, TASK_TIMEOUT)
@@ -244,7 +262,9 @@ final class Dispatcher {
               worker.running--;
               assignment.copies.remove(worker);
               if (error == null && result.lost().isEmpty()) {
-                note(assignment.task.id(), result, worker);
+                Stream.of(backup, worker)
+                    .filter(Objects::nonNull)
+                    .forEach(holder -> note(assignment.task.id(), result, holder));
               }
               if (active.contains(assignment)) {
                 if (error != null) {

@@ -65,6 +65,7 @@ public final class Planner {
     var planner = new Planner(env, vault, node);
     control.on(PlannerCalls.RUN, planner::accept);
     control.answer(PlannerCalls.SILENT, planner.shuffle::avoid);
+    control.on(PlannerCalls.COPY, planner.spill::keep);
     control.on(PlannerCalls.READ, planner.spill::read);
     control.answer(
         PlannerCalls.HOLDINGS, folder -> new PlannerCalls.Holdings(planner.spill.finished(folder)));
@@ -100,8 +101,7 @@ public final class Planner {
               "a task needs about %d MiB, and the planner has %d: give a higher --chunks"
                   .formatted(task.memory() >> 20, Runtime.getRuntime().maxMemory() >> 20)));
     }
-    return memory
-        .with(task.memory(), () -> run.run(reading, storing))
+    return run.run(memory, reading, storing)
         .whenComplete(
             (result, error) -> {
               if (error != null) {

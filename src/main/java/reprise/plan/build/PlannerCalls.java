@@ -1,13 +1,16 @@
 package reprise.plan.build;
 
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
 import reprise.model.Codec;
 import reprise.model.Done;
-import reprise.plan.stages.Stage;
+import reprise.plan.stages.Job;
 import reprise.plan.stages.Task;
 import reprise.runtime.Address;
 import reprise.runtime.Method;
@@ -20,17 +23,24 @@ final class PlannerCalls {
   static final Duration SILENCE = Duration.ofSeconds(2);
 
   /**
-   * @param holders for each of the task's {@link Task#producers producers}, the planners that have
-   *     run it, the latest first
+   * @param holders for each of the task's {@link Task#producers producers}, the planners that
+   *     should have its intermediates
+   * @param backup the planner that gets a copy of what the task leaves, if there is another
    */
-  record Run(Task task, List<List<Address>> holders) {}
+  record Run(Task task, List<List<Address>> holders, @Nullable Address backup) {}
 
-  /** What one task of the build in {@code folder} left for another. */
-  record Intermediate(String folder, Task.Id from, Task.Id to) {}
+  /** A blob of the build in {@code folder}. */
+  record Name(String folder, String key) {}
+
+  /** Some of the blobs that a task left. The last such batch says that the task has finished. */
+  record Copy(Job job, Map<String, byte[]> blobs, @Nullable Finished finished) {}
 
   record Finished(Task.Id id, Task.Result result) {}
 
   record Holdings(List<Finished> tasks) {}
+
+  private static final Codec<Job> JOB = Codec.json(Job.class);
+  private static final Codec<Finished> FINISHED = Codec.json(Finished.class);
 
   static final Method<Run, Task.Result> RUN =
       Method.of("plan.run", Codec.json(Run.class), Codec.json(Task.Result.class));
@@ -46,12 +56,15 @@ final class PlannerCalls {
   static final Method<String, Holdings> HOLDINGS =
       Method.of("plan.holdings", Codec.STRING, Codec.json(Holdings.class));
 
-  static final Method<Intermediate, Optional<byte[]>> READ =
+  static final Method<Copy, Done> COPY =
+      Method.of("plan.copy", new Codec<>(PlannerCalls::write, PlannerCalls::readCopy), Codec.DONE);
+
+  static final Method<Name, Optional<byte[]>> READ =
       Method.of(
           "plan.read",
           new Codec<>(
-              (name, out) -> write(name.to, write(name.from, out.string(name.folder))),
-              in -> new Intermediate(in.string(), readId(in), readId(in))),
+              (name, out) -> out.string(name.folder).string(name.key),
+              in -> new Name(in.string(), in.string())),
           new Codec<>(
               (blob, out) -> {
                 out.bool(blob.isPresent());
@@ -61,11 +74,18 @@ final class PlannerCalls {
 
   private PlannerCalls() {}
 
-  private static ByteWriter write(Task.Id id, ByteWriter out) {
-    return out.int8(id.stage().ordinal()).varint(id.index());
+  private static void write(Copy copy, ByteWriter out) {
+    out.value(copy.job, JOB).varint(copy.blobs.size());
+    copy.blobs.forEach((key, bytes) -> out.string(key).bytes(bytes));
+    out.list(copy.finished == null ? List.of() : List.of(copy.finished), FINISHED);
   }
 
-  private static Task.Id readId(ByteReader in) {
-    return new Task.Id(Stage.values()[in.int8()], in.smallVarint());
+  private static Copy readCopy(ByteReader in) {
+    Job job = in.value(JOB);
+    var blobs = new LinkedHashMap<String, byte[]>();
+    for (int left = in.count(); left > 0; left--) {
+      blobs.put(in.string(), in.bytes());
+    }
+    return new Copy(job, blobs, in.list(FINISHED).stream().findAny().orElse(null));
   }
 }

@@ -1,44 +1,47 @@
 package reprise.plan.build;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import reprise.model.Done;
-import reprise.plan.build.PlannerCalls.Intermediate;
+import reprise.model.Failure;
+import reprise.plan.build.PlannerCalls.Name;
 import reprise.runtime.Address;
 import reprise.runtime.Env;
+import reprise.runtime.Method;
 import reprise.runtime.RpcClient;
 
-/** Fetches intermediates from the planners that made them. */
+/** Moves intermediates between planners. */
 final class Shuffle {
-  private static final Duration READ_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
-  /** Heartbeats have a connection of their own, so that a long queue of reads is no silence. */
+  /** Heartbeats have a connection of their own, so that a long queue of transfers is no silence. */
   private final class Peer {
-    final RpcClient reads;
+    final RpcClient transfers;
     final RpcClient heartbeats;
     int waiting;
     boolean watching;
     long avoidUntil = env.nanoTime();
 
     Peer(Address address) {
-      reads = new RpcClient(env, address);
+      transfers = new RpcClient(env, address);
       heartbeats = new RpcClient(env, address);
     }
 
-    CompletableFuture<Optional<byte[]>> read(Intermediate name) {
+    <Q, R> CompletableFuture<R> call(Method<Q, R> method, Q request) {
       if (env.nanoTime() - avoidUntil < 0) {
-        return completedFuture(Optional.empty());
+        return failedFuture(Failure.unreachable("the planner has fallen silent"));
       }
       waiting++;
       watch();
-      return TaskRun.orLost(reads.call(PlannerCalls.READ, name, READ_TIMEOUT))
-          .whenComplete((_, _) -> waiting--);
+      return transfers.call(method, request, TIMEOUT).whenComplete((_, _) -> waiting--);
     }
 
     void watch() {
@@ -58,7 +61,7 @@ final class Shuffle {
 
     void avoid() {
       avoidUntil = env.nanoTime() + PlannerCalls.SILENCE.toNanos();
-      reads.close();
+      transfers.close();
     }
 
     void watchAgain() {
@@ -78,25 +81,34 @@ final class Shuffle {
     this.spill = spill;
   }
 
-  /** Gives up the reads from a planner, and those of the next moments. */
+  /** Gives up the transfers with a planner, and those of the next moments. */
   Done avoid(Address planner) {
-    peers.computeIfAbsent(planner, Peer::new).avoid();
+    peer(planner).avoid();
     return Done.DONE;
   }
 
   /** Empty if none of the holders gives it. */
-  CompletableFuture<Optional<byte[]>> read(Intermediate name, List<Address> holders) {
+  CompletableFuture<Optional<byte[]>> read(Name name, List<Address> holders) {
     CompletableFuture<Optional<byte[]>> found = completedFuture(Optional.empty());
-    for (Address holder : holders) {
+    for (Address holder :
+        holders.stream().sorted(Comparator.comparing(holder -> !holder.equals(self))).toList()) {
       found =
           found.thenCompose(blob -> blob.isPresent() ? completedFuture(blob) : read(name, holder));
     }
     return found;
   }
 
-  private CompletableFuture<Optional<byte[]>> read(Intermediate name, Address holder) {
+  private CompletableFuture<Optional<byte[]>> read(Name name, Address holder) {
     return holder.equals(self)
         ? spill.read(name)
-        : peers.computeIfAbsent(holder, Peer::new).read(name);
+        : TaskRun.orLost(peer(holder).call(PlannerCalls.READ, name));
+  }
+
+  CompletableFuture<Done> send(PlannerCalls.Copy copy, Address to) {
+    return peer(to).call(PlannerCalls.COPY, copy);
+  }
+
+  private Peer peer(Address planner) {
+    return peers.computeIfAbsent(planner, Peer::new);
   }
 }

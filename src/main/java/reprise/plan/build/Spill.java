@@ -16,7 +16,7 @@ import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.model.Hashes;
 import reprise.plan.build.PlannerCalls.Finished;
-import reprise.plan.build.PlannerCalls.Intermediate;
+import reprise.plan.build.PlannerCalls.Name;
 import reprise.plan.format.PlanFolders;
 import reprise.plan.stages.Job;
 import reprise.plan.stages.Task;
@@ -26,9 +26,8 @@ import reprise.runtime.Futures;
 import reprise.vault.Vault;
 
 /**
- * The results and intermediates of the tasks that this planner has run. They can be computed again,
- * so this is their only copy, it is not synced, and it lasts only until the build or the planner
- * ends.
+ * The results and intermediates of the tasks that this planner has run or backs up. They can be
+ * computed again, so they are not synced, and last only until the build or the planner ends.
  */
 final class Spill {
   private static final String FOLDER = "spill";
@@ -38,7 +37,7 @@ final class Spill {
 
   /** One build's share. */
   private record Held(
-      String path, Disk.File file, Map<Intermediate, Place> places, Map<Task.Id, Finished> tasks) {}
+      String path, Disk.File file, Map<String, Place> places, Map<Task.Id, Finished> tasks) {}
 
   private final Env env;
   private final Vault vault;
@@ -52,41 +51,41 @@ final class Spill {
     env.disk().delete(FOLDER);
   }
 
-  /** Completes once the task counts as finished here. */
-  CompletableFuture<Done> keep(Task task, Task.Output output) {
-    String folder = task.job().folder();
+  CompletableFuture<Done> keep(PlannerCalls.Copy copy) {
+    String folder = copy.job().folder();
     refuseIfEnded(folder);
-    var places = new HashMap<Intermediate, Place>();
     return Futures.done()
-        .thenApply(_ -> builds.computeIfAbsent(folder, _ -> open(task.job())))
-        .thenCompose(
-            held -> {
-              var writes = new ArrayList<CompletableFuture<Done>>();
-              output
-                  .work()
-                  .forEach(
-                      (reader, bytes) -> {
-                        var place = new Place(held.file.size(), bytes.length, Hashes.of(bytes));
-                        places.put(new Intermediate(folder, task.id(), reader), place);
-                        writes.add(held.file.write(place.offset, bytes));
-                      });
-              return Futures.all(writes).thenApply(_ -> held);
-            })
-        .handle(
-            (held, error) -> {
-              if (error != null) {
-                throw Failure.unreachable("cannot write to its disk: " + Failure.describe(error));
+        .thenCompose(_ -> write(builds.computeIfAbsent(folder, _ -> open(copy.job())), copy))
+        .exceptionally(
+            error -> {
+              throw Failure.unreachable("cannot write to its disk: " + Failure.describe(error));
+            });
+  }
+
+  private static CompletableFuture<Done> write(Held held, PlannerCalls.Copy copy) {
+    var writes = new ArrayList<CompletableFuture<Void>>();
+    copy.blobs()
+        .forEach(
+            (key, bytes) -> {
+              var place = new Place(held.file.size(), bytes.length, Hashes.of(bytes));
+              writes.add(
+                  held.file.write(place.offset, bytes).thenRun(() -> held.places.put(key, place)));
+            });
+    Finished finished = copy.finished();
+    return Futures.all(writes)
+        .thenApply(
+            _ -> {
+              if (finished != null) {
+                held.tasks.put(finished.id(), finished);
               }
-              held.places.putAll(places);
-              held.tasks.put(task.id(), new Finished(task.id(), output.result()));
               return Done.DONE;
             });
   }
 
   /** Empty if it is not here, or is damaged. */
-  CompletableFuture<Optional<byte[]>> read(Intermediate name) {
+  CompletableFuture<Optional<byte[]>> read(Name name) {
     Held held = builds.get(name.folder());
-    Place place = held == null ? null : held.places.get(name);
+    Place place = held == null ? null : held.places.get(name.key());
     if (held == null || place == null) {
       return completedFuture(Optional.empty());
     }

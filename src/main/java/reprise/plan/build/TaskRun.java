@@ -11,11 +11,13 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import reprise.capture.Captures;
 import reprise.capture.block.BlockReader;
 import reprise.capture.block.CallFormat;
 import reprise.model.Done;
 import reprise.model.Failure;
+import reprise.plan.build.PlannerCalls.Copy;
 import reprise.plan.input.BlockFetch;
 import reprise.plan.input.Prefetch;
 import reprise.plan.input.Ranks;
@@ -42,9 +44,11 @@ final class TaskRun {
   private final Shuffle shuffle;
   private final Task task;
   private final List<List<Address>> holders;
+  private final @Nullable Address backup;
   private final Job job;
   private final int index;
   private final List<Task.Id> lost = new ArrayList<>();
+  private final CompletableFuture<Task.Result> result = new CompletableFuture<>();
 
   TaskRun(Env env, Vault vault, Spill spill, Shuffle shuffle, PlannerCalls.Run call) {
     this.env = env;
@@ -53,6 +57,7 @@ final class TaskRun {
     this.shuffle = shuffle;
     this.task = call.task();
     this.holders = call.holders();
+    this.backup = call.backup();
     this.job = task.job();
     this.index = task.id().index();
   }
@@ -66,15 +71,33 @@ final class TaskRun {
                 : failedFuture(error));
   }
 
-  CompletableFuture<Task.Result> run(Allowance reading, Allowance storing) {
-    return reading
-        .with(1, this::prepare)
+  /** The result does not wait for the backup, but the task holds its memory until then. */
+  CompletableFuture<Task.Result> run(Allowance memory, Allowance reading, Allowance storing) {
+    memory
+        .with(
+            task.memory(),
+            () -> reading.with(1, this::prepare).thenCompose(work -> finish(work, storing)))
+        .whenComplete(
+            (_, error) -> {
+              if (error != null) {
+                result.completeExceptionally(error);
+              }
+            });
+    return result;
+  }
+
+  private CompletableFuture<Done> finish(Callable<Task.Output> computation, Allowance storing) {
+    if (!lost.isEmpty()) {
+      result.complete(new Task.Result(lost, 0, List.of(), Map.of(), null));
+      return Futures.done();
+    }
+    return env.offload(computation)
+        .thenCompose(output -> storing.with(1, () -> store(output)))
         .thenCompose(
-            computation ->
-                lost.isEmpty()
-                    ? env.offload(computation)
-                        .thenCompose(output -> storing.with(1, () -> store(output)))
-                    : completedFuture(new Task.Result(lost, 0, List.of(), Map.of(), null)));
+            kept -> {
+              result.complete(Objects.requireNonNull(kept.finished()).result());
+              return backup == null ? Futures.done() : backUp(kept, backup);
+            });
   }
 
   /** Reads the inputs, and returns what is left to compute. */
@@ -112,7 +135,7 @@ final class TaskRun {
 
   private CompletableFuture<byte[]> input(Task.Id producer, List<Address> from) {
     return shuffle
-        .read(new PlannerCalls.Intermediate(job.folder(), producer, task.id()), from)
+        .read(new PlannerCalls.Name(job.folder(), key(producer, task.id())), from)
         .thenApply(
             blob -> {
               if (blob.isEmpty()) {
@@ -122,13 +145,27 @@ final class TaskRun {
             });
   }
 
-  private CompletableFuture<Task.Result> store(Task.Output output) {
-    return putAll(output.plan())
-        .thenCompose(_ -> spill.keep(task, output))
-        .thenApply(_ -> output.result());
+  private CompletableFuture<Copy> store(Task.Output output) {
+    var blobs = new LinkedHashMap<String, byte[]>();
+    output.work().forEach((reader, bytes) -> blobs.put(key(task.id(), reader), bytes));
+    var kept = new Copy(job, blobs, new PlannerCalls.Finished(task.id(), output.result()));
+    return Futures.forEach(
+            batches(output.plan()), 2, batch -> vault.putRecomputable(job.folder(), batch))
+        .thenCompose(_ -> spill.keep(kept))
+        .thenApply(_ -> kept);
   }
 
-  private CompletableFuture<Done> putAll(Map<String, byte[]> blobs) {
+  private CompletableFuture<Done> backUp(Copy kept, Address to) {
+    return Futures.forEach(
+            batches(kept.blobs()), 1, batch -> shuffle.send(new Copy(job, batch, null), to))
+        .thenCompose(_ -> shuffle.send(new Copy(job, Map.of(), kept.finished()), to));
+  }
+
+  private static String key(Task.Id from, Task.Id to) {
+    return from.stage() + "." + from.index() + "/" + to.stage() + "." + to.index();
+  }
+
+  private static List<Map<String, byte[]>> batches(Map<String, byte[]> blobs) {
     var batches = new ArrayList<Map<String, byte[]>>();
     long bytes = BATCH_BYTES;
     for (Map.Entry<String, byte[]> blob : blobs.entrySet()) {
@@ -139,6 +176,6 @@ final class TaskRun {
       batches.getLast().put(blob.getKey(), blob.getValue());
       bytes += blob.getValue().length;
     }
-    return Futures.forEach(batches, 2, batch -> vault.putRecomputable(job.folder(), batch));
+    return batches;
   }
 }
