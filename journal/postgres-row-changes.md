@@ -41,3 +41,21 @@ before it freed its locks, which is what the timeline needs.
 
 `status` cannot wait for the ordering pass. So gateways keep a bit for each ID that they recorded, and whoever reads the log or the stream asks them about
 the commits that would be gaps. Reading the whole trail in `status` would have been simpler, and would take minutes late in a large capture.
+
+## Mending
+
+The first design was the prototype's: run the statement, always roll it back, and apply production's rows. Going through today's verdicts showed four ways
+in which that makes them worse.
+
+| Case | Always rolling back would | What is done |
+|---|---|---|
+| A doubtful write happens to come out the same. | turn a `consistent` run into an `inconclusive` one | Compare first. Production's rows must be there, written by this transaction, and the server's counts of written rows must agree. |
+| `SET cents = price(kg)` on a table whose audit trigger reads the clock | overwrite a changed price, which was a regression before | Only the cells that would have been tainted are open. A difference in any other is a mismatch of that very statement. |
+| A changed trigger also writes to another table. | erase that | If the same rows were written, the open values are replaced in place, and the rest stays. |
+| An earlier regression is in another column of the row. | erase that | Only the columns that the statement may write are applied, and what they held is compared. |
+
+A statement's changes are told from the rest of its transaction's by the log's position after each statement. Telling them apart by table needed no probe, but
+fails on the commonest case: a claim and its "done" update the same table in one transaction.
+
+Locks matter as much as rows. A `SELECT … FOR UPDATE SKIP LOCKED` has no changes to mend, but if it keeps the wrong row locked, another session's mend waits for it.
+The same goes for a claim whose transaction rolls back. Both are undone if their result differs.

@@ -121,10 +121,11 @@ final class Rig implements AutoCloseable {
   }
 
   /** Restores, makes a change to the test database, and replays on that. */
-  Ran replayAfter(String capture, String change) {
+  Ran replayAfter(String capture, String change, String... flags) {
     withOwnPrograms("restore", capture).expect(0);
     cluster.psql(TEST_GATEWAY, change).expect(0);
-    return replay(capture, "--no-restore");
+    return replay(
+        capture, Stream.concat(Stream.of("--no-restore"), Stream.of(flags)).toArray(String[]::new));
   }
 
   /** Replays, and expects every request to match. */

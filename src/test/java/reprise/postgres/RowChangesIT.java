@@ -5,11 +5,13 @@ import static reprise.harness.LocalCluster.awaitUntil;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import reprise.harness.Ran;
 import reprise.host.PostgresServer;
 import tools.jackson.databind.JsonNode;
 
@@ -173,6 +175,136 @@ class RowChangesIT {
             second -> assertThat(second).contains("changed the catalog"));
     assertThat(rig.cluster.run("capture", "stop", capture).expect(3).out())
         .contains("transaction " + update, "has no replica identity");
+  }
+
+  @Test
+  void aJobQueueTaintsNothingAndAChangedPriceIsARegression() throws Exception {
+    Rig.execute(
+        direct,
+        """
+        CREATE TABLE jobs (id int PRIMARY KEY, kg int, taken timestamptz, done bool);
+        INSERT INTO jobs SELECT i, i FROM generate_series(1, 500) i;
+        CREATE TABLE bills (job int PRIMARY KEY, cents int)
+        """);
+    String capture = rig.capture(() -> rig.clients(6, RowChangesIT::work));
+    JsonNode run = expectMended(capture);
+    // Each job has one claim, and half of them a clock besides. One that is given up has all four.
+    assertThat(run.get("undecidable").asLong()).isBetween(240L, 6L * 50 * 2);
+    assertThat(
+            rig.cluster
+                .json("report", run.get("run").asString())
+                .get("undecidable_statements")
+                .toString())
+        .doesNotContain("JOIN");
+    assertThat(rig.replayAfter(capture, price(3)).expect(1).json().get("mismatches").asLong())
+        .isEqualTo(6 * 45);
+  }
+
+  private static void work(Connection connection, int number) throws SQLException {
+    String next =
+        "SELECT id FROM jobs WHERE taken IS NULL ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED";
+    connection.setAutoCommit(false);
+    for (int i = 0; i < 50; i++) {
+
+      Object job =
+          Rig.run(
+                  connection,
+                  "UPDATE jobs SET taken = clock_timestamp() WHERE id = (%s) RETURNING id"
+                      .formatted(number % 2 == 0 ? next : Rig.run(connection, next).getFirst()))
+              .getFirst();
+      Rig.run(connection, "INSERT INTO bills SELECT id, price(kg) FROM jobs WHERE id = ?", job);
+      Rig.run(connection, "UPDATE jobs SET done = true WHERE id = ?", job);
+      if (i % 10 == 0) {
+        connection.rollback();
+        continue;
+      }
+      connection.commit();
+      Rig.run(
+          connection, "SELECT cents, taken FROM bills JOIN jobs ON id = job WHERE job = ?", job);
+      connection.commit();
+    }
+  }
+
+  @Test
+  void eachKindOfChanceIsMendedWhereItHappens() throws Exception {
+    Rig.execute(
+        direct,
+        """
+        CREATE TABLE log (at timestamptz DEFAULT clock_timestamp(), n float);
+        CREATE TABLE child (id uuid PRIMARY KEY, rate int REFERENCES rate ON DELETE CASCADE);
+        CREATE FUNCTION churn() RETURNS void LANGUAGE sql AS $$
+          INSERT INTO child VALUES (gen_random_uuid(), 1);
+          UPDATE child SET id = gen_random_uuid(), rate = 2;
+          UPDATE rate SET note = random() WHERE id = 1; UPDATE rate SET cents = 7 WHERE id = 1
+        $$
+        """);
+    List<String> chances =
+        List.of(
+            "UPDATE rate SET cents = random() * 1e9",
+            "INSERT INTO log (n) SELECT random() FROM generate_series(1, 3)",
+            "SELECT churn()",
+            "INSERT INTO rate SELECT i, random() * 1e9 FROM generate_series(6, 999) i WHERE"
+                + " random() < 0.5",
+            "DELETE FROM rate WHERE random() < 0.5",
+            "BEGIN ISOLATION LEVEL REPEATABLE READ; UPDATE rate SET note = random(); SAVEPOINT s;"
+                + " DELETE FROM rate; ROLLBACK TO s; UPDATE rate SET note = note || '!'; COMMIT");
+    String capture =
+        rig.capture(
+            () -> chances.forEach(it -> client(it + "; TABLE rate; TABLE log; TABLE child")));
+    JsonNode run = expectMended(capture);
+    assertThat(run.get("undecidable").asLong()).isEqualTo(chances.size());
+    assertThat(run.get("reason").asString()).contains("production's rows: " + chances.size());
+  }
+
+  @Test
+  void mendingCoversNothingThatCanBeJudged() throws Exception {
+    Rig.execute(
+        direct,
+        """
+        CREATE TABLE audit (at timestamptz);
+        CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN INSERT INTO audit VALUES (clock_timestamp()); RETURN NULL; END';
+        CREATE TRIGGER noted AFTER UPDATE OF cents ON rate FOR EACH ROW EXECUTE FUNCTION note();
+        CREATE TABLE quote (id int PRIMARY KEY, cents int, at timestamptz);
+        CREATE FUNCTION fee() RETURNS int LANGUAGE sql AS 'SELECT 1'
+        """);
+    String capture =
+        rig.capture(
+            () ->
+                client(
+                    """
+                    UPDATE rate SET cents = price(5) WHERE id = 1;
+                    INSERT INTO quote SELECT 1, 0 WHERE random() < 2;
+                    UPDATE quote SET cents = fee(), at = clock_timestamp()
+                    """));
+    JsonNode run = expectMended(capture);
+    assertThat(run.get("undecidable").asLong()).as("the insert came out the same").isEqualTo(2);
+
+    String[] accepting = {"--accept", undecidableList(run)};
+    rig.expectConsistent(rig.replay(capture, accepting));
+    assertThat(rig.mismatches(rig.replayAfter(capture, price(3)).expect(1)))
+        .contains("it wrote cents = 15 for production's 10");
+    String fee = "CREATE OR REPLACE FUNCTION fee() RETURNS int LANGUAGE sql AS 'SELECT 2'";
+    assertThat(rig.replayAfter(capture, fee, accepting).expect(4).json().get("reason").asString())
+        .contains("what the change would make of 1 of the mended statements");
+  }
+
+  private static String undecidableList(JsonNode run) {
+    return rig.cluster
+        .folder()
+        .resolve("reports/" + run.get("run").asString() + "/undecidable.txt")
+        .toString();
+  }
+
+  private static JsonNode expectMended(String capture) {
+    Ran replay = rig.replay(capture);
+    JsonNode run = replay.json();
+    assertThat(run.get("mismatches").asLong()).as(() -> rig.mismatches(replay)).isZero();
+    assertThat(run.get("final_state").asString()).as(replay.out()).isEqualTo("equal");
+    assertThat(run.get("reason").asString())
+        .contains("mended")
+        .doesNotContain("could not be applied");
+    return run;
   }
 
   private static String price(int factor) {

@@ -20,6 +20,7 @@ import reprise.model.Touch;
 import reprise.pgtypes.Display;
 import reprise.pgwire.Fields;
 import reprise.postgres.raw.Exchange;
+import reprise.postgres.rows.RowChange;
 import reprise.postgres.text.Tokens;
 
 /** The values of one execution: its keys, and what the database made up for it. */
@@ -74,6 +75,11 @@ public final class Values {
   /** Whether the statement's own code, or a constraint, gets a value that is not known. */
   public boolean isUnknownInCode() {
     return unknownInCode || sparesMayFail;
+  }
+
+  /** Those that it made and that lasted, if they were recorded. */
+  public Optional<List<RowChange>> rowChanges() {
+    return writer.changes(call);
   }
 
   boolean hasUnknown(Touch rows, long columns) {

@@ -38,9 +38,16 @@ public final class Writer {
 
   /** The lasting row changes that one of its statements made, if they are known. */
   Optional<List<RowChange>> changes(Exchange call) {
-    if (committed && !lookedUp && survivors.rowChanges != null) {
+    RowIndex index = survivors.rowChanges;
+    if (!committed || index == null) {
+      return Optional.empty();
+    }
+    if (!index.has(xid)) {
+      return Optional.of(List.of());
+    }
+    if (!lookedUp) {
       lookedUp = true;
-      commit = survivors.rowChanges.find(xid).orElse(null);
+      commit = index.find(xid).orElse(null);
     }
     return Optional.ofNullable(commit).map(it -> it.between(call.loggedFrom, call.loggedTo));
   }

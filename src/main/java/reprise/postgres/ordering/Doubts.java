@@ -207,7 +207,7 @@ final class Doubts {
     if (doubts.contains(Doubt.SCHEMA_CHANGE)) {
       taintAll(cause, statement);
     }
-    boolean upsets = footprint.mayBeRejected() || !Collections.disjoint(doubts, UPSETTING);
+    boolean upsets = upsets(action, doubts);
     for (Footprint.Cells cells : upsets ? footprint.changes : footprint.reachedByValues()) {
       taint(cells.rows(), cells.columns(), cause, statement);
     }
@@ -226,6 +226,19 @@ final class Doubts {
           it -> taint(it.rows(), Table.ALL, Doubt.INHERITED, write.call.statement));
     }
     aftermath.follow(write, false);
+  }
+
+  /** Whether a statement with these doubts may lock other rows, or fail. */
+  static boolean upsets(Action action, Set<Doubt> doubts) {
+    return action.footprint.mayBeRejected() || !Collections.disjoint(doubts, UPSETTING);
+  }
+
+  boolean isTainted(List<Footprint.Cells> cells) {
+    return taints.reach(cells);
+  }
+
+  void count(Doubt doubt, Statement statement) {
+    tally(doubt, statement).requests++;
   }
 
   /** For a command that is not replayed, and that has committed a part of its work. */

@@ -21,6 +21,7 @@ import reprise.model.Touch;
 import reprise.postgres.base.Needs;
 import reprise.postgres.base.Usage;
 import reprise.postgres.objects.Footprint;
+import reprise.postgres.objects.Mends;
 import reprise.postgres.objects.Schema;
 import reprise.postgres.raw.ClockJumps;
 import reprise.postgres.raw.Exchange;
@@ -82,7 +83,12 @@ public final class Ordering {
     ledger = new Ledger(first);
     output = new Output(new ClockJumps(first.clock(), jumps), batches);
     doubts = new Doubts(schema);
-    stamper = new Stamper(output, doubts, ledger);
+    stamper =
+        new Stamper(
+            output,
+            doubts,
+            ledger,
+            rows == null ? null : new Mender(new Mends(schema, rows.keys), doubts));
     failures = new PendingFailures(stamper);
     strays = rows == null ? null : new Strays(schema, rows, ledger);
     timeline = new Timeline(first, last, stamper::observe, this::scheduleStray, this::fire);

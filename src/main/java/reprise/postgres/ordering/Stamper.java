@@ -3,6 +3,7 @@ package reprise.postgres.ordering;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import reprise.model.Outcome;
 import reprise.model.Request;
 import reprise.model.Statement;
@@ -27,6 +28,7 @@ final class Stamper {
   private final Output output;
   private final Doubts doubts;
   private final Ledger ledger;
+  private final @Nullable Mender mender;
 
   private final Running running = new Running();
   private final OpenTransactions open = new OpenTransactions();
@@ -38,7 +40,9 @@ final class Stamper {
 
   private long schemaChanges;
 
-  Stamper(Output output, Doubts doubts, Ledger ledger) {
+  /** {@code mender} is null without row changes. */
+  Stamper(Output output, Doubts doubts, Ledger ledger, @Nullable Mender mender) {
+    this.mender = mender;
     this.output = output;
     this.doubts = doubts;
     this.ledger = ledger;
@@ -277,6 +281,7 @@ final class Stamper {
     }
     doubts.judge(last, reasons, action.call.statement);
     doubts.relateToRaces(last, action, Directions.Race.NONE);
+    mend(last, action, reasons);
     opening(action, first);
     onceJudged(action, last, () -> start.fill(first));
     output.add(last);
@@ -339,10 +344,10 @@ final class Stamper {
     doubts.relateToRaces(step, action, race);
     action.transaction.cursors.follow(
         action, !reasons.isEmpty() || step.directions.race != Directions.Race.NONE);
-    if (!undone) {
+    if (!mend(step, action, reasons) && !undone) {
       doubts.spread(action, reasons);
     }
-    if (how == Directions.Action.RUN
+    if (step.directions.action == Directions.Action.RUN
         && footprint.mayMeetBadRow()
         && action.mayBeTried()
         && !action.failed()) {
@@ -360,6 +365,10 @@ final class Stamper {
       step.touch(footprint.searched);
     }
     return step;
+  }
+
+  private boolean mend(Step step, Action action, Set<Doubt> reasons) {
+    return mender != null && mender.mend(step, action, reasons);
   }
 
   private Set<Doubt> doubtsAbout(Action action) {

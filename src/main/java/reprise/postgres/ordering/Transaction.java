@@ -8,6 +8,7 @@ import reprise.postgres.objects.Footprint;
 import reprise.postgres.objects.UniqueKeys;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.text.AccessMode;
+import reprise.postgres.text.Verb;
 
 /** A whole captured transaction, and how far the order has got with it. */
 final class Transaction {
@@ -37,6 +38,8 @@ final class Transaction {
   boolean oneSnapshot;
   boolean dependsOnUser;
   boolean mayDrop;
+  boolean defersCode;
+  boolean rollsBackTo;
 
   /** Whether it passed no gateway, and is applied as rows. It has no request. */
   boolean stray;
@@ -101,6 +104,8 @@ final class Transaction {
       endCounts |= committed && !stray && action.isCommittedWrite();
       dependsOnUser |= action.footprint.dependsOnUser();
       mayDrop |= action.mayDrop();
+      defersCode |= action.footprint.effects.defersCode();
+      rollsBackTo |= action.verb == Verb.ROLLBACK_TO;
       takesKeys = takesKeys || (oneSnapshot && !UniqueKeys.taken(action.footprint).isEmpty());
       reads.add(action.footprint.reads);
       releases.add(action.locks());

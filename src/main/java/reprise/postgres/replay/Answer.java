@@ -27,6 +27,9 @@ final class Answer implements Pipe.Listener {
   /** Whether no other step was under way on its connection. */
   boolean alone = true;
 
+  /** Set if its writes are compared with production's. */
+  @Nullable Mending mending;
+
   private final Pipe.Listener next;
   private @Nullable Outcome error;
   private Map<Character, String> errorFields = Map.of();

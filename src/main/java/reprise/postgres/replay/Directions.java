@@ -73,7 +73,9 @@ public final class Directions {
      */
     UNDONE,
     /** It had no effect, and is all of its transaction. */
-    LONE_READ
+    LONE_READ,
+    /** Another result may mean that it has locked other rows, so its last try is then undone. */
+    CHOOSES_ROWS
   }
 
   /** What a step has to do with writes that raced with commits in production. */
@@ -123,7 +125,8 @@ public final class Directions {
               d -> d.describedParameters,
               (d, v) -> d.describedParameters = v)
           .with(Codecs.listOf(Codec.STRING), d -> d.warnings, (d, v) -> d.warnings = v)
-          .with(Codec.BYTES, d -> d.edits, (d, v) -> d.edits = v);
+          .with(Codec.BYTES, d -> d.edits, (d, v) -> d.edits = v)
+          .with(Codecs.listOf(Codec.STRING), d -> d.writtenTables, (d, v) -> d.writtenTables = v);
 
   public Action action;
   public Race race = Race.NONE;
@@ -183,6 +186,9 @@ public final class Directions {
 
   /** Production's row changes, as {@link Edit#encode} gives them, or nothing. */
   public byte[] edits = RowOrder.NONE;
+
+  /** If its last try is to be mended with those, all tables that it may write. */
+  public List<String> writtenTables = List.of();
 
   public Directions(Action action) {
     this.action = action;

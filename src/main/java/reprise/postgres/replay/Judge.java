@@ -28,8 +28,8 @@ import reprise.postgres.text.Tokens;
  * one of the step's doubts can bring about that very {@link Difference}.
  */
 final class Judge {
-  /** Stands for notices that differ. It is the code of a warning, which no real error has. */
-  private static final String OTHER_NOTICES = "01000";
+  /** Stands for notices or writes that differ. It is a warning's code, which no real error has. */
+  static final String OTHER_EFFECT = "01000";
 
   /** The changes to settings and users that can alter a cast, a view or what a policy shows. */
   private static final Pattern ALTERS_SORT_KEYS =
@@ -229,7 +229,7 @@ final class Judge {
     return how.map(
             it ->
                 OutcomeBuilder.failed(
-                    OTHER_NOTICES, "the result matches, but " + it, outcome.micros()))
+                    OTHER_EFFECT, "the result matches, but " + it, outcome.micros()))
         .orElse(outcome);
   }
 

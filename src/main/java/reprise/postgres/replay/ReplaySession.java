@@ -134,6 +134,9 @@ final class ReplaySession implements ReplayBackend.Session {
       return CompletableFuture.failedFuture(lostWrite);
     }
     link.owner = new Batch.Owner(position, work);
+    Mending mending =
+        directions.writtenTables.isEmpty() ? null : new Mending(attempt, link, directions, text);
+    answer.mending = mending;
     var sender = new Sender(attempt, link, directions);
     Batch batch = sender.send(work, shape, answer, matched != null);
     var judge = new Judge(attempt, link, position, work, directions, answer, text);
@@ -145,10 +148,11 @@ final class ReplaySession implements ReplayBackend.Session {
               return answer.outcome(work.expected(), shape.sampling.latency(micros, answer.alone));
             })
         .thenCompose(new Waits(attempt, link, batch, directions, shape, answer, text)::judge)
-        .thenCompose(outcome -> sender.endTry(work, shape, outcome))
+        .thenCompose(outcome -> sender.endTry(work, shape, answer, outcome))
         .thenCompose(outcome -> judge.compare(outcome, batch.notices))
         .thenCompose(outcome -> conclude(link, directions, work.expected(), outcome, answer))
-        .thenCompose(judge::excuse);
+        .thenCompose(judge::excuse)
+        .thenApply(judged -> mending == null ? judged : mending.judge(judged, work.expected()));
   }
 
   @Override

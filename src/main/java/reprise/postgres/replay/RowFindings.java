@@ -51,6 +51,7 @@ final class RowFindings {
     use.ifPresent(
         it -> {
           judgeStrays(it);
+          judgeMends();
           judgeFailures();
         });
   }
@@ -74,6 +75,21 @@ final class RowFindings {
     if (!changed.isEmpty()) {
       notRun("the writes to %s that passed no gateway".formatted(String.join(", ", changed)));
     }
+  }
+
+  private void judgeMends() {
+    long changed = count(RowFunctions.Origin.CHANGED_CODE);
+    long mended = count(RowFunctions.Origin.MENDED) + changed;
+    if (mended > 0) {
+      notes.add("Statements whose writes were mended with production's rows: " + mended + ".");
+    }
+    if (changed > 0) {
+      notRun(changed + " of the mended statements");
+    }
+  }
+
+  private long count(RowFunctions.Origin origin) {
+    return database.number("SELECT count(*) FROM reprise.applied WHERE origin = ?", origin.name());
   }
 
   private void notRun(String writes) {

@@ -18,7 +18,10 @@ final class RowFunctions {
 
   /** Why a step writes production's rows. */
   enum Origin {
-    STRAY
+    STRAY,
+    MENDED,
+    /** It is mended, and uses changed code. */
+    CHANGED_CODE
   }
 
   private RowFunctions() {}
@@ -38,7 +41,7 @@ final class RowFunctions {
         database.text(
             "SELECT concat_ws(', ', 'pg_catalog', %s, 'pg_temp')"
                 .formatted(SearchPaths.EVERY_SCHEMA));
-    for (String function : List.of("reprise.apply")) {
+    for (String function : List.of("reprise.apply", "reprise.before_mending", "reprise.mend")) {
       database.execute(
           "ALTER FUNCTION %s %s SET search_path = %s; GRANT EXECUTE ON FUNCTION %1$s TO PUBLIC"
               .formatted(function, settings, path));
@@ -54,14 +57,13 @@ final class RowFunctions {
     }
   }
 
+  static String bytea(byte[] json) {
+    return SessionSetup.bytea(new String(json, UTF_8));
+  }
+
   static void apply(
       Attempt attempt, Connection link, Origin origin, byte[] edits, Pipe.Listener listener) {
     link.send(
-        APPLY,
-        List.of(
-            attempt.ticket.captureFolder(),
-            origin.name(),
-            SessionSetup.bytea(new String(edits, UTF_8))),
-        listener);
+        APPLY, List.of(attempt.ticket.captureFolder(), origin.name(), bytea(edits)), listener);
   }
 }

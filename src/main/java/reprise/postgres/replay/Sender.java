@@ -7,6 +7,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
@@ -131,11 +132,14 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
         }
       }
       case TRY, LAST_TRY -> {
-        if (mayStay(work) && shape.verb == Verb.QUERY) {
+        if (mayStay(work) && staysUnlessItFails(shape, answer)) {
           runUnlessItFails(work.call(), answer);
         } else if (mayStay(work)) {
           beginTry(answer);
+          Optional.ofNullable(answer.mending)
+              .ifPresent(it -> it.beforeStatement(answer::noteError));
           run(work.call(), answer);
+          Optional.ofNullable(answer.mending).ifPresent(Mending::afterStatement);
         } else if (!matched) {
           runAndUndo(work.call(), answer);
         }
@@ -208,15 +212,31 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
     return directions.action == Directions.Action.LAST_TRY && !work.expected().failed();
   }
 
-  /** Ends a last try that is no query. It stays only if it changed no rows, as in production. */
-  CompletableFuture<Outcome> endTry(Step.Work work, Shape shape, Outcome outcome) {
-    if (!mayStay(work) || shape.verb == Verb.QUERY) {
+  private boolean staysUnlessItFails(Shape shape, Answer answer) {
+    return shape.verb == Verb.QUERY
+        && answer.mending == null
+        && !directions.is(Directions.Flag.CHOOSES_ROWS);
+  }
+
+  /**
+   * Ends any other last try. It stays only if it locked and changed the rows that production's did.
+   */
+  CompletableFuture<Outcome> endTry(Step.Work work, Shape shape, Answer answer, Outcome outcome) {
+    if (!mayStay(work) || staysUnlessItFails(shape, answer)) {
       return CompletableFuture.completedFuture(outcome);
     }
-    if (outcome.failed() || outcome.rowCount() != work.expected().rowCount()) {
-      undoTry();
-    } else {
+    Mending mending = answer.mending;
+    if (!outcome.failed()
+        && (outcome.sameResultAs(work.expected()) || !directions.is(Directions.Flag.CHOOSES_ROWS))
+        && (mending == null
+            ? outcome.rowCount() == work.expected().rowCount()
+            : mending.hasProductionsRows())) {
       keepTry();
+    } else {
+      undoTry();
+      if (mending != null) {
+        mending.replace();
+      }
     }
     return link.finish(UNHEARD).answered.thenApply(_ -> outcome);
   }

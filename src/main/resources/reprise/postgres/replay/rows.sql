@@ -50,11 +50,25 @@ BEGIN
   END IF;
 END $$;
 
+-- Finds the row that an edit is for, and keeps what an update is about to overwrite.
+CREATE OR REPLACE FUNCTION reprise.note_old_row(edit jsonb) RETURNS tid LANGUAGE plpgsql AS $$
+DECLARE
+  old record := reprise.find((edit->>'table')::regclass, edit->'key', (edit->'unique')::boolean,
+    reprise.columns_of(edit));
+BEGIN
+  IF old.place IS NOT NULL AND edit->>'kind' = 'update' AND (edit->'unique')::boolean THEN
+    INSERT INTO reprise.overwritten
+    SELECT (edit->'position')::bigint, edit->>'table', edit->'key', old.cells, old.age < age(began)
+    FROM reprise.rows_run;
+  END IF;
+  RETURN old.place;
+END $$;
+
 CREATE OR REPLACE FUNCTION reprise.make(edit jsonb) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   relation regclass := edit->>'table';
   columns text[] := reprise.columns_of(edit);
-  old record;
+  place tid;
 BEGIN
   IF edit->>'kind' = 'insert' THEN
     EXECUTE (SELECT format('INSERT INTO %s %s', relation, coalesce(
@@ -63,16 +77,13 @@ BEGIN
       FROM unnest(columns) AS name);
     RETURN;
   END IF;
-  old := reprise.find(relation, edit->'key', (edit->'unique')::boolean, columns);
-  IF old.place IS NULL THEN
+  place := reprise.note_old_row(edit);
+  IF place IS NULL THEN
     RAISE no_data_found USING MESSAGE = format('the row %s is missing', edit->'key');
   ELSIF edit->>'kind' = 'delete' THEN
-    EXECUTE format('DELETE FROM ONLY %s WHERE ctid = $1', relation) USING old.place;
+    EXECUTE format('DELETE FROM ONLY %s WHERE ctid = $1', relation) USING place;
   ELSE
-    INSERT INTO reprise.overwritten
-    SELECT (edit->'position')::bigint, edit->>'table', edit->'key', old.cells, old.age < age(began)
-    FROM reprise.rows_run WHERE (edit->'unique')::boolean;
-    PERFORM reprise.set_columns(edit, old.place, columns);
+    PERFORM reprise.set_columns(edit, place, columns);
   END IF;
 END $$;
 
@@ -94,4 +105,76 @@ BEGIN
   EXCEPTION WHEN OTHERS THEN
     INSERT INTO reprise.applied VALUES (origin, edit->>'table', SQLSTATE, SQLERRM);
   END;
+END $$;
+
+-- How many rows of these tables and their heirs this session has written, or null if it does not count.
+CREATE OR REPLACE FUNCTION reprise.written(tables bytea) RETURNS bigint LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN (WITH RECURSIVE tree (part) AS (
+      SELECT to_regclass(name)::oid FROM jsonb_array_elements_text(convert_from(tables, 'UTF8')::jsonb) AS name
+      UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = part)
+    SELECT sum(pg_stat_get_xact_tuples_inserted(part) + pg_stat_get_xact_tuples_updated(part)
+      + pg_stat_get_xact_tuples_deleted(part))
+    FROM tree WHERE current_setting('track_counts')::boolean);
+END $$;
+
+CREATE OR REPLACE FUNCTION reprise.before_mending(key text, edits bytea, tables bytea) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER AS $$
+BEGIN
+  PERFORM reprise.require_key(key);
+  PERFORM reprise.note_old_row(edit) FROM jsonb_array_elements(convert_from(edits, 'UTF8')::jsonb) AS edit
+  WHERE edit->>'kind' = 'update' AND (edit->'unique')::boolean AND (edit->'check'->'first')::boolean;
+  PERFORM set_config('reprise.written', reprise.written(tables)::text, true);
+END $$;
+
+-- Compares what a statement has just written with the edits, and answers as Mending.java expects.
+-- Only if it has written those very rows, the values that are in doubt are replaced.
+CREATE OR REPLACE FUNCTION reprise.mend(key text, origin text, edits bytea, tables bytea) RETURNS text
+LANGUAGE plpgsql SECURITY DEFINER AS $$
+DECLARE
+  usual text := current_setting('session_replication_role');
+  list jsonb := convert_from(edits, 'UTF8');
+  alike boolean := (reprise.written(tables) - nullif(current_setting('reprise.written'), '')::bigint
+    = jsonb_array_length(list)) IS TRUE;
+  patches jsonb[] := '{}';
+  edit jsonb;
+  own record;
+  differing text[];
+BEGIN
+  PERFORM reprise.require_key(key);
+  FOR edit IN SELECT e FROM jsonb_array_elements(list) AS e WHERE e->'check'->'left' <> 'null' LOOP
+    -- Without a key, only a scan finds a row.
+    IF NOT (edit->'unique')::boolean
+      AND (edit->>'kind' <> 'insert' OR pg_relation_size(edit->>'table') > 1 << 20) THEN
+      alike := false;
+      CONTINUE;
+    END IF;
+    own := reprise.find((edit->>'table')::regclass, edit->'check'->'left', (edit->'unique')::boolean,
+      reprise.columns_of(edit));
+    IF (CASE edit->>'kind' WHEN 'delete' THEN own.place IS NOT NULL ELSE (own.age <= 0) IS NOT TRUE END) THEN
+      IF (edit->'check'->'steady')::boolean THEN
+        RETURN format('it did not %s the row %s of %s', edit->>'kind', edit->'check'->'left', edit->>'table');
+      END IF;
+      alike := false;
+      CONTINUE;
+    END IF;
+    differing := ARRAY(SELECT c.key FROM jsonb_each(own.cells) AS c WHERE value <> edit->'row'->c.key);
+    IF NOT edit->'check'->'open' ?& differing THEN
+      RETURN (SELECT format('it wrote %s = %s for production''s %s, in the row %s of %s', name,
+          coalesce(left(own.cells->>name, 40), 'NULL'), coalesce(left(edit->'row'->>name, 40), 'NULL'),
+          edit->'check'->'left', edit->>'table')
+        FROM unnest(differing) AS name WHERE NOT edit->'check'->'open' ? name LIMIT 1);
+    ELSIF differing <> '{}' THEN
+      patches := patches || jsonb_build_object('edit', edit, 'place', own.place, 'columns', differing);
+    END IF;
+  END LOOP;
+  IF NOT alike OR patches = '{}' THEN
+    RETURN CASE WHEN alike THEN 'same' ELSE 'other rows' END;
+  END IF;
+  PERFORM set_config('session_replication_role', 'replica', true);
+  PERFORM reprise.set_columns(patch->'edit', (patch->>'place')::tid,
+    ARRAY(SELECT jsonb_array_elements_text(patch->'columns'))) FROM unnest(patches) AS patch;
+  PERFORM set_config('session_replication_role', usual, true);
+  INSERT INTO reprise.applied VALUES (origin);
+  RETURN 'patched';
 END $$;
