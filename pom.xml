@@ -36,6 +36,8 @@
     <dependency><groupId>org.bouncycastle</groupId><artifactId>bcpkix-jdk18on</artifactId><version>1.87</version></dependency>
     <dependency><groupId>com.ongres.scram</groupId><artifactId>scram-client</artifactId><version>3.4</version></dependency>
     <dependency><groupId>org.postgresql</groupId><artifactId>postgresql</artifactId><version>42.7.15</version></dependency>
+    <!-- The driver brings it anyway. The compiler needs it to read the annotations of its COPY classes. -->
+    <dependency><groupId>org.checkerframework</groupId><artifactId>checker-qual</artifactId><version>3.55.1</version></dependency>
     <!-- Only its grammar is used, and not its database drivers. -->
     <dependency>
       <groupId>org.pgcodekeeper</groupId><artifactId>pgcodekeeper-core</artifactId><version>13.1.0</version>

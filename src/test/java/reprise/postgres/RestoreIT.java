@@ -59,6 +59,42 @@ class RestoreIT {
         .isEqualTo("0");
   }
 
+  /** The large table's size is overstated, so that it is split without being slow to copy. */
+  @Test
+  void aBaseThatIsCopiedInPiecesIsWhole() throws Exception {
+    rig.reset(
+        """
+        CREATE TABLE large (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, gone int, v text UNIQUE,
+          twice int GENERATED ALWAYS AS (id * 2) STORED) WITH (fillfactor = 10, autovacuum_enabled = off);
+        ALTER TABLE large DROP gone;
+        INSERT INTO large (v) SELECT E'\\t\\\\.\\né' || i || repeat('x', 300) FROM generate_series(1, 5000) i;
+        UPDATE pg_class SET relpages = 33000 WHERE oid = 'large'::regclass;
+        CREATE TYPE mood AS ENUM ('a', 'b', 'c', 'd');
+        CREATE TABLE hashed (m mood, n int) PARTITION BY HASH (m);
+        DO $$ BEGIN FOR i IN 0..119 LOOP
+          EXECUTE format('CREATE TABLE h%s (n int, m mood); ALTER TABLE hashed ATTACH PARTITION h%1$s'
+            ' FOR VALUES WITH (MODULUS 120, REMAINDER %1$s)', i);
+        END LOOP; END $$;
+        CREATE INDEX ON hashed (n); INSERT INTO hashed SELECT unnest(enum_range(NULL::mood)), 1;
+        CREATE TABLE bare (); INSERT INTO bare DEFAULT VALUES;
+        CREATE SEQUENCE untouched START 7; SELECT lo_from_bytea(4242, 'kept');
+        """);
+    String capture =
+        capture(
+            "SELECT count(*), sum(twice), max(v) FROM large",
+            "INSERT INTO large (v) VALUES ('new')",
+            "SELECT * FROM hashed ORDER BY m",
+            "SELECT lo_get(4242), count(*) FROM bare");
+    rig.withOwnPrograms("restore", capture).expect(0);
+    assertThat(onTest("SELECT last_value, is_called FROM untouched")).isEqualTo("7|f");
+    assertThat(onTest("SELECT last_value FROM large_id_seq")).isEqualTo("5000");
+    assertThat(onTest("SELECT count(*) FROM pg_index WHERE indexrelid > 16384 AND NOT indisvalid"))
+        .isEqualTo("0");
+    assertThat(onTest("SELECT count(DISTINCT xmin::text) FROM large")).isEqualTo("3");
+    rig.expectConsistent(rig.replay(capture, "--no-restore"));
+    execute(rig.production, "SELECT lo_unlink(4242)");
+  }
+
   @Test
   void rowsThatTheirConstraintsWouldNowRefuseAreRestoredAndNotPrinted() throws Exception {
     rig.reset(

@@ -12,13 +12,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import reprise.model.Failure;
 import reprise.postgres.server.ServerUrl;
 
 /** A dump's parts, as pg_restore reads them. */
 public record Archive(int count, IntFunction<byte[]> parts) {
-  private static final List<String> CHECKED_BY_AGE =
-      List.of("CONSTRAINT|INDEX(?! ATTACH)", "FK CONSTRAINT");
+  static final String INDEX = "CONSTRAINT|INDEX(?! ATTACH)";
+
+  private static final List<String> CHECKED_BY_AGE = List.of(INDEX, "FK CONSTRAINT");
 
   /** A foreign key's triggers fire in the order of their names, which end in OIDs. */
   private static final Comparator<Entry> BY_TRIGGER_NAME =
@@ -55,9 +58,14 @@ public record Archive(int count, IntFunction<byte[]> parts) {
         DATABASE.matcher(listed).results().findFirst().orElseThrow().group(1), entries);
   }
 
-  /** One of several dumps that lie one after another. */
-  Archive slice(int from, int length) {
-    return new Archive(length, part -> parts.apply(from + part));
+  /** Some parts of a whole base, by their numbers there. Its first is not in any archive. */
+  Archive select(List<Integer> numbers) {
+    return new Archive(numbers.size(), part -> parts.apply(numbers.get(part) - 1));
+  }
+
+  /** Fetches each part as it is needed. */
+  Stream<byte[]> stream() {
+    return IntStream.range(0, count).mapToObj(parts);
   }
 
   /** The SQL that restores an entry. */

@@ -9,18 +9,13 @@ import reprise.postgres.server.OffLoop;
 import reprise.vault.Vault;
 
 /**
- * How a capture began. It is the first part of the base, and the dump makes up the rest.
+ * How a capture began. It is the first part of the base, and says what the others hold.
  *
  * @param roster the incarnation of each gateway that began to record
- * @param rowDumps how many parts each dump of rows alone has. They come ahead of the main dump.
- *     Null before format 4.
+ * @param parts null before format 4, where all the other parts are one dump
  */
 public record Beginning(
-    int version,
-    Moment moment,
-    Shell shell,
-    List<String> roster,
-    @Nullable List<Integer> rowDumps) {
+    int version, Moment moment, Shell shell, List<String> roster, @Nullable Parts parts) {
   public static final String BACKEND = "postgres";
   public static final int VERSION = 4;
   public static final Codec<Beginning> CODEC = Codec.json(Beginning.class);

@@ -23,6 +23,8 @@ public final class Digests {
   /** Of a relation that was truncated or altered between the snapshot and its digest. */
   public static final Digest UNKNOWN = new Digest(-1, 0);
 
+  public static final Digest EMPTY = new Digest(0, 0);
+
   private static final String ROW = "ROW(r.*)::text";
   private static final String VALID_ROW =
       "convert_from(convert_to(%s, getdatabaseencoding()), getdatabaseencoding())".formatted(ROW);
@@ -30,12 +32,13 @@ public final class Digests {
   /** How the server names an invalid byte, in any language. */
   private static final Pattern BAD_BYTE = Pattern.compile("[ :]0x[0-9a-f]{2}\\b");
 
-  private static final String USERS_OWN =
-      """
-      nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'reprise')
-        AND NOT EXISTS (SELECT FROM pg_depend
-          WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')
-      """;
+  static final String OF_AN_EXTENSION =
+      "EXISTS (SELECT FROM pg_depend"
+          + " WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')";
+
+  static final String USERS_OWN =
+      "nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'reprise') AND NOT "
+          + OF_AN_EXTENSION;
 
   private static final String LARGE_OBJECTS =
       """
@@ -48,7 +51,7 @@ public final class Digests {
       """;
 
   /** As the transaction's snapshot has it, whatever the relation is called by now. */
-  private static final String NAME =
+  static final String NAME =
       "CASE nspname WHEN 'pg_catalog' THEN '' ELSE quote_ident(nspname) || '.' END"
           + " || quote_ident(relname)";
 
@@ -67,26 +70,11 @@ public final class Digests {
     return Stream.concat(tableSources(database).stream(), otherSources(database).stream()).toList();
   }
 
-  /** A foreign partition's rows are not the database's, and are left out. */
   public static List<Source> tableSources(Database database) {
     String query =
         """
-        WITH RECURSIVE tree (root, part) AS (
-          SELECT oid, oid FROM pg_class WHERE relkind = 'p' AND NOT relispartition
-          UNION ALL
-          SELECT root, inhrelid FROM tree JOIN pg_inherits ON inhparent = part
-        ), partly_foreign AS (
-          SELECT root, string_agg(format(' UNION ALL SELECT %%s FROM %%s',
-              (SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum) FROM pg_attribute
-                WHERE attrelid = root AND attnum > 0 AND NOT attisdropped), %1$s), '')
-            FILTER (WHERE relkind = 'r') AS own_rows
-          FROM tree JOIN pg_class c ON c.oid = part JOIN pg_namespace n ON n.oid = relnamespace
-          GROUP BY root HAVING bool_or(relkind = 'f')
-        )
-        SELECT %1$s, CASE WHEN root IS NOT NULL THEN format('(TABLE ONLY %%s%%s)', %1$s, own_rows)
-          WHEN relkind = 'r' THEN 'ONLY ' || %1$s ELSE %1$s END, c.oid
+        SELECT %1$s, CASE relkind WHEN 'r' THEN 'ONLY ' ELSE '' END || %1$s, c.oid
         FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-          LEFT JOIN partly_foreign ON root = c.oid
         WHERE relkind IN ('r', 'p') AND NOT relispartition AND %2$s
         """
             .formatted(NAME, USERS_OWN);
@@ -114,14 +102,22 @@ public final class Digests {
             .formatted(SearchPaths.EVERY_SCHEMA, from));
   }
 
-  public static Digest of(Database database, Source source) {
-    return digest(database, source.from, ROW);
+  public static Digest of(Database database, Piece piece) {
+    return digest(database, piece.from(), ROW);
+  }
+
+  /** That of a source, from those of its pieces. */
+  public static Digest sum(Digest one, Digest other) {
+    return one.equals(UNKNOWN) || other.equals(UNKNOWN)
+        ? UNKNOWN
+        : new Digest(one.rows() + other.rows(), one.sum() + other.sum());
   }
 
   /** Refused if a row has text that the server holds, and would not take in again. */
-  public static Digest ofRestorable(Database database, Source source) {
+  public static Digest ofRestorable(Database database, Piece piece) {
+    Source source = piece.source();
     try {
-      return digest(database, source.from, source.name.startsWith(VIEW) ? ROW : VALID_ROW);
+      return digest(database, piece.from(), source.name.startsWith(VIEW) ? ROW : VALID_ROW);
     } catch (Failure failure) {
       if (!BAD_BYTE.matcher(Failure.describe(failure)).find()) {
         throw failure;
@@ -146,7 +142,7 @@ public final class Digests {
     SortedMap<String, Digest> digests = ofSequences(database);
     for (Source source : otherSources(database)) {
       open(database, source.from);
-      digests.put(source.name, of(database, source));
+      digests.put(source.name, digest(database, source.from, ROW));
     }
     return digests;
   }

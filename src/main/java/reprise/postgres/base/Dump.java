@@ -5,13 +5,14 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import reprise.model.Failure;
 import reprise.postgres.server.Database;
 
-/** A run of pg_dump, on a whole database or on a piece of it. */
+/** A run of pg_dump, for what is not copied as {@link Piece}s. */
 public final class Dump {
-  private static final int PART_BYTES = 4 << 20;
+  static final int PART_BYTES = 4 << 20;
 
   /**
    * The first keeps pg_dump from locking what it only describes, and the second from listing it.
@@ -24,29 +25,28 @@ public final class Dump {
     this.selection = selection;
   }
 
-  public static Dump whole() {
-    return new Dump(List.of());
-  }
-
   public static Dump schema() {
     return new Dump(List.of("--section=pre-data", "--section=post-data"));
   }
 
-  /** Takes qualified names, quoted as in SQL. */
-  public static Dump rowsOf(List<String> tables) {
-    return rows("--table=", tables);
+  /** Large objects, and the users' rows in extensions' tables. Empty if there are none. */
+  public static Optional<Dump> others(Database source) {
+    List<String> tables =
+        source.column(
+            "SELECT '--table=' || %s FROM pg_extension, pg_class c JOIN pg_namespace n ON n.oid = relnamespace"
+                    .formatted(Digests.NAME)
+                + " WHERE c.oid = ANY (extconfig) AND relkind <> 'S'");
+    if (tables.isEmpty() && source.rows("SELECT FROM pg_largeobject_metadata LIMIT 1").isEmpty()) {
+      return Optional.empty();
+    }
+    var selection = new ArrayList<>(ROWS);
+    selection.add("--blobs");
+    selection.addAll(tables.isEmpty() ? List.of("--exclude-table=*.*") : tables);
+    return Optional.of(new Dump(selection));
   }
 
-  /** With sequences' values and large objects. It does not lock the tables that it leaves out. */
-  public static Dump rowsExcept(List<String> tables) {
-    return rows("--exclude-table=", tables);
-  }
-
-  /**
-   * Dumps as of an exported snapshot, which {@code source} has too. Returns how many parts it took.
-   */
-  public int run(Database source, String snapshot, Consumer<byte[]> parts) {
-    requireEveryRow(source);
+  /** Dumps as of an exported snapshot, which {@code source} has too. */
+  public void run(Database source, String snapshot, Consumer<byte[]> parts) {
     var command =
         new ArrayList<>(
             List.of(
@@ -62,24 +62,21 @@ public final class Dump {
     Passwords passwords = selection.containsAll(ROWS) ? new Passwords(Map.of()) : passwords(source);
     try (var dump = new Program(source.url(), command);
         InputStream in = dump.process.getInputStream()) {
-      int count = 0;
       byte[] read;
       do {
         read = in.readNBytes(PART_BYTES);
         byte[] part = passwords.blank(read);
         if (part.length > 0) {
           parts.accept(part);
-          count++;
         }
       } while (read.length > 0);
       dump.await();
-      return count;
     } catch (IOException error) {
       throw Failure.failed("could not read from pg_dump: " + error.getMessage());
     }
   }
 
-  private static void requireEveryRow(Database source) {
+  public static void requireEveryRow(Database source) {
     List<String> filtered =
         source.column(
             """
@@ -94,12 +91,6 @@ public final class Dump {
           "row-level security hides rows of %s from the user of production's URL: ALTER ROLE %s BYPASSRLS"
               .formatted(String.join(", ", filtered), Database.quote(source.url().user())));
     }
-  }
-
-  private static Dump rows(String option, List<String> tables) {
-    var selection = new ArrayList<>(ROWS);
-    tables.forEach(table -> selection.add(option + table));
-    return new Dump(selection);
   }
 
   /** Lets go of the locks that this takes on the tables under views. */

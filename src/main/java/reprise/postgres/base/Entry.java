@@ -1,10 +1,19 @@
 package reprise.postgres.base;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+
 /** A line of a dump's table of contents, as {@code pg_restore --list} prints it. */
 record Entry(String line) {
+  private static final Map<String, Pattern> PATTERNS = new ConcurrentHashMap<>();
+
   /** {@code kinds} is a pattern, such as {@code INDEX|FK CONSTRAINT}. */
   boolean is(String kinds) {
-    return description().matches("(?s)(" + kinds + ") .*");
+    return PATTERNS
+        .computeIfAbsent(kinds, _ -> Pattern.compile("(" + kinds + ") "))
+        .matcher(description())
+        .lookingAt();
   }
 
   /** Its number in the dump. */

@@ -1,6 +1,7 @@
 package reprise.postgres.base;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -13,6 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.model.Failure;
 import reprise.postgres.objects.Catalog;
+import reprise.postgres.server.Crew;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.ServerUrl;
 
@@ -27,6 +29,14 @@ public final class Restore {
   /** Some need a superuser. None sends anything, since a restore makes no replication slot. */
   private static final String PUBLICATION = "(COMMENT - )?PUBLICATION";
 
+  /** Each process that shares an index's build needs 32 MB. */
+  private static final String SORTING =
+      """
+      SELECT string_agg(format('-c %s=%s', name, greatest(setting::int, lowest)), ' ')
+      FROM pg_settings JOIN (VALUES ('maintenance_work_mem', 262144),
+        ('max_parallel_maintenance_workers', 7)) AS wanted (name, lowest) USING (name)
+      """;
+
   private static final Pattern ADD_KEY = Pattern.compile("(?ms)^(ALTER TABLE .*?);$");
 
   private final Database server;
@@ -34,7 +44,8 @@ public final class Restore {
   private final Shell shell;
   private final Catalog production;
   private final Archive archive;
-  private final List<Archive> rowDumps = new ArrayList<>();
+  private final Archive base;
+  private final Parts parts;
   private final List<String> leftOut = new ArrayList<>();
 
   /** Whether the capture has put in doubt the requests that call such code by its name. */
@@ -44,12 +55,9 @@ public final class Restore {
 
   public Restore(Database server, String name, Beginning beginning, Archive base) {
     this.server = server;
-    int from = 0;
-    for (int count : Objects.requireNonNullElse(beginning.rowDumps(), List.<Integer>of())) {
-      rowDumps.add(base.slice(from, count));
-      from += count;
-    }
-    archive = base.slice(from, base.count() - from);
+    this.base = base;
+    parts = Objects.requireNonNullElseGet(beginning.parts(), () -> Parts.ofOneDump(base.count()));
+    archive = base.select(parts.schema());
     url = server.url().withDatabase(name);
     shell = beginning.shell();
     production = beginning.moment().catalog();
@@ -83,7 +91,7 @@ public final class Restore {
       checks.putBack(definition -> definition);
       checks.validate();
       refresh(entries);
-      analyze(database);
+      Statistics.gather(database);
       paths.takeBack();
       restore(only(entries, EVENT_TRIGGER), List.of(), _ -> false);
       applySettings(name -> !name.contains("."));
@@ -101,7 +109,7 @@ public final class Restore {
       List<Entry> entries = archive.list(url).entries();
       var remotes = new Remotes(database, Set.of());
       define(entries, remotes, new SearchPaths(database, shell, production));
-      build(entries, List.of("--section=post-data"));
+      build(buildIndexes(database, entries), List.of("--section=post-data"));
       if (!remotes.neededByRows().isEmpty()) {
         LOG.warn("{}", needsTrust(remotes));
       }
@@ -170,16 +178,48 @@ public final class Restore {
 
   private void load(Database database, List<Entry> entries) {
     hasRows = true;
-    for (Archive rows : rowDumps) {
-      restore(rows, rows.list(url).entries(), List.of(), _ -> false, BUILDING);
+    String encoding = Rows.encodingOf(database);
+    // The caller's own session would keep the settings of a load.
+    try (var loader = new Database(url)) {
+      Crew<Database> crew = Crew.of(loader);
+      crew.forEach(parts.loads(), (session, load) -> Rows.load(session, load, base, encoding));
+      crew.forEach(parts.sequences(), Rows::setSequence);
     }
-    build(entries, List.of("--section=data", "--section=post-data"))
+    if (!parts.others().isEmpty()) {
+      Archive others = base.select(parts.others());
+      restore(others, others.list(url).entries(), List.of(), _ -> false, BUILDING);
+    }
+    build(buildIndexes(database, entries), List.of("--section=data", "--section=post-data"))
         .forEach(
             (entry, reason) -> {
               if (!(entry.is(FOREIGN_KEY) && addUnchecked(database, entry))) {
                 leaveOut(entry, reason);
               }
             });
+  }
+
+  /**
+   * Each table's are built in their order, by one of several programs. Returns the other entries.
+   */
+  private List<Entry> buildIndexes(Database database, List<Entry> entries) {
+    Crew<Database> crew = Crew.of(database);
+    var shareOf = new HashMap<Long, Integer>();
+    for (int table = 0; table < parts.indexes().size(); table++) {
+      for (long oid : parts.indexes().get(table)) {
+        shareOf.put(oid, table % crew.size());
+      }
+    }
+    Map<Integer, List<Entry>> shares =
+        entries.stream()
+            .collect(
+                Collectors.groupingBy(
+                    it -> it.is(Archive.INDEX) ? shareOf.getOrDefault(it.oid(), -1) : -1));
+    List<Entry> others = Objects.requireNonNullElse(shares.remove(-1), List.of());
+    String sorting = database.text(SORTING);
+    crew.forEach(
+        List.copyOf(shares.values()),
+        (_, share) -> restore(share, List.of(), _ -> false, BUILDING, sorting));
+    return others;
   }
 
   /** Event triggers come last, so that they see nothing of the restore. */
@@ -213,23 +253,6 @@ public final class Restore {
                 leaveOut(entry, reason);
               }
             });
-  }
-
-  /** A table's statistics may need code or a foreign partition that is cut off. */
-  private static void analyze(Database database) {
-    try {
-      database.execute("VACUUM (ANALYZE)");
-    } catch (Failure mayQuoteARow) {
-      database.execute("VACUUM");
-      for (String table :
-          database.column("SELECT oid::regclass FROM pg_class WHERE relkind IN ('r', 'p', 'm')")) {
-        try {
-          database.execute("ANALYZE " + table);
-        } catch (Failure mayQuoteOneToo) {
-          LOG.warn("{} could not be analyzed", table);
-        }
-      }
-    }
   }
 
   /** A setting that the server's version no longer has is a part of what a replay tests. */
@@ -279,7 +302,7 @@ public final class Restore {
       options.addAll(List.of("--no-owner", "--no-privileges"));
     }
     var session = new ArrayList<>(List.of(settings));
-    session.add("-c default_transaction_read_only=off");
+    session.add("-c default_transaction_read_only=off -c synchronous_commit=off");
     server.timeouts().forEach(timeout -> session.add("-c " + timeout + "=0"));
     return dump.restore(
         url,

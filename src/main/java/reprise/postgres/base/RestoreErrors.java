@@ -76,6 +76,10 @@ final class RestoreErrors {
     if (!hasRows || (current == null && reason.startsWith("connection to server"))) {
       return reason;
     }
+    return withoutValues(reason);
+  }
+
+  static String withoutValues(String reason) {
     Matcher known = WITHOUT_VALUES.matcher(reason);
     return known.find()
         ? known.group()

@@ -50,12 +50,13 @@ final class HintFinder {
                     .toList(),
                 (first, more) -> Stream.concat(first.stream(), more.stream()).distinct().toList());
     BiConsumer<String, String> note = noteDraws.andThen(notePeeks);
-    for (String name : schema.tables.keySet()) {
-      note.accept(
-          name,
-          "MERGE INTO %s USING (SELECT) ON true WHEN MATCHED THEN DELETE"
-              .formatted(Database.quote(name)));
-    }
+    // All partitions of a table have the same effects, which are worked out once.
+    schema.tables.forEach(
+        (name, table) ->
+            note.accept(
+                name,
+                "MERGE INTO %s USING (SELECT) ON true WHEN MATCHED THEN DELETE"
+                    .formatted(Database.quote(table.name))));
     for (String name : schema.routines.keySet()) {
       String call = "SELECT " + Database.quote(name) + "()";
       note.accept(name, call);

@@ -1,14 +1,18 @@
 package reprise.postgres.replay;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import reprise.model.TableDigests;
 import reprise.postgres.base.Digests;
+import reprise.postgres.base.Piece;
+import reprise.postgres.server.Crew;
 import reprise.postgres.server.Database;
 
 /** The test database's contents, as far as they can be compared with one end of a capture. */
@@ -17,25 +21,36 @@ final class Contents {
   final List<String> uncompared = new ArrayList<>();
 
   private final TableDigests expected;
-  private final SortedMap<String, TableDigests.Digest> found = new TreeMap<>();
+  private final SortedMap<String, TableDigests.Digest> found = new ConcurrentSkipListMap<>();
 
   /**
    * @param added the tables and columns that were made after the restore, and are left out
    */
   Contents(Database database, TableDigests expected, Layout layout, Set<String> added) {
     this.expected = expected;
-    var sources = new TreeMap<String, String>();
+    var sources = new TreeMap<String, Digests.Source>();
     var spelling = new Spelling(expected.tables().keySet());
-    Digests.tableSources(database).forEach(it -> sources.put(spelling.of(it.name()), it.from()));
-    layout.behindViews().forEach(name -> sources.put(name, name));
+    Digests.tableSources(database).forEach(it -> sources.put(spelling.of(it.name()), it));
+    layout.behindViews().forEach(name -> sources.put(name, new Digests.Source(name, name, 0)));
     sources.keySet().removeIf(name -> added.contains(name) && !expected.tables().containsKey(name));
+    var names = new HashMap<Digests.Source, String>();
     sources.forEach(
-        (name, source) ->
-            found.put(
-                name,
-                added.containsAll(layout.addedColumns(name))
-                    ? Digests.ofColumns(database, source, layout.counterparts(name))
-                    : Digests.UNKNOWN));
+        (name, source) -> {
+          boolean comparable = added.containsAll(layout.addedColumns(name));
+          found.put(name, comparable ? Digests.EMPTY : Digests.UNKNOWN);
+          if (comparable) {
+            names.put(source, name);
+          }
+        });
+    Crew.of(database)
+        .forEach(
+            Piece.of(database, List.copyOf(names.keySet())),
+            (session, piece) -> {
+              String name = Objects.requireNonNull(names.get(piece.source()));
+              TableDigests.Digest digest =
+                  Digests.ofColumns(session, piece.from(), layout.counterparts(name));
+              found.merge(name, digest, Digests::sum);
+            });
     Digests.ofOthers(database)
         .forEach(
             (name, digest) -> {

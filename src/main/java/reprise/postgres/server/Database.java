@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.URLEncoder;
 import java.sql.Connection;
@@ -13,10 +14,15 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.stream.Stream;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
+import org.postgresql.copy.CopyManager;
 import reprise.model.Failure;
 
 /** A blocking connection for control work, off the loop. The server's errors become failures. */
@@ -132,6 +138,23 @@ public final class Database implements AutoCloseable {
         });
   }
 
+  public void copyOut(String sql, OutputStream out) {
+    copy(manager -> manager.copyOut(sql, out));
+  }
+
+  /** If the data fails to come, the connection is of no more use. */
+  public void copyIn(String sql, Stream<byte[]> data) {
+    copy(
+        manager -> {
+          CopyIn copy = manager.copyIn(sql);
+          for (Iterator<byte[]> chunks = data.iterator(); chunks.hasNext(); ) {
+            byte[] chunk = chunks.next();
+            copy.writeToCopy(chunk, 0, chunk.length);
+          }
+          return copy.endCopy();
+        });
+  }
+
   /** The one value of a query, which is a {@code bytea}. */
   public byte[] bytes(String sql, Object... arguments) {
     return query(sql, arguments, result -> result.next() ? result.getBytes(1) : new byte[0]);
@@ -189,6 +212,18 @@ public final class Database implements AutoCloseable {
     }
   }
 
+  private interface Copy {
+    long run(CopyManager manager) throws SQLException, IOException;
+  }
+
+  private void copy(Copy copy) {
+    try {
+      copy.run(connection.unwrap(PGConnection.class).getCopyAPI());
+    } catch (SQLException | IOException error) {
+      throw failure(error);
+    }
+  }
+
   private interface Reader<T> {
     T read(ResultSet result) throws SQLException;
   }
@@ -206,7 +241,7 @@ public final class Database implements AutoCloseable {
     }
   }
 
-  private Failure failure(SQLException error) {
+  private Failure failure(Exception error) {
     return Failure.failed(url + ": " + ServerUrl.explain(error));
   }
 }

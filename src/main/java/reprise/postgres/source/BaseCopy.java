@@ -2,96 +2,112 @@ package reprise.postgres.source;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import reprise.capture.Captures;
+import reprise.model.TableDigests.Digest;
+import reprise.postgres.base.Digests;
 import reprise.postgres.base.Dump;
+import reprise.postgres.base.Parts;
+import reprise.postgres.base.Piece;
+import reprise.postgres.base.Rows;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.OffLoop;
 import reprise.vault.Vault;
 
 /**
- * Dumps production into a capture's base. One pg_dump locks every table until its end, so where
- * clients keep locking some, the base is made in pieces: their rows, the schema, the other rows.
+ * Stores production's contents as a capture's base. Several threads may use it. Each step can give
+ * way and be repeated, which leaves some parts unused.
  */
 final class BaseCopy {
+  private static final String INDEXES =
+      """
+      SELECT string_agg(concat_ws(' ', indexrelid, k.oid), ' ')
+      FROM pg_index JOIN pg_class c ON c.oid = indrelid
+        LEFT JOIN pg_constraint k ON conindid = indexrelid AND contype <> 'f'
+      WHERE indexrelid >= 16384 AND relkind IN ('r', 'p', 'm')
+      GROUP BY c.oid, relpages ORDER BY relpages DESC, c.oid
+      """;
+
   private final OffLoop loop;
   private final Vault vault;
   private final String folder;
-  private final SnapshotReader reader;
-  private final List<Integer> rowDumps = new ArrayList<>();
-  private List<String> dumpedFirst = List.of();
-  private List<byte[]> schema = List.of();
+  private final String encoding;
+  private final Map<Piece, Parts.Load> loads = new ConcurrentHashMap<>();
 
   /** The first is kept for the {@code Beginning}. */
-  private int parts = 1;
+  private final AtomicInteger count = new AtomicInteger(1);
 
-  BaseCopy(OffLoop loop, Vault vault, String folder, SnapshotReader reader) {
+  private List<Integer> schema = List.of();
+  private List<Integer> others = List.of();
+  private List<List<String>> sequences = List.of();
+
+  BaseCopy(OffLoop loop, Vault vault, String folder, String encoding) {
     this.loop = loop;
     this.vault = vault;
     this.folder = folder;
-    this.reader = reader;
+    this.encoding = encoding;
   }
 
-  void dumpWhole() {
-    reader.readOnce(database -> run(Dump.whole(), database, this::store));
-    requireSameSchema();
+  void copySchema(SnapshotReader reader) {
+    schema = reader.read(database -> run(Dump.schema(), reader, database));
   }
 
-  void dumpRowsOf(Set<Long> tables) {
-    dumpedFirst =
+  void copySequences(SnapshotReader reader) {
+    sequences =
+        reader.read(Rows::sequenceQueries).stream()
+            .flatMap(query -> reader.read(database -> database.rows(query)).stream())
+            .toList();
+  }
+
+  /** Comes before their digests, whose scans check that no table was truncated. */
+  void copyOthers(SnapshotReader reader) {
+    others =
         reader.read(
             database ->
-                database.column(
-                    "SELECT format('%I.%I', nspname, relname) FROM pg_class c"
-                        + " JOIN pg_namespace n ON n.oid = relnamespace"
-                        + " WHERE c.oid = ANY (?::bigint[]::oid[]) AND relpersistence <> 't'",
-                    tables.stream().mapToLong(Long::longValue).toArray()));
-    if (!dumpedFirst.isEmpty()) {
-      dumpRows(Dump.rowsOf(dumpedFirst));
+                Dump.others(database).map(dump -> run(dump, reader, database)).orElse(List.of()));
+  }
+
+  Digest copyRows(Database database, Piece piece) {
+    Digest digest = Digests.ofRestorable(database, piece);
+    if (!piece.target().isEmpty() && digest.rows() > 0) {
+      List<Integer> parts = store(out -> Rows.dump(database, piece, encoding, out));
+      loads.put(piece, new Parts.Load(piece.target(), parts));
     }
+    return digest;
   }
 
-  /** It is kept in memory, since the dump may have to give way and be repeated. */
-  void dumpSchema() {
-    schema =
-        reader.read(
-            database -> {
-              var dumped = new ArrayList<byte[]>();
-              run(Dump.schema(), database, dumped::add);
-              return dumped;
-            });
-    requireSameSchema();
+  /** {@code pieces} are all that were read, each table's in their order. */
+  Parts finish(SnapshotReader reader, List<Piece> pieces) {
+    List<List<Long>> indexes =
+        reader.read(database -> database.column(INDEXES)).stream()
+            .map(oids -> List.of(oids.split(" ", -1)).stream().map(Long::valueOf).toList())
+            .toList();
+    return new Parts(
+        schema,
+        others,
+        pieces.stream().filter(loads::containsKey).map(loads::get).toList(),
+        sequences,
+        indexes);
   }
 
-  void dumpOtherRows() {
-    dumpRows(Dump.rowsExcept(dumpedFirst));
-    schema.forEach(this::store);
+  int count() {
+    return count.get();
   }
 
-  int parts() {
-    return parts;
+  private List<Integer> run(Dump dump, SnapshotReader reader, Database database) {
+    return store(out -> dump.run(database, reader.exported(), out));
   }
 
-  /** How many parts each dump of rows alone has. */
-  List<Integer> rowDumps() {
-    return rowDumps;
-  }
-
-  private void dumpRows(Dump dump) {
-    rowDumps.add(reader.readOnce(database -> run(dump, database, this::store)));
-  }
-
-  /** pg_dump describes some objects as they are by now. {@link TableScans} checks the rows. */
-  private void requireSameSchema() {
-    reader.requireUnchanged(change -> !change.ofFile());
-  }
-
-  private int run(Dump dump, Database database, Consumer<byte[]> out) {
-    return dump.run(database, reader.exported(), out);
-  }
-
-  private void store(byte[] part) {
-    loop.put(vault, folder, Captures.baseKey(parts++), part);
+  private List<Integer> store(Consumer<Consumer<byte[]>> producer) {
+    var numbers = new ArrayList<Integer>();
+    producer.accept(
+        part -> {
+          numbers.add(count.getAndIncrement());
+          loop.put(vault, folder, Captures.baseKey(numbers.getLast()), part);
+        });
+    return numbers;
   }
 }

@@ -71,13 +71,12 @@ final class LastSnapshot {
             Thread::startVirtualThread);
     var scans =
         new TableScans(
-            reader,
             new WrittenRows(loop, vault, Control.rawFolder(folder)),
             new TableScans.Writers(first.xmax(), snapshot.xmax() - first.xmax(), opening),
             Digests::of);
     boolean lenient = tries.failures() >= (tries.isOverdue() ? SLOW_STRICT_TRIES : STRICT_TRIES);
     if (inventory != null) {
-      scans.first(wanted, contended, _ -> lenient);
+      scans.first(reader, wanted, contended, _ -> lenient);
     }
     reader.unlock();
     Inventory last = reader.read(Inventory::of);
@@ -85,7 +84,7 @@ final class LastSnapshot {
     if (!lenient) {
       reader.requireUnchanged(change -> !change.ofFile());
     }
-    TableDigests digests = scans.all(last, _ -> lenient);
+    TableDigests digests = scans.all(reader, last, _ -> lenient);
     HeirFlags flags =
         outset.map(it -> reader.read(db -> HeirFlags.since(it.parents(), db))).orElse(null);
     reader.thaw();

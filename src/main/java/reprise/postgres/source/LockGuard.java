@@ -43,7 +43,6 @@ final class LockGuard implements AutoCloseable {
   private final ServerUrl url;
   private final String name;
   private final CompletableFuture<Done> ended = new CompletableFuture<>();
-  private String yields = "0";
 
   /** Returns once the guard is running. It fails once a reader's lock wait outlasts patience. */
   LockGuard(ServerUrl url, String folder, Duration patience) {
@@ -76,14 +75,19 @@ final class LockGuard implements AutoCloseable {
     return url.withApplication(name + " reads " + grace.toMillis());
   }
 
-  /** If a reader has given way since the last call, the relation that was wanted, or 0. */
-  Optional<Long> gaveWay() {
+  /** Changes each time that readers give way. */
+  String yields() {
+    return status().stream().findFirst().orElse("");
+  }
+
+  /**
+   * If a reader has given way since {@link #yields} gave this, the relation that was wanted, or 0.
+   */
+  Optional<Long> gaveWay(String yields) {
     List<String> status = status();
-    if (status.isEmpty() || status.getFirst().equals(yields)) {
-      return Optional.empty();
-    }
-    yields = status.getFirst();
-    return Optional.of(Long.parseLong(status.getLast()));
+    return status.isEmpty() || status.getFirst().equals(yields)
+        ? Optional.empty()
+        : Optional.of(Long.parseLong(status.getLast()));
   }
 
   boolean hasActed() {

@@ -17,6 +17,7 @@ import reprise.model.Failure;
 import reprise.postgres.base.Digests;
 import reprise.postgres.base.Moment;
 import reprise.postgres.raw.Snapshot;
+import reprise.postgres.server.Crew;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.ServerUrl;
 
@@ -44,7 +45,14 @@ final class SnapshotReader implements AutoCloseable {
       """;
 
   private static final String BEGIN = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
-  private static final long WHOLE_DATABASE = 0;
+  private static final List<Long> WHOLE_DATABASE = List.of(0L);
+
+  /** Production keeps half of its parallel workers' cores to itself. */
+  private static final int SHARE_OF_WORKERS = 2;
+
+  /** {@link LockWaits} limits waits. A scan must begin at its table's first row. */
+  private static final String SETTINGS =
+      "SET lock_timeout = 0; SET synchronize_seqscans = off; SET enable_tidscan = on";
 
   /** Something about a relation that held under the snapshot, and holds no more. */
   record Change(long relation, boolean ofFile) {}
@@ -54,6 +62,12 @@ final class SnapshotReader implements AutoCloseable {
   private final Database holder;
   private @Nullable Database worker;
   private String exported = "";
+
+  /** The guard's count from before the worker connected. */
+  private String yields = "";
+
+  /** Whether it is one of another reader's crew. */
+  private final boolean hired;
 
   /** Whether the worker is in the transaction that {@link #lock} began. */
   private boolean locked;
@@ -65,6 +79,7 @@ final class SnapshotReader implements AutoCloseable {
    */
   SnapshotReader(ServerUrl url, String folder, Set<Long> contended, Duration patience) {
     this.contended = contended;
+    hired = false;
     guard = new LockGuard(url, folder, patience);
     try {
       worker(Duration.ZERO);
@@ -74,6 +89,15 @@ final class SnapshotReader implements AutoCloseable {
       guard.close();
       throw error;
     }
+  }
+
+  private SnapshotReader(SnapshotReader leader) {
+    guard = leader.guard;
+    contended = leader.contended;
+    holder = leader.holder;
+    exported = leader.exported;
+    hired = true;
+    worker(Duration.ZERO);
   }
 
   /** Sees the present. It is for queries that lock no table of the user's. */
@@ -130,28 +154,51 @@ final class SnapshotReader implements AutoCloseable {
 
   /** Runs the work under the snapshot, and again if it had to give way. */
   <T> T read(Function<Database, T> work) {
-    return read(GRACES, work);
+    long wanted = 0;
+    for (Duration grace : GRACES) {
+      guard.requireRunning();
+      try {
+        return inTransaction(grace, work);
+      } catch (Failure failure) {
+        dropWorker();
+        if (failure.kind != Failure.Kind.FAILED) {
+          throw failure;
+        }
+        guard.requireRunning();
+        requireSnapshot();
+        Optional<Long> gaveWay = guard.gaveWay(yields);
+        if (gaveWay.isEmpty()) {
+          throw blame(failure);
+        }
+        wanted = gaveWay.get();
+        contended.add(wanted);
+      }
+    }
+    throw new Overtaken("a client needed a lock on " + name(wanted));
   }
 
-  /** For work that cannot be repeated. */
-  <T> T readOnce(Function<Database, T> work) {
-    return read(List.of(Duration.ZERO), work);
-  }
-
-  /** As {@link #read}, with a table that is locked and as the snapshot knew it. */
-  <T> T readTable(Digests.Source table, Function<Database, T> work) {
-    if (table.oid() == WHOLE_DATABASE) {
+  /** As {@link #read}, with tables that are locked and as the snapshot knew them. */
+  <T> T readTables(String from, List<Long> tables, Function<Database, T> work) {
+    if (tables.equals(WHOLE_DATABASE)) {
       return read(work);
     }
     return read(
         database -> {
-          Digests.open(database, table.from());
-          requireNone(changes(database, table.oid()));
+          Digests.open(database, from);
           T result = work.apply(database);
-          // A partition can be attached under any lock of a reader's.
-          requireNone(changes(database, table.oid()));
+          requireNone(changes(database, tables));
           return result;
         });
+  }
+
+  /** More readers under the same snapshot. Any would queue behind a client who waits for a lock. */
+  Crew<SnapshotReader> crew() {
+    exported();
+    return new Crew<>(
+        this,
+        locked || hired ? 1 : Crew.sizeFor(guard.database, SHARE_OF_WORKERS),
+        () -> new SnapshotReader(this),
+        SnapshotReader::dropWorker);
   }
 
   /** What was read so far is worthless if any change since the snapshot {@code matters}. */
@@ -172,32 +219,8 @@ final class SnapshotReader implements AutoCloseable {
     guard.close();
   }
 
-  private <T> T read(List<Duration> graces, Function<Database, T> work) {
-    long wanted = 0;
-    for (Duration grace : graces) {
-      guard.requireRunning();
-      try {
-        return inTransaction(grace, work);
-      } catch (Failure failure) {
-        dropWorker();
-        guard.requireRunning();
-        requireSnapshot();
-        Optional<Long> gaveWay = guard.gaveWay();
-        if (gaveWay.isEmpty()) {
-          throw blame(failure);
-        }
-        wanted = gaveWay.get();
-        contended.add(wanted);
-      }
-    }
-    throw new Overtaken("a client needed a lock on " + name(wanted));
-  }
-
   /** An error such as a missing table or routine may come from any change of the schema. */
   private RuntimeException blame(Failure failure) {
-    if (Failure.isRejection(failure)) {
-      return failure;
-    }
     requireNone(onHolder(database -> changes(database, WHOLE_DATABASE)));
     return onHolder(database -> database.text(OBJECTS)).equals(guard.database.text(OBJECTS))
         ? failure
@@ -246,9 +269,10 @@ final class SnapshotReader implements AutoCloseable {
     }
   }
 
-  private List<Change> changes(Database underSnapshot, long table) {
-    var present = new HashSet<>(guard.database.rows(VERSIONS, table, table));
-    return underSnapshot.rows(VERSIONS, table, table).stream()
+  private List<Change> changes(Database underSnapshot, List<Long> tables) {
+    long[] oids = tables.stream().mapToLong(Long::longValue).toArray();
+    var present = new HashSet<>(guard.database.rows(VERSIONS, oids, oids));
+    return underSnapshot.rows(VERSIONS, oids, oids).stream()
         .filter(fact -> !present.contains(fact))
         .map(fact -> new Change(Long.parseLong(fact.getFirst()), fact.getLast().equals("t")))
         .toList();
@@ -272,8 +296,9 @@ final class SnapshotReader implements AutoCloseable {
     ServerUrl url = guard.readerUrl(grace);
     if (worker == null || !worker.url().equals(url)) {
       dropWorker();
+      yields = guard.yields();
       worker = new Database(url);
-      worker.execute("SET lock_timeout = 0");
+      worker.execute(SETTINGS);
     }
     return worker;
   }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.capture.CaptureSource.Opening;
@@ -15,7 +16,10 @@ import reprise.model.Failure;
 import reprise.model.TableDigests;
 import reprise.postgres.base.Beginning;
 import reprise.postgres.base.Digests;
+import reprise.postgres.base.Dump;
 import reprise.postgres.base.Moment;
+import reprise.postgres.base.Parts;
+import reprise.postgres.base.Rows;
 import reprise.postgres.base.Shell;
 import reprise.postgres.objects.Schema;
 import reprise.postgres.objects.Survivors;
@@ -37,7 +41,6 @@ final class Start {
   private static final int PAUSES = 3;
   private static final Duration BETWEEN_PAUSES = Duration.ofSeconds(1);
 
-  private static final int TRIES_BEFORE_PIECES = 2;
   private static final int TRIES_BEFORE_LONG_PAUSE = 3;
 
   /** Clients that truncate a table all the time are held back, this long at most, for its copy. */
@@ -75,6 +78,7 @@ final class Start {
   Opening run(Duration patience) {
     Database database = reader.present();
     requireFit(database);
+    Dump.requireEveryRow(database);
     followLog(database);
     gateways.rowChanges(vault, folder).begin(database, patience);
     List<String> processes = Outset.processes(database);
@@ -85,46 +89,43 @@ final class Start {
     reader.thaw();
     Set<Long> contended = TableScans.families(database, tries.contended);
     Map<String, Survivors.Wanted> wanted = Survivors.wanted(new Schema(earlier.catalog()));
+    var base = new BaseCopy(loop, vault, folder, Rows.encodingOf(database));
     Begun begun = beginRecording(new Control.Survey(hints, hazards, startNow()), patience);
     long xid = begun.snapshot.xmax();
     var scans =
         new TableScans(
-            reader,
             new WrittenRows(loop, vault, Control.rawFolder(folder)),
             new TableScans.Writers(
                 xid, WrittenRows.haveWrapped(xid) ? WrittenRows.LOOK_AHEAD : 0, TableDigests.NONE),
-            Digests::ofRestorable);
-    var base = new BaseCopy(loop, vault, folder, reader);
-    boolean inPieces = tries.failures() >= TRIES_BEFORE_PIECES;
-    Inventory inventory;
+            base::copyRows);
+    var found = new CompletableFuture<Inventory>();
     try {
-      if (inPieces) {
-        base.dumpRowsOf(contended);
-        scans.first(wanted, contended, Start::isRefreshed);
-      }
-      inventory = reader.read(Inventory::of);
-      if (inPieces) {
-        base.dumpSchema();
-      }
+      List<Consumer<SnapshotReader>> urgent =
+          List.of(
+              base::copySchema,
+              hand -> scans.first(hand, wanted, contended, Start::isRefreshed),
+              hand -> found.complete(hand.read(Inventory::of)),
+              base::copySequences);
+      reader.crew().forEach(urgent, (hand, work) -> work.accept(hand));
+      // The server describes some objects as they are by now. The scans check the rows.
+      reader.requireUnchanged(change -> !change.ofFile());
     } finally {
       endPause(begun);
     }
+    Inventory inventory = found.resultNow();
     Shell shell = reader.read(Shell::of);
-    if (inPieces) {
-      base.dumpOtherRows();
-    } else {
-      base.dumpWhole();
-    }
-    TableDigests digests = scans.all(inventory, Start::isRefreshed);
+    base.copyOthers(reader);
+    TableDigests digests = scans.all(reader, inventory, Start::isRefreshed);
+    Parts parts = base.finish(reader, scans.pieces());
     new Outset(processes, reader.read(HeirFlags::parents), scans.saved()).save(loop, vault, folder);
     var moment = new Moment(begun.snapshot, inventory.catalog());
-    var beginning = new Beginning(Beginning.VERSION, moment, shell, begun.roster, base.rowDumps());
+    var beginning = new Beginning(Beginning.VERSION, moment, shell, begun.roster, parts);
     loop.put(vault, folder, Captures.baseKey(0), Beginning.CODEC.encode(beginning));
     return new Opening(
         Beginning.BACKEND,
         database.serverIdentity(),
         begun.snapshot.clock(),
-        base.parts(),
+        base.count(),
         digests);
   }
 

@@ -1,23 +1,26 @@
 package reprise.postgres.source;
 
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import reprise.model.Failure;
 import reprise.model.TableDigests;
 import reprise.model.TableDigests.Digest;
 import reprise.postgres.base.Digests;
+import reprise.postgres.base.Piece;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.objects.Schema;
 import reprise.postgres.objects.Survivors;
 import reprise.postgres.server.Database;
 
-/** Reads production's tables one at a time, for their digests and their {@link WrittenRows}. */
+/** Reads production's tables piece by piece, for their digests and their {@link WrittenRows}. */
 final class TableScans {
   /** What there is to scan under a snapshot. */
   record Inventory(Catalog catalog, List<Digests.Source> sources, Map<String, Digest> sequences) {
@@ -34,24 +37,17 @@ final class TableScans {
    */
   record Writers(long fromXid, long xids, TableDigests before) {}
 
-  private record Scan(Digest digest, WrittenRows.@Nullable Saved rows) {}
-
-  private final SnapshotReader reader;
   private final WrittenRows rows;
   private final Writers writers;
-  private final BiFunction<Database, Digests.Source, Digest> digester;
-  private final Map<Digests.Source, Scan> scans = new HashMap<>();
-  private final Map<String, WrittenRows.Saved> saved = new TreeMap<>();
+  private final BiFunction<Database, Piece, Digest> digester;
+  private final Map<Digests.Source, Digest> digests = new ConcurrentHashMap<>();
+  private final Map<String, WrittenRows.Saved> saved = new ConcurrentSkipListMap<>();
+  private final List<Piece> pieces = new ArrayList<>();
 
-  TableScans(
-      SnapshotReader reader,
-      WrittenRows rows,
-      Writers writers,
-      BiFunction<Database, Digests.Source, Digest> digester) {
-    this.digester = digester;
-    this.reader = reader;
+  TableScans(WrittenRows rows, Writers writers, BiFunction<Database, Piece, Digest> digester) {
     this.rows = rows;
     this.writers = writers;
+    this.digester = digester;
   }
 
   /** The relations that share a partition tree or a line of heirs with any of these. */
@@ -72,32 +68,41 @@ final class TableScans {
 
   /** Scans some tables at once, before clients can change them. {@code wanted} may be older. */
   void first(
+      SnapshotReader reader,
       Map<String, Survivors.Wanted> wanted,
       Set<Long> tables,
       Predicate<Digests.Source> dispensable) {
-    for (Digests.Source source : reader.read(Digests::sources)) {
+    if (tables.isEmpty()) {
+      return;
+    }
+    List<Digests.Source> sources =
+        reader.read(Digests::sources).stream().filter(it -> tables.contains(it.oid())).toList();
+    digest(reader, sources, dispensable);
+    for (Digests.Source source : sources) {
       try {
-        if (tables.contains(source.oid())) {
-          scan(source, wanted, dispensable.test(source));
-        }
+        saveRows(reader, source, wanted, dispensable);
       } catch (Failure mayWantAColumnThatIsGone) {
-        // It is scanned again with all the others.
+        // They are saved with all the others.
       }
     }
   }
 
   /** A {@code dispensable} table that can no longer be read gets {@link Digests#UNKNOWN}. */
-  TableDigests all(Inventory inventory, Predicate<Digests.Source> dispensable) {
+  TableDigests all(
+      SnapshotReader reader, Inventory inventory, Predicate<Digests.Source> dispensable) {
     Map<String, Survivors.Wanted> wanted = Survivors.wanted(new Schema(inventory.catalog));
-    var digests = new TreeMap<>(inventory.sequences);
-    for (Digests.Source source : inventory.sources) {
-      Scan scan = scan(source, wanted, dispensable.test(source));
-      digests.put(source.name(), scan.digest);
-      if (scan.rows != null) {
-        saved.put(source.name(), scan.rows);
-      }
-    }
-    return new TableDigests(digests);
+    digest(
+        reader,
+        inventory.sources.stream().filter(it -> !digests.containsKey(it)).toList(),
+        dispensable);
+    reader
+        .crew()
+        .forEach(
+            inventory.sources.stream().filter(it -> lacksRows(it, wanted)).toList(),
+            (hand, source) -> saveRows(hand, source, wanted, dispensable));
+    var all = new TreeMap<>(inventory.sequences);
+    digests.forEach((source, digest) -> all.put(source.name(), digest));
+    return new TableDigests(all);
   }
 
   /** By table, once {@link #all} are scanned. */
@@ -105,30 +110,77 @@ final class TableScans {
     return saved;
   }
 
-  private Scan scan(
-      Digests.Source source, Map<String, Survivors.Wanted> wanted, boolean dispensable) {
-    return scans.computeIfAbsent(
-        source,
-        _ -> {
-          try {
-            return reader.readTable(source, it -> scan(it, source, wanted.get(source.name())));
-          } catch (Overtaken overtaken) {
-            if (!dispensable) {
-              throw overtaken;
-            }
-            reader.requireSnapshot();
-            return new Scan(Digests.UNKNOWN, null);
-          }
-        });
+  /** Those that have been read. */
+  List<Piece> pieces() {
+    return pieces;
   }
 
-  private Scan scan(Database database, Digests.Source source, Survivors.@Nullable Wanted wanted) {
-    Digest digest = digester.apply(database, source);
-    if (wanted == null
-        || writers.xids <= 0
-        || (!wanted.hasHeirs() && digest.equals(writers.before.tables().get(source.name())))) {
-      return new Scan(digest, null);
+  private void digest(
+      SnapshotReader reader, List<Digests.Source> sources, Predicate<Digests.Source> dispensable) {
+    List<Piece> due = reader.read(database -> Piece.of(database, sources));
+    sources.forEach(source -> digests.put(source, Digests.EMPTY));
+    reader
+        .crew()
+        .forEach(
+            due,
+            (hand, piece) ->
+                unlessOvertaken(
+                    hand,
+                    piece.source(),
+                    dispensable,
+                    () -> {
+                      Digest digest =
+                          hand.readTables(
+                              piece.from(), piece.relations(), it -> digester.apply(it, piece));
+                      digests.merge(piece.source(), digest, Digests::sum);
+                    }));
+    pieces.addAll(due);
+  }
+
+  private boolean lacksRows(Digests.Source source, Map<String, Survivors.Wanted> wanted) {
+    Survivors.Wanted table = wanted.get(source.name());
+    Digest digest = digests.getOrDefault(source, Digests.UNKNOWN);
+    return table != null
+        && writers.xids > 0
+        && !saved.containsKey(source.name())
+        && !digest.equals(Digests.UNKNOWN)
+        && (table.hasHeirs() || !digest.equals(writers.before.tables().get(source.name())));
+  }
+
+  private void saveRows(
+      SnapshotReader reader,
+      Digests.Source source,
+      Map<String, Survivors.Wanted> wanted,
+      Predicate<Digests.Source> dispensable) {
+    if (lacksRows(source, wanted)) {
+      Survivors.Wanted table = Objects.requireNonNull(wanted.get(source.name()));
+      unlessOvertaken(
+          reader,
+          source,
+          dispensable,
+          () ->
+              saved.put(
+                  source.name(),
+                  reader.readTables(
+                      source.from(),
+                      List.of(source.oid()),
+                      it -> rows.save(it, table, writers.fromXid, writers.xids))));
     }
-    return new Scan(digest, rows.save(database, wanted, writers.fromXid, writers.xids));
+  }
+
+  private void unlessOvertaken(
+      SnapshotReader reader,
+      Digests.Source source,
+      Predicate<Digests.Source> dispensable,
+      Runnable work) {
+    try {
+      work.run();
+    } catch (Overtaken overtaken) {
+      if (!dispensable.test(source)) {
+        throw overtaken;
+      }
+      reader.requireSnapshot();
+      digests.put(source, Digests.UNKNOWN);
+    }
   }
 }

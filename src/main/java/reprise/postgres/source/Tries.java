@@ -2,7 +2,7 @@ package reprise.postgres.source;
 
 import java.time.Duration;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,7 +20,7 @@ final class Tries {
   private static final Duration LONGEST_REST = Duration.ofSeconds(5);
 
   /** The relations that clients locked or changed under earlier tries. */
-  final Set<Long> contended = new TreeSet<>();
+  final Set<Long> contended = new ConcurrentSkipListSet<>();
 
   private final OffLoop loop;
   private final Duration patience;

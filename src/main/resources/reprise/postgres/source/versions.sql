@@ -1,10 +1,10 @@
 -- Facts about relations that schema changes falsify, whatever snapshot a reader has. Each row has a
--- relation, the fact, and whether it is about the relation's file. The argument, given twice, is a
--- table whose partitions and heirs count too, or 0 for the whole database.
+-- relation, the fact, and whether it is about the relation's file. The argument, given twice, lists
+-- tables whose partitions and heirs count too, or is just 0 for the whole database.
 WITH RECURSIVE family (oid) AS (
-  SELECT oid FROM pg_class WHERE ?::bigint = 0 AND oid >= 16384 AND relpersistence <> 't'
+  SELECT oid FROM pg_class WHERE 0 = ANY (?::bigint[]) AND oid >= 16384 AND relpersistence <> 't'
     AND relkind IN ('r', 'p', 'v', 'm', 'f', 'c', 'S')
-  UNION SELECT ?::bigint::oid
+  UNION SELECT unnest(?::bigint[]::oid[])
   UNION SELECT inhrelid FROM family JOIN pg_inherits ON inhparent = oid
 )
 SELECT oid, fact, of_file FROM family LEFT JOIN pg_class c USING (oid), LATERAL (

@@ -1,0 +1,28 @@
+package reprise.postgres.base;
+
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * What each numbered part of a base holds, and what a restore needs besides.
+ *
+ * @param schema a dump of the definitions
+ * @param others a dump of large objects and of the users' rows in extensions' tables, or none
+ * @param sequences each a name, a value, and whether that has been drawn
+ * @param indexes for each table, the largest first, the OIDs of its indexes and their constraints
+ */
+public record Parts(
+    List<Integer> schema,
+    List<Integer> others,
+    List<Load> loads,
+    List<List<String>> sequences,
+    List<List<Long>> indexes) {
+  /** A {@link Piece}'s rows, as the compressed text of a COPY in the database's encoding. */
+  public record Load(String target, List<Integer> parts) {}
+
+  /** Before format 4, one dump had the definitions and the rows. */
+  static Parts ofOneDump(int count) {
+    List<Integer> all = IntStream.rangeClosed(1, count).boxed().toList();
+    return new Parts(all, List.of(), List.of(), List.of(), List.of());
+  }
+}

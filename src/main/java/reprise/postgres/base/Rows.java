@@ -1,0 +1,110 @@
+package reprise.postgres.base;
+
+import java.io.OutputStream;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+import reprise.model.ByteWriter;
+import reprise.model.Failure;
+import reprise.postgres.raw.CopyData;
+import reprise.postgres.server.Database;
+
+/** Copies tables' rows and sequences' values out of production, and into a restore. */
+public final class Rows {
+  private static final int SEQUENCES_AT_ONCE = 100;
+
+  /**
+   * As pg_restore reads values. Nothing waits for the disk until the restore is marked complete.
+   */
+  private static final String LOADING =
+      "SET default_transaction_read_only = off; SET synchronous_commit = off; SET lock_timeout = 0;"
+          + " SET xmloption = content; SET array_nulls = on; SET %s = on"
+              .formatted(Remotes.BUILDING);
+
+  private Rows() {}
+
+  /** Gives the rows in the order in which they are stored. */
+  public static void dump(Database database, Piece piece, String encoding, Consumer<byte[]> parts) {
+    var out = new Packer(parts);
+    database.copyOut(
+        "COPY (SELECT %s FROM %s r) TO STDOUT (ENCODING %s)"
+            .formatted(piece.columns(), piece.from(), Database.literal(encoding)),
+        out);
+    out.emit();
+  }
+
+  /** A partition's rows go through its root, since hashes of enums and OIDs change in a restore. */
+  static void load(Database database, Parts.Load load, Archive base, String encoding) {
+    database.execute(LOADING);
+    try {
+      database.copyIn(
+          "COPY %s FROM STDIN (ENCODING %s)".formatted(load.target(), Database.literal(encoding)),
+          base.select(load.parts()).stream().map(CopyData::unpack));
+    } catch (Failure failure) {
+      if (failure.kind != Failure.Kind.FAILED) {
+        throw failure;
+      }
+      throw Failure.failed(
+          "the rows of %s did not load: %s"
+              .formatted(load.target(), RestoreErrors.withoutValues(Failure.describe(failure))));
+    }
+  }
+
+  public static String encodingOf(Database database) {
+    return database.text("SELECT getdatabaseencoding()");
+  }
+
+  /** Queries that give {@link Parts#sequences}. Each locks only a few. */
+  public static List<String> sequenceQueries(Database database) {
+    return database
+        .column(
+            """
+            SELECT format('SELECT %%L, last_value, is_called FROM %%1$s', %s)
+            FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+            WHERE relkind = 'S' AND (%s OR c.oid IN (SELECT unnest(extconfig) FROM pg_extension))
+            """
+                .formatted(Digests.NAME, Digests.USERS_OWN))
+        .stream()
+        .gather(Gatherers.windowFixed(SEQUENCES_AT_ONCE))
+        .map(some -> String.join(" UNION ALL ", some))
+        .toList();
+  }
+
+  static void setSequence(Database database, List<String> sequence) {
+    database.execute(LOADING);
+    database.rows("SELECT setval(?, ?::bigint, ?::boolean)", sequence.toArray());
+  }
+
+  private static final class Packer extends OutputStream {
+    private final Consumer<byte[]> parts;
+    private final ByteWriter text = new ByteWriter();
+
+    Packer(Consumer<byte[]> parts) {
+      this.parts = parts;
+    }
+
+    @Override
+    public void write(int value) {
+      write(new byte[] {(byte) value}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) {
+      for (int done = 0; done < length; ) {
+        int taken = Math.min(length - done, Dump.PART_BYTES - text.size());
+        text.raw(bytes, offset + done, taken);
+        done += taken;
+        if (text.size() == Dump.PART_BYTES) {
+          emit();
+        }
+      }
+    }
+
+    void emit() {
+      if (text.size() > 0) {
+        parts.accept(CopyData.pack(text));
+        text.truncate(0);
+      }
+    }
+  }
+}
