@@ -15,7 +15,7 @@ public record Touch(Mode mode, String table, long low, long high) {
     READ,
     /** Commits a change to one row, or to a whole table as a schema change does. */
     WRITE,
-    /** Commits changes to unknown rows. Always a whole table, and unordered against row writes. */
+    /** Commits changes to unknown rows of an interval. It is unordered against row writes. */
     AMEND
   }
 
@@ -23,9 +23,8 @@ public record Touch(Mode mode, String table, long low, long high) {
     boolean whole = low == Long.MIN_VALUE && high == Long.MAX_VALUE;
     boolean valid =
         switch (mode) {
-          case READ -> low <= high;
+          case READ, AMEND -> low <= high;
           case WRITE -> low == high;
-          case AMEND -> false;
         };
     if (!whole && (!valid || table.equals(EVERY_TABLE))) {
       throw new IllegalArgumentException(mode + " of " + table + " from " + low + " to " + high);

@@ -108,7 +108,11 @@ final class LineParser {
     }
     require(seen, TOUCH_FIELDS, REQUIRED_TOUCH_FIELDS);
     try {
-      return new Touch(mode, table, low, high);
+      var touch = new Touch(mode, table, low, high);
+      if (mode == Touch.Mode.AMEND && !touch.isWholeTable()) {
+        throw new IllegalArgumentException();
+      }
+      return touch;
     } catch (IllegalArgumentException _) {
       throw Failure.badInput(
           "a touch's bounds are wrong: a read needs low <= high, a write needs low = high or no"

@@ -31,7 +31,8 @@ final class LineWriter {
     string(
         touch.table(),
         out.append("{\"mode\": \"").append(word(touch.mode())).append("\", \"table\": "));
-    if (!touch.isWholeTable()) {
+    // An import takes no bounds for an amendment.
+    if (!touch.isWholeTable() && touch.mode() != Touch.Mode.AMEND) {
       out.append(", \"low\": ").append(touch.low()).append(", \"high\": ").append(touch.high());
     }
     out.append('}');

@@ -33,7 +33,7 @@ final class Tasks {
   /** The share of the blocks' bytes that is not samples. */
   private final double callShare;
 
-  private final Map<String, Integer> survey = new TreeMap<>();
+  private final Map<String, Long> survey = new TreeMap<>();
   private final Map<Stage, long[]> loads = new EnumMap<>(Stage.class);
   private final long[] edgeBytes;
   private final Map<Task.Id, CompletableFuture<Task.Result>> redoing = new HashMap<>();

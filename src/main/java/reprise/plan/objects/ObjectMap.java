@@ -23,15 +23,15 @@ public final class ObjectMap {
   private static final int AMENDMENTS = -2;
 
   /** A table's name as a hash, and its {@link Survey} bits. */
-  public record Table(long hash, int uses, boolean isEvery) {}
+  public record Table(long hash, long uses, boolean isEvery) {}
 
-  private final Map<String, Integer> survey;
+  private final Map<String, Long> survey;
   private final Table every;
   private final boolean someTableCommitted;
   private long[] accesses = new long[64];
   private int size;
 
-  public ObjectMap(Map<String, Integer> survey) {
+  public ObjectMap(Map<String, Long> survey) {
     this.survey = survey;
     every = table(Touch.EVERY_TABLE);
     someTableCommitted =
@@ -55,13 +55,15 @@ public final class ObjectMap {
   }
 
   public Table table(String name) {
-    return new Table(Hashes.of(name), survey.getOrDefault(name, 0), name.equals(Touch.EVERY_TABLE));
+    return new Table(
+        Hashes.of(name), survey.getOrDefault(name, 0L), name.equals(Touch.EVERY_TABLE));
   }
 
   public void add(Touch.Mode mode, Table table, long low, long high) {
     boolean replaces = mode == Touch.Mode.WRITE && low != high;
     addIf(table, Survey.REPLACED, SCHEMA, replaces ? EXCLUSIVE : OBSERVE);
-    if (mode != Touch.Mode.WRITE) {
+    boolean amendsCells = mode == Touch.Mode.AMEND && Survey.level(low, high) < Survey.WHOLE;
+    if (mode != Touch.Mode.WRITE && !amendsCells) {
       addIf(table, Survey.AMENDED, AMENDMENTS, mode == Touch.Mode.READ ? OBSERVE : CHANGE);
     }
     if (table.isEvery) {
@@ -79,7 +81,9 @@ public final class ObjectMap {
       return;
     }
     addIf(every, 1 << Survey.WHOLE, Survey.WHOLE, CHANGE);
-    if (low == high) {
+    if (amendsCells) {
+      addAmendment(table, low, high);
+    } else if (low == high) {
       addRowWrite(table, low);
     }
   }
@@ -110,19 +114,36 @@ public final class ObjectMap {
   private void addRange(Table table, long low, long high) {
     if ((table.uses & Survey.ROWS_WRITTEN) != 0) {
       int level = Survey.level(low, high);
+      addCells(table, 0, 1L << level, low, high, OBSERVE);
+      long amended = (table.uses >>> Survey.FIRST_AMENDED) & (-1L << level);
+      addCells(table, Survey.FIRST_AMENDED, amended, low, high, OBSERVE);
+    }
+  }
+
+  /** It meets wider reads in their cells, and all others in its own. */
+  private void addAmendment(Table table, long low, long high) {
+    int level = Survey.level(low, high);
+    long scanned = table.uses & (Survey.CELL_LEVELS | 1);
+    addCells(table, 0, scanned & (-2L << level), low, high, CHANGE);
+    if (Long.numberOfTrailingZeros(scanned) <= level) {
+      addCells(table, Survey.FIRST_AMENDED, 1L << level, low, high, CHANGE);
+    }
+  }
+
+  /** Covers a range at each of some levels. {@code kind} tells scanned cells from amended ones. */
+  private void addCells(Table table, int kind, long levels, long low, long high, int mode) {
+    for (; levels != 0; levels &= levels - 1) {
+      int level = Long.numberOfTrailingZeros(levels);
       long first = Survey.cell(low, level);
       for (int i = Survey.cells(low, high, level) - 1; i >= 0; i--) {
-        add(table, level, first + i, OBSERVE);
+        add(table, kind + level, first + i, mode);
       }
     }
   }
 
   private void addRowWrite(Table table, long position) {
     add(table, 0, position, EXCLUSIVE);
-    for (int levels = table.uses & Survey.CELL_LEVELS; levels != 0; levels &= levels - 1) {
-      int level = Integer.numberOfTrailingZeros(levels);
-      add(table, level, Survey.cell(position, level), CHANGE);
-    }
+    addCells(table, 0, table.uses & Survey.CELL_LEVELS, position, position, CHANGE);
   }
 
   private void addIf(Table table, int use, int level, int mode) {

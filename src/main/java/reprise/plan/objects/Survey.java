@@ -4,7 +4,8 @@ import reprise.model.Touch;
 
 /**
  * What the whole capture does to each table, as bits. It lets the scan leave out every object that
- * could make no edge. The low bits are the levels of cells that are scanned.
+ * could make no edge. The low bits are the levels of cells that are scanned, and the high bits
+ * those of cells that are amended.
  */
 public final class Survey {
   /** A range up to this wide is read as its rows. */
@@ -20,15 +21,23 @@ public final class Survey {
   static final int ROWS_WRITTEN = 1 << 23;
   static final int AMENDED = 1 << 24;
   static final int REPLACED = 1 << 25;
-  public static final int COMMITTED = ROWS_WRITTEN | AMENDED | REPLACED;
+
+  /** The bit for amended cells of level 0. The whole table's is {@link #AMENDED}. */
+  static final int FIRST_AMENDED = 32;
+
+  public static final long COMMITTED =
+      ROWS_WRITTEN | AMENDED | REPLACED | ((1L << WHOLE) - 1) << FIRST_AMENDED;
 
   private Survey() {}
 
-  public static int bitOf(Touch.Mode mode, long low, long high) {
+  public static long bitOf(Touch.Mode mode, long low, long high) {
     return switch (mode) {
-      case READ -> 1 << level(low, high);
+      case READ -> 1L << level(low, high);
       case WRITE -> low == high ? ROWS_WRITTEN : REPLACED;
-      case AMEND -> AMENDED;
+      case AMEND ->
+          level(low, high) == WHOLE
+              ? AMENDED
+              : ROWS_WRITTEN | 1L << (FIRST_AMENDED + level(low, high));
     };
   }
 

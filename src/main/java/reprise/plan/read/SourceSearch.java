@@ -57,7 +57,7 @@ final class SourceSearch {
     var survey = new HashMap<>(Map.of(Touch.EVERY_TABLE, Survey.COMMITTED, "", Survey.COMMITTED));
     for (Query query : queries) {
       for (Touch read : query.reads) {
-        int uses = Survey.COMMITTED | Survey.bitOf(Touch.Mode.READ, read.low(), read.high());
+        long uses = Survey.COMMITTED | Survey.bitOf(Touch.Mode.READ, read.low(), read.high());
         survey.merge(read.table(), uses, (a, b) -> a | b);
       }
     }

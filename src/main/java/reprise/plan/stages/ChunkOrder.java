@@ -1,6 +1,6 @@
 package reprise.plan.stages;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +27,7 @@ public final class ChunkOrder {
   private final Stamps.Writer commits = new Stamps.Writer();
   private final Touches touch = new Touches();
   private final int everyTable = tableNumber(Touch.EVERY_TABLE);
-  private int[] uses = new int[1];
+  private long[] uses = new long[1];
   private long accesses;
 
   private ChunkOrder(Plan.Granularity granularity) {
@@ -38,7 +38,7 @@ public final class ChunkOrder {
     var order = new ChunkOrder(job.objects());
     MergedBlocks.visit(slice, blocks, order::open);
     List<String> names = List.copyOf(order.tables.keySet());
-    var survey = new TreeMap<String, Integer>();
+    var survey = new TreeMap<String, Long>();
     for (int table = 0; table < names.size(); table++) {
       survey.put(names.get(table), order.uses[table]);
     }
@@ -50,7 +50,7 @@ public final class ChunkOrder {
 
   private MergedBlocks.Visitor open(BlockReader block, BlockReader.Heads heads, int firstIndex) {
     int[] numbers = block.tables().stream().mapToInt(this::tableNumber).toArray();
-    uses = IntArrays.grow(uses, tables.size());
+    uses = LongArrays.grow(uses, tables.size());
     ByteReader in = block.stamps();
     for (int i = 0; i < firstIndex; i++) {
       touch.skipAll(in);

@@ -38,7 +38,7 @@ public final class ChunkScan {
     log = new SeamLog(sessions, firstSettledPhase, chunk == job.chunks().count() - 1);
   }
 
-  public static Task.Output run(Job job, int chunk, Map<String, Integer> survey, byte[] stamps) {
+  public static Task.Output run(Job job, int chunk, Map<String, Long> survey, byte[] stamps) {
     var scan = new ChunkScan(job, chunk);
     scan.group(new Stamps(stamps), new ObjectMap(survey));
     scan.spans.write(scan.edges::lane);

@@ -21,7 +21,7 @@ public record Task(
     Job job,
     Id id,
     Ranks.@Nullable Slice slice,
-    Map<String, Integer> survey,
+    Map<String, Long> survey,
     long memory,
     boolean again) {
 
@@ -60,7 +60,7 @@ public record Task(
       List<Id> lost,
       long load,
       List<Integer> edgeBytes,
-      Map<String, Integer> survey,
+      Map<String, Long> survey,
       @Nullable LaidOut laidOut) {}
 
   /**

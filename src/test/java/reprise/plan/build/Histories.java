@@ -22,7 +22,9 @@ public final class Histories {
     /** Plain objects: rows that are read or committed. */
     PLAIN,
     /** Also ranges, scans, schema changes and amendments, of one table or of all. */
-    EVERY_MODE
+    EVERY_MODE,
+    /** Also amendments of ranges. */
+    AMENDED_RANGES
   }
 
   private final Random random;
@@ -124,11 +126,15 @@ public final class Histories {
             kind < 6 ? table() : Touch.EVERY_TABLE);
       }
     }
+    if (style == Style.AMENDED_RANGES && random.nextInt(3) == 0) {
+      long row = row();
+      return new Touch(Touch.Mode.AMEND, table(), row - pick(0, 5, 31, 32, 64, 700, 5000), row);
+    }
     return Touch.row(Touch.Mode.WRITE, table(), row());
   }
 
   private boolean unusual(int kind) {
-    return style == Style.EVERY_MODE && random.nextDouble() < rates[kind];
+    return style != Style.PLAIN && random.nextDouble() < rates[kind];
   }
 
   private String table() {

@@ -154,7 +154,7 @@ final class Oracle {
    * looks for the same two touches in between, the other way round.
    */
   private boolean hasLongerPath(Edge edge, Touch first, Touch second) {
-    if (!isExact(first) || !isExact(second)) {
+    if (!isOfRows(first) || !isOfRows(second)) {
       int turn = edge.from() + 1;
       while (turn < edge.to() && !touches(turn).contains(second)) {
         turn++;
@@ -164,7 +164,7 @@ final class Oracle {
     Touch write = first.mode() == Touch.Mode.WRITE ? first : second;
     for (int id = edge.from() + 1; id < edge.to(); id++) {
       for (Touch between : touches(id)) {
-        if (isExact(between)
+        if (isOfRows(between)
             && between.conflictsWith(write)
             && (between.conflictsWith(first) || session(id) == session(edge.from()))
             && (between.conflictsWith(second) || session(id) == session(edge.to()))) {
@@ -196,6 +196,10 @@ final class Oracle {
       opener--;
     }
     return opener;
+  }
+
+  private static boolean isOfRows(Touch touch) {
+    return isExact(touch) && touch.mode() != Touch.Mode.AMEND;
   }
 
   private static boolean isExact(Touch touch) {

@@ -70,7 +70,7 @@ class PlannerPropertyTest {
   @EnumSource(Plan.Granularity.class)
   void tracesArePathsFromTheLastCommit(Plan.Granularity objects) {
     for (int seed = 0; seed < SEEDS / 2; seed++) {
-      List<Request> history = Histories.of(seed, Style.values()[seed % 2], 400);
+      List<Request> history = Histories.of(seed, Style.values()[seed % Style.values().length], 400);
       var rig = new PlanRig(seed, new MemoryVault());
       Manifest capture = rig.capture("c", history);
       Plan plan =
