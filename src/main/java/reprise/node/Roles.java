@@ -1,10 +1,12 @@
 package reprise.node;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import reprise.capture.CaptureSource;
 import reprise.model.Done;
 import reprise.plan.build.Planner;
 import reprise.postgres.PostgresBackend;
+import reprise.replay.ReplayBackend;
 import reprise.replay.TestDatabase;
 import reprise.replay.agent.Agent;
 import reprise.replay.gate.Gate;
@@ -13,7 +15,6 @@ import reprise.runtime.Env;
 import reprise.runtime.Node;
 import reprise.runtime.RpcServer;
 import reprise.store.backend.StoreBackend;
-import reprise.store.cluster.StoreNode;
 import reprise.vault.Recorder;
 
 /** Chooses the parts for a node's role and the cluster's back end. */
@@ -24,13 +25,15 @@ public final class Roles {
   public static CompletableFuture<Done> start(
       Env env, Cluster whole, Node node, RpcServer control) {
     Cluster cluster = whole.seenBy(node);
-    if (node.role() == Node.Role.STORE && node.side() == Node.Side.TEST) {
-      StoreBackend.serveRestores(env, cluster, control);
-    }
+
+    Consumer<ReplayBackend> gate = backend -> startGate(env, cluster, node, control, backend);
     CompletableFuture<?> started =
         switch (node.role()) {
-          case GATEWAY -> startGateway(env, cluster, node, control);
-          case STORE -> StoreNode.start(env, cluster, node, control);
+          case GATEWAY ->
+              cluster.usesPostgres()
+                  ? PostgresBackend.startGateway(env, cluster, node, control).thenAccept(gate)
+                  : StoreBackend.startGateway(env, cluster, node, control);
+          case STORE -> StoreBackend.startStore(env, cluster, node, control).thenAccept(gate);
           case RECORDER -> Recorder.start(env, cluster, node, control);
           case PLANNER -> Planner.start(env, cluster, node, control);
           case AGENT -> Agent.start(env, cluster, control);
@@ -50,16 +53,10 @@ public final class Roles {
         : StoreBackend.testDatabase(env, cluster);
   }
 
-  private static CompletableFuture<?> startGateway(
-      Env env, Cluster cluster, Node node, RpcServer control) {
-    return (cluster.usesPostgres()
-            ? PostgresBackend.startGateway(env, cluster, node, control)
-            : StoreBackend.startGateway(env, cluster, node, control))
-        .thenAccept(
-            backend -> {
-              if (node.side() == Node.Side.TEST) {
-                Gate.start(env, cluster, control, backend);
-              }
-            });
+  private static void startGate(
+      Env env, Cluster cluster, Node node, RpcServer control, ReplayBackend backend) {
+    if (cluster.gates().contains(node)) {
+      Gate.start(env, cluster, control, backend);
+    }
   }
 }

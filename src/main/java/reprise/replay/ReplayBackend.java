@@ -5,15 +5,33 @@ import java.util.concurrent.CompletableFuture;
 import reprise.model.Failure;
 import reprise.model.Outcome;
 import reprise.plan.format.Step;
+import reprise.runtime.Env;
 
-/** The test database, as the gate in a test gateway sees it. */
+/** The test database, as a gate sees it. */
 public interface ReplayBackend {
-  /** Prepares for an attempt that {@link TestDatabase#beginAttempt} began. */
-  Sessions join(String attempt);
+  /**
+   * Prepares one loop for an attempt that {@link TestDatabase#beginAttempt} began, and runs on it.
+   *
+   * @param asyncCommit whether a commit may finish before it is durable
+   */
+  Sessions join(String attempt, Env loop, boolean asyncCommit);
+
+  /** How many loops of their own its sessions can use. With none, they run on the node's. */
+  default int loops() {
+    return 0;
+  }
+
+  /** Whether the latest attempt can run on this node. */
+  default boolean canJoin() {
+    return true;
+  }
 
   /** The sessions of one attempt. */
   interface Sessions {
     Session open(long session);
+
+    /** Hints at a step that will soon run. */
+    default void prefetch(Step.Work work) {}
 
     /** What the sessions cannot reach, and keep trying to, in words. */
     default List<String> outOfReach() {
@@ -27,9 +45,9 @@ public interface ReplayBackend {
   /** One replayed session. It gets its steps in order, each only when it may run. */
   interface Session {
     /**
-     * Completes once the request has finished, which for a commit means durable and visible to
-     * every later snapshot. The database's errors are outcomes. A failed future means that the
-     * attempt cannot go on.
+     * Completes once the request has finished, which for a commit means visible to every later
+     * snapshot and, unless commits are asynchronous, durable. The database's errors are outcomes. A
+     * failed future means that the attempt cannot go on.
      */
     CompletableFuture<Outcome> execute(long position, Step.Work work);
 

@@ -14,6 +14,7 @@ import reprise.plan.format.Plan;
  * @param fault what {@code --inject} planted, or empty
  * @param allowUndecidable the percentage of requests that may be undecidable in a consistent run
  * @param slice the part of the capture that it replays, or null for all of it
+ * @param asyncCommit whether the test database may confirm commits before they are durable
  * @param cuts in a sliced run, where each slice begins and then where the last ends; else empty
  */
 public record RunInfo(
@@ -28,10 +29,12 @@ public record RunInfo(
     String fault,
     double allowUndecidable,
     @Nullable Slice slice,
-    List<Long> cuts) {
-  /** A run of an earlier release has no cuts. */
+    List<Long> cuts,
+    Boolean asyncCommit) {
+  /** A run of an earlier release has neither of the last two. */
   public RunInfo {
     cuts = Objects.requireNonNullElse(cuts, List.of());
+    asyncCommit = Objects.requireNonNullElse(asyncCommit, false);
   }
 
   /** A run of the whole capture on one test database. */
@@ -58,7 +61,8 @@ public record RunInfo(
         fault,
         allowUndecidable,
         null,
-        List.of());
+        List.of(),
+        false);
   }
 
   /** How many slices the run is cut into, or 0 if it is not sliced. */
@@ -79,7 +83,25 @@ public record RunInfo(
         fault,
         allowUndecidable,
         part,
-        cuts);
+        cuts,
+        asyncCommit);
+  }
+
+  public RunInfo withAsyncCommit(boolean async) {
+    return new RunInfo(
+        run,
+        capture,
+        plan,
+        started,
+        restore,
+        speed,
+        skipIdle,
+        unordered,
+        fault,
+        allowUndecidable,
+        slice,
+        cuts,
+        async);
   }
 
   public RunInfo withCuts(List<Long> positions) {
@@ -95,15 +117,27 @@ public record RunInfo(
         fault,
         allowUndecidable,
         slice,
-        positions);
+        positions,
+        asyncCommit);
   }
 
   /** A try at one of this run's slices. The undecidable share is judged over the whole run. */
   public RunInfo tryAt(int index, String name) {
     var part = new Slice(cuts.get(index), cuts.get(index + 1) - 1);
     return new RunInfo(
-        name, capture, plan, started, restore, speed, skipIdle, unordered, fault, 100, part,
-        List.of());
+        name,
+        capture,
+        plan,
+        started,
+        restore,
+        speed,
+        skipIdle,
+        unordered,
+        fault,
+        100,
+        part,
+        List.of(),
+        asyncCommit);
   }
 
   RunInfo startedAt(Instant when) {
@@ -119,6 +153,7 @@ public record RunInfo(
         fault,
         allowUndecidable,
         slice,
-        cuts);
+        cuts,
+        asyncCommit);
   }
 }

@@ -64,6 +64,11 @@ public record Cluster(
     return nodes.stream().filter(node -> node.role() == role).toList();
   }
 
+  /** The test database's nodes that can hold a replay's sessions. */
+  public List<Node> gates() {
+    return nodes(usesPostgres() ? Node.Role.GATEWAY : Node.Role.STORE, Node.Side.TEST);
+  }
+
   public boolean usesPostgres() {
     return !postgresUrls.isEmpty();
   }

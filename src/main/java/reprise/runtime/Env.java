@@ -41,7 +41,15 @@ public interface Env extends Executor {
     return Runtime.getRuntime().maxMemory();
   }
 
-  /** Another loop of the same node. Loops share nothing but the disk, and talk by sockets. */
+  /** How many threads of the node can run at once. */
+  default int cores() {
+    return Runtime.getRuntime().availableProcessors();
+  }
+
+  /**
+   * Another loop of the same node. It may be given tasks with {@link #execute}, which run in the
+   * order in which they were given. Whatever else loops share must be safe for several threads.
+   */
   Env fork(String name);
 
   /** A scheduled task. */

@@ -35,6 +35,11 @@ public final class Futures {
         .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
   }
 
+  /** Completes on the loop, wherever the future does. */
+  public static <T> CompletableFuture<T> back(Env loop, CompletableFuture<T> future) {
+    return future.whenCompleteAsync((_, _) -> {}, loop);
+  }
+
   /** Repeats a step while it yields true, without growing the stack. */
   public static CompletableFuture<Done> repeat(Supplier<CompletableFuture<Boolean>> step) {
     var finished = new CompletableFuture<Done>();

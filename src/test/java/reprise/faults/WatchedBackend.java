@@ -4,6 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import reprise.faults.check.Fact;
 import reprise.model.Done;
+import reprise.model.Json;
 import reprise.model.Outcome;
 import reprise.node.Roles;
 import reprise.plan.format.Step;
@@ -18,24 +19,39 @@ import reprise.store.backend.StoreBackend;
 /** Stands between a gate and the test store, and records each request's start and finish. */
 public record WatchedBackend(ReplayBackend real, Observer observer) implements ReplayBackend {
 
-  /** As {@link Roles#start}, with test gateways watched. */
+  /** As {@link Roles#start}, with the gates watched. */
   public static CompletableFuture<Done> startNode(
       Env env, Cluster cluster, Node node, RpcServer control, Observer observer) {
-    if (node.role() != Node.Role.GATEWAY || node.side() != Node.Side.TEST) {
+    if (!cluster.gates().contains(node)) {
       return Roles.start(env, cluster, node, control);
     }
-    return StoreBackend.startGateway(env, cluster, node, control)
+    return StoreBackend.startStore(env, cluster, node, control)
         .thenAccept(real -> Gate.start(env, cluster, control, new WatchedBackend(real, observer)))
         .thenCompose(_ -> control.listen(node.control()));
   }
 
   @Override
-  public Sessions join(String attempt) {
-    Sessions sessions = real.join(attempt);
+  public int loops() {
+    return real.loops();
+  }
+
+  @Override
+  public boolean canJoin() {
+    return real.canJoin();
+  }
+
+  @Override
+  public Sessions join(String attempt, Env loop, boolean asyncCommit) {
+    Sessions sessions = real.join(attempt, loop, asyncCommit);
     return new Sessions() {
       @Override
+      public void prefetch(Step.Work work) {
+        sessions.prefetch(work);
+      }
+
+      @Override
       public Session open(long session) {
-        return new WatchedSession(sessions.open(session), Long.parseLong(attempt), observer);
+        return new WatchedSession(sessions.open(session), number(attempt), observer);
       }
 
       @Override
@@ -43,6 +59,15 @@ public record WatchedBackend(ReplayBackend real, Observer observer) implements R
         sessions.close();
       }
     };
+  }
+
+  /** PostgreSQL has one attempt a run, which is numbered here by the time in the run's name. */
+  private static long number(String attempt) {
+    if (attempt.matches("\\d+")) {
+      return Long.parseLong(attempt);
+    }
+    String run = Json.MAPPER.readTree(attempt).get("run").asString();
+    return Long.parseLong(run.substring(0, run.lastIndexOf('-')).replaceAll("\\D", ""));
   }
 
   private record WatchedSession(Session real, long attempt, Observer observer) implements Session {

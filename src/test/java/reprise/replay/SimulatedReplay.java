@@ -4,10 +4,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import reprise.capture.CaptureSource;
@@ -62,10 +64,16 @@ final class SimulatedReplay {
 
   SimulatedReplay(long seed, int requests, boolean canRepeat) {
     sim = new Simulation(seed);
-    var nodes =
-        new SimCluster(
-            sim, new Shape(2 + sim.random().nextInt(2), 3, 1, 2 + sim.random().nextInt(4)));
-    cluster = nodes.cluster();
+    var shape = new Shape(2 + sim.random().nextInt(2), 3, 1, 2 + sim.random().nextInt(4));
+    // In front of a database server, the gates are in the gateways.
+    cluster =
+        new Cluster(
+            "sim",
+            Path.of("sim"),
+            shape.nodes(name -> name, 7000),
+            "",
+            Map.of(Node.Side.TEST, "strict"));
+    var nodes = new SimCluster(sim, cluster);
     history = RandomHistory.of(sim.random(), 3 + sim.random().nextInt(60), requests);
     database = new StrictDatabase(sim, history, canRepeat);
     recorders = nodes.boot(Role.RECORDER);
@@ -176,7 +184,7 @@ final class SimulatedReplay {
   }
 
   private CompletableFuture<Captures.Written> write(StreamWriter stream) {
-    var opening = new CaptureSource.Opening("store", "production", 0, 0, TableDigests.NONE);
+    var opening = new CaptureSource.Opening("postgres", "production", 0, 0, TableDigests.NONE);
     var closing =
         new CaptureSource.Closing(List.of("stream"), 0, TableDigests.NONE, List.of(), List.of());
     return stream

@@ -68,7 +68,7 @@ final class StrictDatabase implements TestDatabase {
   }
 
   ReplayBackend backend(Env env) {
-    return name -> {
+    return (name, _, _) -> {
       joined = true;
       return new ReplayBackend.Sessions() {
         @Override

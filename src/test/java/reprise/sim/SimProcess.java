@@ -154,6 +154,11 @@ final class SimProcess implements Env, Network, Metrics {
   }
 
   @Override
+  public int cores() {
+    return 6;
+  }
+
+  @Override
   public Env fork(String name) {
     return this;
   }

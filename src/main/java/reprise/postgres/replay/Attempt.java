@@ -114,6 +114,7 @@ public final class Attempt implements ReplayBackend.Sessions {
   private final Env env;
   private final Vault vault;
   private final Login login;
+  private final boolean asyncCommit;
   private final Outages outages;
   private final Runs runs;
   private final Races races;
@@ -123,7 +124,14 @@ public final class Attempt implements ReplayBackend.Sessions {
   private final Map<String, Shape> shapes = new HashMap<>();
 
   private Attempt(
-      Env env, Vault vault, ServerUrl url, Login login, Holders holders, Ticket ticket) {
+      Env env,
+      Vault vault,
+      ServerUrl url,
+      Login login,
+      Holders holders,
+      Ticket ticket,
+      boolean asyncCommit) {
+    this.asyncCommit = asyncCommit;
     this.vault = vault;
     this.env = env;
     this.login = login;
@@ -155,7 +163,8 @@ public final class Attempt implements ReplayBackend.Sessions {
 
   public static ReplayBackend backend(Env env, Vault vault, ServerUrl url, Holders holders) {
     var login = new Login(env, url);
-    return attempt -> new Attempt(env, vault, url, login, holders, Ticket.parse(attempt));
+    return (attempt, _, asyncCommit) ->
+        new Attempt(env, vault, url, login, holders, Ticket.parse(attempt), asyncCommit);
   }
 
   @Override
@@ -197,7 +206,8 @@ public final class Attempt implements ReplayBackend.Sessions {
         _ ->
             outages.outlast(
                 Outages.SERVER,
-                () -> login.open(ticket.database, SessionSetup.startup(state, ticket))));
+                () ->
+                    login.open(ticket.database, SessionSetup.startup(state, ticket, asyncCommit))));
   }
 
   CompletableFuture<Outcome> judgeRace(Directions.Race race, Outcome expected, Outcome outcome) {

@@ -101,7 +101,8 @@ final class SessionSetup {
   }
 
   /** What the client asked for comes before its user's defaults. */
-  static Map<String, String> startup(SessionState state, Attempt.Ticket ticket) {
+  static Map<String, String> startup(
+      SessionState state, Attempt.Ticket ticket, boolean asyncCommit) {
     var startup = new TreeMap<String, String>(String.CASE_INSENSITIVE_ORDER);
     startup.putAll(ticket.defaults().getOrDefault(state.user(), Map.of()));
     options(state).keySet().forEach(startup::remove);
@@ -110,6 +111,9 @@ final class SessionSetup {
     ticket
         .settings()
         .forEach(name -> startup.put(name, Objects.requireNonNull(OWN_SETTINGS.get(name))));
+    if (asyncCommit) {
+      startup.put("synchronous_commit", "off");
+    }
     startup.put("reprise.run", ticket.run());
     return startup;
   }

@@ -51,7 +51,7 @@ public final class Agent {
     this.env = env;
     this.vault = vault;
     plans = new Plans(env, vault);
-    for (Node gateway : cluster.nodes(Node.Role.GATEWAY, Node.Side.TEST)) {
+    for (Node gateway : cluster.gates()) {
       gateways.put(gateway.name(), new GatewayFeeder(env, gateway));
     }
   }

@@ -90,6 +90,9 @@ final class Coordinator {
                     .thenApply(found -> choose(found, suspects)))
         .thenCompose(
             gateways -> {
+              if (gateways.isEmpty()) {
+                return completedFuture(notJoined("the test store's sequencer is out of reach"));
+              }
               ledger.beginAttempt(attempt, gateways);
               // Saved first, so that a successor never needs results from before the attempt.
               // A run's only attempt is saved last, so that a successor finds it whole or not at
@@ -102,11 +105,15 @@ final class Coordinator {
 
   private static List<String> choose(SortedMap<String, Holding> answering, List<String> suspects) {
     if (answering.isEmpty()) {
-      throw Failure.unreachable("no test gateway answers");
+      throw Failure.unreachable("no node of the test database answers");
     }
-    List<String> trusted =
-        answering.keySet().stream().filter(gateway -> !suspects.contains(gateway)).toList();
-    return trusted.isEmpty() ? List.copyOf(answering.keySet()) : trusted;
+    List<String> able =
+        answering.entrySet().stream()
+            .filter(it -> it.getValue().canJoin())
+            .map(Map.Entry::getKey)
+            .toList();
+    List<String> trusted = able.stream().filter(gateway -> !suspects.contains(gateway)).toList();
+    return trusted.isEmpty() ? able : trusted;
   }
 
   private CompletableFuture<Ending> joinAll(Supplier<CompletableFuture<Done>> beforeRequests) {
@@ -156,6 +163,7 @@ final class Coordinator {
         lanes,
         ledger.saved().marks(),
         job.info().unordered(),
+        job.info().asyncCommit(),
         job.capture().name(),
         job.info().slice());
   }

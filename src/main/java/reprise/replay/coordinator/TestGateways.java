@@ -28,7 +28,7 @@ public final class TestGateways {
   private final SortedMap<String, RpcClient> clients = new TreeMap<>();
 
   public TestGateways(Env env, Cluster cluster) {
-    for (Node node : cluster.nodes(Node.Role.GATEWAY, Node.Side.TEST)) {
+    for (Node node : cluster.gates()) {
       clients.put(node.name(), new RpcClient(env, node.control()));
     }
   }

@@ -1,5 +1,11 @@
 package reprise.replay.gate;
 
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,50 +24,51 @@ import reprise.replay.protocol.RunStatus;
 import reprise.run.RunLog;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
+import reprise.runtime.Futures;
 import reprise.runtime.RpcServer;
 import reprise.vault.Vault;
 import reprise.vault.Vaults;
 
-/** A test gateway's door for replays. It holds one attempt, and knows who may drive it. */
+/** A node's door for replays. It holds one attempt, and knows who may drive it. */
 public final class Gate {
   private static final Logger LOG = LoggerFactory.getLogger(Gate.class);
 
   private final Env env;
   private final Cluster cluster;
   private final ReplayBackend backend;
-  private final Vault vault;
+  private final Map<Env, Vault> vaults = new ConcurrentHashMap<>();
   private Claim claim = new Claim("", 0);
   private int attemptNumber;
   private @Nullable HeldAttempt held;
   private @Nullable RunStatus status;
   private @Nullable Wish wish;
   private long lastBeat;
-  private long replayed;
+  private final LongAdder replayed = new LongAdder();
+  private List<Env> loops = List.of();
 
   private Gate(Env env, Cluster cluster, ReplayBackend backend) {
     this.env = env;
     this.cluster = cluster;
     this.backend = backend;
-    vault = Vaults.connect(env, cluster);
   }
 
   public static void start(Env env, Cluster cluster, RpcServer control, ReplayBackend backend) {
     var gate = new Gate(env, cluster, backend);
     control
         .answer(GateControl.FENCE, gate::fence)
-        .answer(GateControl.JOIN, gate::join)
-        .answer(GateControl.BEAT, gate::beat)
+        .on(GateControl.JOIN, gate::join)
+        .on(GateControl.BEAT, gate::beat)
         .answer(GateControl.LEAVE, gate::leave)
         .answer(GateControl.INQUIRE, _ -> gate.holding())
         .answer(GateControl.WISH, gate::wish)
-        .answer(Exchange.METHOD, exchange -> gate.attempt(exchange.attempt()).exchange(exchange))
-        .answer(Peers.NOTICES, notices -> gate.attempt(notices.attempt()).peers.hear(notices))
-        .answer(Peers.ASK, question -> gate.attempt(question.attempt()).peers.answer(question));
+        .on(Exchange.METHOD, exchange -> gate.attempt(exchange.attempt()).exchange(exchange))
+        .answer(Peers.NOTICES, notices -> gate.attempt(notices.attempt()).hear(notices))
+        .on(Peers.ASK, question -> gate.attempt(question.attempt()).answer(question));
     env.metrics()
         .counter(
             "replayed_requests",
-            "Requests that replays ran through this gateway.",
-            () -> gate.replayed);
+            "Requests that replays ran through this node.",
+            gate.replayed::sum);
   }
 
   private Holding fence(Claim newer) {
@@ -71,7 +78,7 @@ public final class Gate {
     return holding();
   }
 
-  private Done join(Join join) {
+  private CompletableFuture<Done> join(Join join) {
     if (!join.claim().equals(claim)) {
       obey(join.claim());
     }
@@ -83,17 +90,43 @@ public final class Gate {
           join.lanes().size());
       dropAttempt();
       attemptNumber = join.number();
-      var sessions = SliceSessions.around(env, vault, backend.join(join.attempt()), join);
-      held = new HeldAttempt(env, cluster, sessions, join, () -> replayed++);
+      held =
+          new HeldAttempt(
+              env,
+              loops(),
+              cluster,
+              loop ->
+                  SliceSessions.around(
+                      loop,
+                      vaultOf(loop),
+                      backend.join(join.attempt(), loop, join.asyncCommit()),
+                      join),
+              join,
+              replayed::increment);
     }
-    return Done.DONE;
+    return held == null ? Futures.done() : held.joined();
   }
 
-  private Report beat(Beat beat) {
+  private Vault vaultOf(Env loop) {
+    return vaults.computeIfAbsent(loop, _ -> Vaults.connect(loop, cluster));
+  }
+
+  /** They are started when first needed, since most nodes never hold an attempt. */
+  private List<Env> loops() {
+    if (loops.isEmpty()) {
+      loops =
+          backend.loops() == 0
+              ? List.of(env)
+              : IntStream.range(0, backend.loops()).mapToObj(_ -> env.fork("replay")).toList();
+    }
+    return loops;
+  }
+
+  private CompletableFuture<Report> beat(Beat beat) {
     if (beat.claim().run().equals(claim.run())) {
       obey(beat.claim());
     }
-    Report report = attempt(beat.attempt()).beat(beat, wish);
+    CompletableFuture<Report> report = attempt(beat.attempt()).beat(beat, wish);
     status = beat.status();
     lastBeat = env.nanoTime();
     wish = null;
@@ -129,12 +162,13 @@ public final class Gate {
     return new Holding(
         claim,
         attempt,
-        env.nanoTime() - lastBeat < GateControl.ABANDONED.toNanos() ? status : null);
+        env.nanoTime() - lastBeat < GateControl.ABANDONED.toNanos() ? status : null,
+        backend.canJoin());
   }
 
   private HeldAttempt attempt(String name) {
     if (held == null || !held.name.equals(name)) {
-      throw Failure.refused("the gateway no longer holds the run's sessions");
+      throw Failure.refused("the node no longer holds the run's sessions");
     }
     return held;
   }

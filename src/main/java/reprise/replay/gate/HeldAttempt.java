@@ -1,10 +1,20 @@
 package reprise.replay.gate;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import reprise.plan.format.StatementCache;
+import reprise.model.Done;
 import reprise.replay.ReplayBackend;
 import reprise.replay.protocol.Exchange;
 import reprise.replay.protocol.GateControl.Beat;
@@ -12,82 +22,174 @@ import reprise.replay.protocol.GateControl.Join;
 import reprise.replay.protocol.GateControl.Oldest;
 import reprise.replay.protocol.GateControl.Report;
 import reprise.replay.protocol.GateControl.Wish;
+import reprise.replay.protocol.GateTimes;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
+import reprise.runtime.Futures;
 
-/** One gateway's share of an attempt: its lanes, and the parts that run them. */
+/** One gate's share of an attempt. It deals its lanes out to a {@link LaneGroup} on each loop. */
 final class HeldAttempt {
   private static final int ANSWER_BYTES = 4 << 20;
 
   final String name;
-  final Peers peers;
 
-  private final ReplayBackend.Sessions database;
-  private final SessionProgress progress;
-  private final Scheduler scheduler;
-  private final Int2ObjectAVLTreeMap<HeldLane> lanes = new Int2ObjectAVLTreeMap<>();
+  private final Env env;
+  private final List<Member> members = new ArrayList<>();
+  private final Int2ObjectOpenHashMap<Member> memberOfLane = new Int2ObjectOpenHashMap<>();
 
+  /** A group, which only its loop may use. It is made by that loop's first task. */
+  private record Member(Env loop, CompletableFuture<LaneGroup> group) {
+    void tell(Consumer<LaneGroup> task) {
+      loop.execute(
+          () -> {
+            if (!group.isCompletedExceptionally()) {
+              task.accept(group.join());
+            }
+          });
+    }
+  }
+
+  /** {@code database} is called on each of the loops. */
   HeldAttempt(
-      Env env, Cluster cluster, ReplayBackend.Sessions database, Join join, Runnable onReplayed) {
+      Env env,
+      List<Env> loops,
+      Cluster cluster,
+      Function<Env, ReplayBackend.Sessions> database,
+      Join join,
+      Runnable onReplayed) {
+    this.env = env;
     name = join.attempt();
-    this.database = database;
-    progress = new SessionProgress(join.marks());
-    peers = new Peers(env, cluster, join, progress);
-    scheduler = new Scheduler(env, database, progress, peers, join.unordered(), onReplayed);
-    var statements = new StatementCache();
-    var samples = new LaneResults.SampleBudget();
-    for (int lane : join.lanes()) {
-      lanes.put(
-          lane,
-          new HeldLane(
-              env, scheduler, statements, new LaneResults(samples), join.marks().get(lane)));
+    for (int i = 0; i < loops.size(); i++) {
+      int own = i;
+      Env loop = loops.get(i);
+      List<Integer> lanes =
+          IntStream.range(0, join.lanes().size())
+              .filter(place -> place % loops.size() == own)
+              .mapToObj(join.lanes()::get)
+              .toList();
+      Consumer<Peers.Notices> neighbours = notices -> tellOthers(own, notices);
+      var member =
+          new Member(
+              loop,
+              on(
+                  loop,
+                  () ->
+                      new LaneGroup(
+                          loop,
+                          cluster,
+                          database.apply(loop),
+                          join,
+                          lanes,
+                          neighbours,
+                          onReplayed)));
+      members.add(member);
+      lanes.forEach(lane -> memberOfLane.put((int) lane, member));
     }
   }
 
-  List<Exchange.Answer> exchange(Exchange exchange) {
-    var answers = new ArrayList<Exchange.Answer>();
-    int room = ANSWER_BYTES;
-    for (Exchange.Offer offer : exchange.lanes()) {
-      Exchange.Answer answer = lanes.get(offer.lane()).exchange(offer, room);
-      room -= answer.results().stream().mapToInt(results -> results.bytes().length).sum();
-      answers.add(answer);
-    }
-    return answers;
+  /** Fails if the database would not have it. */
+  CompletableFuture<Done> joined() {
+    return askAll(_ -> Done.DONE).thenApply(_ -> Done.DONE);
   }
 
-  Report beat(Beat beat, @Nullable Wish wish) {
-    if (!beat.savedMarks().isEmpty()) {
-      progress.settle(beat.savedMarks());
-      lanes.forEach((lane, held) -> held.release(beat.savedMarks().get(lane)));
-    }
-    scheduler.follow(beat.pace());
-    @Nullable HeldLane furthestBehind = null;
-    boolean starved = false;
-    for (HeldLane lane : lanes.values()) {
-      lane.extendHorizon(beat.horizon());
-      starved |= lane.isStarved();
-      if (furthestBehind == null || lane.oldestPosition() < furthestBehind.oldestPosition()) {
-        furthestBehind = lane;
+  CompletableFuture<List<Exchange.Answer>> exchange(Exchange exchange) {
+    List<Exchange.Offer> offers = exchange.lanes();
+    var answers = new Exchange.Answer[offers.size()];
+    var parts = new ArrayList<CompletableFuture<Void>>();
+    for (Member member : members) {
+      int[] places =
+          IntStream.range(0, offers.size())
+              .filter(place -> member.equals(memberOfLane.get(offers.get(place).lane())))
+              .toArray();
+      List<Exchange.Offer> own = Arrays.stream(places).mapToObj(offers::get).toList();
+      if (!own.isEmpty()) {
+        parts.add(
+            ask(member, group -> group.exchange(own, ANSWER_BYTES / members.size()))
+                .thenAccept(
+                    found -> {
+                      for (int i = 0; i < places.length; i++) {
+                        answers[places[i]] = found.get(i);
+                      }
+                    }));
       }
     }
-    return new Report(
-        furthestBehind == null ? Oldest.NONE : furthestBehind.oldest(),
-        scheduler.nextDueMicros(),
-        scheduler.running(),
-        starved,
-        peers.silent(),
-        database.outOfReach(),
-        scheduler.broken(),
-        wish,
-        scheduler.takeTimes());
+    return Futures.all(parts).thenApply(_ -> List.of(answers));
+  }
+
+  CompletableFuture<Report> beat(Beat beat, @Nullable Wish wish) {
+    return askAll(group -> group.beat(beat)).thenApply(all -> report(all, wish));
+  }
+
+  Done hear(Peers.Notices notices) {
+    for (Member member : members) {
+      Futures.detach(
+          env, ask(member, group -> group.peers.hear(notices)).exceptionally(_ -> Done.DONE));
+    }
+    return Done.DONE;
+  }
+
+  /** Every group hears of all that the others finish, so any can answer. */
+  CompletableFuture<long[]> answer(Peers.Question question) {
+    return ask(members.getFirst(), group -> group.peers.answer(question));
   }
 
   boolean isBroken() {
-    return scheduler.broken() != null;
+    return members.stream()
+        .map(Member::group)
+        .anyMatch(
+            group ->
+                group.isCompletedExceptionally() || (group.isDone() && group.join().isBroken()));
   }
 
   void close() {
-    scheduler.close();
-    peers.close();
+    for (Member member : members) {
+      ask(
+          member,
+          group -> {
+            group.close();
+            return Done.DONE;
+          });
+    }
+  }
+
+  private void tellOthers(int sender, Peers.Notices notices) {
+    for (int i = 0; i < members.size(); i++) {
+      if (i != sender) {
+        members.get(i).tell(group -> group.peers.hear(notices));
+      }
+    }
+  }
+
+  private static Report report(List<LaneGroup.Standing> all, @Nullable Wish wish) {
+    var times = new GateTimes();
+    all.forEach(it -> times.add(it.times()));
+    return new Report(
+        all.stream()
+            .map(LaneGroup.Standing::oldest)
+            .min(Comparator.comparingLong(Oldest::position))
+            .orElseThrow(),
+        all.stream().mapToLong(LaneGroup.Standing::nextDueMicros).min().orElseThrow(),
+        all.stream().mapToInt(LaneGroup.Standing::running).sum(),
+        all.stream().anyMatch(LaneGroup.Standing::starved),
+        all.stream().flatMap(it -> it.silentPeers().stream()).distinct().toList(),
+        all.stream().flatMap(it -> it.outOfReach().stream()).distinct().toList(),
+        all.stream().flatMap(it -> Stream.ofNullable(it.broken())).findFirst().orElse(null),
+        wish,
+        GateTimes.CODEC.encode(times));
+  }
+
+  private <T> CompletableFuture<List<T>> askAll(Function<LaneGroup, T> question) {
+    return Futures.all(members.stream().map(member -> ask(member, question)).toList());
+  }
+
+  private <T> CompletableFuture<T> ask(Member member, Function<LaneGroup, T> question) {
+    CompletableFuture<T> answer = on(member.loop, () -> question.apply(member.group.join()));
+    return member.loop.equals(env) ? answer : Futures.back(env, answer);
+  }
+
+  private <T> CompletableFuture<T> on(Env loop, Supplier<T> work) {
+    return loop.equals(env)
+        ? completedFuture(Done.DONE).thenApply(_ -> work.get())
+        : CompletableFuture.supplyAsync(work, loop);
   }
 }

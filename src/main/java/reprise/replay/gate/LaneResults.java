@@ -18,9 +18,16 @@ final class LaneResults {
   private final SampleBudget budget;
   private final ArrayDeque<PageResults> pages = new ArrayDeque<>();
 
-  /** Bounds the rows that one gateway keeps. Past it, a mismatch keeps its count and digest. */
+  /** Bounds the rows that one gate keeps. Past it, a mismatch keeps its count and digest. */
   static final class SampleBudget {
-    private long bytesLeft = 256 << 20;
+    private static final long GATE_BYTES = 256 << 20;
+
+    private long bytesLeft;
+
+    /** For that share of the gate's lanes. */
+    SampleBudget(double share) {
+      bytesLeft = (long) (GATE_BYTES * share);
+    }
   }
 
   private static final class PageResults {

@@ -3,6 +3,7 @@ package reprise.replay.gate;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
@@ -17,8 +18,9 @@ import reprise.runtime.Node;
 import reprise.runtime.RpcClient;
 
 /**
- * Shares progress with the attempt's other gateways. Notices go out once a loop turn and may be
- * lost, so each gateway also keeps asking about the sessions that it waits for.
+ * Shares progress with the attempt's other loops, in this node and in others. Notices go out once a
+ * loop turn. Those between nodes may be lost, so it also keeps asking about the sessions that it
+ * waits for.
  */
 final class Peers {
   /** Pairs of (session, position), and the wall time at which the first had finished. */
@@ -62,6 +64,7 @@ final class Peers {
   private final String attempt;
   private final SessionProgress progress;
   private final List<Peer> peers;
+  private final Consumer<Notices> neighbours;
   private final ByteWriter unsent = new ByteWriter();
   private long firstUnsentMicros;
   private boolean closed;
@@ -101,7 +104,13 @@ final class Peers {
     }
   }
 
-  Peers(Env env, Cluster cluster, GateControl.Join join, SessionProgress progress) {
+  Peers(
+      Env env,
+      Cluster cluster,
+      GateControl.Join join,
+      SessionProgress progress,
+      Consumer<Notices> neighbours) {
+    this.neighbours = neighbours;
     this.env = env;
     this.progress = progress;
     attempt = join.attempt();
@@ -146,9 +155,13 @@ final class Peers {
     peers.forEach(peer -> peer.client.close());
   }
 
-  private void flush() {
+  void flush() {
+    if (unsent.size() == 0) {
+      return;
+    }
     var notices = new Notices(attempt, firstUnsentMicros, unsent.toArray());
     unsent.truncate(0);
+    neighbours.accept(notices);
     for (Peer peer : peers) {
       if (!closed && peer.misses == 0 && peer.client.writable()) {
         peer.client.tell(NOTICES, notices);

@@ -21,6 +21,9 @@ import reprise.runtime.Futures;
  * due. This is the only place that starts a replayed request.
  */
 final class Scheduler {
+  /** Steps that finish at once must not keep the loop from its input. */
+  private static final int STEPS_PER_TURN = 64;
+
   private final Env env;
   private final ReplayBackend.Sessions database;
   private final SessionProgress progress;
@@ -31,7 +34,7 @@ final class Scheduler {
   private final Long2ObjectOpenHashMap<HeldSession> sessions = new Long2ObjectOpenHashMap<>();
   private final ArrayDeque<HeldSession> runnable = new ArrayDeque<>();
   private GateTimes times = new GateTimes();
-  private @Nullable Broken broken;
+  private volatile @Nullable Broken broken;
   private int running;
   private boolean draining;
   private boolean closed;
@@ -94,6 +97,10 @@ final class Scheduler {
       session = new HeldSession(held.step.session());
       sessions.put(session.id, session);
     }
+    Step.Work work = held.step.work();
+    if (work != null) {
+      database.prefetch(work);
+    }
     session.steps.add(held);
     if (session.steps.size() == 1) {
       beginTurn(session, env.nanoTime());
@@ -123,10 +130,10 @@ final class Scheduler {
     return broken;
   }
 
-  byte[] takeTimes() {
+  GateTimes takeTimes() {
     GateTimes taken = times;
     times = new GateTimes();
-    return GateTimes.CODEC.encode(taken);
+    return taken;
   }
 
   String describeWait(long id) {
@@ -162,9 +169,15 @@ final class Scheduler {
   }
 
   private void drain() {
-    while (!runnable.isEmpty() && !closed && broken == null) {
+    for (int left = STEPS_PER_TURN; !runnable.isEmpty() && !closed && broken == null; left--) {
+      if (left == 0) {
+        peers.flush();
+        env.execute(this::drain);
+        return;
+      }
       advance(runnable.remove());
     }
+    peers.flush();
     draining = false;
   }
 

@@ -57,6 +57,11 @@ final class SliceSessions implements ReplayBackend.Sessions {
   }
 
   @Override
+  public void prefetch(Step.Work work) {
+    database.prefetch(work);
+  }
+
+  @Override
   public List<String> outOfReach() {
     return database.outOfReach();
   }

@@ -43,8 +43,9 @@ public final class GateControl {
    *
    * @param attempt empty if none, or if it has failed
    * @param status null unless a coordinator is driving the run now
+   * @param canJoin whether the attempt that the test database began last can run here
    */
-  public record Holding(Claim claim, String attempt, @Nullable RunStatus status) {}
+  public record Holding(Claim claim, String attempt, @Nullable RunStatus status, boolean canJoin) {}
 
   /**
    * Starts an attempt.
@@ -63,6 +64,7 @@ public final class GateControl {
       List<Integer> lanes,
       List<Mark> marks,
       boolean unordered,
+      boolean asyncCommit,
       String capture,
       @Nullable Slice slice) {}
 

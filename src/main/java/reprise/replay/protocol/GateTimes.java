@@ -28,6 +28,15 @@ public final class GateTimes {
     this.behindSchedule = behindSchedule;
   }
 
+  public void add(GateTimes other) {
+    latency.add(other.latency);
+    readyToSent.add(other.readyToSent);
+    behindSchedule.add(other.behindSchedule);
+    databaseMicros += other.databaseMicros;
+    graphMicros += other.graphMicros;
+    replayerMicros += other.replayerMicros;
+  }
+
   private void write(ByteWriter out) {
     out.value(latency, TimingsCodec.HISTOGRAM)
         .value(readyToSent, TimingsCodec.HISTOGRAM)

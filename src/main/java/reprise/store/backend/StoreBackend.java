@@ -7,6 +7,7 @@ import reprise.capture.CaptureSource;
 import reprise.capture.StreamWriter;
 import reprise.gateway.FrontDoor;
 import reprise.gateway.Incarnation;
+import reprise.model.Done;
 import reprise.replay.ReplayBackend;
 import reprise.replay.TestDatabase;
 import reprise.runtime.Cluster;
@@ -14,6 +15,7 @@ import reprise.runtime.Env;
 import reprise.runtime.Node;
 import reprise.runtime.RpcServer;
 import reprise.store.cluster.StoreClient;
+import reprise.store.cluster.StoreNode;
 import reprise.store.cuts.LocalWorker;
 import reprise.store.cuts.RemoteWorker;
 import reprise.store.cuts.WorkerService;
@@ -25,22 +27,31 @@ import reprise.vault.Vaults;
 public final class StoreBackend {
   private StoreBackend() {}
 
-  /** Serves SQL clients on a gateway of either side, and returns what a test gateway replays on. */
-  public static CompletableFuture<ReplayBackend> startGateway(
+  /** Starts a store node, and returns what a gate on it replays on. */
+  public static CompletableFuture<ReplayBackend> startStore(
+      Env env, Cluster cluster, Node node, RpcServer control) {
+    if (node.side() == Node.Side.TEST) {
+      serveRestores(env, cluster, control);
+    }
+    return StoreNode.start(env, cluster, node, control)
+        .thenApply(store -> new BesideSequencer(env, store));
+  }
+
+  /** Serves SQL clients on a gateway of either side. */
+  public static CompletableFuture<Done> startGateway(
       Env env, Cluster cluster, Node node, RpcServer control) {
     Incarnation incarnation = Incarnation.begin(env, node);
     var store = new StoreClient(env, cluster, requireNonNull(node.side()), incarnation.name());
     Vault vault = Vaults.connect(env, cluster);
-    Memory memory = Memory.ofHeap();
+
     return new StoreGateway(
             env,
             store,
-            memory,
+            Memory.ofHeap(),
             incarnation,
             cluster.password(),
             folder -> Tape.of(new StreamWriter(env, vault, folder, incarnation.name())))
-        .open(node, control, FrontDoor.sessionLimit(env, 1))
-        .thenApply(_ -> new StoreReplay(store, memory, Clock.of(env)));
+        .open(node, control, FrontDoor.sessionLimit(env, 1));
   }
 
   public static CaptureSource captureSource(Env env, Cluster cluster) {
@@ -60,7 +71,7 @@ public final class StoreBackend {
   }
 
   /** Lets a node of a test store restore it. */
-  public static void serveRestores(Env env, Cluster cluster, RpcServer control) {
+  private static void serveRestores(Env env, Cluster cluster, RpcServer control) {
     var store = new StoreClient(env, cluster, Node.Side.TEST, "");
     WorkerService.start(env, new LocalWorker(env, Vaults.connect(env, cluster), store), control);
   }

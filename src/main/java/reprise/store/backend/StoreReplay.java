@@ -27,6 +27,7 @@ import reprise.store.kv.SnapshotTooOld;
 import reprise.store.kv.Storage;
 import reprise.store.kv.Ticket;
 import reprise.store.kv.WriteSet;
+import reprise.store.sql.Inputs;
 import reprise.store.sql.Result;
 import reprise.store.sql.SqlEngine;
 import reprise.store.sql.table.Memory;
@@ -35,7 +36,10 @@ import reprise.store.sql.table.Memory;
  * Replays captured requests on a store. Transactions end as they did in production: only a captured
  * commit commits, whatever the statements before it returned this time.
  */
-public final class StoreReplay implements ReplayBackend {
+public final class StoreReplay {
+  /** Keys seldom depend on the time or the zone, and a wrong guess only costs a fetch. */
+  private static final Inputs NO_INPUTS = new CapturedInputs();
+
   private final Storage storage;
   private final SqlEngine engine;
   private final Clock clock;
@@ -46,7 +50,6 @@ public final class StoreReplay implements ReplayBackend {
     this.clock = clock;
   }
 
-  @Override
   public ReplayBackend.Sessions join(String attempt) {
     return new Attempt(Long.parseLong(attempt));
   }
@@ -66,6 +69,13 @@ public final class StoreReplay implements ReplayBackend {
       var opened = new Replayed(this);
       sessions.add(opened);
       return opened;
+    }
+
+    @Override
+    public void prefetch(Step.Work work) {
+      if (work.kind() == Request.Kind.READ || work.kind() == Request.Kind.WRITE) {
+        engine.prefetch(work.call().statement(), work.call().arguments(), NO_INPUTS);
+      }
     }
 
     @Override

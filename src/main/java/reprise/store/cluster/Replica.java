@@ -39,7 +39,7 @@ final class Replica implements Voter.Listener {
   private long appliedTerm;
   private boolean reading;
   private @Nullable Leader leader;
-  private @Nullable Sequencer sequencer;
+  private volatile @Nullable Sequencer sequencer;
 
   Replica(Env env, Layout layout, Address self, Tuning tuning, RpcServer server) {
     this.env = env;
@@ -90,7 +90,12 @@ final class Replica implements Voter.Listener {
   }
 
   private <Q, R> void ask(Method<Q, R> method, BiFunction<Ledger, Q, R> decision) {
-    server.on(method, request -> serving().durably(() -> decision.apply(ledger, request)));
+    server.on(
+        method,
+        request -> {
+          serving().catchUpWithLocal();
+          return serving().durably(() -> decision.apply(ledger, request));
+        });
   }
 
   private <Q> void tell(Method<Q, Done> method, BiConsumer<Ledger, Q> decision) {
@@ -100,6 +105,12 @@ final class Replica implements Voter.Listener {
           decision.accept(it, request);
           return Done.DONE;
         });
+  }
+
+  /** Any thread may ask. */
+  @Nullable LocalAttempt localAttempt() {
+    Sequencer current = sequencer;
+    return current == null ? null : current.local();
   }
 
   private long hold(SequencerCalls.Hold hold) {

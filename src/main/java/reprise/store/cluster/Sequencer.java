@@ -27,6 +27,7 @@ import reprise.store.consensus.Log;
 import reprise.store.kv.CommitResult;
 import reprise.store.kv.Ledger;
 import reprise.store.kv.LogRecord;
+import reprise.store.kv.RowCache;
 import reprise.store.kv.Snapshot;
 import reprise.store.kv.Ticket;
 import reprise.store.kv.Window;
@@ -38,6 +39,10 @@ import reprise.store.kv.Window;
 final class Sequencer {
   private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
   private static final Duration TICK = Duration.ofMillis(200);
+
+  /** How long commits that nobody waits for gather in one entry. */
+  private static final Duration GATHERING = Duration.ofMillis(1);
+
   private static final int BATCH_BYTES = 1 << 20;
   private static final int TICKS_BETWEEN_CHECKPOINTS = 25;
 
@@ -62,6 +67,8 @@ final class Sequencer {
   private long confirmed;
 
   private RunAhead runAhead;
+  private volatile @Nullable LocalAttempt local;
+  private boolean flushDue;
   private long lastOrigin;
   private long ticksToCheckpoint;
   private boolean checkpointing;
@@ -103,6 +110,7 @@ final class Sequencer {
   void stop() {
     flush();
     stopped = true;
+    endLocal();
     runAhead.announce();
     Failure deposed = Failure.unreachable("the store's sequencer changed");
     unconfirmed.forEach(entry -> entry.confirmed().completeExceptionally(deposed));
@@ -149,19 +157,81 @@ final class Sequencer {
       // The winner is safe already, so the loser's record can ride in the next entry.
       return completedFuture(ledger.commit(commit.snapshot(), commit.writes(), 0, ticket));
     }
-    return durably(
-        () -> {
-          if (!commit.incarnation().isEmpty()) {
-            ledger.enroll(commit.incarnation());
-          }
-          CommitResult result =
-              ledger.commit(
-                  commit.snapshot(), commit.writes(), commit.transaction(), commit.ticket());
-          if (ticket != null && ticket.attempt() == runAhead.attempt) {
-            runAhead.committed(ticket.position(), commit.writes());
-          }
-          return told(commit.incarnation(), result);
-        });
+    return durably(() -> decide(commit));
+  }
+
+  /** Answers before the decision is durable. Only a replay's own snapshots see it until then. */
+  CommitResult commitAsync(Commit commit) {
+    requireRoom();
+    if (!flushDue) {
+      flushDue = true;
+      env.schedule(
+          GATHERING,
+          () -> {
+            flushDue = false;
+            flush();
+          });
+    }
+    return decide(commit);
+  }
+
+  private CommitResult decide(Commit commit) {
+    if (!commit.incarnation().isEmpty()) {
+      ledger.enroll(commit.incarnation());
+    }
+    Ticket ticket = commit.ticket();
+    CommitResult result =
+        ledger.commit(commit.snapshot(), commit.writes(), commit.transaction(), ticket);
+    if (ticket != null && ticket.attempt() == runAhead.attempt) {
+      runAhead.committed(ticket.position(), commit.writes());
+    }
+    return told(commit.incarnation(), result);
+  }
+
+  /** The ticket's first snapshot, which is at {@code timestamp} if it has none yet. */
+  Snapshot snapshotFor(Ticket ticket, long timestamp) {
+    return ledger.snapshotFor(ticket, timestamp);
+  }
+
+  /** The attempt that began last in this term, until its run ends. Any thread may ask. */
+  @Nullable LocalAttempt local() {
+    return local;
+  }
+
+  /** Logs the snapshots that this node's replay loops have taken so far. */
+  void catchUpWithLocal() {
+    LocalAttempt attempt = local;
+    if (attempt != null) {
+      attempt.drain();
+    }
+  }
+
+  private void endLocal() {
+    LocalAttempt ended = local;
+    local = null;
+    if (ended != null) {
+      ended.end();
+    }
+  }
+
+  private void tellLocal(LogRecord record) {
+    LocalAttempt attempt = local;
+    if (record instanceof LogRecord.AttemptBegun) {
+      endLocal();
+      var cache = new RowCache(ledger.timestamp(), tuning.cacheBytes());
+      local = new LocalAttempt(env, this, leader, ledger, cache, confirmed);
+    } else if (record instanceof LogRecord.RunEnded
+        || (attempt != null && !ledger.isLive(attempt.attempt.number()))) {
+      endLocal();
+    } else if (attempt != null && record instanceof LogRecord.Timed timed) {
+      attempt.decided(timed);
+    }
+  }
+
+  private void requireRoom() {
+    if (leader.congested()) {
+      throw Failure.unreachable("the store's disk is behind");
+    }
   }
 
   CompletableFuture<CommitResult> settle(SequencerCalls.Settle lost) {
@@ -206,9 +276,7 @@ final class Sequencer {
 
   /** Decides now, and answers or refuses once all that the decision rests on is confirmed. */
   <T> CompletableFuture<T> durably(Supplier<T> decision) {
-    if (leader.congested()) {
-      throw Failure.unreachable("the store's disk is behind");
-    }
+    requireRoom();
     try {
       T answer = decision.get();
       return allConfirmed().thenApply(_ -> answer);
@@ -229,6 +297,7 @@ final class Sequencer {
       batchTimestamp = timed.timestamp();
     }
     windowClock.observe(record);
+    tellLocal(record);
     if (record instanceof LogRecord.ImagesComplete
         || (record instanceof LogRecord.Origin it && it.empty())) {
       append(origin, lastOrigin);
@@ -241,6 +310,10 @@ final class Sequencer {
     while (!unconfirmed.isEmpty() && unconfirmed.getFirst().index() <= leader.commitIndex()) {
       Unconfirmed entry = unconfirmed.remove();
       confirmed = entry.timestamp();
+      LocalAttempt attempt = local;
+      if (attempt != null) {
+        attempt.confirmed(confirmed);
+      }
       if (entry.completedOrigin() > 0) {
         leader.dropBefore(entry.completedOrigin());
       }
@@ -285,7 +358,9 @@ final class Sequencer {
     env.schedule(TICK, this::tick);
     runAhead.announce();
     if (serves()) {
-      ledger.collect(Math.min(confirmed, holds.tick()));
+      LocalAttempt attempt = local;
+      long held = Math.min(holds.tick(), attempt == null ? confirmed : attempt.oldestUnlogged());
+      ledger.collect(Math.min(confirmed, held));
       shards.askHorizons(this::giveUpBelow);
       if (!checkpointing
           && --ticksToCheckpoint <= 0

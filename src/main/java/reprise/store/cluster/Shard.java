@@ -22,6 +22,7 @@ import reprise.store.consensus.Messages;
 import reprise.store.consensus.Messages.Ack;
 import reprise.store.consensus.Messages.Append;
 import reprise.store.kv.LogRecord;
+import reprise.store.kv.RowCache;
 import reprise.store.kv.VersionedRows;
 
 /**
@@ -105,6 +106,7 @@ final class Shard {
                 once(
                     it.timestamp(),
                     () -> rows(it.partition()).image(it.timestamp(), it.from(), it.budget())))
+        .on(ShardCalls.FETCH, it -> once(it.timestamp(), () -> fetch(it)))
         .on(ShardCalls.REACHED, wanted -> once(wanted, () -> timestamp))
         .answer(
             ShardCalls.HORIZON,
@@ -130,6 +132,13 @@ final class Shard {
           }
           return read.get();
         });
+  }
+
+  private List<RowCache.Fetched> fetch(ShardCalls.Fetch fetch) {
+    VersionedRows rows = rows(fetch.partition());
+    return fetch.keys().stream()
+        .map(it -> rows.fetch(fetch.timestamp(), it.table(), it.key()))
+        .toList();
   }
 
   private static Failure catchingUp() {

@@ -12,6 +12,8 @@ import reprise.model.Done;
 import reprise.model.TableDigests.Digest;
 import reprise.runtime.Method;
 import reprise.store.kv.Codecs;
+import reprise.store.kv.RowCache;
+import reprise.store.kv.RowCache.Fetched;
 import reprise.store.kv.Snapshot;
 import reprise.store.kv.VersionedRows.Cursor;
 import reprise.store.kv.VersionedRows.Image;
@@ -40,6 +42,25 @@ final class ShardCalls {
               in ->
                   new Get(in.smallVarint(), in.value(SNAPSHOT), in.string(), in.list(Codec.BYTES))),
           new Codec<>(ShardCalls::writeValues, ShardCalls::readValues));
+
+  private static final Codec<TableKey> TABLE_KEY =
+      new Codec<>(
+          (it, out) -> out.string(it.table).bytes(it.key),
+          in -> new TableKey(in.string(), in.bytes()));
+  private static final Codec<Fetched> FETCHED =
+      new Codec<>(
+          (it, out) ->
+              out.varint(it.since()).bool(RowCache.isHeld(it.value())).nullableBytes(it.value()),
+          ShardCalls::readFetched);
+
+  /** Fills a {@link RowCache}. */
+  static final Method<Fetch, List<Fetched>> FETCH =
+      Method.of(
+          "store.fetch",
+          new Codec<>(
+              (it, out) -> out.varint(it.partition).varint(it.timestamp).list(it.keys, TABLE_KEY),
+              in -> new Fetch(in.smallVarint(), in.varint(), in.list(TABLE_KEY))),
+          new Codec<>((it, out) -> out.list(it, FETCHED), in -> in.list(FETCHED)));
 
   static final Method<Scan, Scanned> SCAN =
       Method.of(
@@ -88,6 +109,10 @@ final class ShardCalls {
 
   record Values(List<byte @Nullable []> values) {}
 
+  record TableKey(String table, byte[] key) {}
+
+  record Fetch(int partition, long timestamp, List<TableKey> keys) {}
+
   record Scan(
       int partition,
       Snapshot snapshot,
@@ -125,6 +150,13 @@ final class ShardCalls {
       values.add(in.nullableBytes());
     }
     return new Values(values);
+  }
+
+  private static Fetched readFetched(ByteReader in) {
+    long since = in.varint();
+    boolean held = in.bool();
+    var fetched = new Fetched(since, in.nullableBytes());
+    return held ? fetched : Fetched.NOTHING;
   }
 
   private static void writeCursor(Cursor cursor, ByteWriter out) {

@@ -25,6 +25,7 @@ import reprise.store.cluster.ShardCalls.Get;
 import reprise.store.cluster.ShardCalls.Scan;
 import reprise.store.cluster.ShardCalls.Walk;
 import reprise.store.kv.Row;
+import reprise.store.kv.RowCache;
 import reprise.store.kv.Snapshot;
 import reprise.store.kv.VersionedRows.Cursor;
 import reprise.store.kv.VersionedRows.Scanned;
@@ -44,7 +45,7 @@ final class ShardClient {
   private static final int EXTRA_ROWS = 1024;
 
   private final Env env;
-  private final Layout layout;
+  final Layout layout;
   private final List<RpcClient> shards;
 
   /** A shard that failed a read is avoided until it shows that it keeps up. */
@@ -92,6 +93,10 @@ final class ShardClient {
   private CompletableFuture<List<byte @Nullable []>> get(Get get) {
     return read(get.partition(), get.snapshot().timestamp(), ShardCalls.GET, get)
         .thenApply(found -> found.values());
+  }
+
+  CompletableFuture<List<RowCache.Fetched>> fetch(ShardCalls.Fetch fetch) {
+    return read(fetch.partition(), fetch.timestamp(), ShardCalls.FETCH, fetch);
   }
 
   CompletableFuture<List<Row>> scan(

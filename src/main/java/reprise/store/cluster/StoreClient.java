@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
 import reprise.model.Failure;
@@ -92,13 +93,24 @@ public final class StoreClient implements Storage, StoreAdmin {
 
   private CompletableFuture<CommitResult> commit(
       long transaction, Snapshot snapshot, WriteSet writes, @Nullable Ticket ticket) {
+    return sized(
+        sequencer,
+        writes,
+        () -> sequencer.commit(transaction, snapshot.timestamp(), writes, ticket));
+  }
+
+  /** Refuses a commit that is too large, and warns the voters of one that is large. */
+  static CompletableFuture<CommitResult> sized(
+      SequencerClient sequencer,
+      WriteSet writes,
+      Supplier<CompletableFuture<CommitResult>> commit) {
     long bytes = writes.bytes(LENGTH_BYTES_PER_ROW);
     if (bytes > MAX_WRITE_BYTES) {
       return tooLarge();
     } else if (bytes > STALLING_BYTES) {
       sequencer.announceStall(bytes / SLOWEST_BYTES_PER_MILLI);
     }
-    return sequencer.commit(transaction, snapshot.timestamp(), writes, ticket);
+    return commit.get();
   }
 
   @Override

@@ -1,7 +1,9 @@
 package reprise.store.cluster;
 
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import reprise.model.Done;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
@@ -11,28 +13,65 @@ import reprise.store.consensus.Voter;
 
 /** A store node: a shard on a loop of its own and, on a side's first three nodes, a voter. */
 public final class StoreNode {
-  private StoreNode() {}
+  private final Layout layout;
+  private final @Nullable Replica replica;
+  private final Map<Env, Clients> clientsOfLoop = new ConcurrentHashMap<>();
+
+  private record Clients(ShardClient shards, SequencerClient voters) {}
+
+  private StoreNode(Layout layout, @Nullable Replica replica) {
+    this.layout = layout;
+    this.replica = replica;
+  }
 
   /** Adds its handlers to {@code control}, and completes once the node may listen. */
-  public static CompletableFuture<Done> start(
+  public static CompletableFuture<StoreNode> start(
       Env env, Cluster cluster, Node node, RpcServer control) {
     return start(
         env, cluster, node, control, Tuning.of(env.heapBytes(), node.side() == Node.Side.TEST));
   }
 
-  static CompletableFuture<Done> start(
+  static CompletableFuture<StoreNode> start(
       Env env, Cluster cluster, Node node, RpcServer control, Tuning tuning) {
     Layout layout = Layout.of(cluster, node.side());
     int number = layout.nodes().indexOf(node);
     Env shardLoop = env.fork("shard");
-    return Futures.done()
-        .thenComposeAsync(
-            _ -> new Shard(shardLoop, layout, number, tuning.historyBytes()).listen(), shardLoop)
-        .whenCompleteAsync((_, _) -> {}, env)
+    return Futures.back(
+            env,
+            Futures.done()
+                .thenComposeAsync(
+                    _ -> new Shard(shardLoop, layout, number, tuning.historyBytes()).listen(),
+                    shardLoop))
         .thenCompose(
-            _ ->
-                number < Voter.COUNT
-                    ? new Replica(env, layout, node.control(), tuning, control).start()
-                    : Futures.done());
+            _ -> {
+              if (number >= Voter.COUNT) {
+                return CompletableFuture.completedFuture(new StoreNode(layout, null));
+              }
+              var replica = new Replica(env, layout, node.control(), tuning, control);
+              return replica.start().thenApply(_ -> new StoreNode(layout, replica));
+            });
+  }
+
+  /** Whether this node is the sequencer, and an attempt at a replay has begun under it. */
+  public boolean hasAttempt() {
+    LocalAttempt local = localAttempt();
+    return local != null && local.serves();
+  }
+
+  /** Call it on the loop that is to use the store. Refused unless the attempt is this node's. */
+  public LocalStore join(long attempt, Env loop, boolean asyncCommit) {
+    LocalAttempt local = localAttempt();
+    if (local == null || local.attempt.number() != attempt) {
+      throw LocalAttempt.isOver(attempt);
+    }
+    Clients clients =
+        clientsOfLoop.computeIfAbsent(
+            loop,
+            _ -> new Clients(new ShardClient(loop, layout), new SequencerClient(loop, layout, "")));
+    return new LocalStore(loop, local, clients.shards, clients.voters, asyncCommit);
+  }
+
+  private @Nullable LocalAttempt localAttempt() {
+    return replica == null ? null : replica.localAttempt();
   }
 }

@@ -31,10 +31,10 @@ public final class Leader {
   private final long inherited;
 
   private long commitIndex;
-  private long leaseEnd;
+  private volatile long leaseEnd;
   private int ticks;
   private int silentTicks;
-  private boolean stopped;
+  private volatile boolean stopped;
 
   private final class Follower {
     final RpcClient control;
@@ -63,7 +63,8 @@ public final class Leader {
                     couldServe = error == null && theirs.couldServe();
                     if (error == null && theirs.term() == term) {
                       silentTicks = 0;
-                      leaseEnd += Math.max(0, sent + LEASE.toNanos() - leaseEnd);
+                      long end = leaseEnd;
+                      leaseEnd = end + Math.max(0, sent + LEASE.toNanos() - end);
                     } else if (error == null) {
                       onTerm.accept(theirs.term());
                     }
@@ -110,7 +111,7 @@ public final class Leader {
     return commitIndex;
   }
 
-  /** While true, no other leader has been elected. */
+  /** While true, no other leader has been elected. Any thread may ask. */
   public boolean holdsLease() {
     return !stopped && leaseEnd - env.nanoTime() > 0;
   }

@@ -254,7 +254,7 @@ final class Leaf {
     return (int) INT.get(data, version + KEY_LENGTH);
   }
 
-  private int valueLength(int version) {
+  int valueLength(int version) {
     return (int) INT.get(data, version + VALUE_LENGTH);
   }
 

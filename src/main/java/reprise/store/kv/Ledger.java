@@ -38,6 +38,9 @@ public final class Ledger {
   private SchemaChanges schemaChanges = new SchemaChanges(List.of());
   private final SortedMap<String, Long> sequences = new TreeMap<>();
 
+  /** {@code firstNewPosition} is past every request that may be a repeat. */
+  public record Attempt(long number, long firstNewPosition, @Nullable PlantedFault fault) {}
+
   /** A snapshot can no longer commit once the keys written since take over {@code keyBytes}. */
   public Ledger(Consumer<LogRecord> log, long keyBytes) {
     this.log = log;
@@ -248,6 +251,15 @@ public final class Ledger {
     return attempt;
   }
 
+  public boolean isLive(long ofAttempt) {
+    return attemptLive && ofAttempt == attempt;
+  }
+
+  /** The attempt that began last. */
+  public Attempt attempt() {
+    return new Attempt(attempt, run().firstNewPosition(), run().faultAt(0));
+  }
+
   /** Refused if the attempt is over. */
   public void requireLive(long ofAttempt) {
     liveRun(ofAttempt);
@@ -408,7 +420,7 @@ public final class Ledger {
   }
 
   private Run liveRun(long ofAttempt) {
-    if (!attemptLive || ofAttempt != attempt) {
+    if (!isLive(ofAttempt)) {
       throw Failure.refused("attempt " + ofAttempt + " of the replay is over");
     }
     return run();

@@ -18,7 +18,7 @@ import reprise.store.kv.WriteSet.TableWrites;
 public record PlantedFault(Kind kind, String slowTable, int percent, long base, long position) {
   private static final Pattern SLOW = Pattern.compile("slow:(.+):([1-9][0-9]{0,4})%?");
 
-  // Each fault strikes one row in so many.
+  // Each fault strikes one row in so many. Of a fault's two numbers, one divides the other.
   private static final int STALE_CHANGED_ROWS = 16;
   private static final int STALE_BASE_ROWS = 256;
   private static final int LOST_WRITES = 32;
@@ -60,8 +60,13 @@ public record PlantedFault(Kind kind, String slowTable, int percent, long base, 
     return kind == Kind.SLOW && slowTable.equals(table);
   }
 
-  PlantedFault at(long requestPosition) {
+  public PlantedFault at(long requestPosition) {
     return new PlantedFault(kind, slowTable, percent, base, requestPosition);
+  }
+
+  /** Whether it may change what a read of the key returns. */
+  public boolean mayStrike(String table, byte[] key) {
+    return readsStale(table, key, Long.MAX_VALUE) || hides(table, key, true);
   }
 
   boolean readsStale(String table, byte[] key, long writtenAt) {

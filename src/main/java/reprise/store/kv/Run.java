@@ -135,6 +135,12 @@ final class Run {
     }
   }
 
+  /** No request from this position on has been answered or forgotten. */
+  long firstNewPosition() {
+    long end = pages.keySet().longStream().map(page -> (page + 1) * PAGE).max().orElse(0);
+    return Math.max(end, forgottenBelow);
+  }
+
   /** No ticket that may be repeated has an older snapshot. */
   long oldestSnapshot() {
     long oldest = Long.MAX_VALUE;

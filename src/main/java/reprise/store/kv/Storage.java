@@ -30,6 +30,18 @@ public interface Storage {
   CompletableFuture<List<Row>> scan(
       Snapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit);
 
+  /** A {@link #scan} of a table in which every key has eight bytes, as an integer's has. */
+  default CompletableFuture<List<Row>> scanIntegers(
+      Snapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
+    return scan(snapshot, table, from, to, limit);
+  }
+
+  /** Hints that a key will soon be read. */
+  default void prefetch(String table, byte[] key) {}
+
+  /** Hints at a coming {@link #scanIntegers}. */
+  default void prefetchIntegers(String table, byte[] from, byte @Nullable [] to) {}
+
   /** The first committer wins. Either answer comes only once it, or the winner, is durable. */
   CompletableFuture<CommitResult> commit(
       Snapshot snapshot, WriteSet writes, @Nullable Ticket ticket);

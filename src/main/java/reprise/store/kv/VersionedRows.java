@@ -143,6 +143,23 @@ public final class VersionedRows {
     return values;
   }
 
+  /** A key's value at a timestamp, for a cache. Planted faults do not strike it. */
+  public RowCache.Fetched fetch(long at, String table, byte[] key) {
+    RowTree tree = readable(at, table);
+    long head = Leaf.head(key);
+    Leaf leaf = tree == null ? null : tree.leafFor(key, head);
+    int slot = leaf == null ? -1 : leaf.find(key, head);
+    int version = leaf == null || slot < 0 ? Leaf.NONE : leaf.visible(slot, at);
+    if (leaf == null || version == Leaf.NONE) {
+      // It may have had a row until the horizon, or until its table was cleared.
+      Long cleared = tables.containsKey(table) ? trees(table).floorKey(at) : null;
+      return new RowCache.Fetched(Math.max(horizon(), cleared == null ? 0 : cleared), null);
+    }
+    return leaf.valueLength(version) > RowCache.MAX_ROW_BYTES
+        ? RowCache.Fetched.NOTHING
+        : new RowCache.Fetched(leaf.timestamp(version), leaf.value(version));
+  }
+
   /** Stops at {@code limit} rows, or once they take {@code maxBytes}. */
   public Scanned scan(
       Snapshot snapshot,

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import reprise.model.KeyLine;
 import reprise.model.Touch;
 import reprise.pgtypes.PgType;
+import reprise.store.kv.Storage;
 import reprise.store.sql.expr.Binder;
 import reprise.store.sql.expr.Expr;
 import reprise.store.sql.expr.Expr.Bound;
@@ -65,6 +66,24 @@ final class Access {
   /** Whether {@link #prefixes} are whole keys. */
   boolean isByKey() {
     return !listed.isEmpty() && listed.size() == table.key().size();
+  }
+
+  boolean hasIntegerKeys() {
+    return table.key().size() == 1 && Keys.isLinear(keyType(0));
+  }
+
+  void prefetch(Frame frame, Storage storage) {
+    if (isByKey()) {
+      List<byte[]> keys = prefixes(frame);
+      for (int i = 0; i < Math.min(keys.size(), Plan.MAX_PREFETCHED); i++) {
+        storage.prefetch(table.name(), keys.get(i));
+      }
+    } else if (hasIntegerKeys()) {
+      Range range = range(EVERY_KEY.getFirst(), frame);
+      if (range != null) {
+        storage.prefetchIntegers(table.name(), range.from, range.to);
+      }
+    }
   }
 
   /** Whether rows in key order are also in ascending order of these columns. */

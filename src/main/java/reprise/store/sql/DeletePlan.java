@@ -3,7 +3,9 @@ package reprise.store.sql;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import reprise.runtime.Futures;
+import reprise.store.kv.Storage;
 import reprise.store.sql.expr.Binder;
+import reprise.store.sql.expr.Frame;
 import reprise.store.sql.expr.Scope;
 import reprise.store.sql.syntax.Command;
 import reprise.store.sql.table.Table;
@@ -24,6 +26,11 @@ final class DeletePlan implements Plan {
   @Override
   public List<ResultColumn> columns() {
     return returning.columns();
+  }
+
+  @Override
+  public void prefetch(Frame frame, Storage storage) {
+    access.prefetch(frame, storage);
   }
 
   @Override

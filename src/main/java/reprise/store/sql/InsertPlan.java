@@ -13,6 +13,7 @@ import reprise.model.Done;
 import reprise.pgtypes.PgType;
 import reprise.pgtypes.SqlError;
 import reprise.runtime.Futures;
+import reprise.store.kv.Storage;
 import reprise.store.sql.expr.Binder;
 import reprise.store.sql.expr.Draws;
 import reprise.store.sql.expr.Expr;
@@ -20,6 +21,7 @@ import reprise.store.sql.expr.Frame;
 import reprise.store.sql.expr.Scope;
 import reprise.store.sql.syntax.Command;
 import reprise.store.sql.syntax.Node;
+import reprise.store.sql.table.Keys;
 import reprise.store.sql.table.Table;
 
 /** INSERT, with ON CONFLICT. */
@@ -90,6 +92,19 @@ final class InsertPlan implements Plan {
   @Override
   public List<ResultColumn> columns() {
     return returning.columns();
+  }
+
+  @Override
+  public void prefetch(Frame frame, Storage storage) {
+    if (table.key().isEmpty() || !draws.isEmpty()) {
+      return;
+    }
+    for (int i = 0; i < Math.min(rows.size(), MAX_PREFETCHED); i++) {
+      @Nullable Object[] row = evaluate(rows.get(i), frame);
+      if (table.hasKey(row)) {
+        storage.prefetch(table.name(), Keys.of(table, row));
+      }
+    }
   }
 
   @Override

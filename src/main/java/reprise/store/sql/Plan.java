@@ -2,11 +2,18 @@ package reprise.store.sql;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import reprise.store.kv.Storage;
+import reprise.store.sql.expr.Frame;
 
 /** A statement bound to one version of the catalog. It keeps nothing between executions. */
 interface Plan {
+  int MAX_PREFETCHED = 64;
+
   /** Empty if it returns no rows. */
   List<ResultColumn> columns();
 
   CompletableFuture<Result> run(Execution execution);
+
+  /** Tells the storage of the first rows that a run with these values would read. */
+  default void prefetch(Frame frame, Storage storage) {}
 }

@@ -111,7 +111,11 @@ final class Scan {
     if (current == null) {
       return completedFuture(List.of());
     }
-    return view.page(resumeAt != null ? resumeAt : current.from(), current.to(), pageRows)
+    return view.page(
+            resumeAt != null ? resumeAt : current.from(),
+            current.to(),
+            pageRows,
+            access.hasIntegerKeys())
         .thenApply(
             page -> {
               resumeAt = page.next();

@@ -7,6 +7,7 @@ import reprise.model.Done;
 import reprise.pgtypes.PgType;
 import reprise.pgtypes.SqlError;
 import reprise.runtime.Futures;
+import reprise.store.kv.Storage;
 import reprise.store.sql.Scan.Match;
 import reprise.store.sql.expr.Aggregates;
 import reprise.store.sql.expr.Binder;
@@ -60,6 +61,13 @@ final class SelectPlan implements Plan {
   @Override
   public List<ResultColumn> columns() {
     return outputs.columns();
+  }
+
+  @Override
+  public void prefetch(Frame frame, Storage storage) {
+    if (access != null) {
+      access.prefetch(frame, storage);
+    }
   }
 
   @Override

@@ -1,10 +1,16 @@
 package reprise.store.sql;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import reprise.model.Statement;
+import reprise.model.Touch;
+import reprise.pgtypes.PgType;
 import reprise.store.kv.Snapshot;
 import reprise.store.kv.Storage;
+import reprise.store.sql.expr.Frame;
 import reprise.store.sql.table.Catalog;
 import reprise.store.sql.table.Memory;
 import reprise.store.sql.table.Workspace;
@@ -29,6 +35,11 @@ public final class SqlEngine {
   private final LinkedHashMap<Long, CompletableFuture<Catalog>> catalogs =
       new LinkedHashMap<>(MAX_CATALOGS, 0.5f, true);
 
+  private @Nullable Catalog latestLoaded;
+
+  /** A plan with its arguments' values. */
+  record Bound(Plan plan, Frame frame) {}
+
   public SqlEngine(Storage storage, Memory memory) {
     this.storage = storage;
     this.memory = memory;
@@ -42,6 +53,35 @@ public final class SqlEngine {
   /** The caller commits the transaction's write set, closes it, and releases the snapshot. */
   public Transaction begin(Snapshot snapshot) {
     return new Transaction(this, snapshot, new Workspace(storage, snapshot, memory));
+  }
+
+  /** Tells the storage which rows a statement is likely to read, going by the latest catalog. */
+  public void prefetch(Statement statement, List<byte @Nullable []> arguments, Inputs inputs) {
+    try {
+      if (latestLoaded != null && parse(statement).kind().needsSnapshot()) {
+        Bound bound = bind(statement, arguments, inputs, latestLoaded, new ArrayList<>(1));
+        bound.plan.prefetch(bound.frame, storage);
+      }
+    } catch (RuntimeException _) {
+      // If the statement is wrong, it says so when it runs.
+    }
+  }
+
+  Bound bind(
+      Statement statement,
+      List<byte @Nullable []> arguments,
+      Inputs inputs,
+      Catalog catalog,
+      List<Touch> reads) {
+    @Nullable Object[] values = new Object[arguments.size()];
+    boolean inline = statement.inline();
+    List<PgType> given =
+        inline ? Arguments.readLiterals(arguments, values) : Arguments.declaredTypes(statement);
+    Shape.Compiled compiled = shape(statement.text()).compile(catalog, inline, given, reads);
+    if (!inline) {
+      Arguments.readBound(statement, arguments, compiled.parameterTypes(), inputs, values);
+    }
+    return new Bound(compiled.plan(), compiled.program().start(inputs, values));
   }
 
   Shape shape(String sql) {
@@ -68,7 +108,8 @@ public final class SqlEngine {
 
   private CompletableFuture<Catalog> load(Snapshot snapshot) {
     CompletableFuture<Catalog> loading =
-        Catalog.load(new Workspace(storage, snapshot, memory).view(Storage.CATALOG));
+        Catalog.load(new Workspace(storage, snapshot, memory).view(Storage.CATALOG))
+            .thenApply(loaded -> latestLoaded = loaded);
     catalogs.put(snapshot.schemaTimestamp(), loading);
     if (catalogs.size() > MAX_CATALOGS) {
       catalogs.pollFirstEntry();

@@ -6,7 +6,6 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Statement;
 import reprise.model.Touch;
-import reprise.pgtypes.PgType;
 import reprise.store.kv.Snapshot;
 import reprise.store.kv.WriteSet;
 import reprise.store.sql.Shape.Compiled;
@@ -72,31 +71,16 @@ public final class Transaction {
     return loadCatalog()
         .thenCompose(
             loaded -> {
-              @Nullable Object[] values = new Object[arguments.size()];
-              boolean inline = statement.inline();
-              List<PgType> given =
-                  inline
-                      ? Arguments.readLiterals(arguments, values)
-                      : Arguments.declaredTypes(statement);
-              Compiled compiled =
-                  engine.shape(statement.text()).compile(adopt(loaded), inline, given, reads);
-              if (!inline) {
-                Arguments.readBound(
-                    statement, arguments, compiled.parameterTypes(), inputs, values);
-              }
+              SqlEngine.Bound bound =
+                  engine.bind(statement, arguments, inputs, adopt(loaded), reads);
               var execution =
-                  new Execution(
-                      this,
-                      compiled.program().start(inputs, values),
-                      sink,
-                      statement.resultFormats(),
-                      reads);
-              List<ResultColumn> columns = compiled.plan().columns();
+                  new Execution(this, bound.frame(), sink, statement.resultFormats(), reads);
+              List<ResultColumn> columns = bound.plan().columns();
               if (!columns.isEmpty()) {
                 Arguments.checkFormats(statement.resultFormats(), columns.size());
                 sink.columns(columns);
               }
-              return compiled.plan().run(execution);
+              return bound.plan().run(execution);
             });
   }
 

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
 import reprise.runtime.Futures;
+import reprise.store.kv.Storage;
 import reprise.store.sql.Scan.Match;
 import reprise.store.sql.expr.Binder;
 import reprise.store.sql.expr.Draws;
@@ -34,6 +35,11 @@ final class UpdatePlan implements Plan {
   @Override
   public List<ResultColumn> columns() {
     return returning.columns();
+  }
+
+  @Override
+  public void prefetch(Frame frame, Storage storage) {
+    access.prefetch(frame, storage);
   }
 
   @Override

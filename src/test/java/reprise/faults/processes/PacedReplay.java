@@ -19,11 +19,12 @@ final class PacedReplay {
   PacedReplay(Rig rig, String capture, String... flags) {
     this.rig = rig;
     requests = rig.driver.manifest(capture).requests();
-    executed = new Tally(rig, "test-gateway", EXECUTED);
+    executed =
+        new Tally(rig, rig.nodes("test-store").isEmpty() ? "test-gateway" : "test-store", EXECUTED);
     replay = rig.driver.new Replay(capture, List.of(flags));
   }
 
-  /** Strikes once the test gateways have executed that share of the requests, repeats included. */
+  /** Strikes once the gates have executed that share of the requests, repeats included. */
   void at(int percent, Runnable fault) {
     LocalCluster.awaitUntil(
         percent + "% is replayed",
@@ -34,19 +35,22 @@ final class PacedReplay {
   }
 
   /**
-   * Pauses a test gateway, and wakes it once another is at work on a later attempt. It cannot wait
-   * for a share: the run is late by then, and catches up faster than a paused node can be asked.
+   * Pauses the test store's sequencer, and wakes it once another is at work on a later attempt. It
+   * cannot wait for a share: the run is late by then, and catches up faster than a paused node can
+   * be asked.
    */
-  void pauseUntilGivenUp(String gateway, String other) {
+  void pauseSequencerUntilGivenUp() {
+    String paused = rig.sequencer("test");
     Running command = rig.driver.commands.latest();
     int said = command.errSoFar().length();
-    rig.cluster.pause(gateway);
+    rig.cluster.pause(paused);
     LocalCluster.awaitUntil(
-        gateway + " is given up",
+        paused + " is given up",
         () -> command.errSoFar().indexOf("was lost", said) >= 0 || !command.isAlive());
+    String other = rig.sequencer("test");
     var later = new Tally(rig, other, EXECUTED);
     LocalCluster.awaitUntil(other + " goes on", () -> later.sinceStart() > 0 || !command.isAlive());
-    strike("its next attempt", () -> rig.cluster.resume(gateway));
+    strike("its next attempt", () -> rig.cluster.resume(paused));
   }
 
   private void strike(String moment, Runnable fault) {

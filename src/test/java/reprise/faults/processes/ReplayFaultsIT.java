@@ -48,12 +48,12 @@ class ReplayFaultsIT extends OnOneRig {
   }
 
   @Test
-  void aSequencerAndATestGatewayThatWakeAreFenced() {
+  void sequencersThatWakeWithTheirGatesAreFenced() {
     var replay = new PacedReplay(rig, CAPTURE);
     String sequencer = rig.sequencer("test");
     replay.at(15, () -> cluster.pause(sequencer));
     replay.at(35, () -> cluster.resume(sequencer));
-    replay.at(50, () -> replay.pauseUntilGivenUp("test-gateway-2", "test-gateway-1"));
+    replay.at(50, replay::pauseSequencerUntilGivenUp);
     JsonNode result = replay.finish().expect(0).json();
     assertThat(result.get("attempts").asInt()).isGreaterThan(1);
     rig.assertOnlyTimeWasLost();

@@ -19,11 +19,10 @@ import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
 import reprise.faults.Observer;
 import reprise.faults.WatchedBackend;
-import reprise.model.Json;
 import reprise.replay.ReplayBackend;
 
 /**
- * A Java agent that has test gateways record what they execute. It wraps the back end that {@code
+ * A Java agent that has gates record what they execute. It wraps the back end that {@code
  * Gate.start} is given, so nodes run the product's own main class, however they are started.
  */
 public final class Watcher implements ClassFileTransformer {
@@ -56,16 +55,7 @@ public final class Watcher implements ClassFileTransformer {
 
   public static ReplayBackend watch(ReplayBackend real) {
     Observer observer = new Records(Path.of(System.getProperty(RECORDS_PROPERTY))).observer();
-    return attempt -> new WatchedBackend(_ -> real.join(attempt), observer).join(number(attempt));
-  }
-
-  /** PostgreSQL has one attempt a run, which is numbered here by the time in the run's name. */
-  private static String number(String attempt) {
-    if (attempt.matches("\\d+")) {
-      return attempt;
-    }
-    String run = Json.MAPPER.readTree(attempt).get("run").asString();
-    return run.substring(0, run.lastIndexOf('-')).replaceAll("\\D", "");
+    return new WatchedBackend(real, observer);
   }
 
   @Override

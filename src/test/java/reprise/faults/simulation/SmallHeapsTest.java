@@ -95,13 +95,13 @@ class SmallHeapsTest {
     CompletableFuture<RunResult> result = replay(sim.await(stop()));
     pauseCommandOnce(timestampMoves(Side.TEST, 100));
     sim.runFor(Duration.ofSeconds(40));
-    world.machines(Role.GATEWAY, Side.TEST).forEach(Machine::restart);
+    restartGate();
     command.resume();
     assertConsistentAfterRepeats(result);
   }
 
   @Test
-  void idleTransactionsGiveWayAndTheirReplaySurvivesALostGateway() {
+  void idleTransactionsGiveWayAndTheirReplaySurvivesALostGate() {
     sim.await(start());
     SqlConnection reading = connect();
     SqlConnection writing = connect();
@@ -115,7 +115,7 @@ class SmallHeapsTest {
     assertThat(sim.await(late.query("select n from big")).sqlState()).isEqualTo("72000");
     CompletableFuture<RunResult> result = replay(sim.await(stop()));
     sim.runUntil(timestampMoves(Side.TEST, WRITES / 2), Duration.ofMinutes(5));
-    world.machines(Role.GATEWAY, Side.TEST).forEach(Machine::restart);
+    restartGate();
     assertConsistentAfterRepeats(result);
   }
 
@@ -136,6 +136,15 @@ class SmallHeapsTest {
     command.resume();
     assertThat(sim.await(result).verdict()).isEqualTo(RunResult.Verdict.CONSISTENT);
     assertThat(result.join().attempts()).as("attempts since it started over").isOne();
+  }
+
+  /** The gate is in the sequencer's process. */
+  private void restartGate() {
+    world.machines(Role.STORE, Side.TEST).stream()
+        .filter(node -> node.metric("store_sequencer") == 1)
+        .findFirst()
+        .orElseThrow()
+        .restart();
   }
 
   private void assertConsistentAfterRepeats(CompletableFuture<RunResult> replay) {

@@ -79,7 +79,7 @@ class EngineTest {
     store.rows("delete from t where id = 12");
     store.rows("select v from t where id = -1");
     store.rows("insert into t values (-1, 0), (12, 0)");
-    assertThat(calls).containsExactly("get", "scan", "get");
+    assertThat(calls).containsExactly("get", "scanIntegers", "get");
   }
 
   @Test

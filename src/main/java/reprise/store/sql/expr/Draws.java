@@ -19,6 +19,10 @@ public final class Draws {
 
   private final Map<Sequence, Use> uses = new LinkedHashMap<>();
 
+  public boolean isEmpty() {
+    return uses.isEmpty();
+  }
+
   /** Reserves enough for the group to be evaluated so many times. */
   public CompletableFuture<Done> reserve(Frame frame, int times) {
     CompletableFuture<Done> reserved = Futures.done();

@@ -82,7 +82,7 @@ public final class Catalog {
 
   private CompletableFuture<Catalog> loadFrom(TableView stored, byte[] from) {
     return stored
-        .page(from, null, PAGE_ROWS)
+        .page(from, null, PAGE_ROWS, false)
         .thenCompose(
             page -> {
               for (Row row : page.rows()) {

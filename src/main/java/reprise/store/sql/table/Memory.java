@@ -1,14 +1,15 @@
 package reprise.store.sql.table;
 
+import java.util.concurrent.atomic.AtomicLong;
 import reprise.pgtypes.SqlError;
 
-/** The heap that the transactions of one event loop may fill with changes and sorts, together. */
+/** The heap that the transactions of one node may fill with changes and sorts, together. */
 public final class Memory {
   /** A transaction may always have this much, so that a large one does not stop the small ones. */
   private static final long ALWAYS_BYTES = 16 << 10;
 
   private final long limit;
-  private long used;
+  private final AtomicLong used = new AtomicLong();
 
   public Memory(long limit) {
     this.limit = limit;
@@ -30,11 +31,10 @@ public final class Memory {
         throw new SqlError(SqlError.OUT_OF_MEMORY, "the transaction has ended");
       }
       held += bytes;
-      used += bytes;
-      if (used > limit && held > ALWAYS_BYTES) {
+      if (used.addAndGet(bytes) > limit && held > ALWAYS_BYTES) {
         throw new SqlError(
             SqlError.OUT_OF_MEMORY,
-            "out of memory: the gateway has "
+            "out of memory: the node has "
                 + (limit >> 20)
                 + " MiB for open transactions' changes and sorts. Use smaller transactions, or"
                 + " raise its heap_mib");
@@ -42,9 +42,9 @@ public final class Memory {
     }
 
     public void giveBack(long bytes) {
-      if (!closed) {
+      if (!closed && bytes != 0) {
         held -= bytes;
-        used -= bytes;
+        used.addAndGet(-bytes);
       }
     }
 

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import reprise.store.kv.Row;
+import reprise.store.kv.Storage;
 import reprise.store.kv.WriteSet;
 import reprise.store.kv.WriteSet.Change;
 import reprise.store.kv.WriteSet.Scope;
@@ -78,13 +79,15 @@ public final class TableView {
   }
 
   /** At most {@code limit} rows, from {@code from} up to but without {@code to}. */
-  public CompletableFuture<Page> page(byte[] from, byte @Nullable [] to, int limit) {
+  public CompletableFuture<Page> page(
+      byte[] from, byte @Nullable [] to, int limit, boolean integerKeys) {
     if (cleared) {
       return completedFuture(merge(new Page(List.of(), null), from, to, limit));
     }
-    return workspace
-        .storage
-        .scan(workspace.snapshot, name, from, to, limit)
+    Storage storage = workspace.storage;
+    return (integerKeys
+            ? storage.scanIntegers(workspace.snapshot, name, from, to, limit)
+            : storage.scan(workspace.snapshot, name, from, to, limit))
         .thenApply(
             rows -> {
               if (rows.size() <= REMEMBERED_ROWS) {

@@ -1,0 +1,59 @@
+package reprise.store.backend;
+
+import reprise.plan.format.Step;
+import reprise.replay.ReplayBackend;
+import reprise.runtime.Env;
+import reprise.store.cluster.LocalStore;
+import reprise.store.cluster.StoreNode;
+import reprise.store.sql.table.Memory;
+
+/** Replays in the process of the test store's sequencer, so that a step waits for no network. */
+final class BesideSequencer implements ReplayBackend {
+  /** The other half is for the sequencer, the shard, the disk and the collector. */
+  private static final int CORES_PER_LOOP = 2;
+
+  private static final int MOST_LOOPS = 8;
+
+  private final Env env;
+  private final StoreNode node;
+  private final Memory memory = Memory.ofHeap();
+
+  BesideSequencer(Env env, StoreNode node) {
+    this.env = env;
+    this.node = node;
+  }
+
+  @Override
+  public int loops() {
+    return Math.clamp(env.cores() / CORES_PER_LOOP, 1, MOST_LOOPS);
+  }
+
+  @Override
+  public boolean canJoin() {
+    return node.hasAttempt();
+  }
+
+  /** Each attempt has engines of its own, since a new sequencer may use a timestamp again. */
+  @Override
+  public Sessions join(String attempt, Env loop, boolean asyncCommit) {
+    LocalStore store = node.join(Long.parseLong(attempt), loop, asyncCommit);
+    Sessions sessions = new StoreReplay(store, memory, Clock.of(loop)).join(attempt);
+    return new Sessions() {
+      @Override
+      public Session open(long session) {
+        return sessions.open(session);
+      }
+
+      @Override
+      public void prefetch(Step.Work work) {
+        sessions.prefetch(work);
+      }
+
+      @Override
+      public void close() {
+        sessions.close();
+        store.close();
+      }
+    };
+  }
+}

@@ -1,0 +1,172 @@
+package reprise.store.cluster;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+import reprise.store.kv.Allowance;
+import reprise.store.kv.CommitResult;
+import reprise.store.kv.OpenSnapshots;
+import reprise.store.kv.PlantedFault;
+import reprise.store.kv.Row;
+import reprise.store.kv.SentCommit;
+import reprise.store.kv.Snapshot;
+import reprise.store.kv.Storage;
+import reprise.store.kv.Ticket;
+import reprise.store.kv.WriteSet;
+
+/**
+ * The store, for one replay loop in the sequencer's own process and for one attempt. Snapshots and
+ * most reads take no message, so only a durable commit waits for the network.
+ */
+public final class LocalStore implements Storage {
+  private static final Duration FLOOR_PAUSE = Duration.ofMillis(100);
+
+  private final Env loop;
+  private final LocalAttempt shared;
+  private final boolean asyncCommit;
+  private final ShardClient shards;
+  private final SequencerClient voters;
+  private final CachedRows rows;
+  private final Slowdown slowdown;
+  private final OpenSnapshots open = new OpenSnapshots();
+  private final AtomicLong floor;
+  private boolean closed;
+
+  LocalStore(
+      Env loop,
+      LocalAttempt shared,
+      ShardClient shards,
+      SequencerClient voters,
+      boolean asyncCommit) {
+    this.voters = voters;
+    this.loop = loop;
+    this.shared = shared;
+    this.shards = shards;
+    this.asyncCommit = asyncCommit;
+    rows = new CachedRows(loop, shared.cache, shards);
+    slowdown = new Slowdown(loop);
+    floor = shared.addFloor();
+    raiseFloor();
+  }
+
+  public void close() {
+    closed = true;
+    floor.set(Long.MAX_VALUE);
+  }
+
+  @Override
+  public CompletableFuture<Snapshot> snapshot(@Nullable Ticket ticket) {
+    boolean isNew = ticket == null || ticket.position() >= shared.attempt.firstNewPosition();
+    if (!isNew || !shared.serves()) {
+      return call(sequencer -> completedFuture(askFor(ticket, sequencer))).thenApply(this::hold);
+    }
+    Snapshot latest = shared.latest(asyncCommit);
+    if (ticket == null) {
+      return completedFuture(hold(latest));
+    }
+    shared.logSnapshot(ticket, latest.timestamp());
+    PlantedFault fault = shared.attempt.fault();
+    return completedFuture(
+        hold(
+            fault == null
+                ? latest
+                : new Snapshot(
+                    latest.timestamp(),
+                    latest.schemaTimestamp(),
+                    null,
+                    fault.at(ticket.position()))));
+  }
+
+  private Snapshot askFor(@Nullable Ticket ticket, Sequencer sequencer) {
+    Snapshot latest = shared.latest(asyncCommit);
+    return ticket == null ? latest : sequencer.snapshotFor(ticket, latest.timestamp());
+  }
+
+  private Snapshot hold(Snapshot snapshot) {
+    open.hold(snapshot.timestamp());
+    return snapshot;
+  }
+
+  @Override
+  public void release(Snapshot snapshot) {
+    open.release(snapshot.timestamp());
+  }
+
+  @Override
+  public CompletableFuture<List<byte @Nullable []>> get(
+      Snapshot snapshot, String table, List<byte[]> keys) {
+    return slowdown.apply(snapshot, table, rows.get(snapshot, table, keys));
+  }
+
+  @Override
+  public CompletableFuture<List<Row>> scan(
+      Snapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
+    return slowdown.apply(snapshot, table, shards.scan(snapshot, table, from, to, limit));
+  }
+
+  @Override
+  public CompletableFuture<List<Row>> scanIntegers(
+      Snapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
+    return slowdown.apply(snapshot, table, rows.scanIntegers(snapshot, table, from, to, limit));
+  }
+
+  @Override
+  public void prefetch(String table, byte[] key) {
+    rows.prefetch(table, key);
+  }
+
+  @Override
+  public void prefetchIntegers(String table, byte[] from, byte @Nullable [] to) {
+    rows.prefetchIntegers(table, from, to);
+  }
+
+  @Override
+  public CompletableFuture<CommitResult> commit(
+      Snapshot snapshot, WriteSet writes, @Nullable Ticket ticket) {
+    var commit =
+        new SequencerCalls.Commit("", 0, snapshot.timestamp(), requireNonNull(ticket), writes);
+    return StoreClient.sized(
+        voters,
+        writes,
+        () ->
+            call(
+                sequencer ->
+                    asyncCommit
+                        ? completedFuture(sequencer.commitAsync(commit))
+                        : sequencer.commit(commit)));
+  }
+
+  @Override
+  public CompletableFuture<Allowance> allowance(long attempt, Allowance known) {
+    return call(sequencer -> sequencer.runAhead(attempt).next(known));
+  }
+
+  @Override
+  public SentCommit send(Snapshot snapshot, WriteSet writes) {
+    throw new UnsupportedOperationException("a replay commits with tickets");
+  }
+
+  @Override
+  public CompletableFuture<Long> nextValues(String sequence, int count) {
+    throw new UnsupportedOperationException("a replay has its sequences' values from the capture");
+  }
+
+  private <T> CompletableFuture<T> call(Function<Sequencer, CompletableFuture<T>> work) {
+    return Futures.retry(loop, StoreClient.PATIENCE, () -> shared.call(loop, work));
+  }
+
+  private void raiseFloor() {
+    if (!closed) {
+      floor.set(open.oldest(shared.latest(false).timestamp()));
+      loop.schedule(FLOOR_PAUSE, this::raiseFloor);
+    }
+  }
+}
