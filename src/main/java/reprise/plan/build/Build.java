@@ -3,11 +3,13 @@ package reprise.plan.build;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +32,9 @@ import reprise.vault.Vault;
 final class Build {
   private static final Logger LOG = LoggerFactory.getLogger(Build.class);
 
+  /** Few, so that the recorders stay free for the replay's restores. */
+  private static final int STORED_AT_ONCE = 3;
+
   private final Env env;
   private final Vault vault;
   private final Job job;
@@ -47,10 +52,47 @@ final class Build {
   }
 
   CompletableFuture<Plan> run() {
-    List<Stage> beforeLayout = List.of(Stage.ORDER, Stage.SCAN, Stage.OBJECTS, Stage.SESSIONS);
-    return Futures.forEach(beforeLayout, 1, stage -> Futures.all(start(stage)))
-        .thenCompose(_ -> layOut())
+    return beforeLayout()
+        .thenCompose(_ -> publish(start(Stage.LAYOUT)))
         .exceptionallyCompose(this::afterFailure);
+  }
+
+  /** Hands the draft over as soon as the planners can serve it, and then goes on quietly. */
+  CompletableFuture<Plan> run(Consumer<Plan> drafted) {
+    return beforeLayout()
+        .thenCompose(_ -> Futures.all(start(Stage.DRAFT)))
+        .thenApply(Build::chunksOf)
+        .thenCompose(
+            chunks ->
+                vault
+                    .put(job.folder(), PlanFolders.INDEX_KEY, PlanIndex.encode(chunks))
+                    .thenRun(() -> drafted.accept(describe(chunks, 0))))
+        .thenCompose(_ -> publish(storeDrafts()))
+        .exceptionallyCompose(this::afterFailure);
+  }
+
+  private CompletableFuture<Done> beforeLayout() {
+    List<Stage> stages = List.of(Stage.ORDER, Stage.SCAN, Stage.OBJECTS, Stage.SESSIONS);
+    return Futures.forEach(stages, 1, stage -> Futures.all(start(stage)));
+  }
+
+  /** A chunk whose draft is lost does not wait for its turn, since the replay may wait for it. */
+  private List<CompletableFuture<Task.Result>> storeDrafts() {
+    LOG.debug("storing the drafts");
+    var results = new ArrayList<CompletableFuture<Task.Result>>();
+    for (int chunk = 0; chunk < job.chunks().count(); chunk++) {
+      var layout = new Task.Id(Stage.LAYOUT, chunk);
+      CompletableFuture<?> turn =
+          chunk < STORED_AT_ONCE ? Futures.done() : results.get(chunk - STORED_AT_ONCE);
+      results.add(
+          CompletableFuture.anyOf(turn, tasks.whenLost(new Task.Id(Stage.DRAFT, chunk)))
+              .thenComposeAsync(_ -> tasks.run(layout), env));
+    }
+    return results;
+  }
+
+  private static List<LaidOut> chunksOf(List<Task.Result> results) {
+    return results.stream().map(result -> Objects.requireNonNull(result.laidOut())).toList();
   }
 
   private List<CompletableFuture<Task.Result>> start(Stage stage) {
@@ -71,8 +113,7 @@ final class Build {
   }
 
   /** The critical path is serial, so it follows close behind the chunks as they are laid out. */
-  private CompletableFuture<Plan> layOut() {
-    List<CompletableFuture<Task.Result>> results = start(Stage.LAYOUT);
+  private CompletableFuture<Plan> publish(List<CompletableFuture<Task.Result>> results) {
     return CriticalPath.length(
             env,
             job.chunks(),
@@ -82,7 +123,7 @@ final class Build {
             criticalPath -> {
               LOG.debug("checking the plan");
               List<LaidOut> chunks =
-                  results.stream().map(r -> Objects.requireNonNull(r.join().laidOut())).toList();
+                  chunksOf(results.stream().map(CompletableFuture::join).toList());
               Plan plan = describe(chunks, criticalPath);
               byte[] index = PlanIndex.encode(chunks);
               return replaceLost(PlanIndex.decode(index), 0)

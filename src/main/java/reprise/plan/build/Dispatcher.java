@@ -58,6 +58,7 @@ final class Dispatcher {
     int running;
     long restUntil = env.nanoTime();
     boolean pinging;
+    final CompletableFuture<Done> lost = new CompletableFuture<>();
 
     Worker(Node node, long neighbours) {
       this.node = node;
@@ -139,6 +140,11 @@ final class Dispatcher {
     return assignment.result;
   }
 
+  /** Completes if the planner that ran a finished task falls silent. */
+  CompletableFuture<Done> whenLost(Task.Id id) {
+    return holders(id).getFirst().lost;
+  }
+
   /** Fails every task that has no result yet. */
   void close(Throwable why) {
     if (ended == null) {
@@ -185,6 +191,7 @@ final class Dispatcher {
       trouble("no planner answers: " + Failure.describe(error));
     } else if (news && ended == null) {
       left.forEach(other -> other.client.tell(PlannerCalls.SILENT, worker.node.control()));
+      worker.lost.complete(Done.DONE);
     }
   }
 
@@ -215,22 +222,33 @@ final class Dispatcher {
         && env.nanoTime() - assignment.started > SLOW_NANOS + 3 * others.getAverage();
   }
 
-  /**
-   * A task that runs again avoids its last planner, as its readers may be cut off from that one.
-   */
   private @Nullable Worker idlest(Assignment assignment) {
     if (limit > 0 && workers.stream().mapToInt(worker -> worker.running).sum() >= limit) {
       return null;
     }
-    List<Worker> last = holders(assignment.task.id()).stream().limit(1).toList();
     return workers.stream()
         .filter(worker -> worker.slots > 0 && env.nanoTime() - worker.restUntil >= 0)
         .filter(worker -> limit > 0 || worker.running < worker.slots)
         .filter(worker -> !assignment.copies.contains(worker))
         .min(
-            Comparator.<Worker, Boolean>comparing(last::contains)
+            Comparator.<Worker>comparingInt(worker -> dislike(assignment.task.id(), worker))
                 .thenComparingDouble(Worker::loadWithOneMore))
         .orElse(null);
+  }
+
+  /**
+   * A task that runs again avoids its last planner, as its readers may be cut off from that one. A
+   * layout seeks the planner that has its draft.
+   */
+  private int dislike(Task.Id id, Worker worker) {
+    if (id.stage() == Stage.LAYOUT && ranLast(new Task.Id(Stage.DRAFT, id.index()), worker)) {
+      return -1;
+    }
+    return ranLast(id, worker) ? 1 : 0;
+  }
+
+  private boolean ranLast(Task.Id id, Worker worker) {
+    return holders(id).indexOf(worker) == 0;
   }
 
   /** The next planner that answers, and one on another machine if there is such a one. */

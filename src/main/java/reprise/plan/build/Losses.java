@@ -8,7 +8,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import reprise.plan.format.PlanFolders;
 import reprise.plan.format.PlanIndex;
-import reprise.plan.format.Step;
 import reprise.plan.stages.Stage;
 import reprise.plan.stages.Task;
 import reprise.runtime.Env;
@@ -49,12 +48,8 @@ final class Losses {
     for (int chunk = 0; chunk < index.chunks(); chunk++) {
       var layout = new Task.Id(Stage.LAYOUT, chunk);
       makers.put(PlanFolders.commitsKey(chunk), new Task.Id(Stage.ORDER, chunk));
-      makers.put(PlanFolders.graphKey(chunk), layout);
-      for (int lane = 0; lane < Step.LANES; lane++) {
-        for (int page = 0; page < index.pages(chunk, lane); page++) {
-          makers.put(PlanFolders.pageKey(chunk, lane, page), layout);
-        }
-      }
+      PlanFolders.layoutKeys(chunk, lane -> index.pages(layout.index(), lane))
+          .forEach(key -> makers.put(key, layout));
     }
     keys.forEach(makers::remove);
     return makers;

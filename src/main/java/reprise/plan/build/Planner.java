@@ -12,6 +12,7 @@ import org.slf4j.LoggerFactory;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.plan.stages.Task;
+import reprise.runtime.Address;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
@@ -36,7 +37,8 @@ public final class Planner {
   private final Env env;
   private final Vault vault;
   private final Spill spill;
-  private final Shuffle shuffle;
+  private final Address self;
+  private final PlannerLinks links;
   private final Allowance memory;
   private final Allowance reading;
   private final Allowance storing;
@@ -47,7 +49,8 @@ public final class Planner {
     this.env = env;
     this.vault = vault;
     spill = new Spill(env, vault);
-    shuffle = new Shuffle(env, node.control(), spill);
+    self = node.control();
+    links = new PlannerLinks(env);
     // The rest of the heap is slack for the collector, and for estimates that are too low.
     memory = new Allowance(env, Runtime.getRuntime().maxMemory() / 3 * 2);
     reading = new Allowance(env, TRANSFERS);
@@ -64,7 +67,7 @@ public final class Planner {
   static void serve(Env env, Vault vault, Node node, RpcServer control) {
     var planner = new Planner(env, vault, node);
     control.on(PlannerCalls.RUN, planner::accept);
-    control.answer(PlannerCalls.SILENT, planner.shuffle::avoid);
+    control.answer(PlannerCalls.SILENT, planner.links::avoid);
     control.on(PlannerCalls.COPY, planner.spill::keep);
     control.on(PlannerCalls.READ, planner.spill::read);
     control.answer(
@@ -80,14 +83,14 @@ public final class Planner {
   private CompletableFuture<Task.Result> accept(PlannerCalls.Run call) {
     Task task = call.task();
     spill.refuseIfEnded(task.job().folder());
-    Optional<Task.Result> earlier = spill.result(task);
+    Optional<Task.Result> earlier = spill.result(task.job().folder(), task.id());
     if (earlier.isPresent() && !task.again()) {
       return completedFuture(earlier.get());
     }
     var key = new Key(task.job().folder(), task.id(), task.again());
     CompletableFuture<Task.Result> result = underWay.get(key);
     if (result == null) {
-      result = run(task, new TaskRun(env, vault, spill, shuffle, call));
+      result = run(task, new TaskRun(env, vault, spill, links, self, call));
       underWay.put(key, result);
       result.whenComplete((_, _) -> underWay.remove(key));
     }

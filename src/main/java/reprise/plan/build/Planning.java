@@ -5,6 +5,8 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import reprise.capture.Captures;
 import reprise.capture.Manifest;
 import reprise.model.Failure;
@@ -45,18 +47,48 @@ public final class Planning {
     }
   }
 
+  /**
+   * A plan whose pages can be read, though maybe only from the planners.
+   *
+   * @param stored completes once all of it is in the vault. If the command ends before that, the
+   *     next one that needs the plan finishes it.
+   */
+  public record Draft(Plan plan, CompletableFuture<Plan> stored) {}
+
   private Planning() {}
+
+  /** The capture's current plan, or else a new one as soon as a replay can begin with it. */
+  public static CompletableFuture<Draft> findOrDraft(
+      Env env, Cluster cluster, Vault vault, Manifest capture, Options options, Progress progress) {
+    var drafted = new CompletableFuture<Plan>();
+    CompletableFuture<Plan> stored =
+        findOr(
+            vault,
+            capture,
+            () ->
+                build(
+                    env,
+                    cluster,
+                    vault,
+                    capture,
+                    options,
+                    progress,
+                    build -> build.run(drafted::complete)));
+    return drafted.applyToEither(stored, plan -> new Draft(plan, stored));
+  }
 
   /** The capture's current plan, or one built with the default options if there is none. */
   public static CompletableFuture<Plan> findOrBuild(
       Env env, Cluster cluster, Vault vault, Manifest capture, Progress progress) {
+    return findOr(
+        vault, capture, () -> build(env, cluster, vault, capture, Options.DEFAULT, progress));
+  }
+
+  private static CompletableFuture<Plan> findOr(
+      Vault vault, Manifest capture, Supplier<CompletableFuture<Plan>> build) {
     return new PlanFolders(vault, capture.folder())
         .latest(_ -> true)
-        .thenCompose(
-            plan ->
-                plan.isPresent()
-                    ? completedFuture(plan.get())
-                    : build(env, cluster, vault, capture, Options.DEFAULT, progress));
+        .thenCompose(plan -> plan.isPresent() ? completedFuture(plan.get()) : build.get());
   }
 
   /**
@@ -65,6 +97,17 @@ public final class Planning {
    */
   public static CompletableFuture<Plan> build(
       Env env, Cluster cluster, Vault vault, Manifest capture, Options options, Progress progress) {
+    return build(env, cluster, vault, capture, options, progress, Build::run);
+  }
+
+  private static CompletableFuture<Plan> build(
+      Env env,
+      Cluster cluster,
+      Vault vault,
+      Manifest capture,
+      Options options,
+      Progress progress,
+      Function<Build, CompletableFuture<Plan>> run) {
     List<Node> planners = cluster.nodes(Node.Role.PLANNER);
     if (planners.isEmpty()) {
       return failedFuture(Failure.badInput("the cluster has no planner"));
@@ -85,7 +128,8 @@ public final class Planning {
                         return (chosen.begunBefore()
                                 ? dispatcher.carryOn(job.folder())
                                 : Futures.done())
-                            .thenCompose(_ -> new Build(env, vault, job, tasks, progress).run())
+                            .thenCompose(
+                                _ -> run.apply(new Build(env, vault, job, tasks, progress)))
                             .whenComplete(
                                 (_, _) -> dispatcher.close(Failure.failed("planning has ended")));
                       });

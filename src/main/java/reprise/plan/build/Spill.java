@@ -98,9 +98,9 @@ final class Spill {
                     : Optional.empty());
   }
 
-  Optional<Task.Result> result(Task task) {
-    return Optional.ofNullable(builds.get(task.job().folder()))
-        .map(held -> held.tasks.get(task.id()))
+  Optional<Task.Result> result(String folder, Task.Id id) {
+    return Optional.ofNullable(builds.get(folder))
+        .map(held -> held.tasks.get(id))
         .map(Finished::result);
   }
 

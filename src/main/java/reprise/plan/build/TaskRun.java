@@ -18,6 +18,8 @@ import reprise.capture.block.CallFormat;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.plan.build.PlannerCalls.Copy;
+import reprise.plan.build.PlannerCalls.Name;
+import reprise.plan.format.PlanFolders;
 import reprise.plan.input.BlockFetch;
 import reprise.plan.input.Prefetch;
 import reprise.plan.input.Ranks;
@@ -27,6 +29,7 @@ import reprise.plan.stages.ChunkScan;
 import reprise.plan.stages.Job;
 import reprise.plan.stages.ObjectSeam;
 import reprise.plan.stages.SessionSeam;
+import reprise.plan.stages.Stage;
 import reprise.plan.stages.Task;
 import reprise.runtime.Address;
 import reprise.runtime.Env;
@@ -41,7 +44,8 @@ final class TaskRun {
   private final Env env;
   private final Vault vault;
   private final Spill spill;
-  private final Shuffle shuffle;
+  private final PlannerLinks links;
+  private final Address self;
   private final Task task;
   private final List<List<Address>> holders;
   private final @Nullable Address backup;
@@ -50,11 +54,13 @@ final class TaskRun {
   private final List<Task.Id> lost = new ArrayList<>();
   private final CompletableFuture<Task.Result> result = new CompletableFuture<>();
 
-  TaskRun(Env env, Vault vault, Spill spill, Shuffle shuffle, PlannerCalls.Run call) {
+  TaskRun(
+      Env env, Vault vault, Spill spill, PlannerLinks links, Address self, PlannerCalls.Run call) {
     this.env = env;
     this.vault = vault;
     this.spill = spill;
-    this.shuffle = shuffle;
+    this.links = links;
+    this.self = self;
     this.task = call.task();
     this.holders = call.holders();
     this.backup = call.backup();
@@ -96,7 +102,7 @@ final class TaskRun {
         .thenCompose(
             kept -> {
               result.complete(Objects.requireNonNull(kept.finished()).result());
-              return backup == null ? Futures.done() : backUp(kept, backup);
+              return backup == null || isDraft() ? Futures.done() : backUp(kept, backup);
             });
   }
 
@@ -110,12 +116,39 @@ final class TaskRun {
           inputs().thenApply(in -> () -> ChunkScan.run(job, index, task.survey(), in.getFirst()));
       case OBJECTS -> inputs().thenApply(exports -> () -> ObjectSeam.run(job, index, exports));
       case SESSIONS -> inputs().thenApply(edges -> () -> SessionSeam.run(job, index, edges));
+      case DRAFT -> layout();
       case LAYOUT ->
-          blocks(BlockReader.Need.CALLS)
-              .thenCombine(
-                  inputs(),
-                  (blocks, edges) -> () -> ChunkLayout.run(job, index, slice(), blocks, edges));
+          ownDraft()
+              .thenCompose(draft -> draft.isPresent() ? completedFuture(draft::get) : layout());
     };
+  }
+
+  private CompletableFuture<Callable<Task.Output>> layout() {
+    return blocks(BlockReader.Need.CALLS)
+        .thenCombine(
+            inputs(), (blocks, edges) -> () -> ChunkLayout.run(job, index, slice(), blocks, edges));
+  }
+
+  /** The chunk's draft, if this planner has all of it. */
+  private CompletableFuture<Optional<Task.Output>> ownDraft() {
+    Task.Result drafted = spill.result(job.folder(), new Task.Id(Stage.DRAFT, index)).orElse(null);
+    if (drafted == null) {
+      return completedFuture(Optional.empty());
+    }
+    int[] pages = Objects.requireNonNull(drafted.laidOut()).pages();
+    List<String> keys = PlanFolders.layoutKeys(index, lane -> pages[lane]);
+    var blobs = new LinkedHashMap<String, byte[]>();
+    return Futures.forEach(
+            keys,
+            READS_AHEAD,
+            key ->
+                spill
+                    .read(new Name(job.folder(), key))
+                    .thenAccept(blob -> blob.ifPresent(bytes -> blobs.put(key, bytes))))
+        .thenApply(
+            _ ->
+                Optional.of(new Task.Output(Map.of(), blobs, drafted))
+                    .filter(_ -> blobs.size() == keys.size()));
   }
 
   private Ranks.Slice slice() {
@@ -134,8 +167,7 @@ final class TaskRun {
   }
 
   private CompletableFuture<byte[]> input(Task.Id producer, List<Address> from) {
-    return shuffle
-        .read(new PlannerCalls.Name(job.folder(), key(producer, task.id())), from)
+    return read(new Name(job.folder(), key(producer, task.id())), from)
         .thenApply(
             blob -> {
               if (blob.isEmpty()) {
@@ -145,24 +177,44 @@ final class TaskRun {
             });
   }
 
+  /** Tries each holder in turn, and this planner first. */
+  private CompletableFuture<Optional<byte[]>> read(Name name, List<Address> from) {
+    CompletableFuture<Optional<byte[]>> found = spill.read(name);
+    for (Address holder : from) {
+      if (!holder.equals(self)) {
+        found =
+            found.thenCompose(
+                blob -> blob.isPresent() ? completedFuture(blob) : links.read(name, holder));
+      }
+    }
+    return found;
+  }
+
   private CompletableFuture<Copy> store(Task.Output output) {
-    var blobs = new LinkedHashMap<String, byte[]>();
+    var blobs = new LinkedHashMap<String, byte[]>(isDraft() ? output.plan() : Map.of());
     output.work().forEach((reader, bytes) -> blobs.put(key(task.id(), reader), bytes));
     var kept = new Copy(job, blobs, new PlannerCalls.Finished(task.id(), output.result()));
     return Futures.forEach(
-            batches(output.plan()), 2, batch -> vault.putRecomputable(job.folder(), batch))
+            batches(isDraft() ? Map.of() : output.plan()),
+            2,
+            batch -> vault.putRecomputable(job.folder(), batch))
         .thenCompose(_ -> spill.keep(kept))
         .thenApply(_ -> kept);
   }
 
   private CompletableFuture<Done> backUp(Copy kept, Address to) {
     return Futures.forEach(
-            batches(kept.blobs()), 1, batch -> shuffle.send(new Copy(job, batch, null), to))
-        .thenCompose(_ -> shuffle.send(new Copy(job, Map.of(), kept.finished()), to));
+            batches(kept.blobs()), 1, batch -> links.send(new Copy(job, batch, null), to))
+        .thenCompose(_ -> links.send(new Copy(job, Map.of(), kept.finished()), to));
+  }
+
+  private boolean isDraft() {
+    return task.id().stage() == Stage.DRAFT;
   }
 
   private static String key(Task.Id from, Task.Id to) {
-    return from.stage() + "." + from.index() + "/" + to.stage() + "." + to.index();
+    Stage reader = to.stage() == Stage.DRAFT ? Stage.LAYOUT : to.stage();
+    return from.stage() + "." + from.index() + "/" + reader + "." + to.index();
   }
 
   private static List<Map<String, byte[]>> batches(Map<String, byte[]> blobs) {

@@ -71,6 +71,11 @@ final class Tasks {
     return again;
   }
 
+  /** Completes if the planner that ran a finished task falls silent. */
+  CompletableFuture<?> whenLost(Task.Id id) {
+    return dispatcher.whenLost(id);
+  }
+
   static <T> CompletableFuture<T> unlessHopeless(int losses, Supplier<CompletableFuture<T>> retry) {
     return losses < MAX_LOSSES
         ? retry.get()
@@ -92,7 +97,7 @@ final class Tasks {
   private Task task(Task.Id id, boolean again) {
     Stage stage = id.stage();
     Ranks.Slice slice =
-        stage == Stage.ORDER || stage == Stage.LAYOUT
+        stage == Stage.ORDER || stage == Stage.LAYOUT || stage == Stage.DRAFT
             ? ranks.slice(job.chunks().first(id.index()), job.chunks().last(id.index()))
             : null;
     long callBytes = slice == null ? 0 : (long) (slice.bytes() * callShare);
@@ -103,7 +108,7 @@ final class Tasks {
           case SCAN -> 60 * requests + 50 * loads(Stage.ORDER)[id.index()];
           case OBJECTS -> 2 * share(Stage.SCAN);
           case SESSIONS -> 2 * edgeBytes[id.index()] + 4 * share(Stage.OBJECTS);
-          case LAYOUT -> 30 * requests + 4 * callBytes + 4 * share(Stage.SESSIONS);
+          case LAYOUT, DRAFT -> 30 * requests + 4 * callBytes + 4 * share(Stage.SESSIONS);
         };
     return new Task(
         job, id, slice, stage == Stage.SCAN ? survey : Map.of(), BASE_MEMORY + memory, again);

@@ -3,13 +3,13 @@ package reprise.plan.format;
 import java.util.List;
 
 /**
- * A finished plan.
+ * A finished plan, or the draft of one.
  *
  * @param folder its vault folder
  * @param capture the vault folder of its capture
  * @param digest SHA-256 over the plan's bytes, in hex
  * @param requests the highest request ID
- * @param criticalPath the longest chain of edges and session order, in requests
+ * @param criticalPath the longest chain of edges and session order, in requests. A draft has 0.
  * @param lanes those that have steps
  */
 public record Plan(

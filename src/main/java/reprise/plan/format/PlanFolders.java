@@ -2,11 +2,13 @@ package reprise.plan.format;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import reprise.model.Codec;
@@ -46,6 +48,17 @@ public final class PlanFolders {
 
   public static String graphKey(int chunk) {
     return chunk + "/graph";
+  }
+
+  /** The keys of a chunk's pages and graph. */
+  public static List<String> layoutKeys(int chunk, IntUnaryOperator pagesOfLane) {
+    var keys = new ArrayList<>(List.of(graphKey(chunk)));
+    for (int lane = 0; lane < Step.LANES; lane++) {
+      for (int page = 0; page < pagesOfLane.applyAsInt(lane); page++) {
+        keys.add(pageKey(chunk, lane, page));
+      }
+    }
+    return keys;
   }
 
   public static String commitsKey(int chunk) {

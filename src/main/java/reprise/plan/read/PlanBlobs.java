@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Failure;
+import reprise.plan.build.DraftPages;
 import reprise.plan.format.ChunkGraph;
 import reprise.plan.format.Chunks;
 import reprise.plan.format.Plan;
@@ -22,10 +23,13 @@ final class PlanBlobs {
   private final Env env;
   private final Vault vault;
   private final @Nullable PlanRepair repair;
+  private final @Nullable DraftPages drafts;
   private String folder;
   private @Nullable CompletableFuture<PlanIndex> index;
 
-  PlanBlobs(Env env, Vault vault, Plan plan, @Nullable PlanRepair repair) {
+  PlanBlobs(
+      Env env, Vault vault, Plan plan, @Nullable PlanRepair repair, @Nullable DraftPages drafts) {
+    this.drafts = drafts;
     this.repair = repair;
     this.env = env;
     this.vault = vault;
@@ -39,6 +43,21 @@ final class PlanBlobs {
       index = decoded(PlanFolders.INDEX_KEY, PlanIndex::decode);
     }
     return index;
+  }
+
+  CompletableFuture<byte[]> page(int lane, long number) {
+    String key = PlanIndex.pageKey(lane, number);
+    return drafts == null
+        ? get(key)
+        : drafts
+            .read((int) (number >> 32), key)
+            .thenCompose(page -> page.isPresent() ? completedFuture(page.get()) : get(key));
+  }
+
+  void disconnect() {
+    if (drafts != null) {
+      drafts.disconnect();
+    }
   }
 
   CompletableFuture<ChunkGraph> graph(int chunk) {
@@ -63,7 +82,7 @@ final class PlanBlobs {
             twin -> {
               if (twin.isEmpty() || twin.get().folder().compareTo(tried) <= 0) {
                 if (repair != null) {
-                  return repair.rebuild(plan).thenCompose(_ -> fromTwin(key, tried));
+                  return repair.rebuild(plan).thenCompose(_ -> get(key));
                 }
                 throw Failure.refused(
                     "a part of the plan (%s) is lost: plan the capture again, with --chunks %d --objects %s"

@@ -36,7 +36,7 @@ public final class PlanRepair {
 
   /** A reader that repairs what it finds lost, and goes on. */
   public Plans plans() {
-    return new Plans(env, vault, this);
+    return new Plans(env, vault, cluster, this);
   }
 
   /** Joins the build that is under way, if there is one. */

@@ -10,15 +10,17 @@ import org.jspecify.annotations.Nullable;
 import reprise.capture.Captures;
 import reprise.capture.Manifest;
 import reprise.model.Done;
+import reprise.plan.build.DraftPages;
 import reprise.plan.format.Page;
 import reprise.plan.format.PageBuilder;
 import reprise.plan.format.Plan;
 import reprise.plan.format.PlanFolders;
 import reprise.plan.format.PlanIndex;
+import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.vault.Vault;
 
-/** Reads finished plans. Keep one for a whole replay: it remembers where a plan's pages are. */
+/** Reads plans. Keep one for a whole replay: it remembers where a plan's pages are. */
 public final class Plans {
   /** Takes a plan's edges. Join nodes have IDs above the last request's. */
   public interface EdgeConsumer {
@@ -28,13 +30,20 @@ public final class Plans {
   private final Env env;
   private final Vault vault;
   private final @Nullable PlanRepair repair;
+  private final @Nullable Cluster cluster;
   private @Nullable PlanBlobs recent;
 
   public Plans(Env env, Vault vault) {
-    this(env, vault, null);
+    this(env, vault, null, null);
   }
 
-  Plans(Env env, Vault vault, @Nullable PlanRepair repair) {
+  /** A reader that also finds the pages of a draft, on the cluster's planners. */
+  public Plans(Env env, Cluster cluster, Vault vault) {
+    this(env, vault, cluster, null);
+  }
+
+  Plans(Env env, Vault vault, @Nullable Cluster cluster, @Nullable PlanRepair repair) {
+    this.cluster = cluster;
     this.repair = repair;
     this.env = env;
     this.vault = vault;
@@ -64,9 +73,7 @@ public final class Plans {
                 return completedFuture(new Page(fromNumber, true, PageBuilder.empty()));
               }
               boolean last = index.pageFrom(lane, number + 1) < 0;
-              return blobs
-                  .get(PlanIndex.pageKey(lane, number))
-                  .thenApply(bytes -> new Page(number, last, bytes));
+              return blobs.page(lane, number).thenApply(bytes -> new Page(number, last, bytes));
             });
   }
 
@@ -93,7 +100,17 @@ public final class Plans {
 
   private PlanBlobs blobsOf(Plan plan) {
     if (recent == null || !recent.plan.folder().equals(plan.folder())) {
-      recent = new PlanBlobs(env, vault, plan, repair);
+      if (recent != null) {
+        recent.disconnect();
+      }
+      boolean isDraft = plan.criticalPath() == 0;
+      recent =
+          new PlanBlobs(
+              env,
+              vault,
+              plan,
+              repair,
+              isDraft && cluster != null ? new DraftPages(env, cluster, vault, plan) : null);
     }
     return recent;
   }

@@ -1,12 +1,18 @@
 package reprise.plan.stages;
 
-/** The kinds of planning task, in order. Each needs all tasks of the stages before it. */
+/** The kinds of planning task, in order. Each needs tasks of the stages before it. */
 public enum Stage {
   ORDER("ordering"),
   SCAN("scanning chunks"),
   OBJECTS("merging seams by object"),
   SESSIONS("merging seams by session"),
-  LAYOUT("writing lanes");
+  LAYOUT("writing lanes"),
+
+  /**
+   * The layout, kept on its planner. It runs before {@link #LAYOUT} if a replay is waiting, and
+   * that then only copies it to the vault.
+   */
+  DRAFT("laying out lanes");
 
   public final String activity;
 

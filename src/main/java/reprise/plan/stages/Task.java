@@ -32,7 +32,7 @@ public record Task(
       case SCAN -> List.of(new Id(Stage.ORDER, id.index));
       case OBJECTS -> allOf(Stage.SCAN);
       case SESSIONS -> allOf(Stage.SCAN, Stage.OBJECTS);
-      case LAYOUT -> allOf(Stage.SESSIONS);
+      case LAYOUT, DRAFT -> allOf(Stage.SESSIONS);
     };
   }
 

@@ -50,7 +50,7 @@ public final class Agent {
   private Agent(Env env, Cluster cluster, Vault vault) {
     this.env = env;
     this.vault = vault;
-    plans = new Plans(env, vault);
+    plans = new Plans(env, cluster, vault);
     for (Node gateway : cluster.gates()) {
       gateways.put(gateway.name(), new GatewayFeeder(env, gateway));
     }

@@ -23,6 +23,8 @@ public final class FlakyVault implements Vault {
 
   Predicate<String> hangs = _ -> false;
 
+  long blockReads;
+
   public void lose(String folder, String key) {
     lost.add(folder + key);
   }
@@ -43,6 +45,7 @@ public final class FlakyVault implements Vault {
 
   @Override
   public CompletableFuture<Optional<byte[]>> get(String folder, String key, int maxBytes) {
+    blockReads += folder.contains("/plan-") ? 0 : 1;
     return vault
         .get(folder, key, maxBytes)
         .thenApply(blob -> blob.filter(_ -> !lost.contains(folder + key)));

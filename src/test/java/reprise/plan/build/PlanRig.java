@@ -152,7 +152,10 @@ public final class PlanRig {
 
   /** Each lane's steps. */
   Map<Integer, List<Step>> lanes(Plan plan) {
-    var plans = new Plans(env, vault);
+    return lanes(new Plans(env, vault), plan);
+  }
+
+  Map<Integer, List<Step>> lanes(Plans plans, Plan plan) {
     var cache = new StatementCache();
     var lanes = new TreeMap<Integer, List<Step>>();
     for (int lane : plan.lanes()) {

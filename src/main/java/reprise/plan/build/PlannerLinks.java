@@ -1,10 +1,8 @@
 package reprise.plan.build;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,8 +16,8 @@ import reprise.runtime.Env;
 import reprise.runtime.Method;
 import reprise.runtime.RpcClient;
 
-/** Moves intermediates between planners. */
-final class Shuffle {
+/** Bulk transfers with planners. Each fails soon after its planner falls silent. */
+final class PlannerLinks {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
   /** Heartbeats have a connection of their own, so that a long queue of transfers is no silence. */
@@ -71,14 +69,19 @@ final class Shuffle {
   }
 
   private final Env env;
-  private final Address self;
-  private final Spill spill;
   private final Map<Address, Peer> peers = new HashMap<>();
 
-  Shuffle(Env env, Address self, Spill spill) {
+  PlannerLinks(Env env) {
     this.env = env;
-    this.self = self;
-    this.spill = spill;
+  }
+
+  /** Empty if the planner lacks it, or does not answer. */
+  CompletableFuture<Optional<byte[]>> read(Name name, Address from) {
+    return TaskRun.orLost(peer(from).call(PlannerCalls.READ, name));
+  }
+
+  CompletableFuture<Done> send(PlannerCalls.Copy copy, Address to) {
+    return peer(to).call(PlannerCalls.COPY, copy);
   }
 
   /** Gives up the transfers with a planner, and those of the next moments. */
@@ -87,25 +90,11 @@ final class Shuffle {
     return Done.DONE;
   }
 
-  /** Empty if none of the holders gives it. */
-  CompletableFuture<Optional<byte[]>> read(Name name, List<Address> holders) {
-    CompletableFuture<Optional<byte[]>> found = completedFuture(Optional.empty());
-    for (Address holder :
-        holders.stream().sorted(Comparator.comparing(holder -> !holder.equals(self))).toList()) {
-      found =
-          found.thenCompose(blob -> blob.isPresent() ? completedFuture(blob) : read(name, holder));
+  void close() {
+    for (Peer peer : List.copyOf(peers.values())) {
+      peer.transfers.close();
+      peer.heartbeats.close();
     }
-    return found;
-  }
-
-  private CompletableFuture<Optional<byte[]>> read(Name name, Address holder) {
-    return holder.equals(self)
-        ? spill.read(name)
-        : TaskRun.orLost(peer(holder).call(PlannerCalls.READ, name));
-  }
-
-  CompletableFuture<Done> send(PlannerCalls.Copy copy, Address to) {
-    return peer(to).call(PlannerCalls.COPY, copy);
   }
 
   private Peer peer(Address planner) {
