@@ -59,3 +59,8 @@ fails on the commonest case: a claim and its "done" update the same table in one
 
 Locks matter as much as rows. A `SELECT … FOR UPDATE SKIP LOCKED` has no changes to mend, but if it keeps the wrong row locked, another session's mend waits for it.
 The same goes for a claim whose transaction rolls back. Both are undone if their result differs.
+
+## Rows that differ at the end
+
+Production's final rows are not stored, and the base is only a dump. But a row that neither side wrote cannot differ. The stream has production's written rows, and
+`xmin` tells the replay's, so those two sets are compared. That misses a row that only the replay deleted, which only a second restore of the base could name.

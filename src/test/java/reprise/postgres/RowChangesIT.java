@@ -7,6 +7,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Random;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -287,6 +289,51 @@ class RowChangesIT {
     String fee = "CREATE OR REPLACE FUNCTION fee() RETURNS int LANGUAGE sql AS 'SELECT 2'";
     assertThat(rig.replayAfter(capture, fee, accepting).expect(4).json().get("reason").asString())
         .contains("what the change would make of 1 of the mended statements");
+  }
+
+  @Test
+  void aFinalStateThatDiffersNamesItsRowsAndTheirRequests() throws Exception {
+    Rig.execute(direct, "CREATE TABLE ledger (cents int)");
+    String capture =
+        rig.capture(
+            () -> {
+              rig.clients(
+                  4,
+                  (connection, _) -> {
+                    for (int i = 0; i < 50; i++) {
+                      Rig.execute(
+                          connection, "BEGIN; UPDATE rate SET cents = 0 WHERE id = 5; COMMIT");
+                    }
+                  });
+              client(
+                  """
+                  BEGIN; UPDATE rate SET cents = price(1) WHERE id = 1;
+                  UPDATE rate SET cents = price(5) WHERE id = 1;
+                  DELETE FROM rate WHERE id = price(1);
+                  INSERT INTO ledger VALUES (price(10)), (7); COMMIT
+                  """);
+            });
+    JsonNode run = rig.replayAfter(capture, price(3)).expect(1).json();
+    assertThat(run.get("mismatches").asLong()).isZero();
+    assertThat(statementBehind(run, "rate (id = 1) has cents = 15 for production's 10"))
+        .contains("price(5)");
+    assertThat(statementBehind(run, "rate (id = 2) is still there")).contains("DELETE");
+    assertThat(statementBehind(run, "ledger (cents = 20) is missing")).contains("INSERT");
+    assertThat(run.get("reason").asString())
+        .contains("ledger (cents = 30) was written only in the replay")
+        .doesNotContain("id = 5", "cents = 7");
+  }
+
+  private static String statementBehind(JsonNode run, String difference) {
+    String reason = run.get("reason").asString();
+    Matcher named =
+        Pattern.compile(Pattern.quote(difference) + ", last written by request (\\d+)")
+            .matcher(reason);
+    assertThat(named.find()).as(reason).isTrue();
+    return rig.cluster
+        .json("explain", run.get("run").asString(), named.group(1))
+        .get("statement")
+        .asString();
   }
 
   private static String undecidableList(JsonNode run) {

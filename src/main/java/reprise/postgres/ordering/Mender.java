@@ -16,7 +16,7 @@ import reprise.postgres.text.Verb;
  * Keeps a statement that cannot be repeated from tainting anything. It runs under a savepoint, and
  * whatever it then locks or writes otherwise than in production is put right.
  */
-record Mender(Mends mends, Doubts doubts) {
+final class Mender {
   /** The doubts that are only about values and the choice of rows. */
   private static final Set<Doubt> MENDABLE =
       EnumSet.of(
@@ -33,6 +33,17 @@ record Mender(Mends mends, Doubts doubts) {
           Doubt.INHERITED);
 
   private static final Set<Verb> VERBS = EnumSet.of(Verb.QUERY, Verb.DATA, Verb.COPY);
+
+  /** Whether any step may have to write production's rows. */
+  boolean hasEdits;
+
+  private final Mends mends;
+  private final Doubts doubts;
+
+  Mender(Mends mends, Doubts doubts) {
+    this.mends = mends;
+    this.doubts = doubts;
+  }
 
   /** Adds to the step's directions. Returns whether it then leaves production's rows. */
   boolean mend(Step step, Action action, Set<Doubt> reasons) {
@@ -53,6 +64,7 @@ record Mender(Mends mends, Doubts doubts) {
     mend.ifPresent(
         it -> {
           tryOut(step, action, upsets);
+          hasEdits = true;
           step.directions.edits = Edit.encode(it.edits());
           step.directions.writtenTables = it.tables();
           if (reasons.isEmpty()) {

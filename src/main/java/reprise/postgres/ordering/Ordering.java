@@ -28,6 +28,7 @@ import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.raw.Snapshot;
 import reprise.postgres.replay.Directions;
+import reprise.postgres.rows.Authors;
 import reprise.postgres.rows.RowIndex;
 import reprise.postgres.rows.RowUse;
 import reprise.postgres.text.Verb;
@@ -45,6 +46,14 @@ public final class Ordering {
   public record Summary(
       List<CaptureSource.Caveat> caveats, Needs needs, Ledger ledger, @Nullable RowUse rows) {}
 
+  /**
+   * A capture's row changes.
+   *
+   * @param authors learns which request made which
+   * @param mends whether statements in doubt are to be mended with them
+   */
+  public record Rows(RowIndex index, Authors authors, boolean mends) {}
+
   private final Schema schema;
   private final Snapshot first;
   private final Snapshot last;
@@ -55,6 +64,7 @@ public final class Ordering {
   private final Stamper stamper;
   private final PendingFailures failures;
   private final @Nullable Strays strays;
+  private final @Nullable Mender mender;
   private final Set<Client> connected = new LinkedHashSet<>();
   private final ArrayDeque<Integer> freeConnections = new ArrayDeque<>();
   private final Set<String> users = new TreeSet<>();
@@ -75,22 +85,21 @@ public final class Ordering {
       Snapshot first,
       Snapshot last,
       List<String> jumps,
-      @Nullable RowIndex rows,
+      @Nullable Rows rows,
       Consumer<Supplier<List<Request>>> batches) {
     this.schema = schema;
     this.first = first;
     this.last = last;
     ledger = new Ledger(first);
-    output = new Output(new ClockJumps(first.clock(), jumps), batches);
+    output =
+        new Output(
+            new ClockJumps(first.clock(), jumps), rows == null ? null : rows.authors, batches);
     doubts = new Doubts(schema);
-    stamper =
-        new Stamper(
-            output,
-            doubts,
-            ledger,
-            rows == null ? null : new Mender(new Mends(schema, rows.keys), doubts));
+    mender =
+        rows != null && rows.mends ? new Mender(new Mends(schema, rows.index.keys), doubts) : null;
+    stamper = new Stamper(output, doubts, ledger, mender);
     failures = new PendingFailures(stamper);
-    strays = rows == null ? null : new Strays(schema, rows, ledger);
+    strays = rows == null ? null : new Strays(schema, rows.index, ledger);
     timeline = new Timeline(first, last, stamper::observe, this::scheduleStray, this::fire);
   }
 
@@ -139,7 +148,11 @@ public final class Ordering {
             doubts.aftermath.followsPlans,
             usage,
             doubts.aftermath.hasRaces);
-    return new Summary(doubts.caveats(), needs, ledger, strays == null ? null : strays.use());
+    return new Summary(
+        doubts.caveats(),
+        needs,
+        ledger,
+        strays == null ? null : strays.use(mender != null && mender.hasEdits));
   }
 
   private void fire(Runnable event) {

@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Request;
 import reprise.postgres.raw.ClockJumps;
+import reprise.postgres.rows.Authors;
 
 /**
  * Gives steps their places. A place can be kept for a step that is decided later, which holds back
@@ -44,20 +45,26 @@ final class Output {
     private void emit() {
       if (step != null) {
         step.settle(number);
+        noteAuthor(step, number);
         batch.add(step);
         if (batch.size() == BATCH) {
           flush();
         }
+      } else if (authors != null) {
+        authors.noteEmpty(number);
       }
     }
   }
 
   private final ClockJumps times;
+  private final @Nullable Authors authors;
   private final Consumer<Supplier<List<Request>>> batches;
   private List<Step> batch = new ArrayList<>(BATCH);
   private long count;
 
-  Output(ClockJumps times, Consumer<Supplier<List<Request>>> batches) {
+  /** {@code authors} is null without row changes. */
+  Output(ClockJumps times, @Nullable Authors authors, Consumer<Supplier<List<Request>>> batches) {
+    this.authors = authors;
     this.times = times;
     this.batches = batches;
   }
@@ -70,6 +77,24 @@ final class Output {
 
   void add(Step step) {
     reserve(step.client).fill(step);
+  }
+
+  /** A commit is the author of what deferred triggers write. */
+  private void noteAuthor(Step step, long place) {
+    Transaction transaction = step.transaction;
+    if (authors == null
+        || transaction == null
+        || transaction.changes.isEmpty()
+        || transaction.stray) {
+      return;
+    }
+    if (step.action != null
+        && step.kind != Request.Kind.AUXILIARY
+        && step.action.call.loggedTo != 0) {
+      authors.note(transaction.xid, step.action.call.loggedTo, place);
+    } else if (step.action == null && step.closes && transaction.defersCode) {
+      authors.note(transaction.xid, Long.MAX_VALUE, place);
+    }
   }
 
   void flush() {

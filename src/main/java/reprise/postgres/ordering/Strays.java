@@ -63,8 +63,8 @@ final class Strays {
     return Optional.of(stray);
   }
 
-  RowUse use() {
-    return new RowUse(transactions, List.copyOf(tables), first, ledger.drops());
+  RowUse use(boolean mends) {
+    return new RowUse(transactions, List.copyOf(tables), first, mends, ledger.drops());
   }
 
   private Transaction transaction(RowIndex.Commit commit) {

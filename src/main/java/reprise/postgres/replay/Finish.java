@@ -62,7 +62,7 @@ record Finish(
       }
     }
     RowFindings rows = rowFindings(database, doubtful);
-    rows.compareRows();
+    rows.compareRows(closing.digests().differences(contents.digests()));
     rows.overwritten.forEach(table -> contents.addDifference(table + " before it was overwritten"));
     notes.addAll(rows.notes);
     if (!ticket.added().isEmpty()) {

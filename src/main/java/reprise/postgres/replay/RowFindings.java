@@ -1,13 +1,18 @@
 package reprise.postgres.replay;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import reprise.postgres.base.Beginning;
 import reprise.postgres.base.End;
 import reprise.postgres.base.Moment;
+import reprise.postgres.objects.Catalog;
+import reprise.postgres.rows.Authors;
 import reprise.postgres.rows.RowLog;
 import reprise.postgres.rows.RowUse;
 import reprise.postgres.server.Database;
@@ -18,6 +23,8 @@ import reprise.vault.Vault;
 final class RowFindings {
   /** A missing row and a taken key show only that the rows had come to differ before. */
   private static final Set<String> FROM_OTHER_ROWS = Set.of("P0002", "23505");
+
+  private static final int NAMED_TABLES = 3;
 
   final List<String> notes = new ArrayList<>();
   final List<String> untested = new ArrayList<>();
@@ -56,8 +63,8 @@ final class RowFindings {
         });
   }
 
-  /** For a run that has reached its end. */
-  void compareRows() {
+  /** For a run that has reached its end. {@code differing} are names in digests. */
+  void compareRows(List<String> differing) {
     if (use.isEmpty()) {
       return;
     }
@@ -67,6 +74,38 @@ final class RowFindings {
     Moment last = End.read(loop, vault, folder).moment();
     var window = new RowLog.Window(log, first.snapshot(), last.snapshot());
     Overwrites.differences(database, window).forEach(this::judgeOverwrite);
+    List<List<String>> tables =
+        differing.stream()
+            .sorted(Comparator.comparing(inDoubt::test))
+            .map(name -> partitions(last.catalog(), name))
+            .filter(partitions -> !partitions.isEmpty())
+            .limit(NAMED_TABLES)
+            .toList();
+    if (!tables.isEmpty()) {
+      var rows =
+          new FinalRows(
+              database,
+              window,
+              tables.stream().flatMap(List::stream).collect(Collectors.toSet()),
+              use.get().schemaChanged());
+      tables.forEach(it -> notes.addAll(rows.describe(it, new Authors(loop, vault, folder))));
+    }
+  }
+
+  /** The qualified names of those that hold a table's rows. */
+  private static List<String> partitions(Catalog catalog, String table) {
+    Set<String> partitioned =
+        catalog.relations().stream()
+            .filter(it -> it.qualified().equals(table) && it.kind().equals("p"))
+            .map(Catalog.Relation::name)
+            .collect(Collectors.toSet());
+    return catalog.relations().stream()
+        .filter(it -> it.kind().equals("r"))
+        .filter(
+            it ->
+                it.qualified().equals(table) || !Collections.disjoint(it.ancestors(), partitioned))
+        .map(Catalog.Relation::qualified)
+        .toList();
   }
 
   private void judgeStrays(RowUse strays) {

@@ -295,6 +295,7 @@ public final class TestServer implements TestDatabase {
               .formatted(needs.connections(), allowed));
     }
     requireSockets(needs.connections());
+    RowUse.read(loop, vault, capture.folder()).ifPresent(it -> it.requireAllowedOn(server));
     Beginning beginning = Beginning.read(loop, vault, capture.folder());
     var users = new Users(server, beginning, needs);
     users.requireRoles();

@@ -1,6 +1,7 @@
 package reprise.postgres.rows;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,10 @@ public record RowChange(
     UPDATE,
     DELETE,
     TRUNCATE
+  }
+
+  public List<String> truncated() {
+    return kind == Kind.TRUNCATE ? List.of(table.split(", ", -1)) : List.of();
   }
 
   /** About how many characters it takes to write out. */

@@ -54,17 +54,18 @@ public record RowKeys(Map<String, Key> tables) {
 
   /** The key of the row that a change found. */
   public Map<String, @Nullable String> before(RowChange change) {
-    return key(change.table(), change.before().isEmpty() ? change.after() : change.before());
+    return of(change.table(), change.before().isEmpty() ? change.after() : change.before());
   }
 
   /** The key of the row that a change left. */
   public Map<String, @Nullable String> after(RowChange change) {
     var row = new HashMap<String, @Nullable String>(change.before());
     row.putAll(change.after());
-    return key(change.table(), row);
+    return of(change.table(), row);
   }
 
-  private Map<String, @Nullable String> key(String table, Map<String, @Nullable String> row) {
+  /** The key of a row. */
+  public Map<String, @Nullable String> of(String table, Map<String, @Nullable String> row) {
     var values = new LinkedHashMap<String, @Nullable String>();
     tables
         .getOrDefault(table, new Key(List.of(), false))

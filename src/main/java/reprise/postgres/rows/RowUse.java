@@ -3,6 +3,8 @@ package reprise.postgres.rows;
 import java.util.List;
 import java.util.Optional;
 import reprise.model.Codec;
+import reprise.model.Failure;
+import reprise.postgres.server.Database;
 import reprise.postgres.server.OffLoop;
 import reprise.vault.Vault;
 
@@ -12,9 +14,11 @@ import reprise.vault.Vault;
  * @param strays how many transactions passed no gateway, and are applied as rows
  * @param tables the qualified names of those that they wrote to
  * @param first the ID and time of the first of them, in words
+ * @param mends whether any statement may be mended
  * @param schemaChanged whether clients may have altered a table, which changes rows unrecorded
  */
-public record RowUse(long strays, List<String> tables, String first, boolean schemaChanged) {
+public record RowUse(
+    long strays, List<String> tables, String first, boolean mends, boolean schemaChanged) {
   private static final String KEY = "postgres/rows/use";
   private static final Codec<RowUse> CODEC = Codec.json(RowUse.class);
   private static final int NAMED_TABLES = 10;
@@ -22,6 +26,25 @@ public record RowUse(long strays, List<String> tables, String first, boolean sch
   /** Empty if the capture has no row changes. */
   public static Optional<RowUse> read(OffLoop loop, Vault vault, String folder) {
     return loop.call(() -> vault.get(folder, KEY)).map(CODEC::decode);
+  }
+
+  /** Whether a test server lets its user write rows with triggers and foreign keys off. */
+  public static boolean isAllowedOn(Database server) {
+    try {
+      server.rows("SELECT set_config('session_replication_role', 'replica', true)");
+      return true;
+    } catch (Failure denied) {
+      return false;
+    }
+  }
+
+  public void requireAllowedOn(Database server) {
+    if ((strays > 0 || mends) && !isAllowedOn(server)) {
+      throw Failure.refused(
+          ("this capture needs production's rows to be applied with triggers off. On the test"
+                  + " server, GRANT SET ON PARAMETER session_replication_role TO %s")
+              .formatted(Database.quote(server.url().user())));
+    }
   }
 
   public void save(OffLoop loop, Vault vault, String folder) {

@@ -53,7 +53,7 @@ public final class Versions {
 
   public void take(long xid, RowChange change) {
     if (change.kind() == RowChange.Kind.TRUNCATE) {
-      List<String> tables = List.of(change.table().split(", ", -1));
+      List<String> tables = change.truncated();
       latest.keySet().removeIf(row -> tables.contains(row.table));
     } else if (keys.isUnique(change.table())) {
       var values = new LinkedHashMap<String, @Nullable String>();

@@ -81,7 +81,7 @@ public final class Production implements CaptureSource {
     return env.offload(
         () -> {
           try {
-            return new Stop(loop, url, vault, gateways, folder, opening, progress).run();
+            return new Stop(loop, url, vault, gateways, rehearsal, folder, opening, progress).run();
           } catch (RuntimeException error) {
             throw unlessAborted(folder, error);
           }

@@ -6,6 +6,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.capture.CaptureSource;
@@ -14,6 +15,7 @@ import reprise.model.Failure;
 import reprise.postgres.base.Archive;
 import reprise.postgres.base.Beginning;
 import reprise.postgres.base.Restore;
+import reprise.postgres.rows.RowUse;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.OffLoop;
 import reprise.postgres.server.ServerUrl;
@@ -29,13 +31,24 @@ record Rehearsal(OffLoop loop, Vault vault, ServerUrl test) {
 
   /** A capture needs no test server, so one that is away or not set up only gets a warning. */
   void run(String folder, CaptureSource.Opening opening) {
-    connect()
+    connect(Rehearsal::skip)
         .ifPresent(
             server -> {
               try (server) {
                 run(server, folder, opening);
               }
             });
+  }
+
+  /** Whether statements can be mended there. A server that is away is expected to allow it. */
+  boolean allowsMending() {
+    try (Database server = connect(_ -> {}).orElse(null)) {
+      if (server == null || RowUse.isAllowedOn(server)) {
+        return true;
+      }
+    }
+    LOG.warn("no write will be mended, as {} may not set session_replication_role", test);
+    return false;
   }
 
   private void run(Database server, String folder, CaptureSource.Opening opening) {
@@ -73,14 +86,15 @@ record Rehearsal(OffLoop loop, Vault vault, ServerUrl test) {
         : "";
   }
 
-  private Optional<Database> connect() {
+  private Optional<Database> connect(Consumer<String> failed) {
     try {
       return Optional.of(
           CompletableFuture.supplyAsync(() -> new Database(test), Thread::startVirtualThread)
               .orTimeout(LOGIN_SECONDS, TimeUnit.SECONDS)
               .join());
     } catch (CompletionException error) {
-      skip(error.getCause() instanceof Failure it ? Failure.describe(it) : test + " is silent");
+      failed.accept(
+          error.getCause() instanceof Failure it ? Failure.describe(it) : test + " is silent");
       return Optional.empty();
     }
   }

@@ -32,6 +32,7 @@ import reprise.postgres.ordering.Ordering;
 import reprise.postgres.proxy.Control;
 import reprise.postgres.raw.ClockJumps;
 import reprise.postgres.raw.Snapshot;
+import reprise.postgres.rows.Authors;
 import reprise.postgres.rows.RowIndex;
 import reprise.postgres.rows.RowUse;
 import reprise.postgres.server.OffLoop;
@@ -47,6 +48,7 @@ import reprise.vault.Vault;
 final class Stop {
   private static final Logger LOG = LoggerFactory.getLogger(Stop.class);
   private static final String ANSWERS = "postgres/answers";
+  private static final String MENDS = "postgres/rows/mends";
   private static final String CLOSING = "postgres/closing";
 
   /** The incarnation that answered for each gateway when it was told to stop. */
@@ -56,6 +58,7 @@ final class Stop {
   private final ServerUrl url;
   private final Vault vault;
   private final Gateways gateways;
+  private final Rehearsal rehearsal;
   private final String folder;
   private final CaptureSource.Opening opening;
   private final Progress progress;
@@ -66,6 +69,7 @@ final class Stop {
       ServerUrl url,
       Vault vault,
       Gateways gateways,
+      Rehearsal rehearsal,
       String folder,
       CaptureSource.Opening opening,
       Progress progress) {
@@ -73,6 +77,7 @@ final class Stop {
     this.url = url;
     this.vault = vault;
     this.gateways = gateways;
+    this.rehearsal = rehearsal;
     this.folder = folder;
     this.opening = opening;
     this.progress = progress;
@@ -183,8 +188,14 @@ final class Stop {
         () -> streams.stream().flatMap(RawBlocks::statements).collect(Collectors.toSet());
     var survivors = new Survivors(schema, table -> written(table, first, ending), statements, rows);
     List<String> jumps = loop.call(() -> vault.keys(folder, ClockJumps.KEYS));
+    var authors = new Authors(loop, vault, folder);
+    Ordering.Rows forOrdering =
+        rows == null
+            ? null
+            : new Ordering.Rows(
+                rows, authors, once(MENDS, Codec.json(Boolean.class), rehearsal::allowsMending));
     var ordering =
-        new Ordering(schema, first, ending.moment().snapshot(), jumps, rows, draft::append);
+        new Ordering(schema, first, ending.moment().snapshot(), jumps, forOrdering, draft::append);
     long blocks = streams.stream().mapToLong(stream -> stream.keys().size()).sum();
     RawStream.merge(
         streams.stream()
@@ -207,6 +218,7 @@ final class Stop {
     Optional.ofNullable(bypass.gap()).ifPresent(gap);
     RowUse use = summary.rows();
     if (use != null && gaps.isEmpty()) {
+      authors.save();
       use.save(loop, vault, folder);
       use.note().forEach(LOG::warn);
     }
