@@ -52,25 +52,9 @@ record Decoder(boolean values, @Nullable RunInfo repeatable) {
             trace.fromBase(),
             cause,
             repeatable != null && cause != null && cause == trace.id()
-                ? command(repeatable, trace)
+                ? Rerun.command(repeatable, trace)
                 : null,
             trace.path()));
-  }
-
-  /** The commit that starts the path must run too: as production's rows it could not go wrong. */
-  private static String command(RunInfo run, Trace trace) {
-    long from =
-        trace.fromBase()
-            ? trace.transaction()
-            : Math.min(trace.transaction(), trace.sourceTransaction());
-    return "reprise replay "
-        + run.capture()
-        + " --from "
-        + from
-        + " --until "
-        + trace.id()
-        + " --speed max"
-        + (run.fault().isEmpty() ? "" : " --inject " + run.fault());
   }
 
   /** As much of a mismatch as may be shown. */

@@ -64,6 +64,12 @@ class ReportsIT {
     assertThat(run("explain " + run + " " + first.at("/path/0")).expect(0).out())
         .contains("COMMIT", "no mismatch");
 
+    String again = first.get("command").asString().substring("reprise ".length());
+    JsonNode stretch = run(again + " --json").expect(1).json();
+    assertThat(stretch.at("/stretch/until")).isEqualTo(first.get("request"));
+    assertThat(run("mismatches " + stretch.get("run").asString()).expect(0).jsonLines())
+        .startsWith(first);
+
     JsonNode report = cluster.json("report", run);
     assertThat(total(report.get("first_causes")) + total(report.get("knock_ons")))
         .isEqualTo(lines.size());
@@ -109,7 +115,15 @@ class ReportsIT {
   }
 
   @Test
+  void aStretchIsReplayedFromProductionsRows() {
+    assertThat(run("replay c --speed max --from 12000 --until 13000").expect(0).out())
+        .containsPattern("CONSISTENT: .* begin from request 1[12]\\d{3} to 13000");
+  }
+
+  @Test
   void badInputIsNamed() {
+    assertThat(run("replay c --from 9 --until 8").expect(2).err()).contains("--until");
+    assertThat(run("replay c --from 20001").expect(2).err()).contains("1 to 20000");
     assertThat(run("mismatches " + clean).expect(0).out()).isEmpty();
     assertThat(run("report nothing").expect(2).err()).contains("no run nothing");
     assertThat(run("explain " + clean + " 20001").expect(2).err()).contains("1 to 20000");

@@ -1,5 +1,7 @@
 package reprise.store.backend;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -14,27 +16,46 @@ import reprise.store.kv.Snapshot;
 import reprise.store.kv.Storage;
 import reprise.store.kv.WriteSet;
 
-/**
- * Builds the writes that take commits back. It does not refill a table that one of them emptied.
- */
+/** Builds the writes that take commits back. */
 final class Undo {
+  /** A larger table that a commit emptied is refilled only in part. */
+  private static final int MOST_REFILLED = 65_536;
+
   private Undo() {}
 
-  /** Gives each key in the encoded write sets the value that it had {@code before}. */
+  /** Gives each row that the encoded write sets changed the value that it had {@code before}. */
   static CompletableFuture<WriteSet> of(
       Storage storage, Snapshot before, Collection<byte[]> commits) {
     var keys = new TreeMap<String, SortedSet<byte[]>>();
+    var emptied = new TreeSet<String>();
     for (byte[] commit : commits) {
       for (WriteSet.TableWrites writes : Codecs.WRITES.decode(commit).tables()) {
         SortedSet<byte[]> ofTable =
             keys.computeIfAbsent(writes.table(), _ -> new TreeSet<>(Arrays::compareUnsigned));
         writes.changes().forEach(change -> ofTable.add(change.key()));
+        if (writes.scope() == WriteSet.Scope.CLEAR) {
+          emptied.add(writes.table());
+        }
       }
     }
-    return Futures.all(
-            keys.entrySet().stream()
-                .map(table -> read(storage, before, table.getKey(), List.copyOf(table.getValue())))
-                .toList())
+    return Futures.forEach(
+            List.copyOf(emptied),
+            1,
+            table ->
+                storage
+                    .scan(before, table, new byte[0], null, MOST_REFILLED)
+                    .thenAccept(
+                        rows ->
+                            rows.forEach(row -> requireNonNull(keys.get(table)).add(row.key()))))
+        .thenCompose(
+            _ ->
+                Futures.all(
+                    keys.entrySet().stream()
+                        .map(
+                            table ->
+                                read(
+                                    storage, before, table.getKey(), List.copyOf(table.getValue())))
+                        .toList()))
         .thenApply(WriteSet::new);
   }
 

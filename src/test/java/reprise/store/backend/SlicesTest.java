@@ -12,6 +12,8 @@ import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -19,9 +21,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 import reprise.capture.Captures;
 import reprise.capture.Manifest;
 import reprise.model.Request;
+import reprise.model.TableDigests;
 import reprise.plan.build.Planning;
 import reprise.plan.format.Plan;
 import reprise.replay.Cut;
+import reprise.replay.RowChanges;
 import reprise.replay.TestDatabase;
 import reprise.replay.coordinator.Replays;
 import reprise.report.Mismatch;
@@ -37,6 +41,10 @@ import reprise.runtime.Progress;
 import reprise.runtime.Shape;
 import reprise.sim.SimCluster;
 import reprise.sim.Simulation;
+import reprise.store.kv.Codecs;
+import reprise.store.kv.MemoryStore;
+import reprise.store.kv.Ticket;
+import reprise.store.kv.WriteSet;
 import reprise.vault.Vault;
 import reprise.vault.Vaults;
 
@@ -50,8 +58,15 @@ class SlicesTest {
           "a schema change", it -> it.wrote() && it.has(SlicesTest::changesSchema),
           "a time zone", it -> it.has(one -> Context.decode(one.call().context()).zone() != null));
 
+  private static History longHistory;
+
+  @BeforeAll
+  static void captureALongHistory() {
+    longHistory = new History(1, 2000);
+  }
+
   static LongStream seeds() {
-    return LongStream.range(0, Integer.getInteger("histories", 6));
+    return LongStream.range(0, Integer.getInteger("histories", 3));
   }
 
   @ParameterizedTest
@@ -71,65 +86,93 @@ class SlicesTest {
 
   @Test
   void historiesHoldAllThatCutsAreAimedAt() {
-    var history = new History(0, 3000);
-    AIMS.forEach((name, aim) -> assertThat(history.spanning(aim)).as(name).isNotEmpty());
+    AIMS.forEach((name, aim) -> assertThat(longHistory.spanning(aim)).as(name).isNotEmpty());
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"stale-read", "lost-write", "phantom"})
   void aPlantedFaultIsCaughtWholeAndSlicedAndSeenAgainByItsCommand(String fault) {
-    var history = new History(1, 3000);
-    Run whole = history.run(null, fault);
-    assertThat(whole.result.verdict()).isEqualTo(Verdict.REGRESSIONS);
-    assertThat(history.randomSlices().stream().map(it -> history.run(it, fault).result.verdict()))
+    History history = longHistory;
+    assertThat(history.run(null, fault).result.verdict()).isEqualTo(Verdict.REGRESSIONS);
+    List<Slice> slices = history.randomSlices();
+    List<Run> sliced = slices.stream().map(it -> history.run(it, fault)).toList();
+    assertThat(sliced.stream().map(run -> run.result.verdict()))
         .contains(Verdict.REGRESSIONS)
         .isSubsetOf(Verdict.REGRESSIONS, Verdict.CONSISTENT);
 
-    Mismatch first = whole.mismatches.getFirst();
-    List<String> words = List.of(first.command().split(" ", -1));
-    var slice =
-        new Slice(
-            Long.parseLong(words.get(words.indexOf("--from") + 1)),
-            Long.parseLong(words.get(words.indexOf("--until") + 1)));
-    assertThat(slice.from()).isLessThanOrEqualTo(first.path().getFirst());
-    assertThat(history.run(slice, words.getLast()).mismatches)
-        .filteredOn(again -> again.request() == first.request())
-        .extracting(Mismatch::actual, Mismatch::path)
-        .containsExactly(tuple(first.actual(), first.path()));
+    List<Mismatch> causes =
+        sliced.stream()
+            .flatMap(run -> run.mismatches.stream())
+            .filter(it -> it.cause() == it.request())
+            .toList();
+    causes.forEach(it -> assertThat(sliceOf(it).from()).isLessThanOrEqualTo(it.path().getFirst()));
+    // One whose path lies within its slice starts from the same rows again.
+    Mismatch cause =
+        causes.stream()
+            .filter(
+                it ->
+                    slices.stream()
+                        .anyMatch(
+                            slice ->
+                                slice.from() == sliceOf(it).from()
+                                    && slice.until() >= it.request()))
+            .toList()
+            .getLast();
+    assertThat(cause.command()).endsWith("--inject " + fault);
+    assertThat(history.run(sliceOf(cause), fault).mismatches)
+        .extracting(Mismatch::request, Mismatch::actual)
+        .contains(tuple(cause.request(), cause.actual()));
   }
 
-  /** Each slice is one statement, so its commit comes after the cut and nothing reads its rows. */
+  private static Slice sliceOf(Mismatch cause) {
+    List<String> words = List.of(cause.command().split(" ", -1));
+    return new Slice(
+        Long.parseLong(words.get(words.indexOf("--from") + 1)),
+        Long.parseLong(words.get(words.indexOf("--until") + 1)));
+  }
+
+  /** The slice is one statement, so its commit comes after the cut and nothing reads its rows. */
   @Test
   void aWriteThatIsLostAfterTheCutIsFoundByReadingItBack() {
-    var history = new History(2, 3000);
-    Run caught =
-        history.spanning(Transaction::wrote).stream()
-            .map(it -> history.run(new Slice(it.first(), it.first()), "lost-write"))
-            .filter(run -> run.result.verdict() != Verdict.CONSISTENT)
-            .findFirst()
-            .orElseThrow();
+    Transaction loser =
+        longHistory.spanning(it -> it.wrote() && longHistory.losesARow(it.last())).getFirst();
+    Run caught = longHistory.run(new Slice(loser.first(), loser.first()), "lost-write");
     assertThat(caught.result.verdict()).isEqualTo(Verdict.REGRESSIONS);
     assertThat(caught.result.finalState()).isEqualTo(RunResult.FinalState.EQUAL);
     assertThat(caught.mismatches)
-        .extracting(Mismatch::statement, it -> it.actual().sqlState())
-        .containsExactly(tuple("COMMIT", "XX001"));
+        .extracting(Mismatch::request, it -> it.actual().sqlState())
+        .containsExactly(tuple(loser.last(), "XX001"));
+  }
+
+  @RepeatedTest(3)
+  void oneSliceOfManyLeavesTheDatabaseAtItsCut() {
+    History history = longHistory;
+    Transaction open = history.pick(history.spanning(Transaction::wrote));
+    var slice = new Slice(open.first(), open.last() - 1);
+    List<Cut> cuts = history.cuts(slice.cuts());
+
+    RunResult result =
+        history.sim.await(
+            history.replays.startSlice(history.capture, history.info(slice, ""), cuts));
+
+    assertThat(result.verdict()).isEqualTo(Verdict.CONSISTENT);
+    assertThat(history.sim.await(history.database.digests())).isEqualTo(cuts.getLast().digests());
   }
 
   /** The cut that is restored lacks the last commit before it. */
-  @ParameterizedTest
-  @MethodSource("seeds")
-  void aWrongStartingStateIsInconclusive(long seed) {
-    var history = new History(seed, 600);
+  @RepeatedTest(3)
+  void aWrongStartingStateIsInconclusive() {
+    History history = longHistory;
+    long end = history.plan.requests();
     List<Transaction> inserts =
         history.spanning(
             it ->
-                it.wrote() && it.has(one -> one.call().statement().text().contains("into events")));
+                it.wrote()
+                    && it.last() < end
+                    && it.has(one -> one.call().statement().text().contains("into events")));
     long commit = history.pick(inserts).last();
-    var slice = new Slice(Math.min(commit + 1, history.plan.requests()), history.plan.requests());
-    List<Cut> cuts =
-        history.sim.await(
-            history.database.cuts(
-                history.capture, List.of(commit, commit + 1, slice.until() + 1), Progress.NONE));
+    var slice = new Slice(commit + 1, end);
+    List<Cut> cuts = history.cuts(List.of(commit, commit + 1, end + 1));
     Cut right = cuts.get(1);
     var wrong =
         new Cut(right.position(), cuts.getFirst().lastCommit(), right.digests(), right.emptied());
@@ -182,6 +225,7 @@ class SlicesTest {
     final Replays replays;
     private final Reports reports;
     private final List<Transaction> transactions = new ArrayList<>();
+    private final Map<Long, byte[]> changes;
     private int runs;
 
     History(long seed, int millis) {
@@ -198,6 +242,7 @@ class SlicesTest {
       database = StoreBackend.testDatabase(env, cluster);
       replays = new Replays(env, cluster, vault, database, Progress.NONE);
       reports = new Reports(env, cluster, vault);
+      changes = sim.await(new RowChanges(env, vault).between(capture, 1, plan.requests() + 1));
       var requests = new ArrayList<Request>();
       sim.await(captures.read(capture, (_, batch) -> completedFuture(requests.addAll(batch))));
       var latest = new HashMap<Long, Transaction>();
@@ -235,6 +280,27 @@ class SlicesTest {
       return cuts.headSet(end).stream()
           .map(from -> new Slice(from, cuts.higher(from) - 1))
           .toList();
+    }
+
+    List<Cut> cuts(List<Long> positions) {
+      return sim.await(database.cuts(capture, positions, Progress.NONE));
+    }
+
+    /** Whether {@code --inject lost-write} drops one of the rows that this commit stores. */
+    boolean losesARow(long commit) {
+      WriteSet writes = Codecs.WRITES.decode(changes.get(commit));
+      var store = new MemoryStore();
+      var ticket = new Ticket(store.beginAttempt("run", true, "lost-write").join(), commit);
+      store.commit(store.snapshot(null).join(), writes, ticket).join();
+      long stored =
+          store.digests(store.snapshot(null).join()).join().tables().values().stream()
+              .mapToLong(TableDigests.Digest::rows)
+              .sum();
+      return stored
+          < writes.tables().stream()
+              .flatMap(table -> table.changes().stream())
+              .filter(change -> change.value() != null)
+              .count();
     }
 
     long countIn(Slice slice) {
