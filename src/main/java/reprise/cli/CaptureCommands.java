@@ -174,7 +174,7 @@ final class CaptureCommands {
   static final class Delete extends OnOneCapture {
     @Override
     CompletableFuture<Reply> run(Context context) {
-      return new TestGateways(context.env(), context.cluster())
+      return TestGateways.ofAll(context.env(), context.cluster())
           .running()
           .thenCompose(
               running -> {

@@ -7,7 +7,9 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,11 +22,13 @@ import reprise.capture.CaptureSource;
 import reprise.capture.Captures;
 import reprise.capture.Manifest;
 import reprise.model.Failure;
+import reprise.node.Roles;
 import reprise.plan.build.Planning;
 import reprise.plan.format.Plan;
 import reprise.plan.read.PlanRepair;
 import reprise.plan.read.Trace;
 import reprise.replay.coordinator.Replays;
+import reprise.replay.fleet.Fleet;
 import reprise.report.Report;
 import reprise.report.Reports;
 import reprise.report.TerminalText;
@@ -35,6 +39,7 @@ import reprise.run.RunResult;
 import reprise.run.RunResult.Verdict;
 import reprise.run.Runs;
 import reprise.run.Slice;
+import reprise.run.StatementName;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
@@ -92,6 +97,13 @@ final class ReplayCommand extends ClusterCommand {
   double allowUndecidable;
 
   @Option(
+      names = "--slices",
+      paramLabel = "N",
+      description =
+          "Cut the capture into N slices, and replay them on all the test databases at once.")
+  @Nullable Integer slices;
+
+  @Option(
       names = "--from",
       paramLabel = "REQUEST",
       description = "Start with this request's transaction, on the rows that production had then.")
@@ -117,6 +129,7 @@ final class ReplayCommand extends ClusterCommand {
       Verdict verdict,
       String reason,
       @Nullable Slice stretch,
+      int slices,
       long requests,
       long reads,
       long readsCompared,
@@ -138,6 +151,7 @@ final class ReplayCommand extends ClusterCommand {
           result.verdict(),
           result.reason(),
           written.content().stretch(),
+          written.content().slices(),
           counts.requests(),
           counts.reads(),
           counts.readsCompared(),
@@ -165,6 +179,7 @@ final class ReplayCommand extends ClusterCommand {
           0,
           0,
           0,
+          0,
           RunResult.FinalState.UNKNOWN,
           0,
           0,
@@ -180,10 +195,12 @@ final class ReplayCommand extends ClusterCommand {
     checkOptions(context.cluster());
     Env env = context.env();
     Vault vault = Vaults.connect(env, context.cluster());
-    var runs = new Runs(env, vault);
     Replays replays = ReplayCommands.replays(context, vault, trust);
+    var fleet = new Fleet(env, context.cluster(), vault, Roles::testDatabase, context.progress());
     if (acceptFile != null) {
-      replays.accept(AcceptFile.read(acceptFile));
+      List<StatementName> accepted = AcceptFile.read(acceptFile);
+      replays.accept(accepted);
+      fleet.accept(accepted);
     }
 
     return new Captures(env, vault)
@@ -193,22 +210,8 @@ final class ReplayCommand extends ClusterCommand {
               Replays.checkReplayable(capture, context.cluster());
               checkSlowTable(capture);
               nameCaveats(capture);
-              CompletableFuture<RunInfo> chosen =
-                  resume
-                      ? replays.resumable(capture).thenApply(this::checkSameOptions)
-                      : Planning.findOrBuild(
-                              env, context.cluster(), vault, capture, context.progress())
-                          .thenCompose(
-                              plan -> narrowed(newRun(env, runs, plan), context, vault, capture));
-              return chosen.thenCompose(
-                  info -> {
-                    context.onInterrupt(replays::interrupt);
-                    long stopAfter = from == null ? until : Long.MAX_VALUE;
-                    return (resume
-                            ? replays.resume(capture, info, stopAfter)
-                            : replays.start(capture, info, stopAfter))
-                        .thenCompose(result -> report(context, vault, info, result));
-                  });
+              var session = new Session(context, vault, capture, replays, fleet);
+              return resume ? goOn(session) : begin(session);
             })
         .exceptionallyCompose(
             error ->
@@ -221,8 +224,61 @@ final class ReplayCommand extends ClusterCommand {
                     : failedFuture(error));
   }
 
+  private record Session(
+      Context context, Vault vault, Manifest capture, Replays replays, Fleet fleet) {}
+
+  private CompletableFuture<Reply> begin(Session in) {
+    Env env = in.context.env();
+    Instant now = Instant.ofEpochMilli(env.wallMicros() / 1000);
+    String run = new Runs(env, in.vault).newName(now);
+    Supplier<CompletableFuture<RunInfo>> plan =
+        () ->
+            Planning.findOrBuild(
+                    env, in.context.cluster(), in.vault, in.capture, in.context.progress())
+                .thenCompose(built -> narrowed(newRun(run, now, built), in))
+                .whenComplete((_, _) -> windDownOnInterrupt(in, slices != null));
+    return (slices != null
+            ? in.fleet.start(in.capture, run, slices, plan)
+            : plan.get().thenCompose(info -> in.replays.start(in.capture, info, stopAfter())))
+        .thenCompose(result -> report(in, run, result));
+  }
+
+  private CompletableFuture<Reply> goOn(Session in) {
+    return in.replays
+        .resumable(in.capture)
+        .thenApply(this::checkSameOptions)
+        .thenCompose(
+            info -> {
+              windDownOnInterrupt(in, info.slices() > 0);
+              return (info.slices() > 0
+                      ? in.fleet.resume(in.capture, info)
+                      : in.replays.resume(in.capture, info, stopAfter()))
+                  .thenCompose(result -> report(in, info.run(), result));
+            });
+  }
+
+  private static void windDownOnInterrupt(Session in, boolean sliced) {
+    in.context.onInterrupt(sliced ? in.fleet::interrupt : in.replays::interrupt);
+  }
+
+  private long stopAfter() {
+    return from == null ? until : Long.MAX_VALUE;
+  }
+
+  private void checkSlices() {
+    if (slices != null && (slices < 1 || slices > Fleet.MOST_SLICES)) {
+      throw Failure.badInput("--slices takes a number from 1 to " + Fleet.MOST_SLICES);
+    }
+    if (slices != null && (from != null || until != Long.MAX_VALUE || noRestore || unordered)) {
+      throw Failure.badInput(
+          "--slices restores each slice's rows and replays the whole capture in order, so it"
+              + " cannot take --from, --until, --no-restore or --unordered");
+    }
+  }
+
   private void checkOptions(Cluster cluster) {
     speedFactor();
+    checkSlices();
     if (!(allowUndecidable >= 0 && allowUndecidable <= 100)) {
       throw Failure.badInput("--allow-undecidable takes a percentage from 0 to 100");
     }
@@ -282,6 +338,8 @@ final class ReplayCommand extends ClusterCommand {
             || (unordered && !info.unordered())
             || (skipIdle && !info.skipIdle())
             || (noRestore && info.restore())
+            || (slices != null && Math.min(slices, info.plan().requests()) != info.slices())
+            || (until != Long.MAX_VALUE && info.slices() > 0)
             || (from != null && !isSameStretch(info, from));
     if (differs) {
       throw Failure.badInput(
@@ -298,16 +356,15 @@ final class ReplayCommand extends ClusterCommand {
   }
 
   /** A slice judges the transactions that begin in it, so it starts where the request's does. */
-  private CompletableFuture<RunInfo> narrowed(
-      RunInfo whole, Context context, Vault vault, Manifest capture) {
+  private CompletableFuture<RunInfo> narrowed(RunInfo whole, Session in) {
     if (from == null) {
       return completedFuture(whole);
     }
     var traces = new ArrayList<Trace>();
     long last = Math.min(until, whole.plan().requests());
-    return new PlanRepair(context.env(), context.cluster(), vault)
+    return new PlanRepair(in.context.env(), in.context.cluster(), in.vault)
         .plans()
-        .trace(whole.plan(), capture, new long[] {from}, traces::add)
+        .trace(whole.plan(), in.capture, new long[] {from}, traces::add)
         .thenApply(_ -> whole.withSlice(new Slice(traces.getFirst().transaction(), last)));
   }
 
@@ -326,10 +383,9 @@ final class ReplayCommand extends ClusterCommand {
     }
   }
 
-  private RunInfo newRun(Env env, Runs runs, Plan plan) {
-    Instant now = Instant.ofEpochMilli(env.wallMicros() / 1000);
+  private RunInfo newRun(String run, Instant now, Plan plan) {
     return new RunInfo(
-        runs.newName(now),
+        run,
         name,
         plan,
         now,
@@ -341,21 +397,20 @@ final class ReplayCommand extends ClusterCommand {
         allowUndecidable);
   }
 
-  private static CompletableFuture<Reply> report(
-      Context context, Vault vault, RunInfo info, RunResult result) {
-    return new Reports(context.env(), context.cluster(), vault)
-        .write(info.run(), true, context.progress())
+  private CompletableFuture<Reply> report(Session in, String run, RunResult result) {
+    Context context = in.context;
+    return new Reports(context.env(), context.cluster(), in.vault)
+        .write(run, true, context.progress())
         .thenCompose(
             written ->
                 (result.finished()
-                        ? new Runs(context.env(), vault).markReported(info.run())
+                        ? new Runs(context.env(), in.vault).markReported(run)
                         : Futures.done())
-                    .thenApply(_ -> reply(info, result, written)));
+                    .thenApply(_ -> reply(run, result, written)));
   }
 
-  private static Reply reply(RunInfo info, RunResult result, Reports.Written<Report> written) {
-    String advice =
-        result.resumable() ? "\nTo go on: reprise replay " + info.capture() + " --resume" : "";
+  private Reply reply(String run, RunResult result, Reports.Written<Report> written) {
+    String advice = result.resumable() ? "\nTo go on: reprise replay " + name + " --resume" : "";
     // Output that is no terminal often ends in a build log.
     boolean values = Output.isTerminal();
     String text = TerminalText.of(written.content(), values).stripTrailing();
@@ -364,7 +419,7 @@ final class ReplayCommand extends ClusterCommand {
     }
     return new Reply(
         result.verdict().exitCode,
-        Summary.of(info.run(), result, written),
+        Summary.of(run, result, written),
         text + advice + "\nReport: " + written.html());
   }
 }

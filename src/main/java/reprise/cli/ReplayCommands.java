@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -23,9 +24,11 @@ import reprise.replay.coordinator.Replays;
 import reprise.replay.coordinator.TestGateways;
 import reprise.replay.protocol.GateControl.Wish;
 import reprise.replay.protocol.RunStatus;
+import reprise.report.Words;
 import reprise.run.RunInfo;
 import reprise.run.RunResult;
 import reprise.run.Runs;
+import reprise.run.Slice;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.vault.Vault;
@@ -122,7 +125,7 @@ final class ReplayCommands {
   }
 
   private static TestGateways gateways(ClusterCommand.Context context) {
-    return new TestGateways(context.env(), context.cluster());
+    return TestGateways.ofAll(context.env(), context.cluster());
   }
 
   private static BaseCommand.Reply did(String verb, String run) {
@@ -159,12 +162,21 @@ final class ReplayCommands {
   static final class ListRuns extends ClusterCommand {
     private static final String LAYOUT = "%-28s  %-12s  %12s  %s";
 
-    record Row(String run, String capture, Instant started, String verdict, long mismatches) {
+    record Row(
+        String run,
+        String capture,
+        @Nullable Slice stretch,
+        int slices,
+        Instant started,
+        String verdict,
+        long mismatches) {
       static Row of(RunInfo info, Optional<RunResult> result, Optional<RunStatus> running) {
         Optional<RunStatus> live = running.filter(status -> status.run().equals(info.run()));
         return new Row(
             info.run(),
             info.capture(),
+            info.slice(),
+            info.slices(),
             info.started(),
             result
                 .map(ended -> ended.verdict().name().toLowerCase(Locale.ROOT))
@@ -176,7 +188,9 @@ final class ReplayCommands {
       }
 
       String line() {
-        return LAYOUT.formatted(run, verdict, mismatches, capture);
+        return LAYOUT.formatted(run, verdict, mismatches, capture)
+            + (stretch == null ? "" : ", requests " + stretch.from() + " to " + stretch.until())
+            + (slices == 0 ? "" : ", in " + Words.count(slices, "slice", "slices"));
       }
     }
 

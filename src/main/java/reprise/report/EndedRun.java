@@ -19,6 +19,7 @@ record EndedRun(RunInfo info, RunResult result, Timings timings) {
         result.verdict(),
         result.reason(),
         info.slice(),
+        info.slices(),
         info.started(),
         pace(),
         info.fault(),
@@ -91,6 +92,7 @@ record EndedRun(RunInfo info, RunResult result, Timings timings) {
     String speed = BigDecimal.valueOf(info.speed()).stripTrailingZeros().toPlainString();
     return (info.speed() == 0 ? "flat out" : "at speed " + speed)
         + (info.skipIdle() ? ", skipping idle time" : "")
+        + (info.slices() > 0 ? ", in " + Words.count(info.slices(), "slice", "slices") : "")
         + (info.unordered() ? ", unordered" : "");
   }
 }

@@ -17,6 +17,7 @@ import reprise.run.Slice;
  * @param version of this format
  * @param reason why the run is inconclusive, or else a note to read the verdict with, or empty
  * @param stretch the part of the capture that was replayed, or null for all of it
+ * @param slices how many the capture was cut into, or 0 if it was replayed whole
  * @param pace how the run was paced, in words
  * @param fault what {@code --inject} planted, or empty
  * @param values false if parameters, literals, rows and error messages are left out
@@ -30,6 +31,7 @@ public record Report(
     Verdict verdict,
     String reason,
     @Nullable Slice stretch,
+    int slices,
     Instant started,
     String pace,
     String fault,
@@ -98,9 +100,17 @@ public record Report(
           case REGRESSIONS -> regressions();
           case REFUSED, INCONCLUSIVE -> "";
         };
-    return Stream.of(stretchNote(), grounds, Words.visible(reason))
+    return Stream.of(stretchNote(), grounds, slicesNote(), Words.visible(reason))
         .filter(part -> !part.isEmpty())
         .collect(Collectors.joining(" "));
+  }
+
+  private String slicesNote() {
+    return slices == 0
+        ? ""
+        : "The run was cut into "
+            + Words.count(slices, "slice", "slices")
+            + ", each started from production's rows.";
   }
 
   private String stretchNote() {

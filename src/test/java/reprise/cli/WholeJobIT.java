@@ -42,12 +42,13 @@ class WholeJobIT {
       assertThat(good.get("verdict").asString()).isEqualTo("consistent");
       assertThat(Path.of(good.get("report").asString())).isNotEmptyFile();
 
-      String bad = findThePlantedBug(cluster, edges);
+      String bad = findThePlantedBug(cluster, edges, replay(cluster, 1, "--inject", "stale-read"));
       hasFields(cluster.json("compare", good.get("run").asString(), bad), "slower faster");
       assertThat(replay(cluster, 3, "--no-restore").get("verdict").asString()).isEqualTo("refused");
       assertThat(replay(cluster, 4, "--unordered").get("verdict").asString())
           .isEqualTo("inconclusive");
 
+      slicesGiveOneRun(cluster, edges, good.get("run").asString());
       aCaptureStaysWhileItIsReplayed(cluster);
       onlyTheOwnerCanReadAnything(cluster.folder());
       cluster.run("capture", "delete", "peak").expect(0);
@@ -66,8 +67,7 @@ class WholeJobIT {
     assertThat(cluster.json("capture", "show", "peak")).isEqualTo(stopped);
   }
 
-  private static String findThePlantedBug(LocalCluster cluster, Set<String> edges) {
-    JsonNode bad = replay(cluster, 1, "--inject", "stale-read");
+  private static String findThePlantedBug(LocalCluster cluster, Set<String> edges, JsonNode bad) {
     assertThat(bad.get("verdict").asString()).isEqualTo("regressions");
     String run = bad.get("run").asString();
     List<JsonNode> mismatches = cluster.run("mismatches", run).expect(0).jsonLines();
@@ -90,6 +90,19 @@ class WholeJobIT {
     assertThat(cluster.json("explain", run, first.get("request").toString()).get("path"))
         .isEqualTo(first.get("path"));
     return run;
+  }
+
+  private static void slicesGiveOneRun(LocalCluster cluster, Set<String> edges, String whole) {
+    cluster.run("up", "--test-databases", "2").expect(0);
+    findThePlantedBug(
+        cluster, edges, replay(cluster, 1, "--slices", "3", "--inject", "stale-read"));
+    JsonNode good = replay(cluster, 0, "--slices", "4");
+    assertThat(good.get("slices").asInt()).isEqualTo(4);
+    String run = good.get("run").asString();
+    assertThat(cluster.run("report", run).expect(0).out()).contains("cut into 4 slices");
+    assertThat(cluster.run("runs").expect(0).out().lines().toList().getLast())
+        .contains(run, "in 4 slices");
+    hasFields(cluster.json("compare", whole, run), "slower faster");
   }
 
   private static void aCaptureStaysWhileItIsReplayed(LocalCluster cluster) {

@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -26,7 +25,6 @@ import reprise.replay.RowChanges;
 import reprise.replay.TestDatabase;
 import reprise.replay.protocol.GateControl;
 import reprise.replay.protocol.GateControl.Holding;
-import reprise.replay.protocol.RunStatus;
 import reprise.run.Checkpoint;
 import reprise.run.Mark;
 import reprise.run.RunInfo;
@@ -43,6 +41,9 @@ import reprise.vault.Vault;
 
 /** Starts and resumes replays. The command that calls it is the run's coordinator. */
 public final class Replays {
+  /** What progress is reported as while requests run. */
+  public static final String PHASE = "replay";
+
   private static final Logger LOG = LoggerFactory.getLogger(Replays.class);
 
   private static final Duration WIND_DOWN = Duration.ofSeconds(3);
@@ -55,7 +56,7 @@ public final class Replays {
   private final TestDatabase database;
   private final TestGateways gateways;
   private final Progress progress;
-  private final CompletableFuture<Done> interrupted = new CompletableFuture<>();
+  private CompletableFuture<Done> interrupted = new CompletableFuture<>();
   private @Nullable List<StatementName> toAccept;
 
   /** Those of the slice that is being run, if it is one, and any others that are known. */
@@ -121,10 +122,18 @@ public final class Replays {
    */
   public CompletableFuture<RunResult> startSlice(Manifest capture, RunInfo info, List<Cut> known) {
     cuts = known;
+    interrupted = new CompletableFuture<>();
     return gateways
         .clear()
         .thenCompose(_ -> create(capture, info, Long.MAX_VALUE))
         .thenCompose(job -> toItsEnd(job, begin(job)).thenCompose(result -> rewound(job, result)));
+  }
+
+  /** Puts a slice's start in place ahead of {@link #startSlice}, on the same terms. */
+  public CompletableFuture<Done> restoreSlice(Manifest capture, Cut start, List<Cut> known) {
+    return gateways
+        .clear()
+        .thenCompose(_ -> database.startingAt(start, known).restore(capture, progress));
   }
 
   /** It only saves the next slice a restore, and that slice checks the rows itself. */
@@ -200,7 +209,8 @@ public final class Replays {
     return unlessFinished(
         info,
         () ->
-            refuseIfRunning(info.run())
+            gateways
+                .refuseIfRunning(info.run())
                 .thenCompose(_ -> findCuts(capture, info))
                 .thenCompose(_ -> saveAccepted(info))
                 .thenCompose(_ -> claim(capture, info, until))
@@ -330,54 +340,21 @@ public final class Replays {
 
   /** A run whose requests can no longer be repeated starts over, under a new claim. */
   private CompletableFuture<RunResult> toItsEnd(Job job, CompletableFuture<RunResult> work) {
-    return unlessTakenOver(
-        job,
+    var succession =
+        new Succession(
+            env,
+            runs,
+            gateways,
+            job.info().run(),
+            () -> resume(job.capture(), job.info(), job.until()));
+    return succession.after(
+        job.log(),
         work.thenCompose(
             result ->
                 result.attempts() > 1 && job.info().restore() && database.isLasting(result.reason())
                     ? claim(job.capture(), job.info(), job.until())
                         .thenCompose(next -> toItsEnd(next, startOver(next, result.reason())))
                     : completedFuture(result)));
-  }
-
-  private CompletableFuture<RunResult> unlessTakenOver(Job job, CompletableFuture<RunResult> work) {
-    return work.exceptionallyCompose(
-        error ->
-            job.log()
-                .isCurrent()
-                .thenCompose(
-                    current -> {
-                      if (current) {
-                        return failedFuture(error);
-                      }
-                      LOG.warn(
-                          "another command has taken over run {}: waiting for its result",
-                          job.info().run());
-                      return follow(job, env.nanoTime());
-                    }));
-  }
-
-  /** Waits for a successor's result, and takes the run back if the successor is not seen. */
-  private CompletableFuture<RunResult> follow(Job job, long seenNanos) {
-
-    return Futures.sleep(env, Duration.ofSeconds(1))
-        .thenCompose(_ -> runs.result(job.info().run()))
-        .thenCompose(
-            result ->
-                result.isPresent()
-                    ? completedFuture(result.get())
-                    : gateways
-                        .running()
-                        .thenCompose(
-                            running -> {
-                              long now = env.nanoTime();
-                              if (running.isPresent()) {
-                                return follow(job, now);
-                              }
-                              return now - seenNanos < Job.PATIENCE.toNanos()
-                                  ? follow(job, seenNanos)
-                                  : resume(job.capture(), job.info(), job.until());
-                            }));
   }
 
   private CompletableFuture<RunResult> takeUp(
@@ -435,32 +412,6 @@ public final class Replays {
 
   private CompletableFuture<?> clearTestSide(Manifest capture) {
     checkReplayable(capture, cluster);
-    return refuseIfRunning("").thenCompose(_ -> gateways.clear());
-  }
-
-  /** A run whose command was just killed looks alive for a moment, so it looks twice. */
-  private CompletableFuture<?> refuseIfRunning(String exceptRun) {
-    Supplier<CompletableFuture<Optional<String>>> other =
-        () ->
-            gateways
-                .running()
-                .thenApply(
-                    running -> running.map(RunStatus::run).filter(run -> !run.equals(exceptRun)));
-    return other
-        .get()
-        .thenCompose(
-            run ->
-                run.isEmpty()
-                    ? completedFuture(run)
-                    : Futures.sleep(env, GateControl.ABANDONED).thenCompose(_ -> other.get()))
-        .thenAccept(
-            run -> {
-              if (run.isPresent()) {
-                throw Failure.refused(
-                    "run "
-                        + run.get()
-                        + " is using the test database; wait for it, or `reprise cancel` it");
-              }
-            });
+    return gateways.refuseIfRunning("").thenCompose(_ -> gateways.clear());
   }
 }

@@ -1,12 +1,15 @@
 package reprise.replay.coordinator;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import reprise.model.Done;
 import reprise.model.Failure;
@@ -25,10 +28,21 @@ import reprise.runtime.RpcClient;
 public final class TestGateways {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
+  private final Env env;
   private final SortedMap<String, RpcClient> clients = new TreeMap<>();
 
   public TestGateways(Env env, Cluster cluster) {
-    for (Node node : cluster.gates()) {
+    this(env, List.of(cluster));
+  }
+
+  /** Those of every test database. */
+  public static TestGateways ofAll(Env env, Cluster cluster) {
+    return new TestGateways(env, cluster.testDatabases());
+  }
+
+  private TestGateways(Env env, List<Cluster> databases) {
+    this.env = env;
+    for (Node node : databases.stream().flatMap(one -> one.gates().stream()).toList()) {
       clients.put(node.name(), new RpcClient(env, node.control()));
     }
   }
@@ -41,6 +55,31 @@ public final class TestGateways {
                 holdings.values().stream()
                     .flatMap(holding -> Stream.ofNullable(holding.status()))
                     .findFirst());
+  }
+
+  /** A run whose command was just killed looks alive for a moment, so it looks twice. */
+  public CompletableFuture<?> refuseIfRunning(String exceptRun) {
+    Supplier<CompletableFuture<Optional<String>>> other =
+        () ->
+            running()
+                .thenApply(
+                    running -> running.map(RunStatus::run).filter(run -> !run.equals(exceptRun)));
+    return other
+        .get()
+        .thenCompose(
+            run ->
+                run.isEmpty()
+                    ? completedFuture(run)
+                    : Futures.sleep(env, GateControl.ABANDONED).thenCompose(_ -> other.get()))
+        .thenAccept(
+            run -> {
+              if (run.isPresent()) {
+                throw Failure.refused(
+                    "run "
+                        + run.get()
+                        + " is using the test database; wait for it, or `reprise cancel` it");
+              }
+            });
   }
 
   /** Passes a user's wish to the running replay. Bad input if there is none. */
@@ -73,7 +112,7 @@ public final class TestGateways {
   }
 
   /** Drops whatever an abandoned run left in the gateways. */
-  CompletableFuture<?> clear() {
+  public CompletableFuture<?> clear() {
     return askAll(GateControl.INQUIRE, Done.DONE)
         .thenCompose(
             holdings ->
@@ -98,7 +137,7 @@ public final class TestGateways {
   }
 
   /** The answers of those that can be reached, by name. */
-  <Q, R> CompletableFuture<SortedMap<String, R>> askAll(Method<Q, R> method, Q request) {
+  public <Q, R> CompletableFuture<SortedMap<String, R>> askAll(Method<Q, R> method, Q request) {
     var answers = new TreeMap<String, R>();
     return Futures.all(
             clients.keySet().stream()

@@ -20,7 +20,7 @@ import reprise.run.RunResult.Verdict;
 import reprise.run.Undecidable;
 
 /** Decides what a run shows. */
-final class Verdicts {
+public final class Verdicts {
   private Verdicts() {}
 
   static RunResult ofStopped(
@@ -114,7 +114,7 @@ final class Verdicts {
   }
 
   /** Why a run with no regression is still not consistent, or empty. */
-  private static String unsure(RunInfo info, Counts counts, long accepted, List<String> differing) {
+  public static String unsure(RunInfo info, Counts counts, long accepted, List<String> differing) {
     if (!differing.isEmpty()) {
       return "writes that cannot be repeated exactly may be why these tables differ: "
           + String.join(", ", differing);

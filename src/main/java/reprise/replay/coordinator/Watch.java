@@ -54,7 +54,7 @@ final class Watch {
     RunStatus status = status();
     boolean waiting = status.paused() || now - movedMillis > 1000;
     progress.update(
-        "replay",
+        Replays.PHASE,
         status.replayed(),
         requests,
         status.mismatches() + " mismatches" + (waiting ? "; " + status.waitingFor() : ""));

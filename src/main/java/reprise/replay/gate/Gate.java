@@ -19,8 +19,7 @@ import reprise.replay.protocol.GateControl.Claim;
 import reprise.replay.protocol.GateControl.Holding;
 import reprise.replay.protocol.GateControl.Join;
 import reprise.replay.protocol.GateControl.Report;
-import reprise.replay.protocol.GateControl.Wish;
-import reprise.replay.protocol.RunStatus;
+import reprise.replay.protocol.Oversight;
 import reprise.run.RunLog;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
@@ -37,12 +36,10 @@ public final class Gate {
   private final Cluster cluster;
   private final ReplayBackend backend;
   private final Map<Env, Vault> vaults = new ConcurrentHashMap<>();
+  private final Steering steering;
   private Claim claim = new Claim("", 0);
   private int attemptNumber;
   private @Nullable HeldAttempt held;
-  private @Nullable RunStatus status;
-  private @Nullable Wish wish;
-  private long lastBeat;
   private final LongAdder replayed = new LongAdder();
   private List<Env> loops = List.of();
 
@@ -50,6 +47,7 @@ public final class Gate {
     this.env = env;
     this.cluster = cluster;
     this.backend = backend;
+    steering = new Steering(env);
   }
 
   public static void start(Env env, Cluster cluster, RpcServer control, ReplayBackend backend) {
@@ -60,7 +58,8 @@ public final class Gate {
         .on(GateControl.BEAT, gate::beat)
         .answer(GateControl.LEAVE, gate::leave)
         .answer(GateControl.INQUIRE, _ -> gate.holding())
-        .answer(GateControl.WISH, gate::wish)
+        .answer(GateControl.WISH, gate.steering::wish)
+        .answer(Oversight.METHOD, gate.steering::oversee)
         .on(Exchange.METHOD, exchange -> gate.attempt(exchange.attempt()).exchange(exchange))
         .answer(Peers.NOTICES, notices -> gate.attempt(notices.attempt()).hear(notices))
         .on(Peers.ASK, question -> gate.attempt(question.attempt()).answer(question));
@@ -126,11 +125,7 @@ public final class Gate {
     if (beat.claim().run().equals(claim.run())) {
       obey(beat.claim());
     }
-    CompletableFuture<Report> report = attempt(beat.attempt()).beat(beat, wish);
-    status = beat.status();
-    lastBeat = env.nanoTime();
-    wish = null;
-    return report;
+    return attempt(beat.attempt()).beat(beat, steering.beat(beat.status()));
   }
 
   private Done leave(Claim leaving) {
@@ -141,11 +136,6 @@ public final class Gate {
     return Done.DONE;
   }
 
-  private Done wish(Wish wanted) {
-    wish = wanted;
-    return Done.DONE;
-  }
-
   private void obey(Claim next) {
     if (next.run().equals(claim.run()) && next.term() < claim.term()) {
       throw RunLog.takenOver(claim.run());
@@ -153,17 +143,13 @@ public final class Gate {
     if (!next.equals(claim)) {
       claim = next;
       attemptNumber = 0;
-      wish = null;
+      steering.forgetWish();
     }
   }
 
   private Holding holding() {
     String attempt = held == null || held.isBroken() ? "" : held.name;
-    return new Holding(
-        claim,
-        attempt,
-        env.nanoTime() - lastBeat < GateControl.ABANDONED.toNanos() ? status : null,
-        backend.canJoin());
+    return new Holding(claim, attempt, steering.status(), backend.canJoin());
   }
 
   private HeldAttempt attempt(String name) {
@@ -178,6 +164,6 @@ public final class Gate {
       held.close();
     }
     held = null;
-    status = null;
+    steering.forgetStatus();
   }
 }

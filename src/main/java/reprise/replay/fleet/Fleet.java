@@ -1,0 +1,138 @@
+package reprise.replay.fleet;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import reprise.capture.Manifest;
+import reprise.model.Done;
+import reprise.replay.RowChanges;
+import reprise.replay.TestDatabase;
+import reprise.replay.coordinator.Succession;
+import reprise.replay.coordinator.TestGateways;
+import reprise.run.RunInfo;
+import reprise.run.RunResult;
+import reprise.run.Runs;
+import reprise.run.SliceLedger;
+import reprise.run.StatementName;
+import reprise.runtime.Cluster;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+import reprise.runtime.Progress;
+import reprise.vault.Vault;
+
+/** Starts and resumes sliced runs on all of a cluster's test databases. */
+public final class Fleet {
+  public static final int MOST_SLICES = 1024;
+
+  private final Env env;
+  private final Cluster cluster;
+  private final Vault vault;
+  private final Runs runs;
+  private final TestGateways gateways;
+  private final Backend backend;
+  private final Progress progress;
+  private final CompletableFuture<Done> interrupted = new CompletableFuture<>();
+  private @Nullable List<StatementName> toAccept;
+
+  /** Reaches the database that is the cluster's test side. */
+  public interface Backend {
+    TestDatabase testDatabase(Env env, Cluster cluster);
+  }
+
+  public Fleet(Env env, Cluster cluster, Vault vault, Backend backend, Progress progress) {
+    this.env = env;
+    this.cluster = cluster;
+    this.vault = vault;
+    this.backend = backend;
+    this.progress = progress;
+    runs = new Runs(env, vault);
+    gateways = TestGateways.ofAll(env, cluster);
+  }
+
+  /** Has the run accept these statements, and no others. */
+  public void accept(List<StatementName> names) {
+    toAccept = names;
+  }
+
+  /** Stops the run soon. Its finished slices are kept. */
+  public void interrupt() {
+    interrupted.complete(Done.DONE);
+  }
+
+  /**
+   * Runs a new replay. The cuts are checked and the databases restored while it is being planned.
+   * One that is refused leaves no run behind.
+   *
+   * @param plan makes the plan, and describes the run of that name
+   */
+  public CompletableFuture<RunResult> start(
+      Manifest capture, String run, int slices, Supplier<CompletableFuture<RunInfo>> plan) {
+    return new RowChanges(env, vault)
+        .evenCuts(capture, slices)
+        .thenCombine(gateways.refuseIfRunning(""), (cuts, _) -> cuts)
+        .thenCompose(
+            cuts -> {
+              CompletableFuture<RunInfo> planned = plan.get();
+              return drive(
+                  new SlicedRun(env, cluster, backend, capture, run, cuts, progress),
+                  SliceLedger.EMPTY,
+                  () ->
+                      planned
+                          .thenApply(info -> info.withCuts(cuts))
+                          .thenCompose(info -> runs.create(info).thenApply(_ -> info))
+                          .thenCompose(info -> claim(capture, info)));
+            });
+  }
+
+  /** Takes a run over with its finished slices, whether its command is dead or not. */
+  public CompletableFuture<RunResult> resume(Manifest capture, RunInfo info) {
+    return runs.result(info.run())
+        .thenCompose(
+            result ->
+                result.filter(RunResult::finished).isPresent()
+                    ? completedFuture(result.orElseThrow())
+                    : takeOver(capture, info));
+  }
+
+  private CompletableFuture<RunResult> takeOver(Manifest capture, RunInfo info) {
+    var run = new SlicedRun(env, cluster, backend, capture, info.run(), info.cuts(), progress);
+    return gateways
+        .refuseIfRunning(info.run())
+        .thenCompose(_ -> claim(capture, info))
+        .thenCompose(
+            totals ->
+                runs.slices(info.run())
+                    .thenCompose(
+                        earlier ->
+                            totals
+                                .recover(earlier)
+                                .thenCompose(
+                                    _ -> drive(run, earlier, () -> completedFuture(totals)))));
+  }
+
+  private CompletableFuture<Totals> claim(Manifest capture, RunInfo info) {
+    List<StatementName> names = toAccept;
+    return (names == null ? Futures.done() : runs.accept(info.run(), names))
+        .thenCompose(_ -> runs.claim(info.run()))
+        .thenApply(log -> new Totals(runs, log, info, capture));
+  }
+
+  private CompletableFuture<RunResult> drive(
+      SlicedRun run, SliceLedger earlier, Supplier<CompletableFuture<Totals>> claim) {
+    interrupted.thenRun(() -> run.stop("its command was stopped"));
+    return run.prepare(earlier)
+        .thenCompose(_ -> claim.get())
+        .exceptionallyCompose(error -> run.release().thenCompose(_ -> failedFuture(error)))
+        .thenCompose(
+            totals -> {
+              RunInfo info = totals.info();
+              return new Succession(
+                      env, runs, gateways, info.run(), () -> resume(totals.capture(), info))
+                  .after(totals.log(), run.replay(totals));
+            });
+  }
+}

@@ -1,0 +1,93 @@
+package reprise.replay.fleet;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import reprise.capture.Manifest;
+import reprise.model.Done;
+import reprise.replay.Cut;
+import reprise.replay.TestDatabase;
+import reprise.replay.coordinator.Replays;
+import reprise.run.RunInfo;
+import reprise.run.RunResult;
+import reprise.runtime.Cluster;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+import reprise.runtime.Progress;
+import reprise.vault.Vaults;
+
+/**
+ * One test database of the fleet. Its coordinator counts every request's latency, which would fill
+ * a loop that several shared, so it has its own. Calls and answers are on the caller's loop.
+ */
+final class Member {
+  private final Env caller;
+  private final Env loop;
+  private final Cluster cluster;
+  private final Fleet.Backend backend;
+
+  // These belong to its own loop.
+  private @Nullable Clients clients;
+  private LongConsumer listener = _ -> {};
+
+  private record Clients(TestDatabase database, Replays replays) {}
+
+  Member(Env caller, Cluster cluster, Fleet.Backend backend) {
+    this.caller = caller;
+    this.cluster = cluster;
+    this.backend = backend;
+    loop = caller.fork("test-database-" + cluster.testDatabase());
+  }
+
+  int number() {
+    return cluster.testDatabase();
+  }
+
+  CompletableFuture<List<Cut>> cuts(Manifest capture, List<Long> positions) {
+    return onLoop(() -> clients().database.cuts(capture, positions, Progress.NONE));
+  }
+
+  CompletableFuture<Done> restore(Manifest capture, Cut cut, List<Cut> known) {
+    return onLoop(() -> clients().replays.restoreSlice(capture, cut, known));
+  }
+
+  /** {@code replayed} hears how many requests are judged, from the end of the restore on. */
+  CompletableFuture<RunResult> replay(
+      Manifest capture, RunInfo info, List<Cut> cuts, LongConsumer replayed) {
+    return onLoop(
+        () -> {
+          listener = done -> caller.execute(() -> replayed.accept(done));
+          return clients().replays.startSlice(capture, info, cuts);
+        });
+  }
+
+  /** Ends the replay that is under way as soon as it can. */
+  void interrupt() {
+    loop.execute(() -> clients().replays.interrupt());
+  }
+
+  private Clients clients() {
+    if (clients == null) {
+      TestDatabase database = backend.testDatabase(loop, cluster);
+      Progress progress =
+          (phase, done, _, _) -> {
+            if (phase.equals(Replays.PHASE)) {
+              listener.accept(done);
+            }
+          };
+      clients =
+          new Clients(
+              database,
+              new Replays(loop, cluster, Vaults.connect(loop, cluster), database, progress));
+    }
+    return clients;
+  }
+
+  private <T> CompletableFuture<T> onLoop(Supplier<CompletableFuture<T>> work) {
+    return Futures.done()
+        .thenComposeAsync(_ -> work.get(), loop)
+        .whenCompleteAsync((_, _) -> {}, caller);
+  }
+}

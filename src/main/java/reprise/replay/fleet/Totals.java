@@ -1,0 +1,195 @@
+package reprise.replay.fleet;
+
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import reprise.capture.Manifest;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.replay.coordinator.Verdicts;
+import reprise.run.Counts;
+import reprise.run.RunInfo;
+import reprise.run.RunLog;
+import reprise.run.RunResult;
+import reprise.run.RunResult.FinalState;
+import reprise.run.RunResult.Verdict;
+import reprise.run.Runs;
+import reprise.run.SliceLedger;
+import reprise.run.SliceLedger.Finished;
+import reprise.run.TimingsSum;
+import reprise.run.Undecidable;
+import reprise.runtime.Futures;
+
+/** The tries that count in a sliced run, one for each finished slice, and what they add up to. */
+final class Totals {
+  private final Runs runs;
+  private final RunLog log;
+  private final RunInfo info;
+  private final Manifest capture;
+  private final SortedMap<Long, Finished> finished = new TreeMap<>();
+  private final SortedMap<Long, RunResult> results = new TreeMap<>();
+  private final TimingsSum timings = new TimingsSum();
+  private Counts counts = Counts.ZERO;
+  private int repeated;
+  private CompletableFuture<Done> saving = Futures.done();
+
+  Totals(Runs runs, RunLog log, RunInfo info, Manifest capture) {
+    this.runs = runs;
+    this.log = log;
+    this.info = info;
+    this.capture = capture;
+  }
+
+  /** Takes over what an earlier command finished. */
+  CompletableFuture<Done> recover(SliceLedger earlier) {
+    repeated = earlier.repeated();
+    return Futures.forEach(
+            earlier.finished(),
+            8,
+            slice ->
+                runs.result(slice.run())
+                    .thenCompose(
+                        result ->
+                            add(
+                                slice,
+                                result.orElseThrow(
+                                    () ->
+                                        Failure.failed(
+                                            "run "
+                                                + info.run()
+                                                + " has lost the result of a slice")))))
+        .thenCompose(_ -> save(earlier.elapsedMillis()));
+  }
+
+  RunLog log() {
+    return log;
+  }
+
+  Manifest capture() {
+    return capture;
+  }
+
+  RunInfo info() {
+    return info;
+  }
+
+  Counts counts() {
+    return counts;
+  }
+
+  int slices() {
+    return finished.size();
+  }
+
+  void countRepeat() {
+    repeated++;
+  }
+
+  /** Counts the slice, and saves that. Once this has failed, the run can have no result. */
+  CompletableFuture<Done> keep(Finished slice, RunResult result) {
+    CompletableFuture<Done> added = add(slice, result);
+    saving = saving.thenCompose(_ -> added);
+    return save(slice.endedMillis());
+  }
+
+  private CompletableFuture<Done> add(Finished slice, RunResult result) {
+    finished.put(slice.from(), slice);
+    results.put(slice.from(), result);
+    counts = counts.plus(result.counts());
+    double all = (double) Math.max(1, info.cuts().getLast() - 1);
+    double from = (double) (slice.from() - 1) / all;
+    double to = (double) (info.cuts().get(info.cuts().indexOf(slice.from()) + 1) - 1) / all;
+    long second = Math.max(0, Math.round((double) slice.endedMillis() / 1000 - result.seconds()));
+    return runs.timings(slice.run())
+        .thenApply(
+            its -> {
+              timings.add(its, second, from, to);
+              return Done.DONE;
+            });
+  }
+
+  private CompletableFuture<Done> save(long elapsedMillis) {
+    var ledger = new SliceLedger(List.copyOf(finished.values()), elapsedMillis, repeated);
+    saving = saving.thenCompose(_ -> log.save(ledger));
+    return saving;
+  }
+
+  /** Saves the run's result. {@code stopped} says why it ends early, or is empty. */
+  CompletableFuture<RunResult> conclude(String stopped, long elapsedMillis) {
+    return save(elapsedMillis)
+        .thenCompose(_ -> log.save(timings.timings()))
+        .thenCompose(_ -> accepted())
+        .thenApply(accepted -> result(stopped, accepted, elapsedMillis))
+        .thenCompose(
+            result -> log.checkCurrent().thenCompose(_ -> log.save(result)).thenApply(_ -> result));
+  }
+
+  /** How many of the undecidable requests are of statements that the run accepts. */
+  private CompletableFuture<Long> accepted() {
+    return counts.undecidable() == 0
+        ? CompletableFuture.completedFuture(0L)
+        : runs.undecidableGroups(info.run())
+            .thenCombine(
+                runs.accepted(info.run()),
+                (groups, names) -> new Undecidable(groups, List.of()).countOf(names));
+  }
+
+  private record Judgement(Verdict verdict, String reason) {}
+
+  private RunResult result(String stopped, long accepted, long elapsedMillis) {
+    boolean whole = stopped.isEmpty();
+    Judgement judgement =
+        whole
+            ? judge(accepted)
+            : new Judgement(Verdict.INCONCLUSIVE, "the run did not finish: " + stopped);
+    List<String> differing =
+        all().flatMap(one -> one.differingTables().stream()).distinct().sorted().toList();
+    return new RunResult(
+        judgement.verdict,
+        judgement.reason,
+        capture.requests(),
+        counts,
+        !whole ? FinalState.UNKNOWN : differing.isEmpty() ? FinalState.EQUAL : FinalState.DIFFERENT,
+        whole ? differing : List.of(),
+        (double) elapsedMillis / 1000,
+        all().mapToLong(RunResult::longestStallMs).max().orElse(0),
+        all().mapToInt(RunResult::takeovers).sum(),
+        1 + repeated + all().mapToInt(one -> one.attempts() - 1).sum(),
+        !whole);
+  }
+
+  /** A slice's regression stands, unless the report would list another's noise beside it. */
+  private Judgement judge(long accepted) {
+    if (counts.requests() != capture.requests()) {
+      return new Judgement(
+          Verdict.INCONCLUSIVE,
+          "it judged " + counts.requests() + " of " + capture.requests() + " requests");
+    }
+    List<RunResult> unsure = all().filter(one -> one.verdict() == Verdict.INCONCLUSIVE).toList();
+    boolean noisy =
+        unsure.stream()
+            .anyMatch(one -> one.counts().mismatches() > 0 || !one.differingTables().isEmpty());
+    if (!noisy && all().anyMatch(one -> one.verdict() == Verdict.REGRESSIONS)) {
+      return new Judgement(Verdict.REGRESSIONS, reasons(all()));
+    }
+    if (!unsure.isEmpty()) {
+      return new Judgement(Verdict.INCONCLUSIVE, reasons(unsure.stream()));
+    }
+    String why = Verdicts.unsure(info, counts, accepted, List.of());
+    return why.isEmpty()
+        ? new Judgement(Verdict.CONSISTENT, reasons(all()))
+        : new Judgement(Verdict.INCONCLUSIVE, why);
+  }
+
+  private static String reasons(Stream<RunResult> some) {
+    return String.join(
+        "; ",
+        some.map(RunResult::reason).filter(why -> !why.isEmpty()).distinct().limit(3).toList());
+  }
+
+  private Stream<RunResult> all() {
+    return results.values().stream();
+  }
+}

@@ -1,0 +1,76 @@
+package reprise.replay.fleet;
+
+import java.util.ArrayDeque;
+import java.util.OptionalLong;
+
+/** One test database's try at one slice, and how fast it is going. Times are in milliseconds. */
+final class Try {
+  /** Its rate is that of this last stretch of time. */
+  private static final long WINDOW = 5000;
+
+  /** A shorter stretch says little, since a replay starts slowly. */
+  private static final long LEAST_WINDOW = 3000;
+
+  final int slice;
+  final int testDatabase;
+  final long started;
+
+  /** Whether its database has stopped answering. */
+  boolean silent;
+
+  private final long requests;
+  private final ArrayDeque<Sample> recent = new ArrayDeque<>();
+  private long replayed;
+  private long replayStarted = -1;
+  private long moved;
+
+  private record Sample(long time, long replayed) {}
+
+  Try(int slice, int testDatabase, long requests, long now) {
+    this.slice = slice;
+    this.testDatabase = testDatabase;
+    this.requests = requests;
+    started = now;
+  }
+
+  void observe(long replayedSoFar, long now) {
+    if (isRestoring()) {
+      replayStarted = now;
+      moved = now;
+    }
+    if (replayedSoFar > replayed) {
+      replayed = replayedSoFar;
+      moved = now;
+    }
+    recent.add(new Sample(now, replayed));
+    while (now - recent.element().time > WINDOW) {
+      recent.remove();
+    }
+  }
+
+  boolean isRestoring() {
+    return replayStarted < 0;
+  }
+
+  long replayed() {
+    return replayed;
+  }
+
+  long replayingFor(long now) {
+    return isRestoring() ? 0 : now - replayStarted;
+  }
+
+  /** Empty while it is too early to tell. */
+  OptionalLong timeLeft(long now) {
+    if (replayingFor(now) < LEAST_WINDOW) {
+      return OptionalLong.empty();
+    }
+    Sample first = recent.element();
+    long atItsRate =
+        Math.max(0, requests - replayed)
+            * (now - first.time)
+            / Math.max(1, replayed - first.replayed);
+    // One that hangs after its last request is taken to hang for as long again.
+    return OptionalLong.of(Math.max(atItsRate, now - moved));
+  }
+}

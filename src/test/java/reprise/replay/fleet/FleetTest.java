@@ -1,0 +1,160 @@
+package reprise.replay.fleet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static reprise.replay.fleet.SimulatedFleet.REQUESTS;
+import static reprise.run.RunResult.Verdict.CONSISTENT;
+import static reprise.run.RunResult.Verdict.INCONCLUSIVE;
+import static reprise.run.RunResult.Verdict.REGRESSIONS;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import reprise.replay.protocol.GateControl.Wish;
+import reprise.run.RunInfo;
+import reprise.run.RunResult;
+import reprise.run.SliceLedger.Finished;
+import reprise.sim.Machine;
+
+class FleetTest {
+  static LongStream seeds() {
+    return LongStream.rangeClosed(1, Long.getLong("fleet.seeds", 4));
+  }
+
+  @Test
+  void eachDatabaseTakesConsecutiveSlicesOfOneRun() {
+    var fleet = new SimulatedFleet(1);
+    fleet.start(1, "");
+    assertThat(fleet.await(CONSISTENT).attempts()).isOne();
+    assertThat(fleet.finished())
+        .extracting(Finished::testDatabase)
+        .containsExactly(1, 1, 1, 2, 2, 2, 3, 3, 3);
+    assertThat(fleet.sim.await(fleet.runs.list()))
+        .extracting(RunInfo::run)
+        .containsExactly(fleet.run);
+    assertThat(fleet.sim.await(fleet.steering.running())).isEmpty();
+  }
+
+  @Test
+  void databasesThatAFaultHasDamagedServeTheNextRun() {
+    var fleet = new SimulatedFleet(2);
+    fleet.start(0, "lost-write");
+    assertThat(fleet.await(REGRESSIONS).counts().mismatches()).isPositive();
+    fleet.start(0, "");
+    fleet.await(CONSISTENT);
+  }
+
+  @Test
+  void aLostDatabaseCostsOnlyItsSlice() {
+    var fleet = new SimulatedFleet(3);
+    fleet.start(1, "");
+    fleet.runUntil(status -> status.replayed() > REQUESTS / 2);
+    fleet.machines(1).forEach(Machine::losePower);
+
+    RunResult result = fleet.await(CONSISTENT);
+    assertThat(result.attempts()).isEqualTo(2);
+    assertThat(result.seconds()).isLessThan(15);
+    assertThat(fleet.finished()).filteredOn(slice -> slice.testDatabase() == 1).hasSize(1);
+  }
+
+  @Test
+  void aDatabaseThatAnswersButHardlyMovesIsOvertaken() {
+    var fleet = new SimulatedFleet(4);
+    fleet.start(1, "");
+    fleet.runUntil(status -> status.replayed() > REQUESTS / 2);
+    fleet.machines(2).stream()
+        .filter(it -> it.host().matches(".*store-[23]"))
+        .forEach(Machine::pause);
+
+    assertThat(fleet.await(CONSISTENT).seconds()).isLessThan(15);
+    assertThat(fleet.finished()).filteredOn(slice -> slice.testDatabase() == 2).hasSize(1);
+  }
+
+  @Test
+  void aKilledCommandResumesWithItsFinishedSlices() {
+    var fleet = new SimulatedFleet(5);
+    fleet.start(1, "stale-read");
+    fleet.runUntil(status -> status.replayed() > REQUESTS / 2);
+    fleet.command.kill();
+    List<Finished> before = fleet.finished();
+    assertThat(before).hasSizeBetween(1, SimulatedFleet.SLICES - 1);
+
+    fleet.resume();
+    fleet.await(REGRESSIONS);
+    assertThat(fleet.finished()).containsAll(before);
+  }
+
+  @Test
+  void usersSteerTheWholeRun() {
+    var fleet = new SimulatedFleet(6);
+    fleet.start(1, "");
+    assertThat(fleet.runUntil(status -> status.replayed() > REQUESTS / 4).run())
+        .isEqualTo(fleet.run);
+    fleet.sim.await(fleet.steering.wish(Wish.PAUSE));
+    fleet.sim.runFor(Duration.ofSeconds(2));
+    long held = fleet.runUntil(status -> status.paused()).replayed();
+    fleet.sim.runFor(Duration.ofSeconds(20));
+    assertThat(fleet.runUntil(status -> status.paused()).replayed()).isEqualTo(held);
+
+    String first = fleet.run;
+    CompletableFuture<RunResult> paused = fleet.outcome;
+    fleet.start(0, "");
+    assertThatThrownBy(fleet::await).hasMessageContaining(first + " is using the test database");
+    fleet.run = first;
+    fleet.outcome = paused;
+
+    fleet.sim.await(fleet.steering.wish(Wish.RESUME));
+    fleet.runUntil(status -> status.replayed() > REQUESTS / 2);
+    assertThat(fleet.sim.await(fleet.steering.cancel())).isEqualTo(first);
+    RunResult cancelled = fleet.await();
+    assertThat(cancelled.verdict()).isEqualTo(INCONCLUSIVE);
+    assertThat(cancelled.reason()).endsWith("cancelled");
+
+    fleet.resume();
+    assertThat(fleet.await(CONSISTENT).attempts()).isOne();
+  }
+
+  @Test
+  void aRunWithNoDatabaseLeftStopsAndCanGoOn() {
+    var fleet = new SimulatedFleet(7);
+    fleet.start(1, "");
+    fleet.runUntil(status -> status.replayed() > REQUESTS / 2);
+    List.of(1, 2, 3).forEach(database -> fleet.machines(database).forEach(Machine::kill));
+    assertThat(fleet.await().resumable()).isTrue();
+
+    fleet.machines(2).forEach(Machine::start);
+    fleet.resume();
+    fleet.await(CONSISTENT);
+  }
+
+  /** A command that was only paused wakes beside its successor, and must spoil nothing. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void faultsAtAnyMomentChangeNoCount(long seed) {
+    var fleet = new SimulatedFleet(100 + seed);
+    var random = fleet.sim.random();
+    fleet.start(1, "");
+    fleet.runUntil(status -> status.replayed() > 0);
+    List<Machine> targets =
+        fleet.sim.machines().stream().filter(it -> it.host().matches("(test|agent).*")).toList();
+    for (int fault = 0; fault < 8 && !fleet.outcome.isDone(); fault++) {
+      Duration time = Duration.ofMillis(random.nextInt(100, 6000));
+      Machine target = targets.get(random.nextInt(targets.size()));
+      switch (random.nextInt(4)) {
+        case 0 -> target.killFor(time);
+        case 1 -> target.pauseFor(time);
+        case 2 -> fleet.machines(random.nextInt(1, 4)).forEach(it -> it.losePowerFor(time));
+        default -> {
+          fleet.command.pauseFor(time);
+          fleet.resume();
+        }
+      }
+      fleet.sim.runFor(Duration.ofMillis(random.nextInt(1500)));
+    }
+    fleet.await(CONSISTENT);
+  }
+}
