@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import reprise.model.Done;
 import reprise.model.Failure;
 
@@ -23,6 +24,11 @@ public final class MemoryVault implements Vault {
   /** Leaves a blob listed, with no good copy. */
   public void damage(String folder, String key) {
     damaged.add(List.of(folder, key));
+  }
+
+  /** Changes a blob unnoticed, as a bug in its writer would. */
+  public void alter(String folder, String key, UnaryOperator<byte[]> change) {
+    blobs(folder).compute(key, (_, bytes) -> change.apply(bytes));
   }
 
   @Override

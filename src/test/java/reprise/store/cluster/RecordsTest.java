@@ -1,0 +1,23 @@
+package reprise.store.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import reprise.model.ByteWriter;
+import reprise.store.consensus.Entry;
+import reprise.store.kv.Snapshot;
+import reprise.store.kv.VersionedRows;
+
+class RecordsTest {
+  @Test
+  void aLoadInVersionOneOfTheLogStillGivesItsRows() {
+    byte[] key = {1};
+    byte[] value = {2, 3};
+    byte[] page = new ByteWriter().bytes(key).varint(0).nullableBytes(value).toArray();
+    byte[] load = new ByteWriter().int8(5).varint(7).string("t").varint(0).bytes(page).toArray();
+    var rows = new VersionedRows((_, _) -> true, Long.MAX_VALUE);
+    Records.forEach(new Entry(1, 1, 0, false, load), rows::apply);
+    assertThat(rows.get(new Snapshot(7, 0, null), "t", List.of(key))).containsExactly(value);
+  }
+}
