@@ -49,7 +49,9 @@ public final class CutsBenchmark {
     time("stay at it", () -> restore(capture, cuts, SLICES / 2 + 1));
     time("restore the base", () -> database.restore(capture, Progress.NONE));
     long middle = positions.get(SLICES / 2);
-    time("read the changes of 8,192 requests", () -> changes.between(capture, middle, middle + 8192));
+    time(
+        "read the changes of 8,192 requests",
+        () -> changes.between(capture, middle, middle + 8192));
     return Done.DONE;
   }
 

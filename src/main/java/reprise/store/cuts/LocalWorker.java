@@ -30,8 +30,12 @@ public final class LocalWorker implements CutWorker {
 
   @Override
   public CompletableFuture<List<Cut>> scan(Scan task, Progress progress) {
-    var rounds = new Rounds(env, captures, new Meter("finding the cuts", progress));
-    return new CutScan(task.capture(), new RowChanges(env, vault), rounds).run(task.positions());
+    var meter = new Meter("finding the cuts", progress);
+    return new CutScan(
+            task.capture(),
+            new RowChanges(env, vault),
+            share -> new Rounds(env, captures, meter, share))
+        .run(task.positions());
   }
 
   @Override

@@ -12,6 +12,9 @@ final class Newest {
   /** What {@link #claim} answers for a version that is not the newest. */
   static final int OUTDATED = -1;
 
+  /** At most, just after it has grown. */
+  static final int BYTES_PER_KEY = 48;
+
   private static final int COMMIT = 0;
   private static final int KEY = 1;
   private static final int ROW = 2;
@@ -35,6 +38,10 @@ final class Newest {
     slots[slot + COMMIT] = commit + 1;
     slots[slot + KEY] = key;
     return slot;
+  }
+
+  int size() {
+    return size;
   }
 
   boolean isNewest(long key, long commit) {

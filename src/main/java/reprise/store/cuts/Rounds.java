@@ -34,13 +34,15 @@ final class Rounds {
   private final Env env;
   private final Captures captures;
   private final Meter meter;
+  private final Share share;
   private final long roundBytes;
   private final ArrayDeque<Round> rounds = new ArrayDeque<>();
 
-  Rounds(Env env, Captures captures, Meter meter) {
+  Rounds(Env env, Captures captures, Meter meter, Share share) {
     this.env = env;
     this.captures = captures;
     this.meter = meter;
+    this.share = share;
     roundBytes = Math.min(LARGEST_ROUND_BYTES, env.heapBytes() / 64);
   }
 
@@ -48,7 +50,13 @@ final class Rounds {
     add(
         IntStream.range(0, capture.opening().baseParts())
             .mapToObj(Captures::baseKey)
-            .map(key -> new Blob(capture.folder(), key, RowPack.USUAL_BYTES, RowBatch::ofBase))
+            .map(
+                key ->
+                    new Blob(
+                        capture.folder(),
+                        key,
+                        RowPack.USUAL_BYTES,
+                        part -> RowBatch.ofBase(part, share)))
             .toList());
   }
 
@@ -64,7 +72,7 @@ final class Rounds {
                         index.folder(),
                         block.key(),
                         block.plainBytes(),
-                        bytes -> RowBatch.ofChanges(bytes, after, through)))
+                        bytes -> RowBatch.ofChanges(bytes, after, through, share)))
             .toList());
   }
 
@@ -73,8 +81,8 @@ final class Rounds {
     rounds.add(new Round(List.of(), step));
   }
 
-  /** Reads the next round while the work has this one. */
-  CompletableFuture<Done> run(Function<List<RowBatch>, CompletableFuture<?>> work) {
+  /** Reads the next round while the work has this one. The work tells how many keys it keeps. */
+  CompletableFuture<Done> run(Function<List<RowBatch>, CompletableFuture<Long>> work) {
     var ahead = new ArrayDeque<CompletableFuture<List<RowBatch>>>();
     return Futures.repeat(
         () -> {
@@ -92,13 +100,15 @@ final class Rounds {
                         .filter(next -> !next.blobs.isEmpty())
                         .findFirst()
                         .ifPresent(next -> ahead.add(read(next)));
-                    return work.apply(batches).thenApply(_ -> true);
+                    return work.apply(batches)
+                        .thenAccept(keys -> Share.checkRoom(keys, env.heapBytes()))
+                        .thenApply(_ -> true);
                   });
         });
   }
 
   /** Gives each of the {@link RowBatch#GROUPS} workers its tables' versions, on other threads. */
-  <W, R> CompletableFuture<List<R>> share(
+  <W, R> CompletableFuture<List<R>> byGroup(
       List<RowBatch> batches, List<W> workers, BiFunction<W, List<RowBatch.Table>, R> work) {
     var results = new ArrayList<CompletableFuture<R>>();
     for (int i = 0; i < workers.size(); i++) {

@@ -29,6 +29,7 @@ final class RowBatch {
   private final Long2ObjectOpenHashMap<Table> tables = new Long2ObjectOpenHashMap<>();
   private final List<List<Table>> groups =
       Stream.<List<Table>>generate(ArrayList::new).limit(GROUPS).toList();
+  private final Share share;
   private long commits;
   private long commit = BASE;
   private long hashSum;
@@ -54,6 +55,9 @@ final class RowBatch {
     public void row(byte[] bytes, int keyAt, int keyLength, int valueAt, int valueLength) {
       long key = RowHashes.ofKey(hash, bytes, keyAt, keyLength);
       hashSum += key;
+      if (!share.holds(key)) {
+        return;
+      }
       plain = bytes;
       keysAndCommits.add(key);
       keysAndCommits.add(commit);
@@ -83,8 +87,12 @@ final class RowBatch {
     }
   }
 
-  static RowBatch ofBase(byte[] part) {
-    var batch = new RowBatch();
+  private RowBatch(Share share) {
+    this.share = share;
+  }
+
+  static RowBatch ofBase(byte[] part, Share share) {
+    var batch = new RowBatch(share);
     new RowPack(part)
         .forEach(
             (table, _) -> {
@@ -95,8 +103,8 @@ final class RowBatch {
   }
 
   /** A block's commits above {@code after}, up to {@code through}. Checks their hashes. */
-  static RowBatch ofChanges(byte[] block, long after, long through) {
-    var batch = new RowBatch();
+  static RowBatch ofChanges(byte[] block, long after, long through, Share share) {
+    var batch = new RowBatch(share);
     ChangeBlock.read(
         block,
         (number, hash, rows) -> {

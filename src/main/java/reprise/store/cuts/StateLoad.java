@@ -28,8 +28,6 @@ final class StateLoad {
   private final StoreAdmin store;
   private final CutWorker.Load task;
   private final Meter meter;
-  private final List<Map<String, Newest>> groups =
-      Stream.<Map<String, Newest>>generate(HashMap::new).limit(RowBatch.GROUPS).toList();
 
   /** Completes once all packs so far are loaded. A later round may overwrite an earlier one. */
   private CompletableFuture<Done> loaded = Futures.done();
@@ -99,19 +97,30 @@ final class StateLoad {
                 emptying.empty(table);
               }
             });
-    var rounds = new Rounds(env, captures, meter);
     return send(List.of(emptying.finish()))
         .thenCompose(_ -> changes.index(task.capture()))
-        .thenCompose(
-            index -> {
-              rounds.addChanges(index, after, cut.lastCommit());
-              return rounds.run(
-                  batches ->
-                      rounds
-                          .share(batches, groups, (keys, versions) -> pack(keys, versions, cut))
-                          .thenCompose(all -> send(all.stream().flatMap(List::stream).toList())));
-            })
+        .thenCompose(index -> Share.cover(share -> loadShare(index, after, cut, share)))
         .thenCompose(_ -> loaded);
+  }
+
+  /** What a pass has loaded when it is given up does no harm: the next ones load it again. */
+  private CompletableFuture<Done> loadShare(
+      RowChanges.Index index, long after, Cut cut, Share share) {
+    List<Map<String, Newest>> groups =
+        Stream.<Map<String, Newest>>generate(HashMap::new).limit(RowBatch.GROUPS).toList();
+    var rounds = new Rounds(env, captures, meter, share);
+    rounds.addChanges(index, after, cut.lastCommit());
+    return rounds.run(
+        batches ->
+            rounds
+                .byGroup(batches, groups, (keys, versions) -> pack(keys, versions, cut))
+                .thenCompose(all -> send(all.stream().flatMap(List::stream).toList()))
+                .thenApply(
+                    _ ->
+                        groups.stream()
+                            .flatMap(keys -> keys.values().stream())
+                            .mapToLong(Newest::size)
+                            .sum()));
   }
 
   /** The versions that are the newest so far. Each table's come together. */

@@ -18,6 +18,8 @@ import reprise.pgwire.WireClient;
 import reprise.plan.build.Planning;
 import reprise.plan.format.Plan;
 import reprise.plan.read.Plans;
+import reprise.replay.Cut;
+import reprise.replay.TestDatabase;
 import reprise.replay.coordinator.Replays;
 import reprise.run.RunInfo;
 import reprise.run.RunResult;
@@ -28,6 +30,7 @@ import reprise.runtime.Futures;
 import reprise.runtime.Node;
 import reprise.runtime.Progress;
 import reprise.runtime.Shape;
+import reprise.sim.Machine;
 import reprise.sim.SimCluster;
 import reprise.sim.Simulation;
 import reprise.vault.Vault;
@@ -63,6 +66,20 @@ class ClusterHistoriesTest {
     RunResult result = sim.await(replays.start(capture, run, Long.MAX_VALUE));
     assertThat(result.verdict()).as("%s", result).isEqualTo(RunResult.Verdict.CONSISTENT);
     assertThat(result.counts().requests()).isEqualTo(capture.requests()).isGreaterThan(100);
+    restoreWhileANodeIsLost(nodes, StoreBackend.testDatabase(env, cluster), capture);
+  }
+
+  /** The last node is the one that does the work. */
+  private static void restoreWhileANodeIsLost(
+      SimCluster nodes, TestDatabase database, Manifest capture) {
+    Simulation sim = nodes.sim();
+    List<Long> middle = List.of(capture.requests() / 2);
+    Cut cut = sim.await(database.cuts(capture, middle, Progress.NONE)).getFirst();
+    Machine worker =
+        nodes.machine(nodes.cluster().nodes(Node.Role.STORE, Node.Side.TEST).getLast());
+    sim.after(Duration.ofMillis(sim.random().nextInt(20)), worker::kill);
+    sim.await(database.startingAt(cut, List.of()).restore(capture, Progress.NONE));
+    assertThat(sim.await(database.digests())).isEqualTo(cut.digests());
   }
 
   /** In half of the runs, a store node restarts while the clients run. */

@@ -94,8 +94,12 @@ final class HostileReplays {
    * A store that has run the requests one by one must be at each cut as it passes it. Another is
    * restored to the cuts in any order, from the base or by net changes.
    */
-  void assertCutsHold(int count) {
-    var database = new TestStore(env, new MemoryStore("cut"), captures);
+  void assertCutsHold(int count, boolean tinyHeap) {
+    Env worker = sim.client("worker of " + capture.name());
+    if (tinyHeap) {
+      sim.machine("worker of " + capture.name()).setHeap(2048);
+    }
+    var database = new TestStore(worker, new MemoryStore("cut"), captures);
     List<Long> positions = sim.random().longs(count, 1, requests.size() + 2).boxed().toList();
     List<Cut> cuts = sim.await(database.cuts(capture, positions, Progress.NONE));
     var serial = new MemoryStore("serial");

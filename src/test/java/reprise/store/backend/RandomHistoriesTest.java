@@ -52,7 +52,7 @@ class RandomHistoriesTest {
     for (int seed = 0; seed < SEEDS; seed++) {
       for (HostileReplays replays : capture(seed, 200)) {
         replays.assertConsistent(4);
-        replays.assertCutsHold(8);
+        replays.assertCutsHold(8, seed % 4 == 0);
         for (Request request : replays.requests) {
           seen.add(request.outcome().sqlState());
           seen.add(Context.decode(request.call().context()).payload().name());
