@@ -40,6 +40,19 @@ final class Leaf {
   private byte[] data;
   private int used;
 
+  /** A value where it lies, so that a bulk load copies it once. A deletion's length is negative. */
+  record Value(byte[] bytes, int at, int length) {
+    private static final Value DELETION = new Value(new byte[0], 0, NONE);
+
+    static Value of(byte @Nullable [] whole) {
+      return whole == null ? DELETION : new Value(whole, 0, whole.length);
+    }
+
+    boolean exists() {
+      return length != NONE;
+    }
+  }
+
   Leaf(byte[] low, int capacity) {
     this.low = low;
     this.data = new byte[capacity];
@@ -57,8 +70,8 @@ final class Leaf {
     return head ^ Long.MIN_VALUE;
   }
 
-  static int sizeOf(byte[] key, byte @Nullable [] value) {
-    return KEY + key.length + (value == null ? 0 : value.length);
+  static int sizeOf(byte[] key, int valueLength) {
+    return KEY + key.length + Math.max(0, valueLength);
   }
 
   int rows() {
@@ -139,7 +152,7 @@ final class Leaf {
   }
 
   /** Adds a row's newest version at what {@link #find} returned. There must be room. */
-  void put(int found, byte[] key, long timestamp, byte @Nullable [] value) {
+  void put(int found, byte[] key, long timestamp, Value value) {
     int slot = found < 0 ? ~found : found;
     if (found < 0) {
       System.arraycopy(heads, slot, heads, slot + 1, rows - slot);
@@ -150,14 +163,14 @@ final class Leaf {
     }
     INT.set(data, used + PREVIOUS, newest[slot]);
     LONG.set(data, used + TIMESTAMP, timestamp);
-    INT.set(data, used + VALUE_LENGTH, value == null ? NONE : value.length);
+    INT.set(data, used + VALUE_LENGTH, value.length);
     INT.set(data, used + KEY_LENGTH, key.length);
     System.arraycopy(key, 0, data, used + KEY, key.length);
-    if (value != null) {
-      System.arraycopy(value, 0, data, used + KEY + key.length, value.length);
+    if (value.exists()) {
+      System.arraycopy(value.bytes, value.at, data, used + KEY + key.length, value.length);
     }
     newest[slot] = used;
-    used += sizeOf(key, value);
+    used += sizeOf(key, value.length);
   }
 
   /** Moves the upper half of the rows to a new leaf. */

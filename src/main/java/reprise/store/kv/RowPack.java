@@ -22,7 +22,7 @@ public final class RowPack {
   public static final int USUAL_BYTES = 4 << 20;
 
   /** The value length of a deleted row. */
-  public static final int DELETED = -1;
+  public static final int DELETED = Leaf.NONE;
 
   /** No table can have this name. Its one row holds each sequence's last value. */
   private static final String SEQUENCES = "\0sequences";

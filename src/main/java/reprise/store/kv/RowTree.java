@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** One table's rows between two clearings, in key order: a sorted list of leaves. */
 final class RowTree {
@@ -50,10 +49,9 @@ final class RowTree {
   }
 
   /** Adds a row's newest version. */
-  Put put(
-      byte[] key, long timestamp, byte @Nullable [] value, Retention retention, byte[] scratch) {
+  Put put(byte[] key, long timestamp, Leaf.Value value, Retention retention, byte[] scratch) {
     long head = Leaf.head(key);
-    int size = Leaf.sizeOf(key, value);
+    int size = Leaf.sizeOf(key, value.length());
     while (true) {
       int index = indexOf(key, head);
       Leaf leaf = leaves.get(index);

@@ -123,7 +123,7 @@ public final class VersionedRows {
     Long cleared = trees(page.table()).higherKey(page.clearedAt());
     page.forEach(
         (key, written, value) -> {
-          put(page.table(), tree, key, written, value);
+          put(page.table(), tree, key, written, Leaf.Value.of(value));
           if (cleared != null) {
             limit.add(cleared, 0, writtenBytes);
           }
@@ -272,7 +272,7 @@ public final class VersionedRows {
             ? treeSince(writes.table(), at)
             : trees(writes.table()).lastEntry().getValue();
     for (WriteSet.Change change : writes.changes()) {
-      put(writes.table(), tree, change.key(), at, change.value());
+      put(writes.table(), tree, change.key(), at, Leaf.Value.of(change.value()));
     }
   }
 
@@ -288,20 +288,18 @@ public final class VersionedRows {
                   tree,
                   Arrays.copyOfRange(bytes, keyAt, keyAt + keyLength),
                   at,
-                  valueLength == RowPack.DELETED
-                      ? null
-                      : Arrays.copyOfRange(bytes, valueAt, valueAt + valueLength));
+                  new Leaf.Value(bytes, valueAt, valueLength));
         });
     retain(none, SWEEPS_PER_HORIZON);
   }
 
-  private void put(String table, RowTree tree, byte[] key, long at, byte @Nullable [] value) {
+  private void put(String table, RowTree tree, byte[] key, long at, Leaf.Value value) {
     if (holds.test(table, key)) {
       RowTree.Put put = tree.put(key, at, value, retention, scratch);
-      writtenBytes += Leaf.sizeOf(key, value);
+      writtenBytes += Leaf.sizeOf(key, value.length());
       replacedBytes += put.replacedBytes();
       Leaf leaf = put.leaf();
-      if (!leaf.queued && (value == null || leaf.bytes() > RowTree.LEAF_BYTES)) {
+      if (!leaf.queued && (!value.exists() || leaf.bytes() > RowTree.LEAF_BYTES)) {
         leaf.queued = true;
         sweeps.add(new Sweep(tree, leaf, at));
       }
