@@ -2,6 +2,7 @@ package reprise.replay;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import reprise.capture.ChangeWriter;
 import reprise.model.Failure;
 import reprise.model.Outcome;
 import reprise.plan.format.Step;
@@ -32,6 +33,9 @@ public interface ReplayBackend {
 
     /** Hints at a step that will soon run. */
     default void prefetch(Step.Work work) {}
+
+    /** From now on, gives the writer the rows of each commit that takes effect, by its position. */
+    default void keepChanges(ChangeWriter writer) {}
 
     /** What the sessions cannot reach, and keep trying to, in words. */
     default List<String> outOfReach() {

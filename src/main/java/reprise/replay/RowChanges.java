@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +14,7 @@ import java.util.stream.LongStream;
 import reprise.capture.Captures;
 import reprise.capture.ChangeBlock;
 import reprise.capture.Manifest;
+import reprise.capture.ReplayedChanges;
 import reprise.capture.block.BlockReader;
 import reprise.model.Done;
 import reprise.model.Failure;
@@ -42,12 +44,18 @@ public final class RowChanges {
 
   private final Env env;
   private final Captures captures;
+  private final ReplayedChanges replayed;
   private final Map<String, CompletableFuture<Opened>> opened = new HashMap<>();
 
   /** It remembers where the blocks are of each capture that it has been asked about. */
   public RowChanges(Env env, Vault vault) {
     this.env = env;
     captures = new Captures(env, vault);
+    replayed = new ReplayedChanges(env, vault);
+  }
+
+  public CompletableFuture<Boolean> exist(Manifest capture) {
+    return find(capture).thenApply(Optional::isPresent);
   }
 
   /** Refused if the capture has none. */
@@ -161,22 +169,33 @@ public final class RowChanges {
     CompletableFuture<Opened> known = opened.get(capture.folder());
     if (known == null || known.isCompletedExceptionally()) {
       known =
-          captures.blocks(capture).thenApply(Ranks::new).thenCombine(find(capture), Opened::new);
+          captures
+              .blocks(capture)
+              .thenApply(Ranks::new)
+              .thenCombine(
+                  find(capture),
+                  (ranks, index) -> new Opened(ranks, index.orElseThrow(() -> lacking(capture))));
       opened.put(capture.folder(), known);
     }
     return known;
   }
 
-  private CompletableFuture<Index> find(Manifest capture) {
+  private CompletableFuture<Optional<Index>> find(Manifest capture) {
     return captures
         .changes(capture)
-        .thenApply(
-            own -> {
-              if (!own.complete()) {
-                throw Failure.refused(
-                    "capture " + capture.name() + " has no row changes, so it cannot be cut");
-              }
-              return new Index(capture.folder(), false, own.blocks());
-            });
+        .thenCompose(
+            own ->
+                own.complete()
+                    ? completedFuture(Optional.of(new Index(capture.folder(), false, own.blocks())))
+                    : replayed
+                        .find(capture)
+                        .thenApply(
+                            kept -> kept.map(it -> new Index(it.folder(), true, it.blocks()))));
+  }
+
+  private static Failure lacking(Manifest capture) {
+    return Failure.refused(
+        "capture %s has no row changes, so it cannot be cut yet. It gets them from one whole replay that is consistent: reprise replay %s --speed max"
+            .formatted(capture.name(), capture.name()));
   }
 }

@@ -165,7 +165,8 @@ final class Coordinator {
         job.info().unordered(),
         job.info().asyncCommit(),
         job.capture().name(),
-        job.info().slice());
+        job.info().slice(),
+        null);
   }
 
   private CompletableFuture<RunResult> conclude(CompletableFuture<Ending> attempt) {

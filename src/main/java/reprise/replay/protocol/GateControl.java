@@ -55,6 +55,7 @@ public final class GateControl {
    * @param marks where each of the plan's lanes starts
    * @param capture the capture's name
    * @param slice null if the whole capture is replayed
+   * @param changesFolder where to keep the commits' rows, if the capture has none
    */
   public record Join(
       Claim claim,
@@ -66,7 +67,8 @@ public final class GateControl {
       boolean unordered,
       boolean asyncCommit,
       String capture,
-      @Nullable Slice slice) {}
+      @Nullable Slice slice,
+      @Nullable String changesFolder) {}
 
   /**
    * The coordinator's heartbeat.

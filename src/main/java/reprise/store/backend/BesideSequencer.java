@@ -1,5 +1,6 @@
 package reprise.store.backend;
 
+import reprise.capture.ChangeWriter;
 import reprise.plan.format.Step;
 import reprise.replay.ReplayBackend;
 import reprise.runtime.Env;
@@ -47,6 +48,11 @@ final class BesideSequencer implements ReplayBackend {
       @Override
       public void prefetch(Step.Work work) {
         sessions.prefetch(work);
+      }
+
+      @Override
+      public void keepChanges(ChangeWriter writer) {
+        sessions.keepChanges(writer);
       }
 
       @Override

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
+import reprise.capture.ChangeWriter;
 import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
 import reprise.model.Call;
@@ -58,6 +59,7 @@ public final class StoreReplay {
     private final long number;
     private final Admission admission;
     private final Set<Replayed> sessions = new LinkedHashSet<>();
+    private @Nullable ChangeWriter kept;
 
     Attempt(long number) {
       this.number = number;
@@ -76,6 +78,11 @@ public final class StoreReplay {
       if (work.kind() == Request.Kind.READ || work.kind() == Request.Kind.WRITE) {
         engine.prefetch(work.call().statement(), work.call().arguments(), NO_INPUTS);
       }
+    }
+
+    @Override
+    public void keepChanges(ChangeWriter writer) {
+      kept = writer;
     }
 
     @Override
@@ -263,6 +270,10 @@ public final class StoreReplay {
       long began = clock.micros();
       // The plan orders only the writes that production committed. Any others would race.
       boolean trial = work.expected().failed();
+      if (attempt.kept != null && !trial) {
+        // If it loses, the run is not consistent, and nothing that it has kept is used.
+        attempt.kept.add(position, Witness.of(writes), writes, Codecs.WRITES, writes.bytes(0));
+      }
       return open.commit(writes, new Ticket(attempt.number, position, trial))
           .thenCompose(result -> outcome(result, clock.micros() - began, position, work));
     }
