@@ -6,11 +6,11 @@ import reprise.runtime.Env;
 final class Event implements Comparable<Event>, Env.Timer {
   final long time;
   final long sequence;
-  final SimProcess owner;
+  final SimLoop owner;
   final Runnable task;
   boolean cancelled;
 
-  Event(long time, long sequence, SimProcess owner, Runnable task) {
+  Event(long time, long sequence, SimLoop owner, Runnable task) {
     this.time = time;
     this.sequence = sequence;
     this.owner = owner;

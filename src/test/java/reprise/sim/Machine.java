@@ -16,6 +16,8 @@ public final class Machine {
   boolean powered = true;
   long clockOffsetMicros;
   long heapBytes = 8L << 30;
+  int cores = 6;
+  int preemptedOneIn;
   private boolean ready;
 
   Machine(Simulation sim, String host, Function<Env, CompletableFuture<?>> boot) {
@@ -33,9 +35,9 @@ public final class Machine {
     return disk;
   }
 
-  /** The loop of the latest process. Once that has died, nothing given to it runs. */
+  /** The first loop of the latest process. Once that has died, nothing given to it runs. */
   public Env env() {
-    return process;
+    return process.loops.getFirst();
   }
 
   /** False after a kill, a power loss or a {@link reprise.runtime.Halt}. */
@@ -64,8 +66,8 @@ public final class Machine {
     }
     powered = true;
     ready = false;
-    var started = new SimProcess(sim, this);
-    process = started;
+    process = new SimProcess(sim, this);
+    Env started = env();
     started.execute(() -> Futures.detach(started, boot.apply(started).thenRun(() -> ready = true)));
     sim.network().retryStalled();
   }
@@ -95,6 +97,11 @@ public final class Machine {
 
   public void pause() {
     process.paused = true;
+  }
+
+  /** Holds one of its loops until it is resumed, while the others go on. */
+  public void stallOneLoop() {
+    process.loops.get(sim.random.nextInt(process.loops.size())).stalled = true;
   }
 
   public void resume() {
@@ -128,6 +135,12 @@ public final class Machine {
   /** Sets the heap that its processes size themselves by, from the next boot on. */
   public void setHeap(long bytes) {
     heapBytes = bytes;
+  }
+
+  /** Each of its loops loses its core for some milliseconds after one task in so many, or with 0 never. */
+  public void setCores(int count, int preemptedOneIn) {
+    cores = count;
+    this.preemptedOneIn = preemptedOneIn;
   }
 
   /** Moves the wall clock, forward or back. */

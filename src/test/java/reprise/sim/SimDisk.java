@@ -128,9 +128,9 @@ public final class SimDisk {
     files.values().forEach(inode -> inode.losePower(sim.random));
   }
 
-  Disk seenBy(SimProcess process) {
-    user = process;
-    return new Folder(process);
+  Disk seenBy(SimLoop loop) {
+    user = loop.process;
+    return new Folder(loop);
   }
 
   private Stream<String> under(String prefix) {
@@ -146,10 +146,10 @@ public final class SimDisk {
   }
 
   private final class Folder implements Disk {
-    private final SimProcess process;
+    private final SimLoop loop;
 
-    Folder(SimProcess process) {
-      this.process = process;
+    Folder(SimLoop loop) {
+      this.loop = loop;
     }
 
     @Override
@@ -161,7 +161,7 @@ public final class SimDisk {
         createFoldersOf(name);
         files.put(name, new Inode(new byte[0]));
       }
-      return new SimFile(sim, process, files.get(name));
+      return new SimFile(sim, loop, files.get(name));
     }
 
     @Override

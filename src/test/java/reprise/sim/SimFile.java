@@ -13,16 +13,16 @@ final class SimFile implements Disk.File {
   private static final long SYNC_NANOS = 300_000;
 
   private final Simulation sim;
-  private final SimProcess process;
+  private final SimLoop loop;
   private final SimDisk disk;
   private final Inode inode;
   private UncheckedIOException failure;
   private boolean closed;
 
-  SimFile(Simulation sim, SimProcess process, Inode inode) {
+  SimFile(Simulation sim, SimLoop loop, Inode inode) {
     this.sim = sim;
-    this.process = process;
-    this.disk = process.machine.disk();
+    this.loop = loop;
+    this.disk = loop.process.machine.disk();
     this.inode = inode;
   }
 
@@ -72,7 +72,7 @@ final class SimFile implements Disk.File {
     requireOpen();
     var result = new CompletableFuture<byte[]>();
     byte[] bytes = inode.cached.read(position, length);
-    sim.schedule(disk.latency(CACHE_NANOS), process, () -> result.complete(bytes));
+    sim.schedule(disk.latency(CACHE_NANOS), loop, () -> result.complete(bytes));
     return result;
   }
 
@@ -84,7 +84,7 @@ final class SimFile implements Disk.File {
   private CompletableFuture<Done> inOrder(long typicalNanos, Runnable effect) {
     requireOpen();
     var result = new CompletableFuture<Done>();
-    if (!process.alive) {
+    if (!loop.process.alive) {
       return result;
     }
     inode.queued.add(
@@ -92,13 +92,13 @@ final class SimFile implements Disk.File {
           try {
             effect.run();
           } catch (UncheckedIOException error) {
-            process.execute(() -> result.completeExceptionally(error));
+            loop.execute(() -> result.completeExceptionally(error));
             return;
           }
-          process.execute(() -> result.complete(Done.DONE));
+          loop.execute(() -> result.complete(Done.DONE));
         });
     inode.lastDue = Math.max(inode.lastDue, sim.now() + disk.latency(typicalNanos));
-    sim.schedule(inode.lastDue - sim.now(), process, () -> inode.queued.remove().run());
+    sim.schedule(inode.lastDue - sim.now(), loop, () -> inode.queued.remove().run());
     return result;
   }
 

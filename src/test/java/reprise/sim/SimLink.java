@@ -22,7 +22,7 @@ final class SimLink implements Link {
   private record Segment(long due, byte[] bytes) {}
 
   private final Simulation sim;
-  private final SimProcess process;
+  private final SimLoop loop;
   private final ArrayDeque<Segment> incoming = new ArrayDeque<>();
   private final ByteWriter unflushed = new ByteWriter();
   private SimLink peer;
@@ -34,13 +34,13 @@ final class SimLink implements Link {
   private boolean overLimit;
   private boolean closed;
 
-  private SimLink(Simulation sim, SimProcess process) {
+  private SimLink(Simulation sim, SimLoop loop) {
     this.sim = sim;
-    this.process = process;
-    process.links.add(this);
+    this.loop = loop;
+    loop.process.links.add(this);
   }
 
-  static SimLink between(Simulation sim, SimProcess near, SimProcess far) {
+  static SimLink between(Simulation sim, SimLoop near, SimLoop far) {
     var link = new SimLink(sim, near);
     link.peer = new SimLink(sim, far);
     link.peer.peer = link;
@@ -54,16 +54,17 @@ final class SimLink implements Link {
   @Override
   public void receive(Receiver receiver) {
     this.receiver = receiver;
-    process.execute(closed ? receiver::closed : this::deliver);
+    loop.execute(closed ? receiver::closed : this::deliver);
   }
 
   @Override
   public void send(byte[] bytes, int offset, int length) {
+    loop.requireOwnThread();
     if (closed || length == 0) {
       return;
     }
     if (unflushed.size() == 0) {
-      process.execute(this::flush);
+      loop.execute(this::flush);
     }
     unflushed.raw(bytes, offset, length);
     undelivered += length;
@@ -78,7 +79,7 @@ final class SimLink implements Link {
   @Override
   public void reading(boolean on) {
     if (on && !reading) {
-      process.execute(this::deliver);
+      loop.execute(this::deliver);
     }
     reading = on;
   }
@@ -100,7 +101,7 @@ final class SimLink implements Link {
       shut();
       peer.expect(null);
       if (receiver != null) {
-        process.execute(receiver::closed);
+        loop.execute(receiver::closed);
       }
     }
   }
@@ -132,7 +133,7 @@ final class SimLink implements Link {
   private void shut() {
     closed = true;
     unflushed.truncate(0);
-    process.links.remove(this);
+    loop.process.links.remove(this);
   }
 
   private void loseSomeIncoming() {
@@ -168,7 +169,7 @@ final class SimLink implements Link {
 
   private void deliver() {
     while (stalledSince < 0 && !incoming.isEmpty() && incoming.peek().due <= sim.now()) {
-      if (!sim.network().isOpen(peer.process.machine, process.machine)) {
+      if (!sim.network().isOpen(peer.loop.process.machine, loop.process.machine)) {
         stalledSince = sim.now();
         sim.network().stall(this);
       } else if (closed) {
@@ -178,8 +179,8 @@ final class SimLink implements Link {
         }
       } else if (receiver == null || !reading) {
         return;
-      } else if (process.paused) {
-        process.execute(this::deliver);
+      } else if (loop.isHeld()) {
+        loop.execute(this::deliver);
         return;
       } else {
         hand(incoming.remove().bytes);
@@ -190,18 +191,18 @@ final class SimLink implements Link {
   private void hand(byte[] bytes) {
     if (bytes == null) {
       shut();
-      process.run(receiver::closed);
+      loop.run(receiver::closed);
       return;
     }
     peer.delivered(bytes.length - OFFSET);
-    process.run(() -> receiver.received(bytes, OFFSET, bytes.length - OFFSET));
+    loop.run(() -> receiver.received(bytes, OFFSET, bytes.length - OFFSET));
     Arrays.fill(bytes, (byte) 0xA5);
   }
 
   private void delivered(int length) {
     undelivered -= length;
     if (overLimit && undelivered <= SEND_LIMIT_BYTES / 2) {
-      process.execute(this::tellDrained);
+      loop.execute(this::tellDrained);
     }
   }
 

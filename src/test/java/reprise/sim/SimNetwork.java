@@ -87,7 +87,7 @@ public final class SimNetwork {
     stalled.clear();
   }
 
-  CompletableFuture<Link> connect(SimProcess client, Address address) {
+  CompletableFuture<Link> connect(SimLoop client, Address address) {
     var attempt = new Attempt(client, address);
     sim.schedule(latency(), null, attempt::arrive);
     return attempt.result;
@@ -95,11 +95,11 @@ public final class SimNetwork {
 
   private final class Attempt {
     final CompletableFuture<Link> result = new CompletableFuture<>();
-    private final SimProcess client;
+    private final SimLoop client;
     private final Address address;
     private final Env.Timer timeout;
 
-    Attempt(SimProcess client, Address address) {
+    Attempt(SimLoop client, Address address) {
       this.client = client;
       this.address = address;
       timeout = sim.schedule(CONNECT_NANOS, client, () -> fail("timed out"));
@@ -107,25 +107,24 @@ public final class SimNetwork {
 
     void arrive() {
       Machine host = sim.find(address.host());
-      if (result.isDone() || !client.alive) {
+      if (result.isDone() || !client.process.alive) {
         return;
       }
-      if (host != null && !(isOpen(client.machine, host) && isOpen(host, client.machine))) {
+      if (host != null && !(isOpen(client.process.machine, host) && isOpen(host, client.process.machine))) {
         sim.schedule(10 * RETRANSMIT_NANOS, null, this::arrive);
         return;
       }
-      Consumer<Link> listener =
+      SimProcess.Listener listener =
           host != null && host.isUp() ? host.process.listeners.get(address.port()) : null;
       if (listener == null) {
         sim.schedule(latency(), client, () -> fail("connection refused"));
       } else {
-        SimProcess server = host.process;
-        sim.schedule(0, server, () -> accept(server, listener));
+        sim.schedule(0, listener.loop(), () -> accept(listener.loop(), listener.accepted()));
       }
     }
 
-    private void accept(SimProcess server, Consumer<Link> listener) {
-      if (result.isDone() || !client.alive) {
+    private void accept(SimLoop server, Consumer<Link> listener) {
+      if (result.isDone() || !client.process.alive) {
         return;
       }
       SimLink near = SimLink.between(sim, client, server);

@@ -145,7 +145,7 @@ public final class Simulation {
   }
 
   /** An event with an owner waits while the owner is paused, and is dropped if it has died. */
-  Event schedule(long delayNanos, SimProcess owner, Runnable task) {
+  Event schedule(long delayNanos, SimLoop owner, Runnable task) {
     var event = new Event(now + Math.max(0, delayNanos), ++lastSequence, owner, task);
     events.add(event);
     return event;
