@@ -8,6 +8,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import urllib.request
 
 LAUNCHER = pathlib.Path(__file__).resolve().parent.parent / "reprise"
 
@@ -26,6 +27,21 @@ def reprise(command, exits=(0,)):
 def timed(command):
     start = time.monotonic()
     return reprise(command), round(time.monotonic() - start, 2)
+
+
+def metric(node, name):
+    with urllib.request.urlopen(node["metrics"], timeout=5) as page:
+        return next(float(line.split()[-1]) for line in page.read().decode().splitlines() if line.startswith(name))
+
+
+def cpu_micros(node, thread=None):
+    """How long a node's threads, or those of one name, have had a core."""
+    total = 0
+    for task in pathlib.Path(f"/proc/{node['pid']}/task").glob("*"):
+        with contextlib.suppress(OSError):
+            if thread in (None, (task / "comm").read_text().strip()):
+                total += int((task / "schedstat").read_text().split()[0]) / 1000
+    return total
 
 
 @contextlib.contextmanager

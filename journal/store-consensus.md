@@ -29,7 +29,7 @@ A restarted node may have forgotten votes and entries, and cannot tell.
 The price is availability: with one voter down, a restart of a second stops the store until the first returns. Nothing
 can do better, since the two that are up cannot prove that the third holds nothing more.
 
-Reads use a lease of 700 ms against a follower's promise of 850 ms. A read round would put a second round trip into
+Reads use a lease that is a fifth shorter than a follower's promise ([sequencer-failover.md](sequencer-failover.md)). A read round would put a second round trip into
 every snapshot. Timeouts count ticks of the loop, so that a node's own stall does not start an election.
 
 ## What the tests found

@@ -85,13 +85,23 @@ public final class Futures {
   /** Tries again while the work fails as unreachable, for up to {@code patience}. */
   public static <T> CompletableFuture<T> retry(
       Env env, Duration patience, Supplier<CompletableFuture<T>> work) {
+    return retry(env, patience, () -> sleep(env, RETRY_PAUSE), work);
+  }
+
+  /** The same, with each new try made once {@code pause} has completed. */
+  public static <T> CompletableFuture<T> retry(
+      Env env,
+      Duration patience,
+      Supplier<CompletableFuture<Done>> pause,
+      Supplier<CompletableFuture<T>> work) {
     long start = env.nanoTime();
     return work.get()
         .exceptionallyCompose(
             error -> {
-              Duration left = patience.minusNanos(env.nanoTime() - start).minus(RETRY_PAUSE);
-              return Failure.is(Failure.Kind.UNREACHABLE, error) && left.isPositive()
-                  ? sleep(env, RETRY_PAUSE).thenCompose(_ -> retry(env, left, work))
+              Supplier<Duration> left = () -> patience.minusNanos(env.nanoTime() - start);
+              return Failure.is(Failure.Kind.UNREACHABLE, error)
+                      && left.get().compareTo(RETRY_PAUSE) > 0
+                  ? pause.get().thenCompose(_ -> retry(env, left.get(), pause, work))
                   : failedFuture(error);
             });
   }

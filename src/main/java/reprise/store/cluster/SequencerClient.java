@@ -4,7 +4,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
+import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
@@ -26,6 +28,13 @@ import reprise.store.kv.WriteSet;
  */
 final class SequencerClient {
   private static final Duration REPORT_PAUSE = Duration.ofMillis(100);
+  private static final Duration SEARCH_PAUSE = Duration.ofMillis(10);
+
+  /** After this long without a sequencer it searches for one, as long as an election may take. */
+  private static final long SEARCH_FROM_NANOS = Duration.ofMillis(200).toNanos();
+
+  private static final long SEARCH_TO_NANOS = Duration.ofMillis(1500).toNanos();
+  private static final Duration LONGEST_RETRY_PAUSE = Duration.ofMillis(500);
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration SETTLE_PATIENCE = Duration.ofMinutes(10);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(15);
@@ -34,6 +43,7 @@ final class SequencerClient {
   private final String incarnation;
   private final List<RpcClient> voters;
   private final OpenSnapshots open = new OpenSnapshots();
+  private final IntConsumer onReplaced;
   private final long id;
   private long lastRequest;
   private int sequencer;
@@ -43,8 +53,15 @@ final class SequencerClient {
   /** A confirmed timestamp: no snapshot that is asked for from now on will be older. */
   private long confirmed;
 
-  SequencerClient(Env env, Layout layout, String incarnation) {
+  private long lastAccepted;
+
+  /** What failed calls wait for: the next report that a voter accepts. */
+  private @Nullable CompletableFuture<Done> found;
+
+  /** {@code onReplaced} is told the number of a node that has lost its place as the sequencer. */
+  SequencerClient(Env env, Layout layout, String incarnation, IntConsumer onReplaced) {
     this.env = env;
+    this.onReplaced = onReplaced;
     this.incarnation = incarnation;
     this.voters = layout.voters().stream().map(address -> new RpcClient(env, address)).toList();
     this.id = env.random().nextLong();
@@ -60,7 +77,7 @@ final class SequencerClient {
   }
 
   <Q, R> CompletableFuture<R> call(Method<Q, R> method, Q request) {
-    return Futures.retry(env, StoreClient.PATIENCE, () -> callOnce(method, request));
+    return Futures.retry(env, StoreClient.PATIENCE, this::found, () -> callOnce(method, request));
   }
 
   CompletableFuture<Snapshot> snapshot(@Nullable Ticket ticket) {
@@ -90,6 +107,7 @@ final class SequencerClient {
     return Futures.retry(
             env,
             StoreClient.PATIENCE,
+            this::found,
             () -> {
               sends[0]++;
               return callOnce(SequencerCalls.COMMIT, commit);
@@ -113,7 +131,7 @@ final class SequencerClient {
 
   CompletableFuture<CommitResult> settle(long transaction, long snapshot) {
     var settle = new SequencerCalls.Settle(incarnation, snapshot, transaction);
-    return Futures.retry(env, SETTLE_PATIENCE, () -> callOnce(SequencerCalls.SETTLE, settle));
+    return Futures.retry(env, SETTLE_PATIENCE, this::found, () -> callOnce(SequencerCalls.SETTLE, settle));
   }
 
   private <Q, R> CompletableFuture<R> callOnce(Method<Q, R> method, Q request) {
@@ -128,6 +146,7 @@ final class SequencerClient {
   private void keepReporting() {
     if (!reporting) {
       reporting = true;
+      lastAccepted = env.nanoTime();
       for (int voter = 0; voter < voters.size(); voter++) {
         report(voter);
       }
@@ -142,20 +161,37 @@ final class SequencerClient {
         .call(SequencerCalls.HOLD, hold, REPORT_TIMEOUT)
         .whenComplete(
             (timestamp, error) -> {
-              env.schedule(REPORT_PAUSE, () -> report(voter));
               if (error == null && timestamp > 0) {
-                confirmed = timestamp;
-                follow(voter);
+                follow(voter, timestamp);
               }
+              long without = env.nanoTime() - lastAccepted;
+              boolean searching =
+                  error == null && without > SEARCH_FROM_NANOS && without < SEARCH_TO_NANOS;
+              env.schedule(searching ? SEARCH_PAUSE : REPORT_PAUSE, () -> report(voter));
             });
   }
 
   /** Calls that wait on the last sequencer fail, and so are repeated on this one. */
-  private void follow(int voter) {
+  private void follow(int voter, long timestamp) {
     int last = sequencer;
+    if (last != voter && confirmed > 0) {
+      onReplaced.accept(last);
+    }
     sequencer = voter;
+    confirmed = timestamp;
+    lastAccepted = env.nanoTime();
     if (last != voter) {
       voters.get(last).close();
     }
+    if (found != null) {
+      found.complete(Done.DONE);
+    }
+  }
+
+  private CompletableFuture<Done> found() {
+    if (found == null || found.isDone()) {
+      found = Futures.sleep(env, LONGEST_RETRY_PAUSE);
+    }
+    return found;
   }
 }

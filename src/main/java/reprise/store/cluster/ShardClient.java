@@ -197,7 +197,7 @@ final class ShardClient {
             });
   }
 
-  private void avoid(int node) {
+  void avoid(int node) {
     if (!avoided[node]) {
       avoided[node] = true;
       env.schedule(PROBE_PAUSE, () -> probe(node));

@@ -35,7 +35,7 @@ public final class StoreClient implements Storage, StoreAdmin {
   private static final long MAX_WRITE_BYTES = 240 << 20;
 
   /** A larger commit can hold the sequencer's loop for so long that it would be deposed. */
-  private static final long STALLING_BYTES = 8 << 20;
+  private static final long STALLING_BYTES = 2 << 20;
 
   private static final long SLOWEST_BYTES_PER_MILLI = 15_000;
   private static final int LENGTH_BYTES_PER_ROW = 8;
@@ -49,8 +49,8 @@ public final class StoreClient implements Storage, StoreAdmin {
   /** {@code incarnation} is a gateway's name on rosters, or empty for a client that is none. */
   public StoreClient(Env env, Cluster cluster, Node.Side side, String incarnation) {
     Layout layout = Layout.of(cluster, side);
-    this.sequencer = new SequencerClient(env, layout, incarnation);
     this.shards = new ShardClient(env, layout);
+    this.sequencer = new SequencerClient(env, layout, incarnation, shards::avoid);
     this.slowdown = new Slowdown(env);
     this.partitions = layout.partitions().size();
   }

@@ -67,7 +67,10 @@ public final class StoreNode {
     Clients clients =
         clientsOfLoop.computeIfAbsent(
             loop,
-            _ -> new Clients(new ShardClient(loop, layout), new SequencerClient(loop, layout, "")));
+            _ -> {
+ var shards = new ShardClient(loop, layout);
+ return new Clients(shards, new SequencerClient(loop, layout, "", shards::avoid));
+});
     return new LocalStore(loop, local, clients.shards, clients.voters, asyncCommit);
   }
 

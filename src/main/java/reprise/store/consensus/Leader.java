@@ -11,12 +11,9 @@ import reprise.runtime.RpcClient;
 
 /** One term of leading: it appends, replicates, finds what is committed and keeps the lease. */
 public final class Leader {
-  /** Shorter than {@link Voter#PROMISE}, with slack for clocks that run at different rates. */
-  private static final Duration LEASE = Duration.ofMillis(700);
-
   private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(1);
-  private static final int TICKS_PER_HEARTBEAT = 2;
-  private static final int SILENT_TICKS_TO_RESIGN = 30;
+  private static final int TICKS_PER_PROBE = Timeouts.ticks(Duration.ofMillis(100));
+  private static final int SILENT_TICKS_TO_RESIGN = Timeouts.ticks(Duration.ofMillis(1500));
 
   final long term;
 
@@ -64,7 +61,7 @@ public final class Leader {
                     if (error == null && theirs.term() == term) {
                       silentTicks = 0;
                       long end = leaseEnd;
-                      leaseEnd = end + Math.max(0, sent + LEASE.toNanos() - end);
+                      leaseEnd = end + Math.max(0, sent + Timeouts.LEASE.toNanos() - end);
                     } else if (error == null) {
                       onTerm.accept(theirs.term());
                     }
@@ -123,8 +120,10 @@ public final class Leader {
 
   /** Returns false once no follower has answered for too long. */
   boolean tick() {
-    if (++ticks % TICKS_PER_HEARTBEAT == 0) {
+    if (++ticks % Timeouts.TICKS_PER_HEARTBEAT == 0) {
       followers.forEach(Follower::beat);
+    }
+    if (ticks % TICKS_PER_PROBE == 0) {
       followers.forEach(follower -> follower.feed.probe());
       readers.forEach(Feed::probe);
     }

@@ -36,17 +36,12 @@ import reprise.store.consensus.Messages.Pulse;
 public final class Voter {
   public static final int COUNT = 3;
 
-  /** For this long after hearing from a leader, it helps to elect no other. */
-  static final Duration PROMISE = Duration.ofMillis(850);
-
   private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
 
-  // Timeouts count ticks, so that a stall of this node's own is not blamed on the leader.
-  private static final Duration TICK = Duration.ofMillis(50);
-  private static final int TICKS_TO_SUSPECT = 19;
-  private static final int TICKS_OF_SPREAD = 6;
-  private static final int TICKS_IN_TOUCH = 10;
-  private static final int TICKS_TO_GIVE_WAY = 40;
+  private static final int TICKS_TO_RETRY = 2;
+  private static final int TICKS_OF_SPREAD = 3;
+  private static final int TICKS_IN_TOUCH = Timeouts.ticks(Duration.ofMillis(500));
+  private static final int TICKS_TO_GIVE_WAY = Timeouts.ticks(Duration.ofSeconds(2));
   private static final Duration VOTE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(1);
   private static final int ENTRIES_TO_STEP_BACK = 64;
@@ -56,6 +51,7 @@ public final class Voter {
   private final List<Peer> peers;
   private final Log log;
   private final TermFile termFile;
+  private final Timeouts timeouts = new Timeouts();
 
   private long term;
   private int uninformedBy;
@@ -65,6 +61,7 @@ public final class Voter {
   /** The index to reach in this term to become trusted, once a leader has named it. */
   private long catchUpIndex = Long.MAX_VALUE;
 
+  private long lastLeaderTerm;
   private long promiseEnd;
   private int ticksToCampaign;
   private long patientTicks;
@@ -102,6 +99,11 @@ public final class Voter {
     server.on(Messages.VOTE, this::vote);
     server.answer(Messages.HEARTBEAT, it -> new Pulse(heartbeat(it), trusted && inTouchTicks > 0));
     env.metrics().gauge("store_term", "The latest term of the store's log.", () -> term);
+    env.metrics()
+        .gauge(
+            "store_election_timeout_millis",
+            "How long a silent sequencer is waited for.",
+            () -> timeouts.ticksToSuspect() * Timeouts.TICK.toMillis());
     env.metrics().gauge("store_trusted", "1 once this voter has caught up.", () -> trusted ? 1 : 0);
     env.metrics().gauge("store_log_index", "The last entry of the log.", log::lastIndex);
     env.metrics().gauge("store_log_start", "The first entry of the log.", log::firstIndex);
@@ -113,7 +115,7 @@ public final class Voter {
               term = Math.max(saved, log.lastTerm());
               LOG.info("term {}, entries {} to {}", term, log.firstIndex(), log.lastIndex());
               peers.forEach(this::askTerm);
-              Futures.every(env, TICK, this::tick);
+              Futures.every(env, Timeouts.TICK, this::tick);
               return Done.DONE;
             });
   }
@@ -147,11 +149,11 @@ public final class Voter {
             .handle(
                 (ballot, error) -> {
                   if (error != null) {
-                    env.schedule(TICK, () -> askTerm(peer));
+                    env.schedule(Timeouts.TICK, () -> askTerm(peer));
                   } else {
                     observe(ballot.term());
                     uninformedBy--;
-                    campaignAfter(3);
+                    campaignAfter(TICKS_TO_RETRY);
                   }
                   return true;
                 }));
@@ -163,7 +165,7 @@ public final class Voter {
 
   /** For that long, a silent leader or follower is taken to be busy and not gone. */
   public void expectStall(Duration stall) {
-    patientTicks = Math.max(patientTicks, stall.dividedBy(TICK));
+    patientTicks = Math.max(patientTicks, Timeouts.ticks(stall) + Timeouts.LONGEST);
   }
 
   /** A client and this node hear each other. A leader that has none gives way to one that has. */
@@ -172,6 +174,7 @@ public final class Voter {
   }
 
   private void tick() {
+    timeouts.tick();
     boolean patient = patientTicks-- > 0;
     boolean inTouch = inTouchTicks-- > 0;
     strandedTicks =
@@ -183,10 +186,10 @@ public final class Voter {
         resign("no follower answers");
       } else if (strandedTicks > TICKS_TO_GIVE_WAY) {
         resign("the gateways reach another voter, and not this one");
-        campaignAfter(3 * TICKS_TO_SUSPECT);
+        campaignAfter(3 * Timeouts.LONGEST);
       }
     } else if (uninformedBy == 0 && --ticksToCampaign <= 0 && !promised() && !patient) {
-      campaignAfter(3);
+      campaignAfter(TICKS_TO_RETRY);
       // A candidate waits for slow disks, and a trial for nobody.
       if (election == null || election.candidacy.trial()) {
         new Election(true, term + 1).canvass();
@@ -213,7 +216,7 @@ public final class Voter {
       Leader resigned = leader;
       leader = null;
       resigned.stop();
-      campaignAfter(TICKS_TO_SUSPECT);
+      campaignAfter(Timeouts.LONGEST);
       listener.deposed();
     }
   }
@@ -235,8 +238,10 @@ public final class Voter {
     observe(leaderTerm);
     if (leaderTerm == term) {
       election = null;
-      promiseEnd = env.nanoTime() + PROMISE.toNanos();
-      campaignAfter(TICKS_TO_SUSPECT);
+      promiseEnd = env.nanoTime() + Timeouts.PROMISE.toNanos();
+      timeouts.heard(leaderTerm == lastLeaderTerm);
+      lastLeaderTerm = leaderTerm;
+      campaignAfter(timeouts.ticksToSuspect());
     }
     return term;
   }
@@ -304,13 +309,13 @@ public final class Voter {
       return completedFuture(new Ballot(term, granted, trusted));
     }
     observe(candidacy.term());
-    campaignAfter(TICKS_TO_SUSPECT);
+    campaignAfter(Timeouts.LONGEST);
     var ballot = new Ballot(term, true, trusted);
     return termFile
         .save(term)
         .thenApply(
             _ -> {
-              campaignAfter(TICKS_TO_SUSPECT);
+              campaignAfter(Timeouts.LONGEST);
               return ballot;
             });
   }

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -150,6 +151,34 @@ class StoreScenariosTest {
   void aPausedSequencerIsReplacedWithinTwoSeconds() {
     store.sequencer().pause();
     assertThat(sim.await(write(client, 1, "second"), Duration.ofSeconds(2)).committed()).isTrue();
+  }
+
+  @Test
+  void aSteadySequencerThatIsLostHoldsRequestsForLessThan600Millis() {
+    for (Consumer<Machine> fault :
+        List.<Consumer<Machine>>of(Machine::pause, Machine::kill, sim.network()::isolate)) {
+      sim.runFor(Duration.ofSeconds(10));
+      fault.accept(store.sequencer());
+      var rows =
+          write(client, 1, "second")
+              .thenCompose(_ -> client.snapshot(null))
+              .thenCompose(snapshot -> client.scan(snapshot, "t", key(0), null, 10));
+      assertThat(sim.await(rows, Duration.ofMillis(600))).hasSize(1);
+      sim.healAll();
+      store.awaitHealthy();
+    }
+  }
+
+  @Test
+  void aSequencerWhoseStallsGrowIsWaitedFor() {
+    sim.runFor(Duration.ofSeconds(10));
+    Machine crowded = store.sequencer();
+    long term = crowded.metric("store_term");
+    for (int millis : new int[] {250, 400, 650, 800}) {
+      crowded.pauseFor(Duration.ofMillis(millis));
+      sim.runFor(Duration.ofMillis(millis + 500));
+    }
+    assertThat(store.voters).allMatch(voter -> voter.metric("store_term") == term);
   }
 
   @Test
