@@ -137,7 +137,10 @@ public final class Machine {
     heapBytes = bytes;
   }
 
-  /** Each of its loops loses its core for some milliseconds after one task in so many, or with 0 never. */
+  /**
+   * Each of its loops loses its core for some milliseconds after one task in so many, or with 0
+   * never.
+   */
   public void setCores(int count, int preemptedOneIn) {
     cores = count;
     this.preemptedOneIn = preemptedOneIn;

@@ -110,7 +110,8 @@ public final class SimNetwork {
       if (result.isDone() || !client.process.alive) {
         return;
       }
-      if (host != null && !(isOpen(client.process.machine, host) && isOpen(host, client.process.machine))) {
+      if (host != null
+          && !(isOpen(client.process.machine, host) && isOpen(host, client.process.machine))) {
         sim.schedule(10 * RETRANSMIT_NANOS, null, this::arrive);
         return;
       }

@@ -131,7 +131,8 @@ final class SequencerClient {
 
   CompletableFuture<CommitResult> settle(long transaction, long snapshot) {
     var settle = new SequencerCalls.Settle(incarnation, snapshot, transaction);
-    return Futures.retry(env, SETTLE_PATIENCE, this::found, () -> callOnce(SequencerCalls.SETTLE, settle));
+    return Futures.retry(
+        env, SETTLE_PATIENCE, this::found, () -> callOnce(SequencerCalls.SETTLE, settle));
   }
 
   private <Q, R> CompletableFuture<R> callOnce(Method<Q, R> method, Q request) {

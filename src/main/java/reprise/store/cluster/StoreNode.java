@@ -68,9 +68,9 @@ public final class StoreNode {
         clientsOfLoop.computeIfAbsent(
             loop,
             _ -> {
- var shards = new ShardClient(loop, layout);
- return new Clients(shards, new SequencerClient(loop, layout, "", shards::avoid));
-});
+              var shards = new ShardClient(loop, layout);
+              return new Clients(shards, new SequencerClient(loop, layout, "", shards::avoid));
+            });
     return new LocalStore(loop, local, clients.shards, clients.voters, asyncCommit);
   }
 

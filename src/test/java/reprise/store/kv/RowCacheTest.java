@@ -80,7 +80,8 @@ class RowCacheTest {
   private void applyLog(SplittableRandom random, List<Future<Long>> readers) {
     long committed = 0;
     for (LogRecord.Timed record : log) {
-      while (reads.get() < decided * READS_PER_COMMIT && readers.stream().noneMatch(Future::isDone)) {
+      while (reads.get() < decided * READS_PER_COMMIT
+          && readers.stream().noneMatch(Future::isDone)) {
         Thread.yield();
       }
       cache.apply(record);
