@@ -1,13 +1,15 @@
 package reprise.store.kv;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
 import reprise.model.Hashes;
@@ -21,6 +23,7 @@ import reprise.model.Hashes;
  * here has not changed since {@link Table#fillTimestamp}, and a fill goes behind whatever versions
  * overtook it.
  */
+@SuppressWarnings("ReferenceEquality") // Versions, tables and the marker are told by identity.
 public final class RowCache {
   /** Larger rows are always read from the shards. */
   public static final int MAX_ROW_BYTES = 8 << 10;
@@ -31,22 +34,23 @@ public final class RowCache {
   /** A commit of more rows than this empties the table's cache, which takes no time. */
   private static final int BULK_ROWS = 1024;
 
-  /** What a key and a version take in the heap, beside their bytes. */
-  private static final int KEY_BYTES = 88;
+  /** What a version takes in the heap, beside its key and value. */
+  private static final int VERSION_BYTES = 80;
 
-  private static final int VERSION_BYTES = 56;
+  private static final int BYTES_PER_BUCKET = 128;
   private static final int MAX_VERSIONS = 64;
 
   /** A version that was replaced this many commits ago is seldom read. */
   private static final int RECENT_COMMITS = 1024;
 
-  private static final int MAX_EVICTION_STEPS = 256;
+  private static final int SWEEP_BUCKETS = 64;
+  private static final int MAX_SWEEPS = 64;
 
   private final long budget;
   private final AtomicLong bytes = new AtomicLong();
 
-  /** Every key, in the order in which eviction gives each a second chance. */
-  private final Queue<Key> clock = new ConcurrentLinkedQueue<>();
+  private final AtomicReferenceArray<@Nullable Version> buckets;
+  private final AtomicInteger hand = new AtomicInteger();
 
   private volatile Tables tables;
   private volatile long committed;
@@ -71,11 +75,13 @@ public final class RowCache {
   /** Starts empty, after the commit at {@code timestamp}. */
   public RowCache(long timestamp, long budgetBytes) {
     budget = budgetBytes;
+    buckets =
+        new AtomicReferenceArray<>(
+            Integer.highestOneBit(Math.clamp(budget / BYTES_PER_BUCKET, SWEEP_BUCKETS, 1 << 28)));
     applied = timestamp;
     tables = new Tables(timestamp);
   }
 
-  @SuppressWarnings("ReferenceEquality") // The marker is told from an empty value by identity.
   public static boolean isHeld(byte @Nullable [] value) {
     return value != NOT_HELD;
   }
@@ -90,7 +96,7 @@ public final class RowCache {
     Table table = current.byName.get(name);
     return table != null
         ? table
-        : current.byName.computeIfAbsent(name, _ -> new Table(current.since));
+        : current.byName.computeIfAbsent(name, _ -> new Table(name, current.since));
   }
 
   /** Takes each record before any snapshot can see it. */
@@ -111,7 +117,7 @@ public final class RowCache {
 
   private void write(WriteSet.TableWrites writes) {
     if (writes.scope() == WriteSet.Scope.CLEAR || writes.changes().size() > BULK_ROWS) {
-      tables.byName.put(writes.table(), new Table(applied));
+      tables.byName.put(writes.table(), new Table(writes.table(), applied));
       return;
     }
     Table table = table(writes.table());
@@ -122,19 +128,33 @@ public final class RowCache {
     }
   }
 
-  private void grow(long by) {
-    long total = bytes.addAndGet(by);
-    for (int step = 0; total > budget && step < MAX_EVICTION_STEPS; step++) {
-      Key key = clock.poll();
-      if (key == null) {
-        return;
-      }
-      Version newest = Objects.requireNonNull(key.table.rows.get(key));
-      if (newest.used || newest.since > committed || !key.table.rows.remove(key, newest)) {
-        newest.used = false;
-        clock.add(key);
-      } else {
-        total = bytes.addAndGet(-key.weight() - newest.weight);
+  /** Replaces a bucket's chain, unless another thread has changed it. */
+  private boolean swap(int bucket, @Nullable Version before, @Nullable Version after, long growth) {
+    if (!buckets.compareAndSet(bucket, before, after)) {
+      return false;
+    }
+    if (bytes.addAndGet(growth) > budget && growth > 0) {
+      evict();
+    }
+    return true;
+  }
+
+  /** Goes round the buckets, and spares what has been used since the last round. */
+  private void evict() {
+    for (int steps = 0; bytes.get() > budget && steps < MAX_SWEEPS; steps++) {
+      int first = hand.getAndAdd(SWEEP_BUCKETS);
+      for (int i = 0; i < SWEEP_BUCKETS; i++) {
+        int bucket = (first + i) & (buckets.length() - 1);
+        for (Version it = buckets.get(bucket); it != null; it = it.next) {
+          if (it.used || it.since > committed) {
+            it.used = false;
+          } else {
+            Version chain = buckets.get(bucket);
+            if (chain != null && chain.find(it.table, it.head, it.key) == it) {
+              swap(bucket, chain, chain.without(it), -it.weight);
+            }
+          }
+        }
       }
     }
   }
@@ -142,48 +162,41 @@ public final class RowCache {
   /** One table's rows, for the snapshots since it was last emptied. */
   public final class Table {
     private final long since;
-    private final ConcurrentHashMap<Key, Version> rows = new ConcurrentHashMap<>();
+    private final int offset;
 
-    private Table(long since) {
+    private Table(String name, long since) {
       this.since = since;
+      offset = HashCommon.murmurHash3(name.hashCode());
     }
 
     /** A key's value at a snapshot, null if it has no row, or {@link #NOT_HELD}. */
     public byte @Nullable [] read(byte[] key, long snapshot) {
-      Version version = snapshot < since ? null : rows.get(new Key(this, key));
-      for (; version != null; version = version.older) {
-        if (version.since <= snapshot) {
-          version.markUsed();
-          return version.value;
+      for (Version it = snapshot < since ? null : newest(key); it != null; it = it.older) {
+        if (it.since <= snapshot) {
+          it.markUsed();
+          return it.value;
         }
       }
       return NOT_HELD;
     }
 
     /**
-     * Reserves a place for a key that is not here. The caller must then {@link #fill} it, and after
-     * that complete {@code filled}.
+     * Reserves a place for a key, unless it is here. If it did, the caller must {@link #fill} the
+     * place, and then complete {@code fill}.
      */
-    public boolean reserve(byte[] bytes, Fill filled) {
-      var key = new Key(this, bytes);
-      Version newest = rows.get(key);
-      if (newest == null) {
-        var place = new Version(0, NOT_HELD, filled, null);
-        newest = rows.putIfAbsent(key, place);
-        if (newest == null) {
-          clock.add(key);
-          grow(key.weight() + place.weight);
-          return true;
-        }
+    public boolean reserve(byte[] key, Fill fill) {
+      Version known = newest(key);
+      if (known != null) {
+        known.markUsed();
+        return false;
       }
-      newest.markUsed();
-      return false;
+      return update(key, old -> old != null ? null : version(key, 0, NOT_HELD, fill, null));
     }
 
     /** The key's fill, if one is under way. */
     public @Nullable Fill filling(byte[] key) {
-      Version newest = rows.get(new Key(this, key));
-      return newest == null ? null : newest.filled;
+      Version known = newest(key);
+      return known == null ? null : known.fill;
     }
 
     /** Keys that were reserved before this call must be fetched at this timestamp, or later. */
@@ -191,89 +204,130 @@ public final class RowCache {
       return Math.max(since, committed);
     }
 
-    public void fill(byte[] bytes, Fill reservation, Fetched fetched) {
-      var key = new Key(this, bytes);
+    public void fill(byte[] key, Fill fill, Fetched fetched) {
+      update(key, old -> old == null || old.fill != fill ? null : old.endingIn(fetched));
+    }
+
+    private void push(byte[] key, long at, byte @Nullable [] value) {
+      update(key, old -> version(key, at, value, null, old == null ? null : old.worthKeeping(at)));
+    }
+
+    private @Nullable Version newest(byte[] key) {
+      long head = headOf(key);
+      Version chain = buckets.get(bucketOf(head));
+      return chain == null ? null : chain.find(this, head, key);
+    }
+
+    /** Replaces a key's versions, unless {@code change} gives null. Returns whether it did. */
+    private boolean update(byte[] key, UnaryOperator<@Nullable Version> change) {
+      long head = headOf(key);
+      int bucket = bucketOf(head);
       while (true) {
-        Version before = rows.get(key);
-        if (before == null || !reservation.equals(before.filled)) {
-          return;
+        Version chain = buckets.get(bucket);
+        Version old = chain == null ? null : chain.find(this, head, key);
+        Version changed = change.apply(old);
+        if (changed == null) {
+          return false;
         }
-        Version after = before.endingIn(fetched);
-        if (rows.replace(key, before, after)) {
-          grow(after.weight - before.weight);
-          return;
+        changed.used = true;
+        changed.next = chain == null || old == null ? chain : chain.without(old);
+        if (swap(bucket, chain, changed, changed.weight - (old == null ? 0 : old.weight))) {
+          return true;
         }
       }
     }
 
-    private void push(byte[] bytes, long at, byte @Nullable [] value) {
-      var key = new Key(this, bytes);
-      while (true) {
-        Version before = rows.get(key);
-        var after = new Version(at, value, null, before == null ? null : before.worthKeeping(at));
-        if (before == null && rows.putIfAbsent(key, after) == null) {
-          clock.add(key);
-          grow(key.weight() + after.weight);
-          return;
-        } else if (before != null && rows.replace(key, before, after)) {
-          after.used = true;
-          grow(after.weight - before.weight);
-          return;
-        }
-      }
+    /** Neighbouring integers have neighbouring buckets, in runs of sixteen. */
+    private int bucketOf(long head) {
+      return ((int) HashCommon.mix(head >>> 4) * 16 + ((int) head & 15) + offset)
+          & (buckets.length() - 1);
+    }
+
+    private Version version(
+        byte[] key,
+        long at,
+        byte @Nullable [] value,
+        @Nullable Fill fill,
+        @Nullable Version older) {
+      return new Version(
+          this, headOf(key), key.length == Long.BYTES ? null : key, at, value, fill, older);
     }
   }
 
-  /** A key of eight bytes, as every integer's is, needs no array. */
-  private static final class Key {
-    final Table table;
-    private final long head;
-    private final byte @Nullable [] bytes;
-
-    Key(Table table, byte[] key) {
-      this.table = table;
-      bytes = key.length == Long.BYTES ? null : key;
-      head = bytes == null ? Leaf.head(key) : Hashes.of(key);
-    }
-
-    int weight() {
-      return KEY_BYTES + (bytes == null ? 0 : bytes.length);
-    }
-
-    @Override
-    public boolean equals(Object other) {
-      return other instanceof Key key && head == key.head && Arrays.equals(bytes, key.bytes);
-    }
-
-    @Override
-    public int hashCode() {
-      return Long.hashCode(head);
-    }
+  /** A key of eight bytes, as every integer's is, is its own head, and needs no array. */
+  private static long headOf(byte[] key) {
+    return key.length == Long.BYTES ? Leaf.head(key) : Hashes.of(key);
   }
 
-  /** A key's value from a timestamp on, and through {@code older} its values before that. */
+  /**
+   * A key's value from a timestamp on, and through {@code older} its values before that. A key's
+   * newest version is also its link in a bucket's chain. So a row is two objects for the collector.
+   */
   private static final class Version {
+    final Table table;
+    final long head;
+    final byte @Nullable [] key;
     final long since;
     final byte @Nullable [] value;
     final @Nullable Version older;
 
-    /** Set while the oldest of these versions is a place that waits for its fill. */
-    final @Nullable Fill filled;
+    /** Set while the oldest of these versions is a place that waits for it. */
+    final @Nullable Fill fill;
 
-    final int count;
     final int weight;
+    final byte count;
+
+    /** The bucket's next key. It does not change once this is in the bucket. */
+    @Nullable Version next;
 
     /** A hint for eviction, so races on it do no harm. */
     boolean used;
 
-    Version(long since, byte @Nullable [] value, @Nullable Fill filled, @Nullable Version older) {
+    Version(
+        Table table,
+        long head,
+        byte @Nullable [] key,
+        long since,
+        byte @Nullable [] value,
+        @Nullable Fill fill,
+        @Nullable Version older) {
+      this.table = table;
+      this.head = head;
+      this.key = key;
       this.since = since;
       this.value = value;
       this.older = older;
-      this.filled = older == null ? filled : older.filled;
-      count = 1 + (older == null ? 0 : older.count);
-      weight =
-          VERSION_BYTES + (value == null ? 0 : value.length) + (older == null ? 0 : older.weight);
+      this.fill = older == null ? fill : older.fill;
+      count = (byte) (1 + (older == null ? 0 : older.count));
+      weight = VERSION_BYTES + length(key) + length(value) + (older == null ? 0 : older.weight);
+    }
+
+    private static int length(byte @Nullable [] bytes) {
+      return bytes == null ? 0 : bytes.length;
+    }
+
+    @Nullable Version find(Table ofTable, long withHead, byte @Nullable [] bytes) {
+      for (Version it = this; it != null; it = it.next) {
+        if (it.head == withHead
+            && it.table == ofTable
+            && (it.key == null
+                ? bytes == null || bytes.length == Long.BYTES
+                : Arrays.equals(it.key, bytes))) {
+          return it;
+        }
+      }
+      return null;
+    }
+
+    /** This chain but for one of its links. */
+    @Nullable Version without(Version link) {
+      if (this == link) {
+        return next;
+      }
+      Version copy = over(older);
+      copy.used = used;
+      copy.next = Objects.requireNonNull(next).without(link);
+      return copy;
     }
 
     void markUsed() {
@@ -282,20 +336,28 @@ public final class RowCache {
       }
     }
 
+    /** Copied, so that an old version does not keep an old chain alive. */
     Version worthKeeping(long now) {
-      return newest(since < now - RECENT_COMMITS ? 1 : count < MAX_VERSIONS ? count : count / 2);
+      int kept = since < now - RECENT_COMMITS ? 1 : count < MAX_VERSIONS ? count : count / 2;
+      return kept < count ? newest(kept) : over(older);
     }
 
     private Version newest(int kept) {
-      return older == null || kept >= count
-          ? this
-          : new Version(since, value, null, kept == 1 ? null : older.newest(kept - 1));
+      return older == null
+          ? over(null)
+          : kept > 1
+              ? over(older.newest(kept - 1))
+              : new Version(table, head, key, since, value, null, null);
     }
 
     Version endingIn(Fetched fetched) {
       return older == null
-          ? new Version(fetched.since, fetched.value, null, null)
-          : new Version(since, value, null, older.endingIn(fetched));
+          ? new Version(table, head, key, fetched.since, fetched.value, null, null)
+          : over(older.endingIn(fetched));
+    }
+
+    private Version over(@Nullable Version others) {
+      return new Version(table, head, key, since, value, fill, others);
     }
   }
 }
