@@ -26,6 +26,7 @@ import reprise.node.Roles;
 import reprise.plan.build.Planning;
 import reprise.plan.format.Plan;
 import reprise.plan.read.PlanRepair;
+import reprise.plan.read.Plans;
 import reprise.plan.read.Trace;
 import reprise.replay.coordinator.Replays;
 import reprise.replay.fleet.Fleet;
@@ -122,6 +123,8 @@ final class ReplayCommand extends ClusterCommand {
   boolean resume;
 
   @Mixin ReplayCommands.Trust trust = new ReplayCommands.Trust();
+
+  private CompletableFuture<?> planStored = Futures.done();
 
   /** What {@code --json} prints. */
   record Summary(
@@ -232,15 +235,48 @@ final class ReplayCommand extends ClusterCommand {
     Instant now = Instant.ofEpochMilli(env.wallMicros() / 1000);
     String run = new Runs(env, in.vault).newName(now);
     Supplier<CompletableFuture<RunInfo>> plan =
-        () ->
-            Planning.findOrBuild(
-                    env, in.context.cluster(), in.vault, in.capture, in.context.progress())
-                .thenCompose(built -> narrowed(newRun(run, now, built), in))
-                .whenComplete((_, _) -> windDownOnInterrupt(in, slices != null));
+        () -> plan(in).thenCompose(built -> narrowed(newRun(run, now, built), in));
     return (slices != null
-            ? in.fleet.start(in.capture, run, slices, plan)
-            : plan.get().thenCompose(info -> in.replays.start(in.capture, info, stopAfter())))
-        .thenCompose(result -> report(in, run, result));
+            ? in.fleet.start(
+                in.capture,
+                run,
+                slices,
+                () -> plan.get().whenComplete((_, _) -> windDownOnInterrupt(in, true)))
+            : planAndRestore(in, plan)
+                .whenComplete((_, _) -> windDownOnInterrupt(in, false))
+                .thenCompose(info -> in.replays.start(in.capture, info, stopAfter())))
+        .thenCompose(result -> planStored.thenCompose(_ -> report(in, run, result)));
+  }
+
+  /** A plan that could not be stored is finished by the next reader who misses a part of it. */
+  private CompletableFuture<Plan> plan(Session in) {
+    Context context = in.context;
+    return Planning.findOrDraft(
+            context.env(),
+            context.cluster(),
+            in.vault,
+            in.capture,
+            Planning.Options.DEFAULT,
+            context.progress())
+        .thenApply(
+            draft -> {
+              planStored = draft.stored().exceptionally(_ -> draft.plan());
+              return draft.plan();
+            });
+  }
+
+  /** The base is restored while the capture is being planned, if it has yet to be. */
+  private CompletableFuture<RunInfo> planAndRestore(
+      Session in, Supplier<CompletableFuture<RunInfo>> plan) {
+    return new Plans(in.context.env(), in.vault)
+        .find(in.capture)
+        .thenCompose(
+            found -> {
+              CompletableFuture<RunInfo> planned = plan.get();
+              return found.isPresent() || noRestore || from != null
+                  ? planned
+                  : in.replays.restoreDuring(planned, in.capture).thenCompose(_ -> planned);
+            });
   }
 
   private CompletableFuture<Reply> goOn(Session in) {

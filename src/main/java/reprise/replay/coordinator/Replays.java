@@ -58,6 +58,7 @@ public final class Replays {
   private final Progress progress;
   private CompletableFuture<Done> interrupted = new CompletableFuture<>();
   private @Nullable List<StatementName> toAccept;
+  private boolean restored;
 
   /** Those of the slice that is being run, if it is one, and any others that are known. */
   private List<Cut> cuts = List.of();
@@ -104,6 +105,19 @@ public final class Replays {
   /** Puts the capture's base into the test database. Refused while a replay is running. */
   public CompletableFuture<Done> restore(Manifest capture) {
     return clearTestSide(capture).thenCompose(_ -> database.restore(capture, progress));
+  }
+
+  /** Restores for the run that is started next. It shows progress once the other work is done. */
+  public CompletableFuture<?> restoreDuring(CompletableFuture<?> other, Manifest capture) {
+    Progress later =
+        (phase, done, total, detail) -> {
+          if (other.isDone()) {
+            progress.update(phase, done, total, detail);
+          }
+        };
+    return clearTestSide(capture)
+        .thenCompose(_ -> Futures.retry(env, Job.PATIENCE, () -> database.restore(capture, later)))
+        .thenRun(() -> restored = true);
   }
 
   /** Runs a new replay, up to request {@code until}. One that is refused leaves no run behind. */
@@ -289,12 +303,14 @@ public final class Replays {
 
   private CompletableFuture<RunResult> begin(Job job) {
     Manifest capture = job.capture();
+    boolean restore = job.info().restore() && !restored;
+    restored = false;
     progress.update("preparing the test database", 0, 0, "");
     return Futures.retry(
             env,
             Job.PATIENCE,
             () ->
-                (job.info().restore()
+                (restore
                         ? job.database().restoreIf(job.log()::checkCurrent, capture, progress)
                         : job.log().checkCurrent())
                     .thenCompose(_ -> job.database().checkReady(capture)))
