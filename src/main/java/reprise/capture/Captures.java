@@ -46,13 +46,6 @@ public final class Captures {
   /** What {@link #verify} found of each part that the capture needs. */
   public record Verified(Manifest capture, List<Vault.Copies> parts) {}
 
-  /** The row changes that a capture's streams have kept, and how many commits they should have. */
-  public record Changes(List<ChangeBlock> blocks, long commits) {
-    public boolean complete() {
-      return blocks.stream().mapToLong(ChangeBlock::commits).sum() == commits;
-    }
-  }
-
   private final Env env;
   private final Vault vault;
   private final Catalog catalog;
@@ -247,15 +240,16 @@ public final class Captures {
                     .toList());
   }
 
-  /** Of a complete capture, whose streams have as many commits as production made. */
-  public CompletableFuture<Changes> changes(Manifest capture) {
+  /** The row changes that a complete capture's gateways kept, if those are all that were made. */
+  public CompletableFuture<Optional<List<ChangeBlock>>> changes(Manifest capture) {
     return Futures.done()
         .thenCompose(_ -> seals(requireComplete(capture)))
         .thenApply(
-            seals ->
-                new Changes(
-                    seals.values().stream().flatMap(seal -> seal.changes().stream()).toList(),
-                    seals.values().stream().mapToLong(seal -> seal.totals().commits()).sum()));
+            seals -> {
+              var all = seals.values().stream().flatMap(seal -> seal.changes().stream()).toList();
+              Long made = requireNonNull(capture.closing()).commits();
+              return Optional.of(all).filter(_ -> made != null && made == ChangeBlock.commits(all));
+            });
   }
 
   /** Refused, naming the place, if no good copy is left. */

@@ -1,5 +1,6 @@
 package reprise.capture;
 
+import java.util.List;
 import reprise.capture.block.Packing;
 import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
@@ -36,6 +37,10 @@ public record ChangeBlock(String key, long lowest, long highest, int commits, in
   /** Whether it may hold a commit with a number above {@code after}, up to {@code through}. */
   public boolean overlaps(long after, long through) {
     return highest > after && lowest <= through && after < through;
+  }
+
+  public static long commits(List<ChangeBlock> blocks) {
+    return blocks.stream().mapToLong(ChangeBlock::commits).sum();
   }
 
   public static void read(byte[] stored, Visitor visitor) {

@@ -1,5 +1,8 @@
 package reprise.capture;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -73,9 +76,8 @@ public final class ReplayedChanges {
   /** Waits a while for seals that hold exactly the capture's commits, and fails without them. */
   public CompletableFuture<Done> adopt(Manifest capture, String run) {
     String folder = folder(capture, run);
-    return new Captures(env, vault)
-        .changes(capture)
-        .thenCompose(own -> Futures.retry(env, SEAL_PATIENCE, () -> sealed(folder, own.commits())))
+    return commits(capture)
+        .thenCompose(made -> Futures.retry(env, SEAL_PATIENCE, () -> sealed(folder, made)))
         .thenCompose(blocks -> vault.put(folder, ADOPTED, BLOCKS.encode(blocks)));
   }
 
@@ -110,6 +112,22 @@ public final class ReplayedChanges {
     return vault.folders(capture.folder() + FOLDERS);
   }
 
+  /** The earliest captures do not have production's count, so their requests are counted. */
+  private CompletableFuture<Long> commits(Manifest capture) {
+    Long made = requireNonNull(capture.closing()).commits();
+    long[] found = {0};
+    return made != null
+        ? completedFuture(made)
+        : new Captures(env, vault)
+            .read(
+                capture,
+                (_, batch) -> {
+                  found[0] += batch.stream().filter(it -> it.key().minor() == 0).count();
+                  return Futures.done();
+                })
+            .thenApply(_ -> found[0]);
+  }
+
   private CompletableFuture<List<ChangeBlock>> sealed(String folder, long commits) {
     var blocks = new ArrayList<ChangeBlock>();
     return vault
@@ -118,7 +136,7 @@ public final class ReplayedChanges {
         .thenApply(
             seals -> {
               seals.forEach(seal -> seal.map(BLOCKS::decode).ifPresent(blocks::addAll));
-              if (!new Captures.Changes(blocks, commits).complete()) {
+              if (ChangeBlock.commits(blocks) != commits) {
                 throw Failure.unreachable("the replay did not keep the rows of every commit");
               }
               return blocks;

@@ -185,8 +185,8 @@ public final class RowChanges {
         .changes(capture)
         .thenCompose(
             own ->
-                own.complete()
-                    ? completedFuture(Optional.of(new Index(capture.folder(), false, own.blocks())))
+                own.isPresent()
+                    ? completedFuture(Optional.of(new Index(capture.folder(), false, own.get())))
                     : replayed
                         .find(capture)
                         .thenApply(

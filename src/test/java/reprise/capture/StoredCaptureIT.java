@@ -31,9 +31,16 @@ class StoredCaptureIT {
       cluster.json("capture", "verify", "stored");
       assertThat(cluster.run("capture", "export", "stored").expect(0).out())
           .isEqualTo(Files.readString(stored.resolve("export.jsonl")));
+      if (stored.endsWith("format-1")) {
+        assertThat(cluster.run("replay", "stored", "--slices", "3").expect(3).out())
+            .contains("no row changes");
+      }
       JsonNode run = cluster.json("replay", "stored", "--speed", "max");
       assertThat(run.get("verdict").asString()).isEqualTo("consistent");
       assertThat(run.get("reads_compared").asLong()).isGreaterThanOrEqualTo(60);
+      JsonNode sliced = cluster.json("replay", "stored", "--speed", "max", "--slices", "3");
+      assertThat(sliced.get("verdict").asString()).isEqualTo("consistent");
+      assertThat(sliced.get("reads_compared")).isEqualTo(run.get("reads_compared"));
     }
   }
 }

@@ -33,6 +33,7 @@ final class Coordinator {
   private final Ledger ledger;
   private final Pacer pacer;
   private final Watch watch;
+  private final FirstReplay firstReplay;
 
   private long comparedAtLoss = -1;
   private long advancedNanos;
@@ -44,6 +45,7 @@ final class Coordinator {
     ledger = new Ledger(job, from, timings);
     pacer = new Pacer(env, job.info(), ledger::nextEpoch);
     watch = new Watch(job.info(), job.requests(), ledger, pacer, job.progress());
+    firstReplay = new FirstReplay(job);
   }
 
   /** Fences the test database's earlier attempt, and names the next. */
@@ -88,6 +90,7 @@ final class Coordinator {
                 job.gateways()
                     .askAll(GateControl.FENCE, job.claim())
                     .thenApply(found -> choose(found, suspects)))
+        .thenCombine(firstReplay.decided(), (gateways, _) -> gateways)
         .thenCompose(
             gateways -> {
               if (gateways.isEmpty()) {
@@ -166,7 +169,7 @@ final class Coordinator {
         job.info().asyncCommit(),
         job.capture().name(),
         job.info().slice(),
-        null);
+        firstReplay.folder());
   }
 
   private CompletableFuture<RunResult> conclude(CompletableFuture<Ending> attempt) {
@@ -234,7 +237,8 @@ final class Coordinator {
                     standing,
                     "its final state could not be read: " + Failure.describe(error),
                     true))
-        .thenCompose(this::save);
+        .thenCompose(this::save)
+        .thenCompose(result -> firstReplay.ended(result).thenApply(_ -> result));
   }
 
   private CompletableFuture<RunResult> stop(Ending.Stopped stopped) {

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reprise.capture.ReplayedChanges;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.replay.ReplayBackend;
@@ -91,19 +92,17 @@ public final class Gate {
       attemptNumber = join.number();
       held =
           new HeldAttempt(
-              env,
-              loops(),
-              cluster,
-              loop ->
-                  SliceSessions.around(
-                      loop,
-                      vaultOf(loop),
-                      backend.join(join.attempt(), loop, join.asyncCommit()),
-                      join),
-              join,
-              replayed::increment);
+              env, loops(), cluster, loop -> sessions(join, loop), join, replayed::increment);
     }
     return held == null ? Futures.done() : held.joined();
+  }
+
+  private ReplayBackend.Sessions sessions(Join join, Env loop) {
+    ReplayBackend.Sessions database = backend.join(join.attempt(), loop, join.asyncCommit());
+    String folder = join.changesFolder();
+    return folder == null
+        ? SliceSessions.around(loop, vaultOf(loop), database, join)
+        : new KeepingSessions(database, new ReplayedChanges(loop, vaultOf(loop)).keeper(folder));
   }
 
   private Vault vaultOf(Env loop) {

@@ -81,7 +81,7 @@ final class CutScan {
 
   /** The index lists as many commits as production made. */
   private void check(RowChanges.Index index) {
-    long made = index.blocks().stream().mapToLong(ChangeBlock::commits).sum();
+    long made = ChangeBlock.commits(index.blocks());
     long found = stateAfter(END).commits();
     if (found != made) {
       throw wrong("it has the rows of %s commits, and production made %s".formatted(found, made));

@@ -48,7 +48,7 @@ class CutsTest {
 
   /** A block this small is stored without compression. */
   private void alterChanges(Manifest capture, String from, String to) {
-    String key = sim.await(production.captures.changes(capture)).blocks().getFirst().key();
+    String key = sim.await(production.captures.changes(capture)).orElseThrow().getFirst().key();
     vault.alter(
         capture.folder(),
         key,

@@ -2,6 +2,7 @@ package reprise.store.backend;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import java.time.Instant;
@@ -37,6 +38,7 @@ import reprise.run.RunResult.Verdict;
 import reprise.run.Slice;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
+import reprise.runtime.Node;
 import reprise.runtime.Progress;
 import reprise.runtime.Shape;
 import reprise.sim.SimCluster;
@@ -82,6 +84,19 @@ class SlicesTest {
       sliced = sliced.plus(result.counts());
     }
     assertThat(sliced).isEqualTo(whole);
+  }
+
+  /** Gateways with next to no heap keep no row changes, as those of earlier releases. */
+  @Test
+  void aCaptureWithoutRowChangesGetsThemFromAConsistentReplay() {
+    var history = new History(3, 1500, 16);
+    List<Slice> slices = history.randomSlices();
+    assertThat(history.run(null, "lost-write").result.verdict()).isEqualTo(Verdict.REGRESSIONS);
+    assertThatThrownBy(() -> history.run(slices.getLast(), ""))
+        .hasMessageContaining("no row changes");
+    assertThat(history.run(null, "").result.verdict()).isEqualTo(Verdict.CONSISTENT);
+    assertThat(slices.stream().map(it -> history.run(it, "").result.verdict()))
+        .containsOnly(Verdict.CONSISTENT);
   }
 
   @Test
@@ -225,14 +240,21 @@ class SlicesTest {
     final Replays replays;
     private final Reports reports;
     private final List<Transaction> transactions = new ArrayList<>();
-    private final Map<Long, byte[]> changes;
+    private final RowChanges changes;
     private int runs;
 
     History(long seed, int millis) {
+      this(seed, millis, 8L << 30);
+    }
+
+    History(long seed, int millis, long gatewayHeapBytes) {
       sim = new Simulation(seed);
       var nodes = new SimCluster(sim, Shape.DEFAULT);
       nodes.bootAll();
       Cluster cluster = nodes.cluster();
+      for (Node gateway : cluster.nodes(Node.Role.GATEWAY, Node.Side.PRODUCTION)) {
+        nodes.machine(gateway).setHeap(gatewayHeapBytes);
+      }
       Env env = sim.client("user");
       Vault vault = Vaults.connect(env, cluster);
       var captures = new Captures(env, vault);
@@ -242,7 +264,7 @@ class SlicesTest {
       database = StoreBackend.testDatabase(env, cluster);
       replays = new Replays(env, cluster, vault, database, Progress.NONE);
       reports = new Reports(env, cluster, vault);
-      changes = sim.await(new RowChanges(env, vault).between(capture, 1, plan.requests() + 1));
+      changes = new RowChanges(env, vault);
       var requests = new ArrayList<Request>();
       sim.await(captures.read(capture, (_, batch) -> completedFuture(requests.addAll(batch))));
       var latest = new HashMap<Long, Transaction>();
@@ -288,7 +310,8 @@ class SlicesTest {
 
     /** Whether {@code --inject lost-write} drops one of the rows that this commit stores. */
     boolean losesARow(long commit) {
-      WriteSet writes = Codecs.WRITES.decode(changes.get(commit));
+      WriteSet writes =
+          Codecs.WRITES.decode(sim.await(changes.between(capture, commit, commit + 1)).get(commit));
       var store = new MemoryStore();
       var ticket = new Ticket(store.beginAttempt("run", true, "lost-write").join(), commit);
       store.commit(store.snapshot(null).join(), writes, ticket).join();
