@@ -76,6 +76,8 @@ class RestoreIT {
             ' FOR VALUES WITH (MODULUS 120, REMAINDER %1$s)', i);
         END LOOP; END $$;
         CREATE INDEX ON hashed (n); INSERT INTO hashed SELECT unnest(enum_range(NULL::mood)), 1;
+        CREATE TRIGGER same BEFORE UPDATE ON hashed FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger();
+        ALTER TABLE h7 DISABLE TRIGGER same;
         CREATE TABLE bare (); INSERT INTO bare DEFAULT VALUES;
         CREATE SEQUENCE untouched START 7; SELECT lo_from_bytea(4242, 'kept');
         """);

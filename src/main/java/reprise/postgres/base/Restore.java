@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -37,6 +38,15 @@ public final class Restore {
         ('max_parallel_maintenance_workers', 7)) AS wanted (name, lowest) USING (name)
       """;
 
+  private static final String CLOSED_SCHEMAS =
+      """
+      SELECT quote_ident(nspname) FROM pg_namespace WHERE nspname <> 'reprise'
+        AND pg_has_role(nspowner, 'USAGE') AND NOT has_schema_privilege('public', oid, 'CREATE')
+      """;
+
+  /** The server reads the bounds of all earlier partitions as it attaches each. */
+  private static final int MOST_REHEARSED_PARTITIONS = 100;
+
   private static final Pattern ADD_KEY = Pattern.compile("(?ms)^(ALTER TABLE .*?);$");
 
   private final Database server;
@@ -46,7 +56,7 @@ public final class Restore {
   private final Archive archive;
   private final Archive base;
   private final Parts parts;
-  private final List<String> leftOut = new ArrayList<>();
+  private final List<String> leftOut = new CopyOnWriteArrayList<>();
 
   /** Whether the capture has put in doubt the requests that call such code by its name. */
   private final boolean doubtsImmutableCode;
@@ -79,7 +89,7 @@ public final class Restore {
           "CREATE TABLE reprise.production AS SELECT %s::text AS database"
               .formatted(Database.literal(listing.database())));
       var paths = new SearchPaths(database, shell, production);
-      define(entries, remotes, paths);
+      define(database, entries, remotes, paths);
       if (!remotes.neededByRows().isEmpty()) {
         throw Failure.refused(needsTrust(remotes));
       }
@@ -106,10 +116,16 @@ public final class Restore {
   public void rehearse() {
     create();
     try (var database = open()) {
-      List<Entry> entries = archive.list(url).entries();
+      var entries = new ArrayList<>(archive.list(url).entries());
+      boolean detached =
+          only(entries, "TABLE ATTACH").size() > MOST_REHEARSED_PARTITIONS
+              && entries.removeIf(it -> it.is("(TABLE|INDEX) ATTACH"));
       var remotes = new Remotes(database, Set.of());
-      define(entries, remotes, new SearchPaths(database, shell, production));
-      build(buildIndexes(database, entries), List.of("--section=post-data"));
+      define(database, entries, remotes, new SearchPaths(database, shell, production));
+      build(
+          buildIndexes(database, entries),
+          List.of("--section=post-data"),
+          it -> detached && it.is("TRIGGER|COMMENT"));
       if (!remotes.neededByRows().isEmpty()) {
         LOG.warn("{}", needsTrust(remotes));
       }
@@ -139,12 +155,28 @@ public final class Restore {
     return database;
   }
 
+  /** Only a superuser can give an object to an owner who may not create any in its schema. */
+  private void define(Database database, List<Entry> entries, Remotes remotes, SearchPaths paths) {
+    if (database.isSuperuser()) {
+      defineInStretches(entries, remotes, paths);
+      return;
+    }
+    restore(only(entries, "SCHEMA"), List.of(), _ -> false);
+    List<String> closed = database.column(CLOSED_SCHEMAS);
+    closed.forEach(schema -> database.execute("GRANT CREATE ON SCHEMA " + schema + " TO PUBLIC"));
+    defineInStretches(
+        entries.stream().filter(it -> !it.is("(ACL - )?SCHEMA")).toList(), remotes, paths);
+    closed.forEach(
+        schema -> database.execute("REVOKE CREATE ON SCHEMA " + schema + " FROM PUBLIC"));
+    restore(only(entries, "ACL - SCHEMA"), List.of(), _ -> false);
+  }
+
   /**
    * Loading rows runs the database's code, so that is made safe and runnable first. So it is before
    * a table whose definition the server plans, as it does a generated column's or a partition
    * key's.
    */
-  private void define(List<Entry> entries, Remotes remotes, SearchPaths paths) {
+  private void defineInStretches(List<Entry> entries, Remotes remotes, SearchPaths paths) {
     Set<Long> planned =
         production.relations().stream()
             .filter(
@@ -189,7 +221,10 @@ public final class Restore {
       Archive others = base.select(parts.others());
       restore(others, others.list(url).entries(), List.of(), _ -> false, BUILDING);
     }
-    build(buildIndexes(database, entries), List.of("--section=data", "--section=post-data"))
+    build(
+            buildIndexes(database, entries),
+            List.of("--section=data", "--section=post-data"),
+            it -> it.is(FOREIGN_KEY + "|COMMENT"))
         .forEach(
             (entry, reason) -> {
               if (!(entry.is(FOREIGN_KEY) && addUnchecked(database, entry))) {
@@ -223,11 +258,12 @@ public final class Restore {
   }
 
   /** Event triggers come last, so that they see nothing of the restore. */
-  private Map<Entry, String> build(List<Entry> entries, List<String> sections) {
+  private Map<Entry, String> build(
+      List<Entry> entries, List<String> sections, Predicate<Entry> mayFail) {
     return restore(
         entries.stream().filter(it -> !it.is(REFRESH + "|" + EVENT_TRIGGER)).toList(),
         sections,
-        it -> it.is(PUBLICATION) || (hasRows && it.is(FOREIGN_KEY + "|COMMENT")),
+        mayFail.or(it -> it.is(PUBLICATION)),
         BUILDING);
   }
 
@@ -273,6 +309,16 @@ public final class Restore {
     }
   }
 
+  private void noteDenied(Entry entry, String reason) {
+    if (!entry.is("COMMENT")) {
+      LOG.warn(
+          "the test URL's user may not restore all of {}, or give it to its owner: {}",
+          entry.description(),
+          reason);
+      leftOut.add("all of " + entry.description() + " without more rights");
+    }
+  }
+
   private void leaveOut(Entry entry, String reason) {
     LOG.warn("{} is left out: {}", entry.description(), reason);
     leftOut.add(entry.description());
@@ -304,11 +350,11 @@ public final class Restore {
     var session = new ArrayList<>(List.of(settings));
     session.add("-c default_transaction_read_only=off -c synchronous_commit=off");
     server.timeouts().forEach(timeout -> session.add("-c " + timeout + "=0"));
-    return dump.restore(
-        url,
-        entries,
-        options,
-        String.join(" ", session),
-        new RestoreErrors(entries, mayFail, hasRows));
+    var errors = new RestoreErrors(entries, mayFail, hasRows);
+    try {
+      return dump.restore(url, entries, options, String.join(" ", session), errors);
+    } finally {
+      errors.denied.forEach(this::noteDenied);
+    }
   }
 }

@@ -17,11 +17,20 @@ final class RestoreErrors {
   /** The server's reasons that name only objects. Any other, such as a RAISE, may show a value. */
   private static final Pattern WITHOUT_VALUES =
       Pattern.compile(
-          "could not create (unique index|exclusion constraint) \"[^\"]*\"$"
-              + "|violates [a-z -]*constraint( \"[^\"]*\")?$|No space left on device|out of memory"
-              + "|permission denied|must be superuser|server closed the connection"
-              + "|terminating connection|has no handler|"
+          "could not create (unique index|exclusion constraint) \"[^\"]*\"$|violates [a-z"
+              + " -]*constraint( \"[^\"]*\")?$|No space left on device|out of memory|permission"
+              + " denied|must be (superuser|owner of|member of role)|server closed the"
+              + " connection|terminating connection|has no handler|"
               + Remotes.CUT_OFF);
+
+  /** What only a superuser, or another role, may do. */
+  private static final Pattern DENIED =
+      Pattern.compile(
+          "ERROR: +(must be (superuser|owner of|member of role|able to SET ROLE)|permission denied"
+              + " (to (create|change|set)|for language))");
+
+  /** The entries that failed so, with their reasons. */
+  final Map<Entry, String> denied = new LinkedHashMap<>();
 
   private final List<Entry> entries;
   private final Predicate<Entry> mayFail;
@@ -55,6 +64,10 @@ final class RestoreErrors {
     String reason = shown(line.substring(ERROR.length()));
     if (current != null && mayFail.test(current)) {
       failed.putIfAbsent(current, reason);
+    } else if (current != null
+        && (denied.containsKey(current)
+            || (DENIED.matcher(line).find() && !current.is("TABLE DATA")))) {
+      denied.putIfAbsent(current, reason);
     } else {
       fatal = current == null ? reason : current.description() + ": " + reason;
     }

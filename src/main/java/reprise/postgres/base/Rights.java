@@ -22,10 +22,10 @@ public record Rights(String owner, List<List<String>> grants) {
             """));
   }
 
-  /** Only a superuser replays other users' sessions, so any other user keeps the database. */
+  /** A user who lacks the owner's role keeps the database. */
   void applyTo(Database server, String database) {
     String quoted = Database.quote(database);
-    if (server.isSuperuser() && server.hasRole(owner)) {
+    if (server.mayActAs(owner)) {
       server.execute("ALTER DATABASE %s OWNER TO %s".formatted(quoted, Database.quote(owner)));
     }
     // Captures from earlier releases do not say who may connect.

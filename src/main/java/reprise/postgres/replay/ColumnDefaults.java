@@ -5,6 +5,7 @@ import java.util.Set;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.objects.Schema;
 import reprise.postgres.server.Database;
+import reprise.postgres.text.DatabaseName;
 import reprise.postgres.text.Repeatable;
 
 /** Makes the test database's defaults give back captured values. */
@@ -12,12 +13,14 @@ final class ColumnDefaults {
   static final String TAKE = "reprise.take";
 
   private final Database database;
+  private final DatabaseName name;
   private final Schema production;
   private final Schema test;
   private final ReplacedValues replaced;
 
   ColumnDefaults(Database database, Schema production, Schema test, ReplacedValues replaced) {
     this.database = database;
+    name = StandIns.nameOf(database);
     this.production = production;
     this.test = test;
     this.replaced = replaced;
@@ -49,7 +52,7 @@ final class ColumnDefaults {
    * A made-up value is still computed, so that its errors and its cost show, unless it cannot be.
    */
   private String standIn(Catalog.Relation table, Catalog.Column column) {
-    String fill = Repeatable.rewrite(column.fill());
+    String fill = Repeatable.rewrite(column.fill(), name);
     boolean cutOff =
         test.isCutOff(column.fill())
             || (production.isCutOff(column.fill())

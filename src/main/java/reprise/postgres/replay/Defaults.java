@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.base.Beginning;
@@ -27,6 +28,11 @@ final class Defaults {
               + " quote_all_identifiers row_security default_transaction_read_only"
               + " session_replication_role");
 
+  /** The setting with the user whose role a session has borrowed. */
+  static final String BORROWED = "reprise.borrowed";
+
+  private static final String RESTRICTED =
+      "SELECT name FROM pg_settings WHERE context ^@ 'superuser'";
   private static final String EVERYONE = "";
 
   /** One role's value of a setting, on production and in the test database, where it is known. */
@@ -38,6 +44,12 @@ final class Defaults {
   private final Map<String, List<String>> restored;
   private final Map<String, String> testServer;
 
+  /** The settings that the test URL's user may not give a session. */
+  private final List<String> restricted;
+
+  /** Whether a session can only take this user's role, and not become that user. */
+  private final Predicate<String> borrows;
+
   /** {@code restored} is as {@link AsRestored#roleSettings} gives it. */
   Defaults(
       Beginning beginning, Database database, Catalog test, Map<String, List<String>> restored) {
@@ -46,6 +58,9 @@ final class Defaults {
     this.test = test;
     production = beginning.moment().catalog();
     testServer = ServerSettings.of(database.url());
+    boolean superuser = database.isSuperuser();
+    restricted = superuser ? List.of() : database.column(RESTRICTED);
+    borrows = role -> !superuser && !role.equals(test.user()) && database.mayActAs(role);
   }
 
   /**
@@ -65,6 +80,11 @@ final class Defaults {
         .filter(name -> plain(name) != null)
         .forEach(name -> startup.put(name, Objects.requireNonNull(plain(name))));
     startup.putAll(own(role));
+    restricted.forEach(startup::remove);
+    if (borrows.test(role)) {
+      startup.putIfAbsent("role", role);
+      startup.put(BORROWED, role);
+    }
     return startup;
   }
 
@@ -152,6 +172,9 @@ final class Defaults {
     var differences = new ArrayList<String>();
     after.forEach((name, value) -> differences.add(name + isNow(name, value)));
     for (String role : roles(users)) {
+      own(role).keySet().stream()
+          .filter(name -> restricted.contains(name) && ALTER_RESULTS.contains(name))
+          .forEach(name -> differences.add(name + " of " + role + " needs a superuser"));
       reset(role).forEach(name -> differences.add(name + " of " + role + " was reset"));
       changed(role)
           .forEach((name, value) -> differences.add(name + " of " + role + isNow(name, value)));

@@ -178,9 +178,14 @@ final class SessionSetup {
         + Database.literal(name);
   }
 
+  /** A session that has only borrowed its user's role cannot become another user. */
   private static String set(String name, String value) {
-    return "SELECT pg_catalog.set_config(%s, pg_catalog.convert_from(%s, 'UTF8'), false)"
-        .formatted(Database.literal(name), Database.literal(bytea(value)));
+    String command =
+        "SELECT pg_catalog.set_config(%s, pg_catalog.convert_from(%s, 'UTF8'), false)"
+            .formatted(Database.literal(name), Database.literal(bytea(value)));
+    return name.equals("session_authorization")
+        ? command + " WHERE pg_catalog.current_setting('" + Defaults.BORROWED + "', true) IS NULL"
+        : command;
   }
 
   /** Text as its UTF-8 bytes, which no client encoding can change. */

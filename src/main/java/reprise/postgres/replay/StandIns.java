@@ -33,7 +33,8 @@ final class StandIns {
             database.column(
                 "SELECT relname FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace"
                     + " WHERE nspname = ?",
-                production)));
+                production)),
+        !database.isSuperuser());
   }
 
   /** The routines whose bare names a replay takes for those of the built-in ones. */

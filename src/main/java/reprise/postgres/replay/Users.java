@@ -55,8 +55,19 @@ final class Users {
           "the test server lacks the roles %s: pg_dumpall --roles-only --no-role-passwords copies them"
               .formatted(String.join(", ", missing)));
     }
-    if (!names.isEmpty() && !server.isSuperuser()) {
-      throw Failure.refused("only a superuser can replay the sessions of " + names);
+    String grants =
+        names.stream()
+            .filter(name -> !server.mayActAs(name))
+            .map(
+                name ->
+                    "GRANT %s TO %s;"
+                        .formatted(Database.quote(name), Database.quote(server.url().user())))
+            .collect(Collectors.joining(" "));
+    if (!grants.isEmpty()) {
+      throw Failure.refused(
+          "the test URL's user must be a superuser, or have the roles of the capture's users. Run"
+              + " this there: "
+              + grants);
     }
   }
 

@@ -180,6 +180,16 @@ public final class Database implements AutoCloseable {
     return !rows("SELECT FROM pg_roles WHERE rolname = ?", name).isEmpty();
   }
 
+  /** Whether the user has a role's rights, and may become that role. */
+  public boolean mayActAs(String role) {
+    String query =
+        """
+        SELECT FROM pg_roles WHERE rolname = ? AND pg_has_role(oid, 'USAGE') AND pg_has_role(oid,
+          CASE WHEN current_setting('server_version_num')::int < 160000 THEN 'MEMBER' ELSE 'SET' END)
+        """;
+    return !rows(query, role).isEmpty();
+  }
+
   /** Keeps a restored database's event triggers from seeing Reprise's own changes to it. */
   public void muteEventTriggers() {
     execute(

@@ -7,14 +7,21 @@ import reprise.sqltext.Token;
  * Finds where SQL names production's database, which a test database is not called.
  *
  * @param namesakes the relations in a schema that is called like production's database
+ * @param borrowsRoles whether a replay's sessions keep the test URL's user, who is no superuser,
+ *     and only take their own users' roles. Those users' names need a stand-in too.
  */
-public record DatabaseName(String production, String test, Set<String> namesakes) {
-  public static final DatabaseName UNKNOWN = new DatabaseName("", "", Set.of());
+public record DatabaseName(
+    String production, String test, Set<String> namesakes, boolean borrowsRoles) {
+  public static final DatabaseName UNKNOWN = new DatabaseName("", "", Set.of(), false);
 
   /** What a string that holds SQL, or an object's name, comes before or is the argument of. */
   private static final String TAKES_A_NAME =
       "(to_)?reg(class|type|proc|procedure)|(next|curr|set)val|pg_get_serial_sequence"
           + "|has_(table|column|any_column|sequence|function|type)_privilege";
+
+  /** Where a role is named, and no function may stand. */
+  private static final Set<String> BEFORE_A_ROLE =
+      Tokens.words("to authorization role for user as .");
 
   /** Whether a statement may hold the name in a string. */
   public static boolean mayBeInStringsOf(Tokens sql) {
@@ -32,6 +39,27 @@ public record DatabaseName(String production, String test, Set<String> namesakes
         && sql.is(index + 1, ".")
         && sql.is(index + 3, ".")
         && !namesakes.contains(sql.name(index + 2));
+  }
+
+  /** Whether the token asks for a session's user, and would get the test URL's. */
+  boolean asksForUser(Tokens sql, int index) {
+    return borrowsRoles
+        && sql.is(index, "session_user")
+        && !sql.isAny(index - 1, BEFORE_A_ROLE)
+        && !sql.isAny(0, Set.of("grant", "revoke"));
+  }
+
+  /** Whether the token is the NONE of a SET ROLE, which would lead to the test URL's user. */
+  boolean dropsRole(Tokens sql, int index) {
+    if (!borrowsRoles) {
+      return false;
+    }
+    int role = index - (sql.isAny(index - 1, Set.of("to", "=")) ? 2 : 1);
+    int set = role - (sql.isAny(role - 1, Set.of("local", "session")) ? 2 : 1);
+    return (sql.is(index, "none") || sql.string(index).equals("none"))
+        && sql.is(role, "role")
+        && sql.is(set, "set")
+        && (set == 0 || sql.isAny(set - 1, Tokens.BEFORE_COMMAND));
   }
 
   /** Whether the token is the target of a REINDEX. */

@@ -64,6 +64,10 @@ public final class Repeatable {
         replacement = "";
       } else if (database.isReindexed(sql, i)) {
         replacement = '"' + database.test().replace("\"", "\"\"") + '"';
+      } else if (database.asksForUser(sql, i)) {
+        replacement = "reprise.\"session_user\"()";
+      } else if (database.dropsRole(sql, i)) {
+        replacement = sql.is(i - 1, "role") ? "TO DEFAULT" : "DEFAULT";
       } else if (!standIns) {
         replacement = null;
       } else if (readsClock(sql, i) && KEYWORD_TYPES.containsKey(token.name())) {

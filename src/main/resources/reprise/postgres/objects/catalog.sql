@@ -43,15 +43,19 @@ WITH RECURSIVE spaces AS (
     LEFT JOIN pg_collation o ON o.oid = attcollation
     LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
   WHERE attnum > 0 AND NOT attisdropped AND c.relkind IN ('r', 'p', 'v', 'm', 'f')
+), column_lists AS (
+  SELECT attrelid AS listed, json_agg(json_build_object('name', attname, 'number', attnum,
+      'type', type::bigint, 'deterministic', deterministic, 'fill', fill,
+      'derived', attgenerated <> '') ORDER BY attnum) AS column_list,
+    string_agg(DISTINCT casts, ';') AS column_casts, string_agg(DISTINCT checks, ';') AS column_checks
+  FROM columns GROUP BY 1
+), ancestor_lists AS (
+  SELECT child, array_agg(p.relname ORDER BY depth DESC) AS ancestor_list
+  FROM ancestry JOIN pg_class p ON p.oid = ancestor GROUP BY 1
 ), relations AS (
   SELECT c.oid::bigint AS oid, relname AS name, format('%I.%I', nspname, relname) AS qualified,
     relkind::text AS kind,
-    ARRAY(SELECT p.relname FROM ancestry JOIN pg_class p ON p.oid = ancestor
-      WHERE child = c.oid ORDER BY depth DESC) AS ancestors,
-    (SELECT coalesce(json_agg(json_build_object('name', attname, 'number', attnum,
-        'type', type::bigint, 'deterministic', deterministic, 'fill', fill,
-        'derived', attgenerated <> '') ORDER BY attnum), '[]')
-      FROM columns WHERE attrelid = c.oid) AS columns,
+    coalesce(ancestor_list, '{}') AS ancestors, coalesce(column_list, '[]') AS columns,
     ARRAY(SELECT attname
       FROM pg_constraint k, unnest(conkey) WITH ORDINALITY AS u(number, place), pg_attribute
       WHERE conrelid = c.oid AND contype = 'p' AND NOT condeferrable
@@ -79,16 +83,18 @@ WITH RECURSIVE spaces AS (
     concat_ws(';', CASE WHEN relkind = 'v' THEN pg_get_viewdef(c.oid) END,
       (SELECT string_agg(concat_ws(';', pg_get_expr(polqual, polrelid),
         pg_get_expr(polwithcheck, polrelid)), ';') FROM pg_policy WHERE polrelid = c.oid),
-      (SELECT string_agg(DISTINCT casts, ';') FROM columns WHERE attrelid = c.oid)) AS on_access,
+      column_casts) AS on_access,
     concat_ws(';', CASE WHEN relkind = 'm' THEN pg_get_viewdef(c.oid) END,
       (SELECT string_agg(pg_get_constraintdef(oid), ';') FROM pg_constraint
         WHERE contype = 'c' AND conrelid = c.oid),
-      (SELECT string_agg(DISTINCT checks, ';') FROM columns WHERE attrelid = c.oid)) AS checks,
-    EXISTS (SELECT FROM pg_constraint WHERE condeferrable AND c.oid IN (conrelid, confrelid))
+      column_checks) AS checks,
+    c.oid IN (SELECT unnest(ARRAY[conrelid, confrelid]) FROM pg_constraint WHERE condeferrable)
       AS defers,
     EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid AND rulename <> '_RETURN') AS has_rules
   FROM pg_class c JOIN spaces s ON s.oid = relnamespace
-  WHERE relkind IN ('r', 'p', 'v', 'm', 'f')
+    -- Full joins are hashed or merged, however few relations stale statistics show.
+    FULL JOIN column_lists ON listed = c.oid FULL JOIN ancestor_lists ON child = c.oid
+  WHERE coalesce(relkind, '-') IN ('r', 'p', 'v', 'm', 'f')
 ), routines AS (
   SELECT name,
     CASE WHEN prokind = 'a' THEN 'aggregate'

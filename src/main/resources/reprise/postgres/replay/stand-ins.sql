@@ -25,6 +25,11 @@ BEGIN
   END LOOP;
 END $$;
 
+-- A session that only borrows its user's role is told that user's name.
+CREATE OR REPLACE FUNCTION reprise."session_user"() RETURNS name LANGUAGE sql STABLE PARALLEL SAFE AS $$
+  SELECT coalesce(pg_catalog.current_setting('reprise.borrowed', true)::name, session_user)
+$$;
+
 -- A question about production's database is one about this one.
 DO $$
 DECLARE
