@@ -41,6 +41,11 @@ public interface Env extends Executor {
     return Runtime.getRuntime().maxMemory();
   }
 
+  /** The most that a cache of rows may take of it. */
+  default long cacheBytes() {
+    return heapBytes() / 16;
+  }
+
   /** How many threads of the node can run at once. */
   default int cores() {
     return Runtime.getRuntime().availableProcessors();

@@ -16,6 +16,7 @@ public final class Machine {
   boolean powered = true;
   long clockOffsetMicros;
   long heapBytes = 8L << 30;
+  long mostCacheBytes = Long.MAX_VALUE;
   int cores = 6;
   int preemptedOneIn;
   private boolean ready;
@@ -144,6 +145,11 @@ public final class Machine {
   public void setCores(int count, int preemptedOneIn) {
     cores = count;
     this.preemptedOneIn = preemptedOneIn;
+  }
+
+  /** Makes its caches of rows smaller than its heap would. */
+  public void limitCache(long bytes) {
+    mostCacheBytes = bytes;
   }
 
   /** Moves the wall clock, forward or back. */

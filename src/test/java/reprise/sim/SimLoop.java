@@ -186,6 +186,11 @@ final class SimLoop implements Env, Network {
   }
 
   @Override
+  public long cacheBytes() {
+    return Math.min(Env.super.cacheBytes(), process.machine.mostCacheBytes);
+  }
+
+  @Override
   public int cores() {
     return process.machine.cores;
   }

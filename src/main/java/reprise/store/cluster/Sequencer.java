@@ -218,7 +218,7 @@ final class Sequencer {
     LocalAttempt attempt = local;
     if (record instanceof LogRecord.AttemptBegun) {
       endLocal();
-      var cache = new RowCache(ledger.timestamp(), tuning.cacheBytes());
+      var cache = new RowCache(ledger.timestamp(), env.cacheBytes());
       local = new LocalAttempt(env, this, leader, ledger, cache, confirmed);
     } else if (record instanceof LogRecord.RunEnded
         || (attempt != null && !ledger.isLive(attempt.attempt.number()))) {

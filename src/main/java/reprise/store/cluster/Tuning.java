@@ -35,11 +35,6 @@ record Tuning(
         runAhead);
   }
 
-  /** The most that a replay's {@link reprise.store.kv.RowCache} takes. */
-  long cacheBytes() {
-    return 2 * runAheadBytes;
-  }
-
   /** How much the ledger keeps for old snapshots. It has the keys of all partitions. */
   long keyBytes() {
     return historyBytes + 2 * runAheadBytes;

@@ -36,12 +36,12 @@ class ReplayFaultsIT extends OnOneRig {
   }
 
   @Test
-  void aLostShardSequencerOrTestGatewayGivesNoFalseMismatch() {
+  void aLostShardAndTwoLostSequencersGiveNoFalseMismatch() {
     var replay = new PacedReplay(rig, CAPTURE);
     replay.at(10, () -> cluster.wipe("test-store-4"));
     replay.at(20, () -> rig.bringBack("test-store-4"));
     replay.at(45, () -> cluster.wipe(rig.sequencer("test")));
-    replay.at(70, () -> cluster.kill("test-gateway-2"));
+    replay.at(70, this::restartSequencer);
     JsonNode result = replay.finish().expect(0).json();
     assertThat(result.get("attempts").asInt()).isGreaterThan(1);
     rig.assertOnlyTimeWasLost();
@@ -87,8 +87,14 @@ class ReplayFaultsIT extends OnOneRig {
     replay.at(25, replay::killAndResume);
     replay.at(45, () -> cluster.kill(rig.sequencer("test")));
     replay.at(60, () -> cluster.pause("agent-2"));
-    replay.at(75, () -> cluster.kill("test-gateway-2"));
+    replay.at(75, this::restartSequencer);
     assertThat(replay.finish().expect(1).json().get("mismatches").asLong()).isPositive();
     rig.assertOnlyTimeWasLost();
+  }
+
+  /** With one voter down already, the store then needs both back. */
+  private void restartSequencer() {
+    cluster.kill(rig.sequencer("test"));
+    rig.nodes("test-store").stream().filter(it -> !cluster.hasProcess(it)).forEach(cluster::launch);
   }
 }

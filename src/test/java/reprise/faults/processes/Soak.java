@@ -134,7 +134,7 @@ final class Soak implements Callable<Integer> {
     faults.putAll(
         postgres
             ? Map.of("test-gateway", PAUSES)
-            : Map.of("test-store", ALL, "test-gateway", OUTAGES));
+            : Map.of("test-store", ALL));
     String speed = pick(random, List.of("1", "1", "2", "max"));
     try (var _ = new Nemesis(rig, random, Duration.ofSeconds(4L * seconds), faults)) {
       Ran ran =

@@ -21,6 +21,8 @@ final class Mayhem {
     KILL,
     POWER_LOSS,
     PAUSE,
+    /** Holds one loop of the victim, while its others run. */
+    STALLED_LOOP,
     ISOLATE,
     ONE_WAY,
     RESET_LINKS,
@@ -146,6 +148,7 @@ final class Mayhem {
       case KILL -> victim.kill();
       case POWER_LOSS -> victim.losePower();
       case PAUSE -> victim.pause();
+      case STALLED_LOOP -> victim.stallOneLoop();
       case ISOLATE -> sim.network().isolate(victim);
       case ONE_WAY -> cutOneWay(victim);
       case RESET_LINKS -> sim.network().resetLinks(victim);

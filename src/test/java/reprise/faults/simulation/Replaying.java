@@ -23,6 +23,7 @@ import reprise.run.RunResult;
 import reprise.run.Runs;
 import reprise.run.Slice;
 import reprise.runtime.Env;
+import reprise.runtime.Futures;
 import reprise.runtime.Node.Role;
 import reprise.runtime.Node.Side;
 import reprise.runtime.Progress;
@@ -36,8 +37,8 @@ final class Replaying {
   enum Scope {
     NOTHING,
     ONE_AGENT,
-    GATEWAYS_AND_STORE,
-    GATEWAYS_AND_COMMANDS,
+    STORE,
+    GATE_AND_COMMANDS,
     EVERYTHING
   }
 
@@ -48,6 +49,7 @@ final class Replaying {
   private final String bug;
   private final Scope scope;
   private final double speed;
+  private final boolean asyncCommit;
   private Slice slice;
   private String run;
 
@@ -60,6 +62,7 @@ final class Replaying {
     this.bug = bug;
     this.scope = scope;
     speed = scope == Scope.NOTHING ? 0 : world.pick(List.of(0.0, 0.0, 0.3, 1.0, 3.0));
+    asyncCommit = world.oneIn(3);
   }
 
   /** Replays only that much of the capture. */
@@ -70,7 +73,7 @@ final class Replaying {
   }
 
   void run() {
-    world.tell("replaying at speed %s with '%s' and faults in %s".formatted(speed, bug, scope));
+    world.tell("replaying at speed %s with '%s', async commits %s and faults in %s".formatted(speed, bug, asyncCommit, scope));
     long began = world.now();
     if (scope != Scope.NOTHING) {
       drawFaults();
@@ -96,6 +99,7 @@ final class Replaying {
     }
     world.count("agents taken over", result.takeovers());
     world.count("further attempts", result.attempts() - 1);
+    world.count("further attempts with async commits", asyncCommit ? result.attempts() - 1 : 0);
     world.count("mismatches", result.counts().mismatches());
     if (scope == Scope.ONE_AGENT && world.shape.agents() > 1) {
       assertThat(result.longestStallMs()).as("%s: stall by one agent", world.sim).isLessThan(2000);
@@ -106,9 +110,9 @@ final class Replaying {
   /** Someone adds a row at any moment, from the restore to the last comparison. */
   void runWithIntruder() {
     var intruder = new Witness(world.sim.client("intruder"), world.cluster, world.observer);
-    world.sim.after(
-        world.millisBetween(0.5, 500),
-        () -> intruder.query(Side.TEST, "insert into lists values (-1, '')"));
+    CompletableFuture<?> intruded =
+        Futures.sleep(world.sim.machine("intruder").env(), world.millisBetween(0.5, 500))
+            .thenCompose(_ -> intruder.query(Side.TEST, "insert into lists values (-1, '')"));
     RunResult.Verdict verdict =
         operator.insist(
             "replay beside an intruder",
@@ -120,6 +124,7 @@ final class Replaying {
                             Failure.is(Failure.Kind.REFUSED, error)
                                 ? CompletableFuture.completedFuture(RunResult.Verdict.REFUSED)
                                 : failedFuture(error)));
+    world.sim.runUntil(intruded::isDone, Duration.ofMinutes(5));
     world.count("runs beside an intruder " + verdict);
     assertThat(verdict)
         .as("%s: verdict beside an intruder", world.sim)
@@ -149,8 +154,10 @@ final class Replaying {
   }
 
   private List<Machine> targets() {
-    var targets = new ArrayList<>(world.machines(Role.GATEWAY, Side.TEST));
-    if (scope != Scope.GATEWAYS_AND_COMMANDS) {
+    var targets = new ArrayList<>(world.sequencers(Side.TEST));
+    targets.addAll(world.sequencers(Side.TEST));
+    targets.add(world.pick(world.machines(Role.GATEWAY, Side.TEST)));
+    if (scope != Scope.GATE_AND_COMMANDS) {
       targets.addAll(world.machines(Role.STORE, Side.TEST));
     }
     if (scope == Scope.EVERYTHING) {
@@ -158,7 +165,7 @@ final class Replaying {
       targets.addAll(mayhem.recorders.members);
       targets.add(world.pick(world.machines(Role.PLANNER, null)));
     }
-    for (int weight = 0; weight < 3 && scope != Scope.GATEWAYS_AND_STORE; weight++) {
+    for (int weight = 0; weight < 3 && scope != Scope.STORE; weight++) {
       targets.addAll(operator.running());
     }
     return targets;
@@ -201,7 +208,7 @@ final class Replaying {
     Instant now = Instant.ofEpochMilli(env.wallMicros() / 1000);
     run = runs.newName(now);
     boolean skipIdle = world.oneIn(4);
-    var whole = new RunInfo(run, capture.name(), plan, now, true, speed, skipIdle, false, bug, 0);
+    var whole = new RunInfo(run, capture.name(), plan, now, true, speed, skipIdle, false, bug, 0).withAsyncCommit(asyncCommit);
     return slice == null ? whole : whole.withSlice(slice);
   }
 

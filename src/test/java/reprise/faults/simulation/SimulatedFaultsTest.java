@@ -18,6 +18,7 @@ class SimulatedFaultsTest {
             "captures with a gap",
             "agents taken over",
             "further attempts",
+            "further attempts with async commits",
             "resumes",
             "slices with further attempts",
             "seeds with a checkpoint",

@@ -140,11 +140,7 @@ class SmallHeapsTest {
 
   /** The gate is in the sequencer's process. */
   private void restartGate() {
-    world.machines(Role.STORE, Side.TEST).stream()
-        .filter(node -> node.metric("store_sequencer") == 1)
-        .findFirst()
-        .orElseThrow()
-        .restart();
+    world.sequencers(Side.TEST).getFirst().restart();
   }
 
   private void assertConsistentAfterRepeats(CompletableFuture<RunResult> replay) {

@@ -20,6 +20,7 @@ import reprise.sim.HeapWatch;
 import reprise.sim.Machine;
 import reprise.sim.SimCluster;
 import reprise.sim.Simulation;
+import reprise.store.consensus.Voter;
 
 /** One seed's cluster, and what has been seen of it. */
 final class World {
@@ -37,7 +38,7 @@ final class World {
   final Observer observer = new Observer(this::now, this::record);
   final Map<String, Long> reached = new TreeMap<>();
 
-  /** Runs whenever a test gateway starts a request. */
+  /** Runs whenever a gate starts a request. */
   Runnable onRequest = () -> {};
 
   private final boolean narrate = Boolean.getBoolean("faults.narrate");
@@ -57,10 +58,15 @@ final class World {
             random.nextInt(1, 4),
             random.nextInt(1, 5));
     cluster = new SimCluster(sim, shape).cluster();
+    long cacheBytes = pick(List.of(0L, 1000L, 4000L, 20_000L, Long.MAX_VALUE));
+    int preemptedOneIn = pick(List.of(0, 50, 500));
     for (Node node : cluster.nodes()) {
-      sim.machine(
-          node.host(),
-          env -> WatchedBackend.startNode(env, cluster, node, new RpcServer(env), observer));
+      Machine machine =
+          sim.machine(
+              node.host(),
+              env -> WatchedBackend.startNode(env, cluster, node, new RpcServer(env), observer));
+      machine.limitCache(cacheBytes);
+      machine.setCores(pick(List.of(1, 4, 6, 16)), preemptedOneIn);
     }
     if (smallHeaps) {
       for (Node.Side side : Node.Side.values()) {
@@ -76,6 +82,14 @@ final class World {
 
   List<Machine> machines(Node.Role role, Node.Side side) {
     return cluster.nodes(role, side).stream().map(node -> sim.machine(node.host())).toList();
+  }
+
+  /** Those that say so, paused ones included. The test store's holds the gate. */
+  List<Machine> sequencers(Node.Side side) {
+    return machines(Node.Role.STORE, side).stream()
+        .limit(Voter.COUNT)
+        .filter(node -> node.isReady() && node.metric("store_sequencer") == 1)
+        .toList();
   }
 
   /** Counts a branch that the seed reached. */
