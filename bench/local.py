@@ -4,12 +4,14 @@ import json
 import os
 import pathlib
 import shlex
+import signal
 import subprocess
 import sys
 import tempfile
 import time
 import urllib.request
 
+FAULTS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP}
 LAUNCHER = pathlib.Path(__file__).resolve().parent.parent / "reprise"
 
 
@@ -27,6 +29,15 @@ def reprise(command, exits=(0,)):
 def timed(command):
     start = time.monotonic()
     return reprise(command), round(time.monotonic() - start, 2)
+
+
+def healthy_voters(side):
+    """Waits until they have all caught up, and gives the sequencer first."""
+    while True:
+        nodes = reprise("status")["nodes"]
+        voters = [node for node in nodes if node["side"] == side and node["role"] == "store"][:3]
+        if sorted(voter["detail"] for voter in voters) == ["follower", "follower", "sequencer"]:
+            return sorted(voters, key=lambda voter: voter["detail"] != "sequencer")
 
 
 def metric(node, name):

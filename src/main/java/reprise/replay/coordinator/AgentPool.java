@@ -52,6 +52,7 @@ final class AgentPool {
   private final PlanRepair repair;
   private final Map<Integer, String> gatewayOfLane;
   private final String attempt;
+  private final boolean recovering;
   private final List<Member> members;
   private final ArrayDeque<Integer> unheld = new ArrayDeque<>();
   private CompletableFuture<Done> repairing = Futures.done();
@@ -108,6 +109,7 @@ final class AgentPool {
     this.confirmations = confirmations;
     gatewayOfLane = job.gatewayOfLane(ledger);
     attempt = ledger.standing().attempt();
+    recovering = ledger.standing().attempts() > 1;
     AgentShare share =
         info.slice() == null ? AgentShare.all(job.cluster()) : AgentShare.of(job.cluster());
     members =
@@ -134,7 +136,9 @@ final class AgentPool {
         members.stream().filter(Member::isTroubled).count() > Math.max(2, members.size() / 10);
     Duration patience = stall.compareTo(LONG_STALL) > 0 ? LATE : PATIENCE;
     for (Member member : members) {
-      if (!crowded && isOlder(member.polledNanos, member.epochs.isEmpty() ? PATIENCE : patience)) {
+      // No lane is dealt out until each has answered, and one may have been lost with the gate.
+      Duration own = !member.tried && recovering ? LATE : member.epochs.isEmpty() ? PATIENCE : patience;
+      if (!crowded && isOlder(member.polledNanos, own)) {
         member.client.close();
       }
     }

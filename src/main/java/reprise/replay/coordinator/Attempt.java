@@ -243,8 +243,14 @@ final class Attempt {
     long saved = Math.max(comparedAtStart, leastTold(Checkpoint::compared));
     return forget(leastTold(Checkpoint::settled))
         .thenCompose(_ -> job.database().reportProgress(name, saved, ledger.compared()))
-        // A failure that matters also breaks the gateways' sessions, and they report it.
-        .exceptionally(_ -> Done.DONE);
+        .exceptionally(
+            error -> {
+              // A gate that was lost with the sequencer cannot say so. It reports other failures.
+              if (Failure.is(Failure.Kind.REFUSED, error)) {
+                ended.complete(new Ending.Lost(Failure.describe(error), List.of()));
+              }
+              return Done.DONE;
+            });
   }
 
   private long leastTold(ToLongFunction<Checkpoint> position) {

@@ -88,7 +88,7 @@ final class Coordinator {
             Job.PATIENCE,
             () ->
                 job.gateways()
-                    .askAll(GateControl.FENCE, job.claim())
+                    .findAble(job.claim())
                     .thenApply(found -> choose(found, suspects)))
         .thenCombine(firstReplay.decided(), (gateways, _) -> gateways)
         .thenCompose(

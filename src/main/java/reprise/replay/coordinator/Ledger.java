@@ -48,6 +48,7 @@ final class Ledger {
   private int takeovers;
   private int attempts;
   private @Nullable List<String> differingAtCut;
+  private long attemptBeganMillis;
   private long epochs;
   private long timingsSavedMillis;
   private Checkpoint saved;
@@ -108,6 +109,7 @@ final class Ledger {
     attempt = name;
     gateways = itsGateways;
     attempts++;
+    attemptBeganMillis = elapsedMillis();
   }
 
   void withdrawAttempt() {
@@ -172,10 +174,10 @@ final class Ledger {
     return (env.nanoTime() - originNanos) / 1_000_000;
   }
 
-  /** A run starts, and is seen to end, through a chain of polls. So a young one polls sooner. */
+  /** An attempt starts, and is seen to end, through a chain of polls. A young one polls sooner. */
   Duration pause(Duration usual) {
     return Duration.ofMillis(
-        Math.clamp(elapsedMillis() / 40, usual.toMillis() / 8, usual.toMillis()));
+        Math.clamp((elapsedMillis() - attemptBeganMillis) / 40, usual.toMillis() / 8, usual.toMillis()));
   }
 
   Checkpoint.Standing standing() {

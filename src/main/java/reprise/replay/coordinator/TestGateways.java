@@ -10,10 +10,12 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.replay.protocol.GateControl;
+import reprise.replay.protocol.GateControl.Claim;
 import reprise.replay.protocol.GateControl.Holding;
 import reprise.replay.protocol.GateControl.Wish;
 import reprise.replay.protocol.RunStatus;
@@ -29,6 +31,7 @@ public final class TestGateways {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   private final Env env;
+  private final boolean onStore;
   private final SortedMap<String, RpcClient> clients = new TreeMap<>();
 
   public TestGateways(Env env, Cluster cluster) {
@@ -42,6 +45,7 @@ public final class TestGateways {
 
   private TestGateways(Env env, List<Cluster> databases) {
     this.env = env;
+    onStore = databases.stream().noneMatch(Cluster::usesPostgres);
     for (Node node : databases.stream().flatMap(one -> one.gates().stream()).toList()) {
       clients.put(node.name(), new RpcClient(env, node.control()));
     }
@@ -136,10 +140,21 @@ public final class TestGateways {
         : client.call(method, request, timeout);
   }
 
+  /** Fences them, and finds which can join. On the store only one can, so it waits for no other. */
+  CompletableFuture<SortedMap<String, Holding>> findAble(Claim claim) {
+    return askUntil(GateControl.FENCE, claim, holding -> onStore && holding.canJoin());
+  }
+
   /** The answers of those that can be reached, by name. */
   public <Q, R> CompletableFuture<SortedMap<String, R>> askAll(Method<Q, R> method, Q request) {
+    return askUntil(method, request, _ -> false);
+  }
+
+  private <Q, R> CompletableFuture<SortedMap<String, R>> askUntil(
+      Method<Q, R> method, Q request, Predicate<R> suffices) {
     var answers = new TreeMap<String, R>();
-    return Futures.all(
+    var enough = new CompletableFuture<Done>();
+    CompletableFuture<?> all = Futures.all(
             clients.keySet().stream()
                 .map(
                     gateway ->
@@ -147,6 +162,7 @@ public final class TestGateways {
                             .thenApply(
                                 answer -> {
                                   answers.put(gateway, answer);
+if (suffices.test(answer)) { enough.complete(Done.DONE); }
                                   return Done.DONE;
                                 })
                             .exceptionallyCompose(
@@ -154,7 +170,7 @@ public final class TestGateways {
                                     Failure.is(Failure.Kind.UNREACHABLE, error)
                                         ? Futures.done()
                                         : failedFuture(error)))
-                .toList())
-        .thenApply(_ -> answers);
+                .toList());
+    return CompletableFuture.anyOf(all, enough).thenApply(_ -> new TreeMap<>(answers));
   }
 }
