@@ -14,6 +14,7 @@ import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Node;
 import reprise.runtime.RpcServer;
+import reprise.store.cluster.CachingClient;
 import reprise.store.cluster.StoreClient;
 import reprise.store.cluster.StoreNode;
 import reprise.store.cuts.LocalWorker;
@@ -46,7 +47,7 @@ public final class StoreBackend {
 
     return new StoreGateway(
             env,
-            store,
+            new CachingClient(env, store),
             Memory.ofHeap(),
             incarnation,
             cluster.password(),

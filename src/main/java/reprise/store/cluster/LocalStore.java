@@ -132,7 +132,7 @@ public final class LocalStore implements Storage {
   public CompletableFuture<CommitResult> commit(
       Snapshot snapshot, WriteSet writes, @Nullable Ticket ticket) {
     var commit =
-        new SequencerCalls.Commit("", 0, snapshot.timestamp(), requireNonNull(ticket), writes);
+        new SequencerCalls.Commit(0, "", 0, snapshot.timestamp(), requireNonNull(ticket), writes);
     return StoreClient.sized(
         voters,
         writes,

@@ -35,6 +35,7 @@ final class Replica implements Voter.Listener {
 
   private Ledger ledger;
   private WindowClock windowClock;
+  private RecentCommits recent;
   private long appliedIndex;
   private long appliedTerm;
   private boolean reading;
@@ -48,6 +49,7 @@ final class Replica implements Voter.Listener {
     this.server = server;
     this.ledger = new Ledger(this::decided, tuning.keyBytes());
     this.windowClock = new WindowClock(env);
+    this.recent = new RecentCommits(env.cacheBytes());
     this.shards = new ShardClient(env, layout);
     List<Address> others = layout.voters().stream().filter(it -> !it.equals(self)).toList();
     this.voter = new Voter(env, others, tuning.log(), this);
@@ -55,6 +57,7 @@ final class Replica implements Voter.Listener {
 
   CompletableFuture<Done> start() {
     server.on(SequencerCalls.SNAPSHOT, begin -> serving().snapshot(begin));
+    server.on(SequencerCalls.FOLLOW, this::follow);
     server.on(SequencerCalls.COMMIT, commit -> serving().commit(commit));
     server.answer(SequencerCalls.HOLD, this::hold);
     ask(SequencerCalls.NEXT_VALUES, (it, next) -> it.nextValues(next.sequence(), next.count()));
@@ -113,6 +116,13 @@ final class Replica implements Voter.Listener {
     return current == null ? null : current.local();
   }
 
+  private CompletableFuture<SequencerCalls.Followed> follow(SequencerCalls.Follow follow) {
+    return serving()
+        .snapshot(follow.begin())
+        .thenApply(
+            it -> new SequencerCalls.Followed(it, recent.take(follow.begin().client(), follow.applied(), it.timestamp())));
+  }
+
   private long hold(SequencerCalls.Hold hold) {
     if (hold.gatewayInTouch()) {
       voter.clientInTouch();
@@ -131,6 +141,7 @@ final class Replica implements Voter.Listener {
     if (sequencer == null) {
       throw new IllegalStateException("only the sequencer decides");
     }
+    recent.add(record);
     sequencer.record(record);
   }
 
@@ -147,6 +158,8 @@ final class Replica implements Voter.Listener {
     if (sequencer != null) {
       sequencer.stop();
       sequencer = null;
+      // Some of them may be dropped, and their timestamps used again.
+      recent = new RecentCommits(env.cacheBytes());
       appliedIndex = voter.log().lastIndex();
       appliedTerm = voter.log().termAt(appliedIndex);
     }

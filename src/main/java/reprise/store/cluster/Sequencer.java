@@ -151,8 +151,10 @@ final class Sequencer {
 
   CompletableFuture<CommitResult> commit(Commit commit) {
     Ticket ticket = commit.ticket();
-    if (ticket != null
-        && ticket.trial()
+    if (ticket == null) {
+      // It may come long after its client was last heard, who has yet to ask how it ended.
+      holds.lower(commit.client(), commit.snapshot());
+    } else if (ticket.trial()
         && ledger.lostBy(confirmed, commit.snapshot(), commit.writes())) {
       // The winner is safe already, so the loser's record can ride in the next entry.
       return completedFuture(ledger.commit(commit.snapshot(), commit.writes(), 0, ticket));

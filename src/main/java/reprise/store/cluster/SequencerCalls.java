@@ -1,5 +1,6 @@
 package reprise.store.cluster;
 
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import reprise.model.ByteReader;
@@ -12,6 +13,7 @@ import reprise.store.kv.Codecs;
 import reprise.store.kv.CommitResult;
 import reprise.store.kv.PlantedFault;
 import reprise.store.kv.RowPack;
+import reprise.store.kv.LogRecord;
 import reprise.store.kv.Snapshot;
 import reprise.store.kv.StoreAdmin.ClosedWindow;
 import reprise.store.kv.Ticket;
@@ -33,25 +35,41 @@ final class SequencerCalls {
           (it, out) -> out.varint(it.saved()).varint(it.limit()),
           in -> new Allowance(in.varint(), in.varint()));
 
-  static final Method<Begin, Snapshot> SNAPSHOT =
-      Method.of(
-          "store.snapshot",
+  private static final Codec<Begin> BEGIN =
           new Codec<>(
               (it, out) -> writeTicket(it.ticket, out.int64(it.client).string(it.incarnation)),
-              in -> new Begin(in.int64(), in.string(), readTicket(in))),
-          SNAPSHOT_CODEC);
+              in -> new Begin(in.int64(), in.string(), readTicket(in)));
+
+  private static final Codec<LogRecord.Committed> COMMITTED =
+      new Codec<>(
+          (it, out) -> out.varint(it.timestamp()).value(it.writes(), Codecs.WRITES),
+          in -> new LogRecord.Committed(in.varint(), 0, LogRecord.NO_TICKET, in.value(Codecs.WRITES)));
+
+  static final Method<Begin, Snapshot> SNAPSHOT = Method.of("store.snapshot", BEGIN, SNAPSHOT_CODEC);
+
+  /** A snapshot for a client that caches rows. */
+  static final Method<Follow, Followed> FOLLOW =
+      Method.of(
+          "store.follow",
+          new Codec<>(
+              (it, out) -> out.value(it.begin, BEGIN).varint(it.applied),
+              in -> new Follow(in.value(BEGIN), in.varint())),
+          new Codec<>(
+              (it, out) -> out.value(it.snapshot, SNAPSHOT_CODEC).list(it.commits, COMMITTED),
+              in -> new Followed(in.value(SNAPSHOT_CODEC), in.list(COMMITTED))));
 
   static final Method<Commit, CommitResult> COMMIT =
       Method.of(
           "store.commit",
           new Codec<>(
               (it, out) -> {
-                out.string(it.incarnation).int64(it.transaction).varint(it.snapshot);
+                out.int64(it.client).string(it.incarnation).int64(it.transaction).varint(it.snapshot);
                 writeTicket(it.ticket, out);
                 out.value(it.writes, Codecs.WRITES);
               },
               in ->
                   new Commit(
+in.int64(),
                       in.string(),
                       in.int64(),
                       in.varint(),
@@ -158,7 +176,14 @@ final class SequencerCalls {
 
   record Begin(long client, String incarnation, @Nullable Ticket ticket) {}
 
+  /** {@code applied} is the last timestamp that the client's cache has taken. */
+  record Follow(Begin begin, long applied) {}
+
+  /** The commits are in order, up to the snapshot. The oldest, or all, may be missing. */
+  record Followed(Snapshot snapshot, List<LogRecord.Committed> commits) {}
+
   record Commit(
+long client,
       String incarnation,
       long transaction,
       long snapshot,

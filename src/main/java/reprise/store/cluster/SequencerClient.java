@@ -4,7 +4,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
 import reprise.model.Failure;
@@ -14,6 +16,8 @@ import reprise.runtime.Method;
 import reprise.runtime.RpcClient;
 import reprise.store.cluster.SequencerCalls.Begin;
 import reprise.store.cluster.SequencerCalls.Commit;
+import reprise.store.cluster.SequencerCalls.Follow;
+import reprise.store.cluster.SequencerCalls.Followed;
 import reprise.store.cluster.SequencerCalls.Hold;
 import reprise.store.kv.CommitResult;
 import reprise.store.kv.OpenSnapshots;
@@ -81,14 +85,24 @@ final class SequencerClient {
   }
 
   CompletableFuture<Snapshot> snapshot(@Nullable Ticket ticket) {
+    return held(() -> call(SequencerCalls.SNAPSHOT, new Begin(id, incarnation, ticket)), it -> it);
+  }
+
+  /** A snapshot, with the commits since {@code applied} that have not been sent here before. */
+  CompletableFuture<Followed> follow(long applied) {
+    var follow = new Follow(new Begin(id, incarnation, null), applied);
+    return held(() -> call(SequencerCalls.FOLLOW, follow), Followed::snapshot);
+  }
+
+  private <T> CompletableFuture<T> held(Supplier<CompletableFuture<T>> ask, Function<T, Snapshot> snapshot) {
     takesSnapshots = true;
     long floor = confirmed;
     open.hold(floor);
-    return call(SequencerCalls.SNAPSHOT, new Begin(id, incarnation, ticket))
+    return ask.get()
         .whenComplete(
-            (snapshot, error) -> {
+            (answer, error) -> {
               if (error == null) {
-                open.hold(snapshot.timestamp());
+                open.hold(snapshot.apply(answer).timestamp());
               }
               open.release(floor);
             });
@@ -101,7 +115,7 @@ final class SequencerClient {
   /** The sequencer knows a repeat for as long as the snapshot is held, so a lost reply is safe. */
   CompletableFuture<CommitResult> commit(
       long transaction, long snapshot, WriteSet writes, @Nullable Ticket ticket) {
-    var commit = new Commit(incarnation, transaction, snapshot, ticket, writes);
+    var commit = new Commit(id, incarnation, transaction, snapshot, ticket, writes);
     int[] sends = {0};
     open.hold(snapshot);
     return Futures.retry(
@@ -163,7 +177,7 @@ final class SequencerClient {
         .whenComplete(
             (timestamp, error) -> {
               if (error == null && timestamp > 0) {
-                follow(voter, timestamp);
+                turnTo(voter, timestamp);
               }
               long without = env.nanoTime() - lastAccepted;
               boolean searching =
@@ -173,7 +187,7 @@ final class SequencerClient {
   }
 
   /** Calls that wait on the last sequencer fail, and so are repeated on this one. */
-  private void follow(int voter, long timestamp) {
+  private void turnTo(int voter, long timestamp) {
     int last = sequencer;
     if (last != voter && confirmed > 0) {
       onReplaced.accept(last);

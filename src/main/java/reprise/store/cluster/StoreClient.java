@@ -41,8 +41,9 @@ public final class StoreClient implements Storage, StoreAdmin {
   private static final int LENGTH_BYTES_PER_ROW = 8;
   private static final int ROWS_PER_DIGEST_STEP = 50_000;
 
-  private final SequencerClient sequencer;
-  private final ShardClient shards;
+  final SequencerClient sequencer;
+  final ShardClient shards;
+
   private final Slowdown slowdown;
   private final int partitions;
 
