@@ -137,7 +137,8 @@ final class AgentPool {
     Duration patience = stall.compareTo(LONG_STALL) > 0 ? LATE : PATIENCE;
     for (Member member : members) {
       // No lane is dealt out until each has answered, and one may have been lost with the gate.
-      Duration own = !member.tried && recovering ? LATE : member.epochs.isEmpty() ? PATIENCE : patience;
+      Duration own =
+          !member.tried && recovering ? LATE : member.epochs.isEmpty() ? PATIENCE : patience;
       if (!crowded && isOlder(member.polledNanos, own)) {
         member.client.close();
       }

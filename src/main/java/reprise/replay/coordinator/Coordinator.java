@@ -86,10 +86,7 @@ final class Coordinator {
     return Futures.retry(
             env,
             Job.PATIENCE,
-            () ->
-                job.gateways()
-                    .findAble(job.claim())
-                    .thenApply(found -> choose(found, suspects)))
+            () -> job.gateways().findAble(job.claim()).thenApply(found -> choose(found, suspects)))
         .thenCombine(firstReplay.decided(), (gateways, _) -> gateways)
         .thenCompose(
             gateways -> {

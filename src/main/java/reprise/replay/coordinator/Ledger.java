@@ -177,7 +177,8 @@ final class Ledger {
   /** An attempt starts, and is seen to end, through a chain of polls. A young one polls sooner. */
   Duration pause(Duration usual) {
     return Duration.ofMillis(
-        Math.clamp((elapsedMillis() - attemptBeganMillis) / 40, usual.toMillis() / 8, usual.toMillis()));
+        Math.clamp(
+            (elapsedMillis() - attemptBeganMillis) / 40, usual.toMillis() / 8, usual.toMillis()));
   }
 
   Checkpoint.Standing standing() {

@@ -9,8 +9,8 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import reprise.model.Done;
 import reprise.model.Failure;
@@ -154,7 +154,8 @@ public final class TestGateways {
       Method<Q, R> method, Q request, Predicate<R> suffices) {
     var answers = new TreeMap<String, R>();
     var enough = new CompletableFuture<Done>();
-    CompletableFuture<?> all = Futures.all(
+    CompletableFuture<?> all =
+        Futures.all(
             clients.keySet().stream()
                 .map(
                     gateway ->
@@ -162,7 +163,9 @@ public final class TestGateways {
                             .thenApply(
                                 answer -> {
                                   answers.put(gateway, answer);
-if (suffices.test(answer)) { enough.complete(Done.DONE); }
+                                  if (suffices.test(answer)) {
+                                    enough.complete(Done.DONE);
+                                  }
                                   return Done.DONE;
                                 })
                             .exceptionallyCompose(

@@ -43,15 +43,22 @@ public final class StoreBackend {
       Env env, Cluster cluster, Node node, RpcServer control) {
     Incarnation incarnation = Incarnation.begin(env, node);
     var store = new StoreClient(env, cluster, requireNonNull(node.side()), incarnation.name());
-    Vault vault = Vaults.connect(env, cluster);
-
+    Env writer = env.fork("capture");
+    CompletableFuture<Vault> vault =
+        CompletableFuture.supplyAsync(() -> Vaults.connect(writer, cluster), writer);
     return new StoreGateway(
             env,
             new CachingClient(env, store),
             Memory.ofHeap(),
             incarnation,
             cluster.password(),
-            folder -> Tape.of(new StreamWriter(env, vault, folder, incarnation.name())))
+            folder ->
+                new HandedTape(
+                    env,
+                    writer,
+                    () ->
+                        Tape.of(
+                            new StreamWriter(writer, vault.join(), folder, incarnation.name()))))
         .open(node, control, FrontDoor.sessionLimit(env, 1));
   }
 

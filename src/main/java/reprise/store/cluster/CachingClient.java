@@ -30,7 +30,8 @@ public final class CachingClient implements Storage {
     this.env = env;
     this.store = store;
     beginAfter(0);
-    env.metrics().gauge("gateway_cache_bytes", "Rows that the gateway caches.", () -> cache.bytes());
+    env.metrics()
+        .gauge("gateway_cache_bytes", "Rows that the gateway caches.", () -> cache.bytes());
   }
 
   @Override

@@ -120,7 +120,9 @@ final class Replica implements Voter.Listener {
     return serving()
         .snapshot(follow.begin())
         .thenApply(
-            it -> new SequencerCalls.Followed(it, recent.take(follow.begin().client(), follow.applied(), it.timestamp())));
+            it ->
+                new SequencerCalls.Followed(
+                    it, recent.take(follow.begin().client(), follow.applied(), it.timestamp())));
   }
 
   private long hold(SequencerCalls.Hold hold) {

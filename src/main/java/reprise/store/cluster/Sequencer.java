@@ -154,8 +154,7 @@ final class Sequencer {
     if (ticket == null) {
       // It may come long after its client was last heard, who has yet to ask how it ended.
       holds.lower(commit.client(), commit.snapshot());
-    } else if (ticket.trial()
-        && ledger.lostBy(confirmed, commit.snapshot(), commit.writes())) {
+    } else if (ticket.trial() && ledger.lostBy(confirmed, commit.snapshot(), commit.writes())) {
       // The winner is safe already, so the loser's record can ride in the next entry.
       return completedFuture(ledger.commit(commit.snapshot(), commit.writes(), 0, ticket));
     }

@@ -11,9 +11,9 @@ import reprise.runtime.Method;
 import reprise.store.kv.Allowance;
 import reprise.store.kv.Codecs;
 import reprise.store.kv.CommitResult;
+import reprise.store.kv.LogRecord;
 import reprise.store.kv.PlantedFault;
 import reprise.store.kv.RowPack;
-import reprise.store.kv.LogRecord;
 import reprise.store.kv.Snapshot;
 import reprise.store.kv.StoreAdmin.ClosedWindow;
 import reprise.store.kv.Ticket;
@@ -36,16 +36,19 @@ final class SequencerCalls {
           in -> new Allowance(in.varint(), in.varint()));
 
   private static final Codec<Begin> BEGIN =
-          new Codec<>(
-              (it, out) -> writeTicket(it.ticket, out.int64(it.client).string(it.incarnation)),
-              in -> new Begin(in.int64(), in.string(), readTicket(in)));
+      new Codec<>(
+          (it, out) -> writeTicket(it.ticket, out.int64(it.client).string(it.incarnation)),
+          in -> new Begin(in.int64(), in.string(), readTicket(in)));
 
   private static final Codec<LogRecord.Committed> COMMITTED =
       new Codec<>(
           (it, out) -> out.varint(it.timestamp()).value(it.writes(), Codecs.WRITES),
-          in -> new LogRecord.Committed(in.varint(), 0, LogRecord.NO_TICKET, in.value(Codecs.WRITES)));
+          in ->
+              new LogRecord.Committed(
+                  in.varint(), 0, LogRecord.NO_TICKET, in.value(Codecs.WRITES)));
 
-  static final Method<Begin, Snapshot> SNAPSHOT = Method.of("store.snapshot", BEGIN, SNAPSHOT_CODEC);
+  static final Method<Begin, Snapshot> SNAPSHOT =
+      Method.of("store.snapshot", BEGIN, SNAPSHOT_CODEC);
 
   /** A snapshot for a client that caches rows. */
   static final Method<Follow, Followed> FOLLOW =
@@ -63,13 +66,16 @@ final class SequencerCalls {
           "store.commit",
           new Codec<>(
               (it, out) -> {
-                out.int64(it.client).string(it.incarnation).int64(it.transaction).varint(it.snapshot);
+                out.int64(it.client)
+                    .string(it.incarnation)
+                    .int64(it.transaction)
+                    .varint(it.snapshot);
                 writeTicket(it.ticket, out);
                 out.value(it.writes, Codecs.WRITES);
               },
               in ->
                   new Commit(
-in.int64(),
+                      in.int64(),
                       in.string(),
                       in.int64(),
                       in.varint(),
@@ -183,7 +189,7 @@ in.int64(),
   record Followed(Snapshot snapshot, List<LogRecord.Committed> commits) {}
 
   record Commit(
-long client,
+      long client,
       String incarnation,
       long transaction,
       long snapshot,

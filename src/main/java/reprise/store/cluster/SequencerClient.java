@@ -94,7 +94,8 @@ final class SequencerClient {
     return held(() -> call(SequencerCalls.FOLLOW, follow), Followed::snapshot);
   }
 
-  private <T> CompletableFuture<T> held(Supplier<CompletableFuture<T>> ask, Function<T, Snapshot> snapshot) {
+  private <T> CompletableFuture<T> held(
+      Supplier<CompletableFuture<T>> ask, Function<T, Snapshot> snapshot) {
     takesSnapshots = true;
     long floor = confirmed;
     open.hold(floor);

@@ -131,10 +131,7 @@ final class Soak implements Callable<Integer> {
   private void replay(Rig rig, SplittableRandom random, String capture, String bug) {
     var faults = new HashMap<>(Map.of("recorder", ALL, "agent", OUTAGES, COMMAND, OUTAGES));
     // A run on PostgreSQL cannot outlive a test gateway.
-    faults.putAll(
-        postgres
-            ? Map.of("test-gateway", PAUSES)
-            : Map.of("test-store", ALL));
+    faults.putAll(postgres ? Map.of("test-gateway", PAUSES) : Map.of("test-store", ALL));
     String speed = pick(random, List.of("1", "1", "2", "max"));
     try (var _ = new Nemesis(rig, random, Duration.ofSeconds(4L * seconds), faults)) {
       Ran ran =

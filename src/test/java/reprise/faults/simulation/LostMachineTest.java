@@ -38,7 +38,12 @@ class LostMachineTest {
 
   @ParameterizedTest
   @CsvSource({
-    "1, kill, 1", "2, pause, 1", "3, isolate, 1", "4, kill, 0", "5, pause, 0", "6, isolate, 0"
+    "1, kill, 1",
+    "2, pause, 1",
+    "3, isolate, 1",
+    "4, kill, 0",
+    "5, pause, 0",
+    "6, isolate, 0"
   })
   void theRunStallsForUnderTwoSeconds(long seed, String fault, int isSequencer) {
     var sim = new Simulation(seed);

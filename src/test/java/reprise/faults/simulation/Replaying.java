@@ -73,7 +73,9 @@ final class Replaying {
   }
 
   void run() {
-    world.tell("replaying at speed %s with '%s', async commits %s and faults in %s".formatted(speed, bug, asyncCommit, scope));
+    world.tell(
+        "replaying at speed %s with '%s', async commits %s and faults in %s"
+            .formatted(speed, bug, asyncCommit, scope));
     long began = world.now();
     if (scope != Scope.NOTHING) {
       drawFaults();
@@ -208,7 +210,9 @@ final class Replaying {
     Instant now = Instant.ofEpochMilli(env.wallMicros() / 1000);
     run = runs.newName(now);
     boolean skipIdle = world.oneIn(4);
-    var whole = new RunInfo(run, capture.name(), plan, now, true, speed, skipIdle, false, bug, 0).withAsyncCommit(asyncCommit);
+    var whole =
+        new RunInfo(run, capture.name(), plan, now, true, speed, skipIdle, false, bug, 0)
+            .withAsyncCommit(asyncCommit);
     return slice == null ? whole : whole.withSlice(slice);
   }
 
