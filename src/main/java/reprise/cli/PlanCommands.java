@@ -131,7 +131,8 @@ final class PlanCommands {
       name = "graph",
       description = {
         "Print the plan's edges as FROM<tab>TO, sorted by TO and then FROM. Plans if needed.",
-        "Join nodes have IDs above the last request's. With --json, prints [[FROM, TO], ...]."
+        "Join and snapshot nodes have IDs above the last request's.",
+        "With --json, prints [[FROM, TO], ...]."
       })
   static final class Graph extends ClusterCommand {
     @Parameters(index = "0", paramLabel = "NAME", description = "The capture's name.")

@@ -14,6 +14,8 @@ import java.util.List;
  *     snapshot reads everything that is read or written under it. A commit writes what it changed.
  *     One that lost a conflict reads that instead.
  * @param reads what this statement itself depended on. It makes no edges, and explains mismatches.
+ * @param snapshotNode whether its snapshot is a node of its own in the plan, so that later commits
+ *     need not wait for the rest of it
  */
 public record Request(
     OrderKey key,
@@ -26,7 +28,67 @@ public record Request(
     List<Touch> touches,
     List<Touch> reads,
     Outcome outcome,
-    Check check) {
+    Check check,
+    boolean snapshotNode) {
+  private static final long SLOW_MICROS = 10_000;
+  private static final long SLOW_SCAN_MICROS = 1_000;
+
+  public Request(
+      OrderKey key,
+      long session,
+      Kind kind,
+      boolean opens,
+      boolean closes,
+      long startMicros,
+      Call call,
+      List<Touch> touches,
+      List<Touch> reads,
+      Outcome outcome,
+      Check check) {
+    this(
+        key,
+        session,
+        kind,
+        opens,
+        closes,
+        startMicros,
+        call,
+        touches,
+        reads,
+        outcome,
+        check,
+        false);
+  }
+
+  /**
+   * Gives a slow read a snapshot node. A quick one would gain less than the node costs. The caller
+   * vouches that no commit can change the result once the snapshot has been taken.
+   */
+  public Request splitIfSlow() {
+    boolean slow =
+        outcome.micros() >= SLOW_MICROS
+            || (outcome.micros() >= SLOW_SCAN_MICROS
+                && reads.stream().anyMatch(read -> read.low() != read.high()));
+    return slow
+            && kind == Kind.READ
+            && !outcome.failed()
+            && !touches.isEmpty()
+            && touches.stream().allMatch(touch -> touch.mode() == Touch.Mode.READ)
+        ? new Request(
+            key,
+            session,
+            kind,
+            opens,
+            closes,
+            startMicros,
+            call,
+            touches,
+            reads,
+            outcome,
+            check,
+            true)
+        : this;
+  }
 
   /** What the request does. An autocommit write is a write and a commit. */
   public enum Kind {

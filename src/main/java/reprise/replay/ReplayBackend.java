@@ -56,6 +56,14 @@ public interface ReplayBackend {
     CompletableFuture<Outcome> execute(long position, Step.Work work);
 
     /**
+     * The same for a read that has a snapshot node. It runs {@code onSnapshot} once no commit can
+     * change the result any more. If it does not, that node finishes with the read.
+     */
+    default CompletableFuture<Outcome> execute(long position, Step.Work read, Runnable onSnapshot) {
+      return execute(position, read);
+    }
+
+    /**
      * In a slice, runs a commit whose effect the next slice takes from production. If it succeeds
      * and leaves other {@code rows} than production's, its outcome is an error.
      */

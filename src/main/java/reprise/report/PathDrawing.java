@@ -38,6 +38,9 @@ public record PathDrawing(List<Stop> stops, int columns) {
   }
 
   static String caption(Trace.Hop hop, int length) {
+    if (hop.session() == Trace.Hop.SNAPSHOT) {
+      return "the snapshot of a slow read";
+    }
     return hop.session() < 0
         ? "a join of several predecessors"
         : "session " + hop.session() + ": " + Words.label(hop.statement(), length);

@@ -77,6 +77,16 @@ public record WatchedBackend(ReplayBackend real, Observer observer) implements R
     }
 
     @Override
+    public CompletableFuture<Outcome> execute(long position, Step.Work read, Runnable onSnapshot) {
+      Runnable watched =
+          () -> {
+            observer.record(new Fact.SnapshotTaken(attempt, position, observer.now()));
+            onSnapshot.run();
+          };
+      return watch(position, () -> real.execute(position, read, watched));
+    }
+
+    @Override
     public CompletableFuture<Outcome> executeAndReadBack(
         long position, Step.Work commit, byte[] rows) {
       return watch(position, () -> real.executeAndReadBack(position, commit, rows));

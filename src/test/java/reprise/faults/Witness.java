@@ -226,6 +226,9 @@ public final class Witness {
     } else if (request.check() == Request.Check.UNDECIDABLE) {
       marks.add(Fact.Mark.UNDECIDABLE);
     }
+    if (request.snapshotNode()) {
+      marks.add(Fact.Mark.SNAPSHOT_NODE);
+    }
     if (cluster.usesPostgres()) {
       Directions directions = Directions.decode(request.call().context());
       if (directions.is(Directions.Flag.TAKE_SNAPSHOT)) {

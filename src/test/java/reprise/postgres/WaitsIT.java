@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterAll;
@@ -95,6 +96,69 @@ class WaitsIT {
     String capture =
         captureWait("BEGIN; LOCK day1 IN SHARE MODE", maintenance, "DROP TABLE day2", "COMMIT");
     expectOneUndecidable(capture);
+  }
+
+  @Test
+  void aCommitDoesNotWaitForAReportThatItOvertook() throws Exception {
+    rig.reset(SCHEMA);
+    String capture =
+        rig.capture(
+            () -> {
+              try (Connection reader = rig.connect();
+                  Connection writer = rig.connect();
+                  Connection watcher = rig.production.connect();
+                  var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+                var report = threads.submit(() -> Rig.run(reader, report(3)));
+                LocalCluster.awaitUntil("it sleeps", () -> RacesIT.waiting(watcher, "PgSleep") > 0);
+                Rig.execute(writer, UPDATE);
+                assertThat(report.get()).containsExactly(0L);
+              }
+            });
+    rig.withOwnPrograms("restore", capture).expect(0);
+    try (Connection watcher = rig.cluster.connect(Rig.TEST_GATEWAY);
+        var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      var replay = threads.submit(() -> rig.replay(capture, "--no-restore"));
+      String both =
+          "SELECT n FROM pg_stat_activity, account WHERE wait_event = 'PgSleep' AND n = 1";
+      while (Rig.run(watcher, both).isEmpty()) {
+        assertThat(replay.isDone()).as("the update never overtook the report").isFalse();
+        Thread.sleep(20);
+      }
+      rig.expectConsistent(replay.get());
+    }
+  }
+
+  /** Flat out, each change would otherwise meet its read halfway. */
+  @Test
+  void changesWaitForAllOfAReadThatNoSnapshotShields() throws Exception {
+    rig.reset(
+        SCHEMA
+            + """
+            CREATE FUNCTION later() RETURNS int LANGUAGE plpgsql AS
+              'BEGIN PERFORM pg_sleep(0.2); RETURN (SELECT sum(n) FROM account); END';
+            CREATE FUNCTION steadily() RETURNS int STABLE LANGUAGE plpgsql AS
+              'BEGIN PERFORM pg_sleep(0.2); RETURN (SELECT count(*) FROM day1); END';
+            INSERT INTO day1 VALUES (1);
+            """);
+    String capture =
+        rig.capture(
+            () -> {
+              try (Connection reader = rig.connect();
+                  Connection writer = rig.connect()) {
+                Rig.execute(reader, "PREPARE report AS " + report(0.2));
+                for (String read : List.of("SELECT later()", "EXECUTE report")) {
+                  Rig.execute(reader, read);
+                  Rig.execute(writer, UPDATE);
+                }
+                Rig.execute(reader, "SELECT steadily()");
+                Rig.execute(writer, "TRUNCATE day1");
+              }
+            });
+    rig.expectConsistent(capture);
+  }
+
+  private static String report(double seconds) {
+    return "SELECT sum(n) FROM account, (SELECT pg_sleep(" + seconds + ") OFFSET 0) AS pause";
   }
 
   /** In production the second transaction began after the first had ended. */

@@ -31,7 +31,10 @@ final class RandomHistory {
     rows = 1 + random.nextInt(300);
   }
 
-  /** A request a millisecond. The one at index i has ID i + 1, which is also its digest. */
+  /**
+   * A request a millisecond. The one at index i has ID i + 1, which is also its digest. A third of
+   * the reads have a snapshot node.
+   */
   static List<Request> of(RandomGenerator random, int sessions, int length) {
     var history = new RandomHistory(random);
     while (history.requests.size() < length) {
@@ -91,6 +94,7 @@ final class RandomHistory {
             touches,
             List.of(),
             outcome(id),
-            Request.Check.EXACT));
+            Request.Check.EXACT,
+            kind == Request.Kind.READ && id % 3 == 0));
   }
 }

@@ -55,6 +55,14 @@ class ReplayTest {
   }
 
   @Test
+  void aCommitWaitsOnlyForTheSnapshotOfASlowRead() {
+    var replay = new SimulatedReplay(1, 3000, true);
+    replay.start(FLAT_OUT, false, ALL);
+    replay.awaitExactVerdict();
+    assertThat(replay.database.overtakes).isPositive();
+  }
+
+  @Test
   void aRunThatCannotRepeatSurvivesTheLossOfItsCommandAtAnyMomentOfItsStart() {
     boolean started = false;
     for (int micros = 0; !started; micros += 250) {

@@ -24,7 +24,8 @@ import reprise.sim.Simulation;
 
 /**
  * A test database that fails the test when a request starts before one that it conflicts with has
- * finished, or runs twice in one attempt. It answers some requests wrongly on purpose.
+ * finished or taken its snapshot, or runs twice in one attempt. It answers some requests wrongly on
+ * purpose.
  */
 final class StrictDatabase implements TestDatabase {
   /** The simulated time at which each request last started, by ID. */
@@ -34,7 +35,12 @@ final class StrictDatabase implements TestDatabase {
   private final List<Request> history;
   private final boolean canRepeat;
   private final BitSet finished = new BitSet();
+  private final BitSet snapshots = new BitSet();
   private final BitSet startedInAttempt = new BitSet();
+
+  /** How often a commit started while a read of its row had only taken its snapshot. */
+  int overtakes;
+
   int attempt;
   boolean joined;
   private long forgottenBelow;
@@ -65,6 +71,7 @@ final class StrictDatabase implements TestDatabase {
     forgottenBelow = 0;
     starts.clear();
     finished.clear();
+    snapshots.clear();
   }
 
   ReplayBackend backend(Env env) {
@@ -115,6 +122,20 @@ final class StrictDatabase implements TestDatabase {
               });
     }
 
+    @Override
+    public CompletableFuture<Outcome> execute(long id, Step.Work read, Runnable onSnapshot) {
+      CompletableFuture<Outcome> outcome = execute(id, read);
+      env.schedule(
+          Duration.ofNanos(sim.random().nextInt(4_000_000)),
+          () -> {
+            if (!outcome.isDone()) {
+              snapshots.set((int) id);
+              onSnapshot.run();
+            }
+          });
+      return outcome;
+    }
+
     /** The request starts later, in its turn. But from now on nothing could hold it back. */
     @Override
     public boolean sendAhead(long id, Step.Work work) {
@@ -146,7 +167,11 @@ final class StrictDatabase implements TestDatabase {
           ? ownToo
           : other.touches().stream()
               .anyMatch(touch -> request.touches().stream().anyMatch(touch::conflictsWith))) {
-        throw new AssertionError("request " + id + " started before " + earlier + " had finished");
+        if (other.session() == request.session() || !snapshots.get(earlier)) {
+          throw new AssertionError(
+              "request " + id + " started before " + earlier + " had finished");
+        }
+        overtakes++;
       }
     }
   }

@@ -10,7 +10,10 @@ import reprise.model.Request;
  * @param sampleBytes the part of {@code bytes} that is result samples
  */
 public record Block(int count, OrderKey lowest, OrderKey highest, byte[] bytes, int sampleBytes) {
-  static final int VERSION = 1;
+  static final int VERSION = 2;
+
+  /** That of a block with no snapshot node, which is all that version 2 adds. */
+  static final int FIRST_VERSION = 1;
 
   /** A block's parts, in their stored order. Each is compressed on its own. */
   enum Section {

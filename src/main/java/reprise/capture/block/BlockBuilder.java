@@ -18,6 +18,7 @@ public final class BlockBuilder {
   private final Object2IntOpenHashMap<String> tables = new Object2IntOpenHashMap<>();
   private OrderKey lowest = new OrderKey(Long.MAX_VALUE, Long.MAX_VALUE);
   private OrderKey highest = new OrderKey(Long.MIN_VALUE, Long.MIN_VALUE);
+  private int version = Block.FIRST_VERSION;
   private int count;
   private long lastMajor;
   private long lastMinor;
@@ -34,15 +35,7 @@ public final class BlockBuilder {
   public void add(Request request) {
     Outcome outcome = request.outcome();
     addKey(request.key());
-    section(Section.SESSIONS)
-        .int8(
-            Flags.of(
-                request.kind(),
-                request.opens(),
-                request.closes(),
-                request.check(),
-                outcome.digest()))
-        .signed(request.session() - lastSession);
+    section(Section.SESSIONS).int8(Flags.of(request)).signed(request.session() - lastSession);
     lastSession = request.session();
     addTouches(request.touches(), section(Section.STAMPS).varint(request.touches().size()));
     if (request.reads().equals(request.touches())) {
@@ -59,6 +52,7 @@ public final class BlockBuilder {
       section(Section.DIGESTS).int64(outcome.digest());
     }
     section(Section.SAMPLES).bytes(outcome.sample());
+    version = request.snapshotNode() ? Block.VERSION : version;
     count++;
   }
 
@@ -80,7 +74,7 @@ public final class BlockBuilder {
     if (count == 0) {
       throw new IllegalStateException("a block needs a request");
     }
-    var out = new ByteWriter(size() / 2).int8(Block.VERSION).varint(count);
+    var out = new ByteWriter(size() / 2).int8(version).varint(count);
     int lastSectionAt = 0;
     try (var packing = new Packing()) {
       for (ByteWriter section : sections) {

@@ -55,7 +55,7 @@ public final class BlockReader {
     this.bytes = bytes;
     var in = new ByteReader(bytes);
     int version = in.int8();
-    if (version != Block.VERSION) {
+    if (version < Block.FIRST_VERSION || version > Block.VERSION) {
       throw Failure.refused(
           "a block has format version " + version + ", and this release reads " + Block.VERSION);
     }
@@ -189,7 +189,8 @@ public final class BlockReader {
               touches,
               readsPlusOne == 0 ? touches : cursor.readAll(reads, readsPlusOne - 1, tables),
               CallFormat.readOutcome(bodies, calls.digest[i], CallFormat.readBytes(samples)),
-              Flags.check(flags)));
+              Flags.check(flags),
+              Flags.snapshotNode(flags)));
     }
     return requests;
   }

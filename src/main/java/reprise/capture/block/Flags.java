@@ -6,6 +6,11 @@ import reprise.model.Request;
 public final class Flags {
   private static final Request.Kind[] KINDS = Request.Kind.values();
   private static final Request.Check[] CHECKS = Request.Check.values();
+  private static final int KIND = 7;
+
+  /** In place of a kind: a read that has a snapshot node. */
+  private static final int SPLIT_READ = 7;
+
   private static final int OPENS = 1 << 3;
   private static final int CLOSES = 1 << 4;
   private static final int CHECK_SHIFT = 5;
@@ -13,17 +18,20 @@ public final class Flags {
 
   private Flags() {}
 
-  public static int of(
-      Request.Kind kind, boolean opens, boolean closes, Request.Check check, long digest) {
-    return kind.ordinal()
-        | (opens ? OPENS : 0)
-        | (closes ? CLOSES : 0)
-        | check.ordinal() << CHECK_SHIFT
-        | (digest != 0 ? HAS_DIGEST : 0);
+  public static int of(Request request) {
+    return (request.snapshotNode() ? SPLIT_READ : request.kind().ordinal())
+        | (request.opens() ? OPENS : 0)
+        | (request.closes() ? CLOSES : 0)
+        | request.check().ordinal() << CHECK_SHIFT
+        | (request.outcome().digest() != 0 ? HAS_DIGEST : 0);
   }
 
   public static Request.Kind kind(int flags) {
-    return KINDS[flags & 7];
+    return snapshotNode(flags) ? Request.Kind.READ : KINDS[flags & KIND];
+  }
+
+  public static boolean snapshotNode(int flags) {
+    return (flags & KIND) == SPLIT_READ;
   }
 
   public static boolean opens(int flags) {

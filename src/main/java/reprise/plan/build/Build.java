@@ -66,7 +66,8 @@ final class Build {
             chunks ->
                 vault
                     .put(job.folder(), PlanFolders.INDEX_KEY, PlanIndex.encode(chunks))
-                    .thenRun(() -> drafted.accept(describe(chunks, 0))))
+                    .thenRun(
+                        () -> drafted.accept(describe(chunks, new CriticalPath.Measure(0, 0)))))
         .thenCompose(_ -> publish(storeDrafts()))
         .exceptionallyCompose(this::afterFailure);
   }
@@ -114,17 +115,17 @@ final class Build {
 
   /** The critical path is serial, so it follows close behind the chunks as they are laid out. */
   private CompletableFuture<Plan> publish(List<CompletableFuture<Task.Result>> results) {
-    return CriticalPath.length(
+    return CriticalPath.measure(
             env,
             job.chunks(),
             CriticalPath.SEGMENT_BITS,
             chunk -> results.get(chunk).thenCompose(_ -> graph(chunk, 0)))
         .thenCompose(
-            criticalPath -> {
+            measure -> {
               LOG.debug("checking the plan");
               List<LaidOut> chunks =
                   chunksOf(results.stream().map(CompletableFuture::join).toList());
-              Plan plan = describe(chunks, criticalPath);
+              Plan plan = describe(chunks, measure);
               byte[] index = PlanIndex.encode(chunks);
               return replaceLost(PlanIndex.decode(index), 0)
                   .thenCompose(_ -> folders.publish(plan, index))
@@ -158,7 +159,7 @@ final class Build {
                                     losses, () -> replaceLost(index, losses + 1))));
   }
 
-  private Plan describe(List<LaidOut> chunks, long criticalPath) {
+  private Plan describe(List<LaidOut> chunks, CriticalPath.Measure measure) {
     byte[] digest = PlanIndex.sha256(chunks.stream().map(LaidOut::digest).toList());
     return new Plan(
         job.folder(),
@@ -167,8 +168,8 @@ final class Build {
         chunks.size(),
         HexFormat.of().formatHex(digest),
         job.chunks().requests(),
-        chunks.stream().mapToLong(LaidOut::edges).sum(),
-        criticalPath,
+        chunks.stream().mapToLong(LaidOut::edges).sum() + measure.sessionEdges(),
+        measure.length(),
         IntStream.range(0, Step.LANES)
             .filter(lane -> chunks.stream().anyMatch(chunk -> chunk.pages()[lane] > 0))
             .boxed()

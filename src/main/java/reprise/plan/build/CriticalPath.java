@@ -28,6 +28,12 @@ final class CriticalPath {
   private static final long ONE_REQUEST = 2;
   private static final int[] FORGOTTEN = {};
 
+  /**
+   * @param sessionEdges how many snapshot nodes follow a request of their own session. Only a pass
+   *     over all chunks can tell.
+   */
+  record Measure(long length, long sessionEdges) {}
+
   private final int segmentBits;
   private final int keptSegments;
 
@@ -40,6 +46,7 @@ final class CriticalPath {
   private final Long2LongOpenHashMap latest = new Long2LongOpenHashMap();
 
   private long longest = REAL;
+  private long sessionEdges;
 
   private CriticalPath(long requests, int segmentBits, int keptSegments) {
     this.segmentBits = segmentBits;
@@ -50,20 +57,20 @@ final class CriticalPath {
   }
 
   /** A segment has 2 to the power of {@code segmentBits} IDs. */
-  static CompletableFuture<Long> length(
+  static CompletableFuture<Measure> measure(
       Env env, Chunks chunks, int segmentBits, IntFunction<CompletableFuture<byte[]>> graphs) {
     return new CriticalPath(chunks.requests(), segmentBits, KEPT_SEGMENTS)
         .pass(env, chunks, graphs)
         .thenCompose(
-            bound ->
-                (bound & REAL) != 0
-                    ? completedFuture(bound)
+            first ->
+                (first.longest & REAL) != 0
+                    ? completedFuture(first)
                     : new CriticalPath(chunks.requests(), segmentBits, Integer.MAX_VALUE)
                         .pass(env, chunks, graphs))
-        .thenApply(depth -> depth / ONE_REQUEST);
+        .thenApply(last -> new Measure(last.longest / ONE_REQUEST, last.sessionEdges));
   }
 
-  private CompletableFuture<Long> pass(
+  private CompletableFuture<CriticalPath> pass(
       Env env, Chunks chunks, IntFunction<CompletableFuture<byte[]>> graphs) {
     // Prefetch is done with a chunk before it loads the one that takes its outline.
     List<GraphOutline> outlines = Stream.generate(GraphOutline::new).limit(CHUNKS_AHEAD).toList();
@@ -77,17 +84,21 @@ final class CriticalPath {
                     .thenCompose(
                         blob -> env.offload(() -> outlines.get(chunk % CHUNKS_AHEAD).read(blob))),
             this::add)
-        .thenApply(_ -> longest);
+        .thenApply(_ -> this);
   }
 
   private void add(GraphOutline graph) {
     long[] ofSession = graph.sessions.longStream().map(session -> latest.get(session)).toArray();
-    for (int i = 0, edge = 0, joins = 0; i < graph.size; i++) {
+    for (int i = 0, edge = 0, joins = 0, snapshots = 0; i < graph.size; i++) {
       long id = graph.first + i;
       for (; joins < graph.joins.size() && graph.joins.get(joins).position() == id; joins++) {
         add(graph.joins.get(joins));
       }
       long depth = ofSession[graph.sessionNumbers[i]];
+      if (graph.snapshots[snapshots] == id) {
+        snapshots++;
+        sessionEdges += depth >= ONE_REQUEST ? 1 : 0;
+      }
       for (; graph.targets[edge] == i; edge++) {
         depth = deeper(depth, graph.sources[edge]);
       }
@@ -127,15 +138,16 @@ final class CriticalPath {
     if (source < 0) {
       return Math.max(depth, latest.get(source));
     }
-    int segment = (int) (source >> segmentBits);
+    long id = source & ~GraphOutline.SNAPSHOT;
+    int segment = (int) (id >> segmentBits);
     if (deepestOfSegment[segment] <= depth) {
       return depth;
     }
-    return Math.max(
-        depth,
+    long ofRequest =
         depths[segment].length == 0
             ? deepestOfSegment[segment] & ~REAL
-            : Integer.toUnsignedLong(depths[segment][offset(source)]));
+            : Integer.toUnsignedLong(depths[segment][offset(id)]);
+    return Math.max(depth, id == source ? ofRequest : ofRequest - ONE_REQUEST);
   }
 
   private int offset(long id) {

@@ -4,19 +4,26 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 import java.util.List;
 import reprise.plan.format.ChunkGraph;
 import reprise.plan.format.GraphReader;
 import reprise.plan.format.Pairs;
+import reprise.plan.format.Step;
 
 /**
  * What the critical path needs of one chunk's graph, decoded and numbered so that little is left
  * for its serial pass. The arrays are used again for a later chunk.
  */
 final class GraphOutline {
+  static final long SNAPSHOT = 1L << 62;
+
   long first;
   int size;
   List<ChunkGraph.Join> joins = List.of();
+
+  /** The IDs of the requests that have a snapshot node, and then 0. */
+  long[] snapshots = {};
 
   /** The chunk's sessions, by number, and those that end in it. */
   final LongArrayList sessions = new LongArrayList();
@@ -32,9 +39,11 @@ final class GraphOutline {
   /** For each edge: what {@link #source} gives. */
   long[] sources = {};
 
-  /** A request's ID, or the chain of a join, which is negative. */
+  /** A request's ID, maybe with {@link #SNAPSHOT}, or the chain of a join, which is negative. */
   static long source(long session, long position) {
-    return session < 0 ? session : position;
+    return session < 0
+        ? session
+        : Step.stepOf(position) | (Step.isSnapshot(position) ? SNAPSHOT : 0);
   }
 
   GraphOutline read(byte[] blob) {
@@ -42,6 +51,7 @@ final class GraphOutline {
     first = graph.first;
     size = graph.size;
     joins = graph.joins;
+    snapshots = Arrays.copyOf(graph.snapshots.toLongArray(), graph.snapshots.size() + 1);
     sessions.clear();
     ended.clear();
     sessionNumbers = IntArrays.grow(sessionNumbers, size, 0);

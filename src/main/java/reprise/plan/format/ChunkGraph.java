@@ -1,5 +1,6 @@
 package reprise.plan.format;
 
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -33,11 +34,14 @@ public final class ChunkGraph {
   /** In {@link Join#ORDER}, which is also the order of their IDs. */
   public final List<Join> joins;
 
+  private final long[] snapshots;
+
   public ChunkGraph(byte[] blob) {
     var in = new GraphReader(blob);
     first = in.first;
     statements = in.statements;
     joins = in.joins;
+    snapshots = in.snapshots.toLongArray();
     session = new long[in.size];
     marks = new byte[in.size];
     statement = new int[in.size];
@@ -59,6 +63,11 @@ public final class ChunkGraph {
 
   public boolean has(int index, int mark) {
     return (marks[index] & mark) != 0;
+  }
+
+  /** The index of a request's snapshot node among the chunk's. Negative if it has none. */
+  public int snapshotIndex(long id) {
+    return Arrays.binarySearch(snapshots, id);
   }
 
   /** The index in {@link #joins} of a join of this chunk. */

@@ -1,5 +1,6 @@
 package reprise.plan.format;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import reprise.capture.block.Packing;
@@ -21,6 +22,10 @@ public final class GraphReader {
 
   final List<String> statements = new ArrayList<>();
   public final List<Join> joins = new ArrayList<>();
+
+  /** The IDs of the requests that have a snapshot node, in order. */
+  public final LongArrayList snapshots = new LongArrayList();
+
   public final ByteReader edges;
   public long session;
   public int marks;
@@ -41,6 +46,9 @@ public final class GraphReader {
       var join = new Join(first + header.varint(), header.int64(), new long[header.count()]);
       Pairs.read(join.predecessors(), 0, join.predecessors().length, 0, join.position(), header);
       joins.add(join);
+    }
+    while (header.hasMore()) {
+      snapshots.add(first + header.varint());
     }
     requests = Packing.unpack(in);
     edges = Packing.unpack(in);

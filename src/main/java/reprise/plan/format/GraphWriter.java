@@ -1,5 +1,6 @@
 package reprise.plan.format;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import reprise.capture.block.Packing;
 import reprise.model.ByteWriter;
@@ -11,6 +12,7 @@ public final class GraphWriter {
   private final int size;
   private final ByteWriter requests;
   private final ByteWriter edges;
+  private final LongArrayList snapshots = new LongArrayList();
   private long lastSession;
   private long edgesIntoRequests;
 
@@ -32,8 +34,19 @@ public final class GraphWriter {
     return edges;
   }
 
+  /** Notes that a request has a snapshot node. */
+  public void snapshotNode(long id) {
+    snapshots.add(id);
+  }
+
+  public int snapshots() {
+    return snapshots.size();
+  }
+
   public long edges(List<Join> joins) {
-    return edgesIntoRequests + joins.stream().mapToLong(j -> j.predecessors().length / 2).sum();
+    return edgesIntoRequests
+        + snapshots.size()
+        + joins.stream().mapToLong(j -> j.predecessors().length / 2).sum();
   }
 
   public byte[] finish(List<String> statements, List<Join> joins) {
@@ -45,6 +58,7 @@ public final class GraphWriter {
       header.varint(join.position() - first).int64(join.chain()).varint(join.predecessors().length);
       Pairs.write(join.predecessors(), 0, join.position(), header);
     }
+    snapshots.forEach((long id) -> header.varint(id - first));
     return Packing.of(header, requests, edges);
   }
 }

@@ -10,17 +10,23 @@ import reprise.model.ByteWriter;
 import reprise.model.Failure;
 
 /**
- * How many joins each chunk of a plan has, and how many pages in each lane. A page's number is its
- * chunk in the high 32 bits and its index among the lane's pages of that chunk in the low.
+ * How many joins and snapshot nodes each chunk of a plan has, and how many pages in each lane. A
+ * page's number is its chunk in the high 32 bits and its index among the lane's pages of that chunk
+ * in the low.
  */
 public final class PlanIndex {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
+
+  /** That of a plan with no snapshot node, which is all that version 2 adds. */
+  private static final int FIRST_VERSION = 1;
 
   private final long[] joinsBefore;
+  private final long[] snapshotsBefore;
   private final int[][] pages;
 
   private PlanIndex(int chunks) {
     joinsBefore = new long[chunks + 1];
+    snapshotsBefore = new long[chunks + 1];
     pages = new int[chunks][Step.LANES];
   }
 
@@ -30,13 +36,18 @@ public final class PlanIndex {
       counts.varint(chunk.joins());
       Arrays.stream(chunk.pages()).forEach(counts::varint);
     }
-    return new ByteWriter().int8(VERSION).raw(Packing.of(counts)).toArray();
+    int version = FIRST_VERSION;
+    if (chunks.stream().anyMatch(chunk -> chunk.snapshots() > 0)) {
+      version = VERSION;
+      chunks.forEach(chunk -> counts.varint(chunk.snapshots()));
+    }
+    return new ByteWriter().int8(version).raw(Packing.of(counts)).toArray();
   }
 
   public static PlanIndex decode(byte[] blob) {
     var in = new ByteReader(blob);
     int version = in.int8();
-    if (version != VERSION) {
+    if (version < FIRST_VERSION || version > VERSION) {
       throw Failure.refused("the plan has format version " + version + ": plan the capture again");
     }
     ByteReader counts = Packing.unpack(in);
@@ -44,6 +55,9 @@ public final class PlanIndex {
     for (int chunk = 0; chunk < index.pages.length; chunk++) {
       index.joinsBefore[chunk + 1] = index.joinsBefore[chunk] + counts.varint();
       Arrays.setAll(index.pages[chunk], _ -> counts.smallVarint());
+    }
+    for (int chunk = 0; counts.hasMore(); chunk++) {
+      index.snapshotsBefore[chunk + 1] = index.snapshotsBefore[chunk] + counts.varint();
     }
     return index;
   }
@@ -69,6 +83,11 @@ public final class PlanIndex {
   /** The ID of a chunk's first join, if it has one. */
   public long firstJoinId(Plan plan, int chunk) {
     return plan.requests() + 1 + joinsBefore[chunk];
+  }
+
+  /** The same for snapshot nodes, which come after all joins. */
+  public long firstSnapshotId(Plan plan, int chunk) {
+    return firstJoinId(plan, chunks()) + snapshotsBefore[chunk];
   }
 
   public boolean hasJoins(int chunk) {

@@ -89,6 +89,7 @@ public final class StepCursor implements Iterator<Step> {
         startMicros,
         call,
         CallFormat.readOutcome(in, digest, CallFormat.NO_BYTES),
-        Flags.check(flags));
+        Flags.check(flags),
+        Flags.snapshotNode(flags));
   }
 }

@@ -1,6 +1,7 @@
 package reprise.plan.objects;
 
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
 import java.util.Map;
 import reprise.model.Hashes;
@@ -28,18 +29,25 @@ public final class ObjectMap {
   private final Map<String, Long> survey;
   private final Table every;
   private final boolean someTableCommitted;
+  private final LongOpenHashSet schemas = new LongOpenHashSet();
   private long[] accesses = new long[64];
   private int size;
 
   public ObjectMap(Map<String, Long> survey) {
     this.survey = survey;
     every = table(Touch.EVERY_TABLE);
-    someTableCommitted =
-        survey.entrySet().stream()
-            .anyMatch(
-                entry ->
-                    !entry.getKey().equals(Touch.EVERY_TABLE)
-                        && (entry.getValue() & Survey.COMMITTED) != 0);
+    someTableCommitted = someTableIs(Survey.COMMITTED);
+    survey.keySet().forEach(name -> schemas.add(object(access(table(name), SCHEMA, 0, OBSERVE))));
+    // A read of every table meets a change of one table's schema only in the database's cell.
+    if (someTableIs(Survey.REPLACED)) {
+      schemas.add(object(access(every, Survey.WHOLE, 0, OBSERVE)));
+    }
+  }
+
+  private boolean someTableIs(long use) {
+    return survey.entrySet().stream()
+        .anyMatch(
+            entry -> !entry.getKey().equals(Touch.EVERY_TABLE) && (entry.getValue() & use) != 0);
   }
 
   public static long access(long object, int mode) {
@@ -111,6 +119,11 @@ public final class ObjectMap {
     return accesses[index];
   }
 
+  /** Whether a schema change may conflict with it. No snapshot shields a reader from that. */
+  public boolean isSchema(long access) {
+    return schemas.contains(object(access));
+  }
+
   private void addRange(Table table, long low, long high) {
     if ((table.uses & Survey.ROWS_WRITTEN) != 0) {
       int level = Survey.level(low, high);
@@ -154,6 +167,10 @@ public final class ObjectMap {
 
   private void add(Table table, int level, long cell, int mode) {
     accesses = LongArrays.grow(accesses, size + 1);
-    accesses[size++] = access(Hashes.of(table.hash + level, cell), mode);
+    accesses[size++] = access(table, level, cell, mode);
+  }
+
+  private static long access(Table table, int level, long cell, int mode) {
+    return access(Hashes.of(table.hash + level, cell), mode);
   }
 }

@@ -2,14 +2,15 @@ package reprise.plan.read;
 
 import reprise.plan.format.ChunkGraph;
 import reprise.plan.format.Chunks;
+import reprise.plan.format.Step;
 
 /** Finds a node's ID and statement in the graph and, if asked, where its transaction began. */
 final class NodeLookup implements GraphSweep.Walker {
   final long session;
   final long position;
 
-  /** For a join, its index in its chunk. */
-  int joinIndex;
+  /** For a join or a snapshot node, its index among those of its chunk. */
+  int index;
 
   String statement = "";
 
@@ -28,7 +29,7 @@ final class NodeLookup implements GraphSweep.Walker {
     this.withTransaction = withTransaction;
     opener = position;
     snapshot = position;
-    wanted = chunks.holding(position);
+    wanted = chunks.holding(Step.stepOf(position));
   }
 
   @Override
@@ -40,7 +41,9 @@ final class NodeLookup implements GraphSweep.Walker {
   public void visit(ChunkGraph graph) {
     int from = (int) Math.min(position - graph.first, graph.size() - 1);
     if (session < 0) {
-      joinIndex = graph.joinIndex(position, session);
+      index = graph.joinIndex(position, session);
+    } else if (Step.isSnapshot(position)) {
+      index = graph.snapshotIndex(Step.stepOf(position));
     } else if (graph.first + from == position) {
       statement = graph.statements.get(graph.statement[from]);
     }

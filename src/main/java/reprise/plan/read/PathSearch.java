@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import org.jspecify.annotations.Nullable;
 import reprise.plan.format.ChunkGraph;
 import reprise.plan.format.Chunks;
+import reprise.plan.format.Step;
 
 /**
  * Finds a path from a commit to a later request. It goes back from the request, and keeps for each
@@ -19,6 +20,7 @@ final class PathSearch implements GraphSweep.Walker {
   private final long target;
   private final Long2ObjectOpenHashMap<Link> leading = new Long2ObjectOpenHashMap<>();
   private @Nullable Link found;
+  private boolean metSnapshot;
   private int wanted;
 
   PathSearch(Chunks chunks, long commitSession, long commit, Link target) {
@@ -43,14 +45,10 @@ final class PathSearch implements GraphSweep.Walker {
   public void visit(ChunkGraph graph) {
     long id = Math.min(target, graph.first + graph.size() - 1);
     int join = -graph.joinIndex(id + 1, Long.MIN_VALUE) - 2;
-    for (; id >= graph.first && id > commit && found == null; id--) {
+    for (; id >= graph.first && id >= commit && found == null; id--) {
       int index = (int) (id - graph.first);
-      if (graph.pairsAt[index] < graph.pairsAt[index + 1]) {
-        Link later = leading.get(graph.session[index]);
-        if (later != null && later.position >= id) {
-          follow(
-              from(id, later), graph.predecessors, graph.pairsAt[index], graph.pairsAt[index + 1]);
-        }
+      if (metSnapshot || graph.pairsAt[index] < graph.pairsAt[index + 1]) {
+        visitRequest(graph, index);
       }
       for (; join >= 0 && graph.joins.get(join).position() == id; join--) {
         ChunkGraph.Join node = graph.joins.get(join);
@@ -60,17 +58,37 @@ final class PathSearch implements GraphSweep.Walker {
         }
       }
     }
-    wanted = found == null && id > commit ? wanted - 1 : GraphSweep.FINISHED;
+    wanted = found == null && id >= commit ? wanted - 1 : GraphSweep.FINISHED;
     if (wanted == GraphSweep.FINISHED) {
       leading.clear();
       leading.trim();
     }
   }
 
+  private void visitRequest(ChunkGraph graph, int index) {
+    long id = graph.first + index;
+    Link node = leading.get(graph.session[index]);
+    if (node == null || Step.stepOf(node.position) < id) {
+      return;
+    }
+    if (node.position != Step.snapshotOf(id)) {
+      boolean beforeSnapshot = Step.isSnapshot(node.position);
+      node = from(id, node);
+      if (beforeSnapshot) { // only the request just before a snapshot node has an edge to it
+        reach(node);
+      }
+      if (graph.snapshotIndex(id) >= 0) {
+        node = new Link(node.session, Step.snapshotOf(id), node);
+      }
+    }
+    follow(node, graph.predecessors, graph.pairsAt[index], graph.pairsAt[index + 1]);
+  }
+
   private void follow(Link node, long[] pairs, int from, int to) {
     for (int i = from; i < to && found == null; i += 2) {
       Link known = leading.get(pairs[i]);
-      if (pairs[i + 1] >= commit && (known == null || known.position < pairs[i + 1])) {
+      if (Step.stepOf(pairs[i + 1]) >= commit
+          && (known == null || Step.rank(known.position) < Step.rank(pairs[i + 1]))) {
         reach(new Link(pairs[i], pairs[i + 1], node));
       }
     }
@@ -78,7 +96,9 @@ final class PathSearch implements GraphSweep.Walker {
 
   private void reach(Link link) {
     leading.put(link.session, link);
-    if (link.session == commitSession) {
+    if (Step.isSnapshot(link.position)) {
+      metSnapshot = true;
+    } else if (link.session == commitSession) {
       found = from(commit, link);
       wanted = GraphSweep.FINISHED;
     }

@@ -22,7 +22,7 @@ import reprise.vault.Vault;
 
 /** Reads plans. Keep one for a whole replay: it remembers where a plan's pages are. */
 public final class Plans {
-  /** Takes a plan's edges. Join nodes have IDs above the last request's. */
+  /** Takes a plan's edges. Join and snapshot nodes have IDs above the last request's. */
   public interface EdgeConsumer {
     void accept(long from, long to);
   }

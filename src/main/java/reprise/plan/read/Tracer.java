@@ -22,6 +22,7 @@ import reprise.model.Request;
 import reprise.model.Touch;
 import reprise.plan.format.Chunks;
 import reprise.plan.format.PlanIndex;
+import reprise.plan.format.Step;
 import reprise.plan.input.BlockFetch;
 import reprise.plan.input.MergedBlocks;
 import reprise.plan.input.Prefetch;
@@ -215,10 +216,12 @@ final class Tracer {
   }
 
   private Trace.Hop hop(NodeLookup node) {
-    long id =
-        node.session >= 0
-            ? node.position
-            : index.firstJoinId(blobs.plan, blobs.chunks.holding(node.position)) + node.joinIndex;
+    int chunk = blobs.chunks.holding(Step.stepOf(node.position));
+    if (Step.isSnapshot(node.position)) {
+      long id = index.firstSnapshotId(blobs.plan, chunk) + node.index;
+      return new Trace.Hop(id, Trace.Hop.SNAPSHOT, "");
+    }
+    long id = node.session >= 0 ? node.position : index.firstJoinId(blobs.plan, chunk) + node.index;
     return new Trace.Hop(id, node.session, node.statement);
   }
 

@@ -8,7 +8,10 @@ final class Accesses {
   /** So many that one group's memo stays in the processor's cache. */
   static final int GROUPS = Step.LANES;
 
-  /** For each: the access, then its request's offset in the chunk and its session's number. */
+  /**
+   * For each: the access, then its request's offset in the chunk, its session's number and whether
+   * the request's snapshot node makes it.
+   */
   private long[] entries;
 
   private int size;
@@ -21,10 +24,10 @@ final class Accesses {
     return (int) (((access >>> 32) * GROUPS) >>> 32);
   }
 
-  void add(long access, int offset, int sessionNumber) {
+  void add(long access, int offset, int sessionNumber, boolean bySnapshot) {
     entries = LongArrays.grow(entries, 2 * size + 2);
     entries[2 * size] = access;
-    entries[2 * size++ + 1] = (long) offset << 32 | sessionNumber;
+    entries[2 * size++ + 1] = (long) offset << 32 | sessionNumber << 1 | (bySnapshot ? 1 : 0);
   }
 
   int size() {
@@ -40,6 +43,10 @@ final class Accesses {
   }
 
   int sessionNumber(int index) {
-    return (int) entries[2 * index + 1];
+    return (int) entries[2 * index + 1] >>> 1;
+  }
+
+  boolean isBySnapshot(int index) {
+    return (entries[2 * index + 1] & 1) != 0;
   }
 }

@@ -93,6 +93,9 @@ public final class ChunkLayout {
       int marks =
           (Flags.opens(flags) ? ChunkGraph.OPENS : 0)
               | (touch.skipAll(stamps) > 0 ? ChunkGraph.STAMPED : 0);
+      if (Flags.snapshotNode(flags)) {
+        graph.snapshotNode(id);
+      }
       int bodyAt = calls.bodyAt()[index];
       deal(id, session, statement, marks)
           .work(flags, statement, calls.startMicros()[index], calls.digest()[index])
@@ -143,7 +146,12 @@ public final class ChunkLayout {
     }
     blobs.put(PlanFolders.graphKey(chunk), graph.finish(texts, joins));
     var laidOut =
-        new LaidOut(graph.edges(joins), joins.size(), pages, PlanIndex.sha256(blobs.values()));
+        new LaidOut(
+            graph.edges(joins),
+            joins.size(),
+            graph.snapshots(),
+            pages,
+            PlanIndex.sha256(blobs.values()));
     return new Task.Output(
         Map.of(), blobs, new Task.Result(List.of(), 0, List.of(), Map.of(), laidOut));
   }

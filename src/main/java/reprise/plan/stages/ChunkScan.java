@@ -4,9 +4,11 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import reprise.capture.block.Flags;
 import reprise.capture.block.Touches;
 import reprise.model.ByteWriter;
 import reprise.plan.format.Stamps;
+import reprise.plan.format.Step;
 import reprise.plan.objects.ObjectMap;
 
 /**
@@ -72,10 +74,12 @@ public final class ChunkScan {
     if (number == sessions.size()) {
       sessions.add(session);
     }
+    boolean split = Flags.snapshotNode(flags);
     int count = objects.finish();
     for (int i = 0; i < count; i++) {
       long access = objects.get(i);
-      groups[Accesses.groupOf(access)].add(access, (int) (id - firstId), number);
+      groups[Accesses.groupOf(access)].add(
+          access, (int) (id - firstId), number, split && !objects.isSchema(access));
     }
   }
 
@@ -86,7 +90,9 @@ public final class ChunkScan {
       int phase = memo.phaseOf(slot, access);
       log.access(slot, phase, phase != memo.phase(slot));
       long session = sessions.getLong(group.sessionNumber(i));
-      memo.add(slot, phase, access, session, firstId + group.offset(i), phase >= firstSettledPhase);
+      long id = firstId + group.offset(i);
+      long position = group.isBySnapshot(i) ? Step.snapshotOf(id) : id;
+      memo.add(slot, phase, access, session, position, phase >= firstSettledPhase);
     }
     log.export(group, memo, exports);
     memo.clear();

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
+import reprise.plan.format.Step;
 import reprise.plan.objects.ObjectMap;
 
 /**
@@ -102,14 +103,15 @@ final class ObjectMemo {
    * Adds an access.
    *
    * @param phase the current phase's number, or a higher one to begin a phase
+   * @param position what later phases follow: a request, or its snapshot node
    * @param withEdges false if its edges are made elsewhere
    */
   void add(int slot, int phase, long access, long session, long position, boolean withEdges) {
     if (phase != phase(slot)) {
-      begin(slot, phase, access, position, withEdges);
+      begin(slot, phase, access, Step.stepOf(position), withEdges);
     }
     if (withEdges) {
-      follow(objects[slot + PREVIOUS], session, position);
+      follow(objects[slot + PREVIOUS], session, Step.stepOf(position));
     }
     if (isExclusive(slot)) {
       release(objects[slot + PREVIOUS]);

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Map;
 import reprise.model.ByteReader;
+import reprise.plan.format.Step;
 import reprise.plan.objects.ObjectMap;
 
 /**
@@ -60,7 +61,8 @@ public final class ObjectSeam {
       }
       int phase =
           (head & SeamLog.BEGINS_PHASE) != 0 ? memo.phase(slot) + 1 : memo.phaseOf(slot, access);
-      memo.add(slot, phase, access, session, id, (head & SeamLog.HEAD) != 0);
+      long position = (head & SeamLog.BY_SNAPSHOT) != 0 ? Step.snapshotOf(id) : id;
+      memo.add(slot, phase, access, session, position, (head & SeamLog.HEAD) != 0);
     }
     objects.clear();
     slots.clear();

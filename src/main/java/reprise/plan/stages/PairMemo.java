@@ -6,31 +6,32 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import reprise.model.ByteWriter;
 import reprise.plan.format.Pairs;
+import reprise.plan.format.Step;
 
 /**
  * The memo table that drops inter-session-transitive edges: for each pair of sessions, the latest
- * request of the source that the target already follows. Targets must come in ID order.
+ * node of the source that the target already follows. Targets must come in ID order.
  */
 final class PairMemo {
   private final Long2ObjectOpenHashMap<Long2LongOpenHashMap> followed =
       new Long2ObjectOpenHashMap<>();
-  private long[] positions = new long[16];
+  private long[] ranks = new long[16];
   private long[] sessions = new long[16];
   private int offered;
 
   /** Offers a predecessor for the next target. */
   void offer(long session, long position) {
-    if (offered == positions.length) {
-      positions = Arrays.copyOf(positions, 2 * offered);
+    if (offered == ranks.length) {
+      ranks = Arrays.copyOf(ranks, 2 * offered);
       sessions = Arrays.copyOf(sessions, 2 * offered);
     }
-    positions[offered] = position;
+    ranks[offered] = Step.rank(position);
     sessions[offered++] = session;
   }
 
   /** Writes the offers that say something new as {@link Pairs}, latest first, and counts them. */
   int settle(long session, long position, ByteWriter out) {
-    LongArrays.quickSort(positions, sessions, 0, offered);
+    LongArrays.quickSort(ranks, sessions, 0, offered);
     // A join's predecessors are all later than its chain's last join, so it needs no memory.
     Long2LongOpenHashMap latest =
         session < 0
@@ -38,9 +39,9 @@ final class PairMemo {
             : followed.computeIfAbsent(session, _ -> new Long2LongOpenHashMap(4));
     int kept = 0;
     for (int i = offered - 1; i >= 0; i--) {
-      long before = latest.put(sessions[i], positions[i]);
-      if (before < positions[i]) {
-        Pairs.write(sessions[i], positions[i], session, position, out);
+      long before = latest.put(sessions[i], ranks[i]);
+      if (before < ranks[i]) {
+        Pairs.write(sessions[i], Step.ofRank(ranks[i]), session, position, out);
         kept++;
       } else {
         latest.put(sessions[i], before);

@@ -22,7 +22,8 @@ final class SeamLog {
 
   static final int BEGINS_PHASE = 2;
   static final int NEW_OBJECT = 4;
-  static final int KIND_BITS = 3;
+  static final int BY_SNAPSHOT = 8;
+  static final int KIND_BITS = 4;
 
   /** Past this many exports of one object, only each session's first and last in a phase go. */
   private static final int BUSY = 100;
@@ -89,7 +90,11 @@ final class SeamLog {
         long session = sessions.getLong(group.sessionNumber(i));
         boolean isNew = ofObject[slot] == 0;
         long step = (long) group.offset(i) - lastOffset;
-        out.varint(step << KIND_BITS | kinds[i] | (isNew ? NEW_OBJECT : 0))
+        out.varint(
+                step << KIND_BITS
+                    | kinds[i]
+                    | (isNew ? NEW_OBJECT : 0)
+                    | (group.isBySnapshot(i) ? BY_SNAPSHOT : 0))
             .signed(session - lastSession);
         if (isNew) {
           ofObject[slot] = ++objects;

@@ -25,6 +25,7 @@ public final class Footprint {
   private static final String NOT_ALLOWED = "42501";
   private static final String NOT_IN_STATE = "55000";
   private static final Set<String> CUTS = Tokens.words("limit offset fetch");
+  private static final Set<String> QUERY_STARTS = Tokens.words("select with table values (");
   private static final Pattern BAD_ROW = Pattern.compile("(22|23|P0).*");
   private static final Pattern SERVER_SETTING =
       Pattern.compile("(?i)'?(server_version.*|transaction_.*|port|data_directory)'?");
@@ -272,6 +273,20 @@ public final class Footprint {
   /** Whether the snapshot that it ran under is known exactly, even under READ COMMITTED. */
   public boolean isPinned() {
     return call.is(Exchange.Flag.PINNED) && !effects.seesOwnWrites();
+  }
+
+  /**
+   * Whether it is a query that reads only under the snapshot that the server takes as it binds it.
+   * Commands such as EXECUTE and COPY take theirs later.
+   */
+  public boolean isDecidedAtBind() {
+    return effects.verb == Verb.QUERY
+        && QUERY_STARTS.stream().anyMatch(word -> effects.command.is(0, word))
+        && needs.isEmpty()
+        && releases.isEmpty()
+        && changesNothing()
+        && !effects.seesOwnWrites()
+        && !effects.peeksAtSequences;
   }
 
   /** Its dynamic SQL looks like queries, and a transaction with no ID has written nothing. */

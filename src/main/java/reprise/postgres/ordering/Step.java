@@ -81,17 +81,28 @@ final class Step {
       action.describe(this);
     }
     List<Touch> stamp = Touches.union(touches);
-    return new Request(
-        new OrderKey(place, 0),
-        client.id,
-        kind,
-        opens,
-        closes,
-        times.elapsedAt(time),
-        new Call(statement, arguments, directions.encode()),
-        stamp.isEmpty() ? SCHEMA : stamp,
-        reads,
-        outcome,
-        check);
+    var request =
+        new Request(
+            new OrderKey(place, 0),
+            client.id,
+            kind,
+            opens,
+            closes,
+            times.elapsedAt(time),
+            new Call(statement, arguments, directions.encode()),
+            stamp.isEmpty() ? SCHEMA : stamp,
+            reads,
+            outcome,
+            check);
+    return !stamp.isEmpty() && restsOnItsSnapshot() ? request.splitIfSlow() : request;
+  }
+
+  /** A second query, which may be needed to judge ties, must see the rows that the first saw. */
+  private boolean restsOnItsSnapshot() {
+    return action != null
+        && directions.action == Directions.Action.RUN
+        && (directions.is(Directions.Flag.BEGIN_REPEATABLE_READ)
+            || !directions.is(Directions.Flag.REPEATABLE))
+        && action.footprint.isDecidedAtBind();
   }
 }

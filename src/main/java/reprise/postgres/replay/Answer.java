@@ -21,6 +21,9 @@ final class Answer implements Pipe.Listener {
   /** Whether the statement may have been planned, so that an error came from running it. */
   boolean bound;
 
+  /** Run once it is bound, if the server is to say so at once. */
+  @Nullable Runnable onBound;
+
   String tag = "";
   boolean resetsUser;
 
@@ -60,6 +63,9 @@ final class Answer implements Pipe.Listener {
       description.take(frame);
     } else if (frame.type() == '2') {
       bound = true;
+      if (onBound != null) {
+        onBound.run();
+      }
     }
   }
 

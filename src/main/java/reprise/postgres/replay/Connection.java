@@ -119,6 +119,9 @@ final class Connection implements Wire.Handler {
         new Frontend.Bind(
             "", named.name, statement.parameterFormats(), arguments, statement.resultFormats()),
         answer);
+    if (answer.onBound != null) {
+      pipe.flush();
+    }
     if ((directions.hasColumns() || directions.rowOrder.length > 0)
         && named.description.columns.isEmpty()) {
       pipe.send(new Frontend.Describe(true, ""), answer);

@@ -48,6 +48,16 @@ final class ReplaySession implements ReplayBackend.Session {
 
   @Override
   public CompletableFuture<Outcome> execute(long position, Step.Work work) {
+    return run(position, work, null);
+  }
+
+  @Override
+  public CompletableFuture<Outcome> execute(long position, Step.Work read, Runnable onSnapshot) {
+    return run(position, read, onSnapshot);
+  }
+
+  private CompletableFuture<Outcome> run(
+      long position, Step.Work work, @Nullable Runnable onSnapshot) {
     if (!sentAhead.isEmpty()) {
       return sentAhead.remove();
     }
@@ -78,6 +88,7 @@ final class ReplaySession implements ReplayBackend.Session {
     boolean alone = keptBack || shape.sampling.nextGoesAlone();
     keptBack = false;
     Answer answer = new Answer(directions);
+    answer.onBound = onSnapshot;
     followable = alone || needsAnswer(directions, shape) ? null : answer;
     return send(link, position, work, directions, shape, answer);
   }

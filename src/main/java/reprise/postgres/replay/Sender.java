@@ -71,6 +71,7 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
   /** Whether the step is one statement that needs nothing of the extended protocol. */
   private boolean isSimpleQuery(Step.Work work, Shape shape) {
     return directions.onlyRuns()
+        && !work.snapshotNode()
         && !work.expected().failed()
         && !shape.needsAnswer
         && !shape.setsByName

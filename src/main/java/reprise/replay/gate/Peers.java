@@ -23,7 +23,7 @@ import reprise.runtime.RpcClient;
  * waits for.
  */
 final class Peers {
-  /** Pairs of (session, position), and the wall time at which the first had finished. */
+  /** Pairs of (session, rank), and the wall time at which the first had finished. */
   record Notices(String attempt, long wallMicros, byte[] pairs) {}
 
   record Question(String attempt, long[] sessions) {}
@@ -44,7 +44,7 @@ final class Peers {
           },
           in -> LongStream.generate(in::signed).limit(in.count()).toArray());
 
-  /** Answers with each session's position. */
+  /** Answers with each session's rank. */
   static final Method<Question, long[]> ASK =
       Method.of(
           "gate.ask",
@@ -93,10 +93,10 @@ final class Peers {
           client
               .call(ASK, new Question(attempt, sessions), ASK_TIMEOUT)
               .handle(
-                  (positions, error) -> {
+                  (ranks, error) -> {
                     misses = error == null ? 0 : misses + 1;
                     for (int i = 0; error == null && i < sessions.length; i++) {
-                      progress.advance(sessions[i], positions[i], 0);
+                      progress.advance(sessions[i], ranks[i], 0);
                     }
                     askSoon();
                     return Done.DONE;
@@ -122,12 +122,12 @@ final class Peers {
     peers.forEach(Peer::askSoon);
   }
 
-  void announce(long session, long position) {
+  void announce(long session, long rank) {
     if (unsent.size() == 0) {
       firstUnsentMicros = env.wallMicros();
       env.execute(this::flush);
     }
-    unsent.signed(session).varint(position);
+    unsent.signed(session).varint(rank);
   }
 
   Done hear(Notices notices) {

@@ -63,9 +63,13 @@ final class Scheduler {
       return steps.element().step.predecessors();
     }
 
-    @Override
-    public long awaitedPosition() {
+    long awaited() {
       return predecessors()[unmet + 1];
+    }
+
+    @Override
+    public long awaitedRank() {
+      return Step.rank(awaited());
     }
 
     @Override
@@ -142,7 +146,8 @@ final class Scheduler {
       return "the test database";
     }
     return !unordered && session.unmet < session.predecessors().length
-        ? "request " + session.awaitedPosition()
+        ? (Step.isSnapshot(session.awaited()) ? "the snapshot of request " : "request ")
+            + Step.stepOf(session.awaited())
         : "its time";
   }
 
@@ -221,7 +226,10 @@ final class Scheduler {
     }
     session.sent = true;
     running++;
-    CompletableFuture<Outcome> result = session.connection.execute(position, work);
+    CompletableFuture<Outcome> result =
+        work.snapshotNode()
+            ? session.connection.execute(position, work, () -> finishSnapshot(session, position))
+            : session.connection.execute(position, work);
     if (session.ahead > 0) {
       session.ahead--;
     } else if (!timetable.isPaced() && !result.isDone()) {
@@ -230,12 +238,23 @@ final class Scheduler {
     Futures.detach(env, result.handle((outcome, error) -> returned(session, outcome, error)));
   }
 
+  /** The notice goes out at once, since the read may now keep this loop busy. */
+  private void finishSnapshot(HeldSession session, long position) {
+    if (!closed && broken == null) {
+      long rank = Step.rank(Step.snapshotOf(position));
+      progress.advance(session.id, rank, 0);
+      peers.announce(session.id, rank);
+      peers.flush();
+    }
+  }
+
   private void sendAhead(HeldSession session, ReplayBackend.Session connection) {
     Iterator<HeldStep> later = session.steps.iterator();
     for (later.next(); later.hasNext(); session.ahead++) {
       Step step = later.next().step;
       Step.Work work = step.work();
       if (work == null
+          || work.snapshotNode()
           || firstUnmet(step, 0) < step.predecessors().length
           || !connection.sendAhead(step.position(), work)) {
         return;
@@ -247,7 +266,7 @@ final class Scheduler {
     long[] predecessors = step.predecessors();
     int pair = unordered ? predecessors.length : from;
     while (pair < predecessors.length
-        && progress.of(predecessors[pair]) >= predecessors[pair + 1]) {
+        && progress.of(predecessors[pair]) >= Step.rank(predecessors[pair + 1])) {
       pair += 2;
     }
     return pair;
@@ -275,7 +294,7 @@ final class Scheduler {
     HeldStep held = session.steps.remove();
     Step.Work work = held.step.work();
     long now = env.nanoTime();
-    progress.advance(session.id, held.step.position(), 0);
+    progress.advance(session.id, Step.rank(held.step.position()), 0);
     if (!session.steps.isEmpty()) {
       beginTurn(session, now);
     } else if (work == null || work.lastOfSession()) {
@@ -285,7 +304,7 @@ final class Scheduler {
       }
     }
     held.lane.finished(held, outcome, now);
-    peers.announce(session.id, held.step.position());
+    peers.announce(session.id, Step.rank(held.step.position()));
   }
 
   private static long later(long nanos, long otherNanos) {

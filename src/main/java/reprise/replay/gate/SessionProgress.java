@@ -7,7 +7,10 @@ import java.util.List;
 import reprise.plan.format.Step;
 import reprise.run.Mark;
 
-/** How far every session of the attempt is, on any gateway, and who waits for which. */
+/**
+ * How far every session of the attempt is, on any gate, and who waits for which. It counts in
+ * {@linkplain Step#rank ranks}.
+ */
 final class SessionProgress {
   private final Long2LongOpenHashMap finished = new Long2LongOpenHashMap();
   private final Long2ObjectOpenHashMap<Waiters> waiting = new Long2ObjectOpenHashMap<>();
@@ -16,7 +19,7 @@ final class SessionProgress {
 
   /** Told when what it waited for has finished. It must not call back at once. */
   interface Waiter {
-    long awaitedPosition();
+    long awaitedRank();
 
     /** {@code lagNanos} ago, as far as is known. */
     void wake(long lagNanos);
@@ -31,7 +34,7 @@ final class SessionProgress {
     settle(marks);
   }
 
-  /** The position up to which the session's steps have finished. */
+  /** The rank up to which the session's nodes have finished. */
   long of(long session) {
     return Math.max(finished.get(session), settled[Step.laneOf(session)]);
   }
@@ -39,27 +42,27 @@ final class SessionProgress {
   void await(long session, Waiter waiter) {
     Waiters waiters = waiting.computeIfAbsent(session, _ -> new Waiters());
     waiters.all.add(waiter);
-    waiters.lowest = Math.min(waiters.lowest, waiter.awaitedPosition());
+    waiters.lowest = Math.min(waiters.lowest, waiter.awaitedRank());
   }
 
   /** Old or repeated news is harmless. */
-  void advance(long session, long position, long lagNanos) {
-    if (position > finished.get(session)) {
-      finished.put(session, position);
+  void advance(long session, long rank, long lagNanos) {
+    if (rank > finished.get(session)) {
+      finished.put(session, rank);
     }
     Waiters waiters = waiting.get(session);
-    if (waiters == null || position < waiters.lowest) {
+    if (waiters == null || rank < waiters.lowest) {
       return;
     }
     int kept = 0;
     waiters.lowest = Long.MAX_VALUE;
     for (int i = 0; i < waiters.all.size(); i++) {
       Waiter waiter = waiters.all.get(i);
-      if (waiter.awaitedPosition() <= position) {
+      if (waiter.awaitedRank() <= rank) {
         waiter.wake(lagNanos);
       } else {
         waiters.all.set(kept++, waiter);
-        waiters.lowest = Math.min(waiters.lowest, waiter.awaitedPosition());
+        waiters.lowest = Math.min(waiters.lowest, waiter.awaitedRank());
       }
     }
     if (kept == 0) {
@@ -76,7 +79,8 @@ final class SessionProgress {
   /** Takes in saved marks, which stand for every session of their lanes. */
   void settle(List<Mark> marks) {
     for (int lane = 0; lane < settled.length; lane++) {
-      settled[lane] = Math.max(settled[lane], marks.get(lane).settled());
+      long position = Math.min(marks.get(lane).settled(), Long.MAX_VALUE / 2);
+      settled[lane] = Math.max(settled[lane], Step.rank(position));
     }
     if (finished.size() > 2 * sizeAfterPruning) {
       finished

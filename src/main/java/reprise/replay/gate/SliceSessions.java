@@ -84,11 +84,8 @@ final class SliceSessions implements ReplayBackend.Sessions {
 
     @Override
     public CompletableFuture<Outcome> execute(long position, Step.Work work) {
-      if (work.opens()) {
-        own = position <= slice.until();
-      }
       boolean commits = work.kind() == Request.Kind.COMMIT && !work.expected().failed();
-      if (!own) {
+      if (!isOwn(position, work)) {
         return commits ? apply(position) : completedFuture(Outcome.ELSEWHERE);
       }
       if (!commits || position <= slice.until()) {
@@ -100,6 +97,20 @@ final class SliceSessions implements ReplayBackend.Sessions {
                   written.isEmpty()
                       ? connection.execute(position, work)
                       : connection.executeAndReadBack(position, work, written.get()));
+    }
+
+    @Override
+    public CompletableFuture<Outcome> execute(long position, Step.Work read, Runnable onSnapshot) {
+      return isOwn(position, read)
+          ? connection.execute(position, read, onSnapshot)
+          : completedFuture(Outcome.ELSEWHERE);
+    }
+
+    private boolean isOwn(long position, Step.Work work) {
+      if (work.opens()) {
+        own = position <= slice.until();
+      }
+      return own;
     }
 
     /** Without those rows the slice's own requests would mismatch for no fault of theirs. */

@@ -139,17 +139,18 @@ final class Stamper {
     if (held != null) {
       recording.tape.append(
           new Request(
-              held.key(),
-              session,
-              held.kind(),
-              true,
-              closes,
-              held.startMicros(),
-              held.call(),
-              footprint.toList(),
-              held.reads(),
-              held.outcome(),
-              held.check()));
+                  held.key(),
+                  session,
+                  held.kind(),
+                  true,
+                  closes,
+                  held.startMicros(),
+                  held.call(),
+                  footprint.toList(),
+                  held.reads(),
+                  held.outcome(),
+                  held.check())
+              .splitIfSlow());
     }
     return held != null;
   }

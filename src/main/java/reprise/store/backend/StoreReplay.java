@@ -24,6 +24,7 @@ import reprise.plan.format.Step;
 import reprise.replay.ReplayBackend;
 import reprise.store.kv.Codecs;
 import reprise.store.kv.CommitResult;
+import reprise.store.kv.Snapshot;
 import reprise.store.kv.SnapshotTooOld;
 import reprise.store.kv.Storage;
 import reprise.store.kv.Ticket;
@@ -108,6 +109,9 @@ public final class StoreReplay {
     /** What production's commit wrote, while a commit that is read back is under way. */
     private @Nullable WriteSet toReadBack;
 
+    /** Waits for the next snapshot, while a read that has a snapshot node is under way. */
+    private @Nullable Runnable onSnapshot;
+
     Replayed(Attempt attempt) {
       this.attempt = attempt;
     }
@@ -119,6 +123,12 @@ public final class StoreReplay {
               || !(work.opens() || work.kind() == Request.Kind.COMMIT)
           ? run(position, work)
           : attempt.admission.await(position).thenCompose(_ -> run(position, work));
+    }
+
+    @Override
+    public CompletableFuture<Outcome> execute(long position, Step.Work read, Runnable onSnapshot) {
+      this.onSnapshot = onSnapshot;
+      return execute(position, read).whenComplete((_, _) -> this.onSnapshot = null);
     }
 
     @Override
@@ -295,8 +305,20 @@ public final class StoreReplay {
       endTransaction();
       wroteMore = false;
       writeLost = null;
-      transaction = new OpenTransaction(storage, engine, () -> storage.snapshot(snapshotTicket));
+      transaction = new OpenTransaction(storage, engine, () -> snapshot(snapshotTicket));
       return transaction;
+    }
+
+    private CompletableFuture<Snapshot> snapshot(@Nullable Ticket ticket) {
+      Runnable tell = onSnapshot;
+      CompletableFuture<Snapshot> taking = storage.snapshot(ticket);
+      return tell == null
+          ? taking
+          : taking.thenApply(
+              taken -> {
+                tell.run();
+                return taken;
+              });
     }
 
     private Outcome ended(Step.Work work, Outcome outcome) {

@@ -29,6 +29,7 @@ final class Executions {
   private final List<Started> starts;
   private final List<Finished> finishes;
   private final Map<Long, Long> firstFinish = new HashMap<>();
+  private final Map<Long, Long> firstSnapshot = new HashMap<>();
   private final Map<Long, List<Answer>> answers = new HashMap<>();
 
   private record Execution(long attempt, long request) {}
@@ -61,6 +62,9 @@ final class Executions {
     attempts.removeIf(attempt -> attempt <= earlier);
     starts = history.all(Started.class, it -> attempts.contains(it.attempt()));
     finishes = history.all(Finished.class, it -> attempts.contains(it.attempt()));
+    history
+        .all(Fact.SnapshotTaken.class, it -> attempts.contains(it.attempt()))
+        .forEach(it -> firstSnapshot.merge(it.request(), it.at(), Math::min));
     for (Finished finish : finishes) {
       firstFinish.merge(finish.request(), finish.at(), Math::min);
       if (isDuring(run, finish.at())) {
@@ -118,7 +122,8 @@ final class Executions {
           request,
           stretch);
       attemptBegan.merge(start.attempt(), start.at(), Math::min);
-      for (List<Long> predecessors : List.of(graph.planned(request), graph.observed(request))) {
+      for (List<Long> predecessors :
+          List.of(graph.planned(graph.start(request)), graph.observed(request))) {
         for (long predecessor : predecessors) {
           found.require(
               !capture.before(start.at(), finishOf(predecessor, joins)),
@@ -161,7 +166,8 @@ final class Executions {
   }
 
   /** A join node, or a request of another slice that has no rows to apply. */
-  private boolean onlyOrders(long node) {
+  private boolean onlyOrders(long nodeOrSnapshot) {
+    long node = graph.readerOf(nodeOrSnapshot);
     return graph.isJoin(node)
         || (node >= stretch.from()
             && !own.contains(node)
@@ -172,7 +178,11 @@ final class Executions {
   /** What only orders finishes with the last of its predecessors. Chains of those can be long. */
   private long finishOf(long node, Map<Long, Long> joins) {
     if (!onlyOrders(node)) {
-      return node < stretch.from() ? 0 : firstFinish.getOrDefault(node, Fact.NEVER);
+      long request = graph.readerOf(node);
+      long finish = request < stretch.from() ? 0 : firstFinish.getOrDefault(request, Fact.NEVER);
+      return request == node
+          ? finish
+          : Math.min(finish, firstSnapshot.getOrDefault(request, finish));
     }
     var stack = new ArrayDeque<>(List.of(node));
     while (!joins.containsKey(node)) {

@@ -106,6 +106,8 @@ public sealed interface Fact {
 
   /** What a capture says of a request. */
   enum Mark {
+    /** Its snapshot is a node of its own in the plan. */
+    SNAPSHOT_NODE,
     /** It failed for a cause outside the data, so another answer in a replay is no mismatch. */
     INTERRUPTED,
     /** Nor is it for one that cannot be repeated exactly. */
@@ -123,11 +125,17 @@ public sealed interface Fact {
   record Planned(String capture, int chunks, int workers, String digest, String edges)
       implements Fact {}
 
-  /** An edge of the plan that was replayed. Join nodes have IDs above the last request's. */
+  /**
+   * An edge of the plan that was replayed. Join and snapshot nodes have IDs above the last
+   * request's.
+   */
   record Edge(String capture, long from, long to) implements Fact {}
 
   /** A test gateway gave a request to the test database. Attempts' numbers grow over all runs. */
   record Started(long attempt, long request, long at) implements Fact {}
+
+  /** The test database took the snapshot of a request that has a snapshot node. */
+  record SnapshotTaken(long attempt, long request, long at) implements Fact {}
 
   /** The test database answered, and the gateway has not yet told anyone. */
   record Finished(long attempt, long request, long at, Answer answer) implements Fact {}

@@ -19,11 +19,17 @@ final class Graph {
   private final Map<Long, Long> previousInSession = new HashMap<>();
   private final Map<Long, List<Long>> observed = new HashMap<>();
 
+  /** The request of each snapshot node. */
+  private final Map<Long, Long> readers = new HashMap<>();
+
   Graph(Contents capture, List<Edge> edges) {
     this.capture = capture;
     edges.forEach(edge -> add(planned, edge.from(), edge.to()));
     var last = new HashMap<Long, Long>();
     for (Captured request : capture.requests) {
+      if (start(request.id()) != request.id()) {
+        readers.put(start(request.id()), request.id());
+      }
       Long previous = last.put(request.session(), request.id());
       if (previous != null) {
         previousInSession.put(request.id(), previous);
@@ -36,7 +42,7 @@ final class Graph {
               add(observed, capture.commits.get(sight.saw()), taking.last());
             }
             if (capture.commits.containsKey(sight.missed())) {
-              add(observed, taking.first(), capture.commits.get(sight.missed()));
+              add(observed, start(taking.first()), capture.commits.get(sight.missed()));
             }
           }
         });
@@ -65,6 +71,20 @@ final class Graph {
                         to)));
   }
 
+  /** A request's snapshot node, which is its only source in the plan, or else the request. */
+  long start(long request) {
+    List<Long> sources = planned.getOrDefault(request, List.of());
+    return capture.request(request).marks().contains(Fact.Mark.SNAPSHOT_NODE) && sources.size() == 1
+        ? sources.getFirst()
+        : request;
+  }
+
+  /** The request whose snapshot this node is, or else the node. */
+  long readerOf(long node) {
+    return readers.getOrDefault(node, node);
+  }
+
+  /** True for snapshot nodes too. */
   boolean isJoin(long node) {
     return node > capture.requests.size();
   }
@@ -88,11 +108,12 @@ final class Graph {
         || (from < to && !isJoin(to) && isSameSession(from, to));
   }
 
-  private boolean hasPath(long from, long to) {
+  private boolean hasPath(long source, long to) {
+    long from = readerOf(source);
     var seen = new HashSet<Long>();
     var nearestFirst = new PriorityQueue<>(List.of(to));
     for (Long node; (node = nearestFirst.poll()) != null; ) {
-      if (node >= from && !isJoin(node) && isSameSession(from, node)) {
+      if (node == source || (node >= from && !isJoin(node) && isSameSession(from, node))) {
         return true;
       }
       planned(node).stream().filter(it -> it >= from && seen.add(it)).forEach(nearestFirst::add);

@@ -140,14 +140,15 @@ public final class PlanRig {
   /** As if the plan were so long that the depths of all but 128 requests were forgotten. */
   long criticalPathWithShortMemory(Plan plan) {
     return sim.await(
-        CriticalPath.length(
-            env,
-            Chunks.of(plan),
-            1,
-            chunk ->
-                vault
-                    .get(plan.folder(), PlanFolders.graphKey(chunk))
-                    .thenApply(Optional::orElseThrow)));
+            CriticalPath.measure(
+                env,
+                Chunks.of(plan),
+                1,
+                chunk ->
+                    vault
+                        .get(plan.folder(), PlanFolders.graphKey(chunk))
+                        .thenApply(Optional::orElseThrow)))
+        .length();
   }
 
   /** Each lane's steps. */
