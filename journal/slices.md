@@ -34,6 +34,10 @@ including the digests, which a whole run also takes once.
 Own commits in the tail are read back, at their own timestamp, so that a repeated attempt gets the same answer. They use scans of one
 key, because a cache of rows would answer a lookup and hide what a shard had lost.
 
+A long transaction makes a long tail. In a pgbench capture of 197,622 requests, one stayed open for 134,000 of them. The slice of 1,024
+requests in which it began took 5.6 s, and the whole replay 13.6 s. On the store the tail could skip every commit that no open transaction
+conflicts with, since those read only their snapshots. That was not built: it would not hold for READ COMMITTED on PostgreSQL.
+
 ## Reusing the database
 
 The tail leaves the database past its cut, at a point that depends on timing. The next slice would have to restore everything.
@@ -46,6 +50,12 @@ those versions back. Nothing trusts that: the next slice compares digests, and r
   gate. The gate reported it as waiting for pages, and the pacer never started. Such lanes now start as finished.
 - Found by reading: a lost attempt's request for digests can be answered after the next attempt has let the tail run. Only the first
   answer counts now.
+
+## Mutants
+
+Each of five broken slices fails a seed of the simulation: an owner that is off by one (seed 17), no other slices' commits in the tail (41),
+a tail that starts before the comparison (86), no tail (6), and no read-back (110). The last needs a planted lost write to strike a
+commit in the tail of an otherwise clean slice, so `SlicesTest` stages that directly.
 
 ## How far back a rerun starts
 

@@ -6,6 +6,7 @@ import reprise.replay.protocol.GateControl.Oldest;
 import reprise.replay.protocol.RunStatus;
 import reprise.run.Counts;
 import reprise.run.RunInfo;
+import reprise.run.Slice;
 import reprise.runtime.Progress;
 
 /**
@@ -56,8 +57,18 @@ final class Watch {
     progress.update(
         Replays.PHASE,
         status.replayed(),
-        requests,
-        status.mismatches() + " mismatches" + (waiting ? "; " + status.waitingFor() : ""));
+        status.requests(),
+        status.mismatches()
+            + " mismatches"
+            + tailNote()
+            + (waiting ? "; " + status.waitingFor() : ""));
+  }
+
+  private String tailNote() {
+    Slice slice = info.slice();
+    return slice != null && ledger.compared() > slice.until() && ledger.settled() < slice.until()
+        ? "; a transaction of the stretch is still open at request " + ledger.compared()
+        : "";
   }
 
   /** How long the oldest request has been due and unfinished. */
@@ -84,7 +95,7 @@ final class Watch {
         info.capture(),
         pacer.isPaused(),
         done,
-        requests,
+        done + left,
         counts.mismatches(),
         rate,
         rate == 0 ? atAverageRate : left / rate,

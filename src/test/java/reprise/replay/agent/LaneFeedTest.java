@@ -1,0 +1,73 @@
+package reprise.replay.agent;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import reprise.capture.block.Packing;
+import reprise.model.ByteWriter;
+import reprise.plan.format.Page;
+import reprise.plan.format.PageBuilder;
+import reprise.plan.format.StatementCache;
+import reprise.plan.format.StatementTable;
+import reprise.replay.protocol.Exchange;
+import reprise.replay.protocol.PageQueue;
+import reprise.replay.protocol.Poll;
+import reprise.run.Mark;
+import reprise.sim.Simulation;
+
+class LaneFeedTest {
+  /** The slice's pages are 5 and 6, and each page holds one step. */
+  @Test
+  void aPagePastASliceIsFetchedOnlyOnceTheLaneHasRunDry() {
+    var sim = new Simulation(1);
+    var fetched = new ArrayList<Long>();
+    var mark = new Mark(5, 4, 4);
+    var feed =
+        new LaneFeed(
+            sim.client("agent"),
+            "attempt",
+            new Poll.Lease(0, 1, "gate", mark),
+            (number, needed) -> {
+              if (number > 6 && !needed) {
+                return completedFuture(Optional.empty());
+              }
+              fetched.add(number);
+              return completedFuture(Optional.of(page(number)));
+            },
+            new PageQueue(new StatementCache()),
+            new LaneJudge(mark, new ShapeNames(), true),
+            () -> {});
+
+    feed(sim, feed);
+    assertThat(fetched).containsExactly(5L, 6L);
+    feed(sim, feed, result(5));
+    assertThat(fetched).containsExactly(5L, 6L);
+    feed(sim, feed, result(6));
+    assertThat(fetched).containsExactly(5L, 6L, 7L);
+    assertThat(feed.takeNews().mark()).isEqualTo(new Mark(7, 6, 6));
+  }
+
+  private static void feed(Simulation sim, LaneFeed feed, Exchange.Results... results) {
+    feed.accept(new Exchange.Answer(false, 6, List.of(results)));
+    sim.runFor(Duration.ofSeconds(1));
+  }
+
+  private static Page page(long number) {
+    var builder = new PageBuilder(new StatementTable(), 1);
+    builder.step(number, -1, PageBuilder.JOIN, new long[0]);
+    try (var packing = new Packing()) {
+      return new Page(number, false, builder.finish(packing, new ByteWriter()));
+    }
+  }
+
+  private static Exchange.Results result(long page) {
+    var entry = new ByteWriter();
+    Exchange.writeResult(null, entry);
+    return new Exchange.Results(page, entry.toArray());
+  }
+}
