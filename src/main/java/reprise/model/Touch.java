@@ -43,6 +43,10 @@ public record Touch(Mode mode, String table, long low, long high) {
     return low == Long.MIN_VALUE && high == Long.MAX_VALUE;
   }
 
+  public boolean isRow() {
+    return low == high;
+  }
+
   public Touch asRead() {
     return mode == Mode.READ ? this : new Touch(Mode.READ, table, low, high);
   }

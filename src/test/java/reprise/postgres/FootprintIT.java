@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,6 +32,7 @@ class FootprintIT {
       database.execute(
           "SET search_path = public;"
               + Shop.SCHEMA
+              + Database.script(FootprintIT.class, "narrow-schema.sql")
               + """
               CREATE TABLE t (id int PRIMARY KEY, v int, f float8);
               CREATE TABLE priced (id numeric PRIMARY KEY);
@@ -44,7 +46,15 @@ class FootprintIT {
                 AS 'UPDATE t SET v = v - n WHERE id = 1 RETURNING v';
               CREATE FUNCTION total() RETURNS bigint STABLE RETURN (SELECT sum(v) FROM t);
               """);
-      schema = new Schema(Catalog.read(database));
+      Catalog catalog = Catalog.read(database);
+      schema =
+          Schema.during(
+              catalog,
+              catalog,
+              Stream.of(
+                  "UPDATE shop SET takings = 1",
+                  "UPDATE item SET stock = 1",
+                  "SELECT name FROM shop"));
     }
   }
 
@@ -64,7 +74,7 @@ class FootprintIT {
           SELECT v FROM t WHERE NOT id = 5                      | t |
           SELECT v FROM t WHERE id NOT BETWEEN 1 AND 3          | t |
           SELECT 1 FROM priced WHERE id = 1.0                   | priced |
-          SELECT 1 FROM customers, t WHERE t.id = 1             | customers t |
+          SELECT 1 FROM customers, t WHERE t.id = 1             | customers t/1 |
           SELECT * FROM recent                                  | customers orders recent |
           SELECT total()                                        | t |
           SELECT * FROM audit_1                                 | audit |
@@ -203,12 +213,54 @@ class FootprintIT {
     assertThat(footprint(sql).mayMeetBadRow()).isEqualTo(may);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          DELETE FROM sale WHERE shop = 1 AND till = 'a'   | SELECT n FROM sale WHERE shop = 1 AND till = 'b' | false
+          DELETE FROM sale WHERE shop = 1 AND till = 'a'   | SELECT n FROM sale WHERE shop IN (1, 2) | true
+          DELETE FROM item WHERE shop = 1 AND id = 9       | SELECT * FROM item WHERE shop = 1 AND id BETWEEN 1 AND 8 | false
+          UPDATE item SET stock = 1 WHERE shop = 2         | SELECT * FROM shop s JOIN item ON shop = s.id WHERE s.id = 1 | false
+          UPDATE item SET stock = 1 WHERE shop = 2         | SELECT * FROM item LEFT JOIN shop s ON shop = s.id AND s.id = 1 | true
+          UPDATE shop SET takings = 1 WHERE id = 1         | SELECT name FROM shop WHERE id = 1 | false
+          UPDATE shop SET takings = 1 WHERE id = 1         | SELECT name FROM shop WHERE id = 1 AND takings > 0 | true
+          UPDATE shop SET takings = 1 WHERE id = 1         | SELECT xmin FROM shop WHERE id = 1 | true
+          UPDATE shop SET takings = 1                      | SELECT name FROM shop LIMIT 1 | true
+          UPDATE shop SET name = '' WHERE id = 1           | SELECT name FROM shop WHERE id = 1 | true
+          UPDATE shop SET takings = 1 WHERE id = 1         | INSERT INTO item VALUES (1, 1) | false
+          UPDATE shop SET code = 1 WHERE id = 1            | INSERT INTO item VALUES (1, 1) | true
+          SELECT FROM shop WHERE id = 1 FOR UPDATE         | INSERT INTO item VALUES (1, 1) | true
+          INSERT INTO sale VALUES (1, 'a', 1, 2)           | SELECT FROM item WHERE shop = 1 AND id = 2 FOR UPDATE | true
+          INSERT INTO sale VALUES (1, 'a', 1, 2)           | SELECT FROM item WHERE shop = 2 AND id = 1 FOR UPDATE | false
+          INSERT INTO sale VALUES (1, 'a', 1, 2)           | INSERT INTO sale VALUES (1, 'a', 2, 2) | false
+          INSERT INTO tag VALUES (1, 1, 'a')               | INSERT INTO tag VALUES (2, 1, 'b') | false
+          INSERT INTO tag VALUES (1, 1, 'a')               | INSERT INTO tag VALUES (2, 1, 'a') | true
+          DELETE FROM tag WHERE id = 1                     | INSERT INTO tag VALUES (2, 1, 'a') | true
+          SELECT FROM shop WHERE id = 1 FOR UPDATE         | UPDATE tag SET n = 1 WHERE id = 1 | false
+          SELECT FROM shop WHERE id = 1 FOR UPDATE         | UPDATE tag SET n = 1; UPDATE tag SET n = 2 WHERE id = 1 | true
+          """)
+  void keepsItsOrderAgainstTheCommitOf(String committed, String statements, boolean keeps) {
+    var writer = new Writer(Survivors.none(schema), 0, false, List.of());
+    List<Touch> reads = List.of();
+    for (String sql : statements.split(";", -1)) {
+      reads = footprint(sql, writer).reads;
+    }
+    List<Touch> releases = footprint(committed).releases;
+    assertThat(reads.stream().anyMatch(it -> releases.stream().anyMatch(it::conflictsWith)))
+        .isEqualTo(keeps);
+  }
+
   private static Footprint footprint(String sql) {
+    return footprint(sql, new Writer(Survivors.none(schema), 0, false, List.of()));
+  }
+
+  private static Footprint footprint(String sql, Writer writer) {
     var call = new Exchange(Exchange.Type.STATEMENT, 1);
     Template template = Template.of(sql);
     call.statement = template.statement();
     call.arguments = template.arguments();
-    var writer = new Writer(Survivors.none(schema), 0, false, List.of());
     return new Footprint(schema, schema.effects(call.statement.text()), call, writer);
   }
 

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import reprise.harness.Ran;
 import reprise.postgres.server.Database;
@@ -59,23 +61,37 @@ class RandomWorkloadIT {
           "UPDATE c SET v = (SELECT count(*) FROM b) + v % 7 WHERE v % 12 = #",
           "UPDATE a SET id = # WHERE id = #", "DELETE FROM b WHERE v % 12 = #");
 
+  private static Rig rig;
+
+  @BeforeAll
+  static void start() {
+    rig = new Rig(true);
+  }
+
+  @AfterAll
+  static void stop() {
+    rig.close();
+  }
+
   @Test
   void neverGivesAFalseMismatch() throws Exception {
-    try (var rig = new Rig(true)) {
-      for (int seed = 0; seed < Integer.getInteger("rounds", 1); seed++) {
-        int round = seed;
-        rig.reset(SCHEMA);
-        String capture =
-            rig.capture(
-                () ->
-                    rig.clients(
-                        12,
-                        (connection, n) ->
-                            work(connection, ANYWHERE, new SplittableRandom(round * 100 + n))));
-        Ran replay = rig.replay(capture, "--allow-undecidable", "0.1");
-        rig.expectConsistent(replay);
-        assertThat(replay.err()).doesNotContain("undecidable write");
-      }
+    for (int seed = 0; seed < Integer.getInteger("rounds", 1); seed++) {
+      int round = seed;
+      rig.reset(SCHEMA);
+      String capture =
+          rig.capture(
+              () ->
+                  rig.clients(
+                      12,
+                      (connection, n) ->
+                          work(
+                              connection,
+                              ANYWHERE,
+                              UNDER_ONE_SNAPSHOT,
+                              new SplittableRandom(round * 100 + n))));
+      Ran replay = rig.replay(capture, "--allow-undecidable", "0.1");
+      rig.expectConsistent(replay);
+      assertThat(replay.err()).doesNotContain("undecidable write");
     }
   }
 
@@ -85,34 +101,95 @@ class RandomWorkloadIT {
   @Test
   void neverGivesAFalseMismatchOnWiderSql() throws Exception {
     List<String> wider = Database.script(getClass(), "wide-statements.txt").lines().toList();
-    try (var rig = new Rig(true)) {
-      for (int round = 0; round < Integer.getInteger("rounds", 2); round++) {
-        var random = new SplittableRandom(round);
-        var mix = new ArrayList<>(ANYWHERE.stream().filter(_ -> random.nextInt(3) == 0).toList());
-        int first = random.nextInt(wider.size());
-        IntStream.range(first, first + 8).forEach(i -> mix.add(wider.get(i % wider.size())));
-        long seed = random.nextLong();
-        rig.reset(SCHEMA + Database.script(getClass(), "wide-schema.sql"));
-        Ran replay =
-            rig.replay(
-                rig.capture(
-                    () ->
-                        rig.clients(
-                            12,
-                            (connection, n) ->
-                                work(connection, mix, new SplittableRandom(seed + n)))));
-        assertThat(replay.exitCode()).as(() -> replay + rig.mismatches(replay)).isIn(0, 4);
-        assertThat(replay.json().get("mismatches").asLong())
-            .as(() -> rig.mismatches(replay))
-            .isZero();
-        assertThat(replay.json().get("final_state").asString())
-            .as(replay.out())
-            .isNotEqualTo("unknown");
+    for (int round = 0; round < Integer.getInteger("rounds", 2); round++) {
+      var random = new SplittableRandom(round);
+      var mix = new ArrayList<>(ANYWHERE.stream().filter(_ -> random.nextInt(3) == 0).toList());
+      int first = random.nextInt(wider.size());
+      IntStream.range(first, first + 8).forEach(i -> mix.add(wider.get(i % wider.size())));
+      long seed = random.nextLong();
+      rig.reset(SCHEMA + Database.script(getClass(), "wide-schema.sql"));
+      Ran replay =
+          rig.replay(
+              rig.capture(
+                  () ->
+                      rig.clients(
+                          12,
+                          (connection, n) ->
+                              work(
+                                  connection,
+                                  mix,
+                                  UNDER_ONE_SNAPSHOT,
+                                  new SplittableRandom(seed + n)))));
+      assertThat(replay.exitCode()).as(() -> replay + rig.mismatches(replay)).isIn(0, 4);
+      assertThat(replay.json().get("mismatches").asLong())
+          .as(() -> rig.mismatches(replay))
+          .isZero();
+      assertThat(replay.json().get("final_state").asString())
+          .as(replay.out())
+          .isNotEqualTo("unknown");
+    }
+  }
+
+  /**
+   * The first round takes turns, so that nothing races and all is compared. Later ones take half of
+   * the statements, which leaves the order more room, and every other one runs side by side.
+   */
+  @Test
+  void everyOrderThatTheStampsAllowGivesProductionsResults() throws Exception {
+    List<String> all = Database.script(getClass(), "narrow-statements.txt").lines().toList();
+    for (int round = 0; round < Integer.getInteger("rounds", 1); round++) {
+      var random = new SplittableRandom(round);
+      boolean whole = round == 0;
+      List<String> mix = all.stream().filter(_ -> whole || random.nextBoolean()).toList();
+      long seed = random.nextLong();
+      boolean inTurns = round % 2 == 0;
+      rig.reset(Database.script(getClass(), "narrow-schema.sql"));
+      String capture =
+          rig.capture(
+              inTurns
+                  ? () -> takeTurns(mix, random)
+                  : () ->
+                      rig.clients(
+                          8, (it, n) -> work(it, mix, mix, new SplittableRandom(seed + n))));
+      Ran replay = rig.replay(capture);
+      assertThat(replay.json().get("mismatches").asLong())
+          .as(() -> rig.mismatches(replay))
+          .isZero();
+      int undecided =
+          HostileReplay.check(rig, capture, replay.json().get("run").asString(), random);
+      System.out.println("round " + round + ": " + undecided + " undecidable in a hostile order");
+      if (inTurns) {
+        assertThat(undecided).isZero();
       }
     }
   }
 
-  private static void work(Connection connection, List<String> anywhere, SplittableRandom random)
+  /** One thread runs all sessions, and a statement gives up if it meets a lock. */
+  private static void takeTurns(List<String> statements, SplittableRandom random)
+      throws SQLException {
+    var sessions = new ArrayList<Connection>();
+    for (int i = 0; i < 8; i++) {
+      sessions.add(rig.connect());
+      Rig.execute(sessions.getLast(), "SET lock_timeout = '5ms'");
+    }
+    for (int i = 0; i < 2500; i++) {
+      Connection session = sessions.get(random.nextInt(sessions.size()));
+      if (!attempt(session, pick(statements, random)) || random.nextBoolean()) {
+        attempt(session, random.nextInt(8) == 0 ? "ROLLBACK" : "COMMIT");
+        attempt(
+            session, random.nextInt(4) == 0 ? "BEGIN ISOLATION LEVEL REPEATABLE READ" : "BEGIN");
+      }
+    }
+    for (Connection session : sessions) {
+      session.close();
+    }
+  }
+
+  private static void work(
+      Connection connection,
+      List<String> anywhere,
+      List<String> underOneSnapshot,
+      SplittableRandom random)
       throws SQLException {
     for (int i = 0; i < 250; i++) {
       int kind = random.nextInt(3);
@@ -129,7 +206,7 @@ class RandomWorkloadIT {
         alive =
             attempt(
                 connection,
-                pick(kind == 2 && random.nextInt(6) == 0 ? UNDER_ONE_SNAPSHOT : anywhere, random));
+                pick(kind == 2 && random.nextInt(6) == 0 ? underOneSnapshot : anywhere, random));
         if (guarded && (!alive || random.nextBoolean())) {
           alive = attempt(connection, "ROLLBACK TO s");
         }
@@ -138,10 +215,11 @@ class RandomWorkloadIT {
     }
   }
 
+  /** A # becomes a number up to 12, and a ~ one up to 5. */
   private static String pick(List<String> statements, SplittableRandom random) {
-    return Pattern.compile("#")
+    return Pattern.compile("[#~]")
         .matcher(statements.get(random.nextInt(statements.size())))
-        .replaceAll(_ -> Integer.toString(random.nextInt(1, 13)));
+        .replaceAll(it -> Integer.toString(random.nextInt(1, it.group().equals("#") ? 13 : 6)));
   }
 
   private static boolean attempt(Connection connection, String sql) throws SQLException {

@@ -117,6 +117,22 @@ public record Catalog(
     public ForeignKey {
       setsDefault = Objects.requireNonNullElse(setsDefault, false);
     }
+
+    /** Its columns in the order of the parent's given ones, or none if it lacks one of those. */
+    List<String> columnsFor(List<String> parentKey) {
+      return parentColumns.containsAll(parentKey)
+          ? parentKey.stream().map(it -> columns.get(parentColumns.indexOf(it))).toList()
+          : List.of();
+    }
+
+    /** Captures before format 4 list its columns in their tables' order, and not in pairs. */
+    public boolean isLike(ForeignKey other) {
+      return parent.equals(other.parent)
+          && acts == other.acts
+          && setsDefault.equals(other.setsDefault)
+          && Set.copyOf(columns).equals(Set.copyOf(other.columns))
+          && Set.copyOf(parentColumns).equals(Set.copyOf(other.parentColumns));
+    }
   }
 
   /** {@code type} holds the bits of {@code pg_trigger.tgtype}. */

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -36,10 +37,16 @@ public final class Effects {
    * @param uses the columns whose values matter to the statement
    * @param exposed those that it reads with no lock, so that they may change while it runs
    * @param changes those that it writes
-   * @param own true for the statement's own target, whose rows its row count counts
+   * @param own true for the statement's own target, whose rows its row count counts, and for the
+   *     check of a foreign key that its own update leaves as it is
    */
   record Access(
-      Table table, Mode mode, Rows rows, long uses, long exposed, long changes, boolean own) {}
+      Table table, Mode mode, Rows rows, long uses, long exposed, long changes, boolean own) {
+    /** The server checks such a key only in a row that the same transaction has written before. */
+    boolean isRecheck() {
+      return own && mode == Mode.SHARE;
+    }
+  }
 
   /**
    * A value that the database makes up.
@@ -54,6 +61,9 @@ public final class Effects {
 
   /** The columns with such values that it may fill by itself. */
   final Set<Generated> given = new HashSet<>(0);
+
+  /** What its inserts give each of their tables' {@link Table#contestedKeys}. */
+  final IdentityHashMap<Access, List<Rows>> uniqueValues = new IdentityHashMap<>(0);
 
   /** The tables in which a row may be skipped after it has got its values. */
   final Set<Table> mayDropRows = new HashSet<>(0);

@@ -80,7 +80,19 @@ public final class Footprint {
     values = new Values(schema, effects, call, writer);
     noteArguments();
     argumentsInDoubt = !doubts.isEmpty();
-    effects.accesses.forEach(this::add);
+    var locks = new Locks(this, call.outcome.failed());
+    boolean rewrites = false;
+    for (Effects.Access access : effects.accesses) {
+      if (!access.isRecheck() || rewrites) {
+        List<Touch> rows = values.rows(access.table(), access.rows());
+        add(access, rows);
+        locks.add(access, rows);
+        rewrites |=
+            access.own()
+                && access.mode() == Effects.Mode.UPDATE
+                && mayRewrite(access, rows, writer);
+      }
+    }
     // Of several bad rows, the first decides the error.
     if (call.outcome.failed()
         ? effects.manyRows && (wasRaised() || BAD_ROW.matcher(call.outcome.sqlState()).matches())
@@ -100,7 +112,7 @@ public final class Footprint {
     }
     noteError();
     if (effects.advisoryLocks) {
-      lock(ADVISORY);
+      locks.lock(ADVISORY);
     } else if (effects.advisoryUnlocks) {
       releases.add(ADVISORY);
     }
@@ -111,13 +123,14 @@ public final class Footprint {
       if (!effects.opaque || onlyQueried()) {
         reads.add(EVERYTHING.asRead());
       } else {
-        lock(EVERYTHING);
+        locks.lock(EVERYTHING);
         changes.add(new Cells(EVERYTHING, Table.ALL));
       }
     }
     if (effects.exclusive) {
-      lock(EVERYTHING);
+      locks.lock(EVERYTHING);
     }
+    writer.noteWritten(changes);
     if (effects.defersCode) {
       deferred.addAll(reads);
       // No probe sees what a commit draws.
@@ -172,9 +185,8 @@ public final class Footprint {
   }
 
   public static Touch written(Touch rows) {
-    return rows.low() == rows.high()
-        ? Touch.row(Touch.Mode.WRITE, rows.table(), rows.low())
-        : Touch.wholeTable(Touch.Mode.AMEND, rows.table());
+    Touch.Mode mode = rows.isRow() ? Touch.Mode.WRITE : Touch.Mode.AMEND;
+    return new Touch(mode, rows.table(), rows.low(), rows.high());
   }
 
   /** Whether a constraint may turn away a value that comes out differently in a replay. */
@@ -337,10 +349,18 @@ public final class Footprint {
     return false;
   }
 
-  private void add(Effects.Access access) {
+  /** Whether an update may come to rows that its own transaction has written. */
+  private boolean mayRewrite(Effects.Access update, List<Touch> rows, Writer writer) {
+    return writer.mayHaveWritten(rows)
+        || effects.accesses.stream()
+                .filter(it -> it.table() == update.table() && it.changes() != 0)
+                .count()
+            > 1;
+  }
+
+  private void add(Effects.Access access, List<Touch> rows) {
     Table table = access.table();
     Effects.Mode mode = access.mode();
-    List<Touch> rows = values.rows(table, access.rows());
     boolean keysHit =
         access.own()
             && !call.outcome.failed()
@@ -350,11 +370,9 @@ public final class Footprint {
     boolean meetsKeys =
         mode == Effects.Mode.SHARE || call.outcome.failed() || effects.skipsConflicts;
     long keys = meetsKeys ? table.keyMask() | table.uniqueMask() : 0;
-    boolean blind = mode == Effects.Mode.INSERT && !table.hasPrimaryKey() && !table.parts.isEmpty();
     boolean isExposed = access.exposed() != 0 && (!keysHit || sortsBeforeLocking());
     boolean isUnseen = isExposed && !showsItsRows(access);
     for (Touch read : rows) {
-      Touch write = written(read);
       // An insert that succeeds shows only its own rows, and depends on others by their keys alone.
       boolean fresh = mode == Effects.Mode.INSERT && !meetsKeys && !effects.loose;
       uses.add(new Cells(read, fresh ? Table.COLLISIONS : access.uses() | keys));
@@ -368,24 +386,9 @@ public final class Footprint {
         }
       }
       if (access.changes() != 0) {
-        changes.add(new Cells(write, access.changes()));
-      }
-      if (mode == Effects.Mode.READ) {
-        reads.add(read);
-      } else if (!blind) {
-        need(read);
-      }
-      if (mode == Effects.Mode.SHARE && effects.defers) {
-        deferred.add(read);
-      }
-      if (mode != Effects.Mode.READ && mode != Effects.Mode.SHARE) {
-        releases.add(write);
-        if (mode != Effects.Mode.INSERT && write.isWholeTable()) {
-          searched.add(write);
-        }
+        changes.add(new Cells(written(read), access.changes()));
       }
     }
-    addSideLocks(access);
   }
 
   /**
@@ -409,38 +412,8 @@ public final class Footprint {
     return call.outcome.rowCount() > 1 && effects.command.has("order", "by");
   }
 
-  /** Locks that no row's own key stands for. */
-  private void addSideLocks(Effects.Access access) {
-    Table table = access.table();
-    Touch shared = Touch.wholeTable(Touch.Mode.AMEND, table.name + "#key checks");
-    switch (access.mode()) {
-      case SHARE -> releases.add(shared);
-      case LOCK, UPDATE, DELETE -> {
-        if (table.isLinked()) {
-          need(shared.asRead());
-        }
-      }
-      case READ, INSERT -> {}
-    }
-    if ((access.changes() & table.uniqueMask()) != 0) {
-      lock(table.uniqueValues());
-      if (table.parts.stream().anyMatch(Catalog.Relation::defers)) {
-        deferred.add(Touch.wholeTable(Touch.Mode.READ, table.name));
-      }
-      if (call.outcome.failed() || effects.skipsConflicts) {
-        // A duplicate is reported only after any writer of its row has ended.
-        lock(Touch.wholeTable(Touch.Mode.AMEND, table.name));
-      }
-    }
-  }
-
   public void need(Touch read) {
     reads.add(read);
     needs.add(read);
-  }
-
-  private void lock(Touch write) {
-    need(write.asRead());
-    releases.add(write);
   }
 }

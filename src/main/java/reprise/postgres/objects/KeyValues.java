@@ -10,9 +10,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.BiFunction;
 import reprise.model.Hashes;
-import reprise.model.KeyLine;
 import reprise.model.Statement;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.text.Tokens;
@@ -60,25 +58,6 @@ final class KeyValues {
 
   static boolean canPlace(Catalog.Column column) {
     return Family.of(column).isPresent();
-  }
-
-  /**
-   * A row's place on the key line. A column that cannot be compared here counts as always equal.
-   */
-  static OptionalLong position(
-      List<Catalog.Column> key, BiFunction<Family, Integer, OptionalLong> values) {
-    long head = 0;
-    long tail = 0;
-    for (int i = 0; i < key.size(); i++) {
-      Optional<Family> family = Family.of(key.get(i));
-      OptionalLong value = family.isEmpty() ? OptionalLong.of(0) : values.apply(family.get(), i);
-      if (value.isEmpty()) {
-        return value;
-      }
-      head = i == 0 ? value.getAsLong() : head;
-      tail = i == 0 ? 0 : Hashes.of(tail, value.getAsLong());
-    }
-    return OptionalLong.of(key.size() == 1 ? head : KeyLine.composite(head, tail));
   }
 
   static OptionalLong ofArgument(Family family, Exchange call, int index) {

@@ -1,12 +1,14 @@
 package reprise.postgres.objects;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import reprise.postgres.syntax.Expr;
 
 /** Finds the rows of a table that a statement names by their primary keys. */
-record Keys(Source source, Scope.Context context) {
+record Keys(Source source, Scope scope) {
   private static final int MAX_KEYS = 1000;
 
   /** The rows that its conditions confine it to. */
@@ -19,7 +21,7 @@ record Keys(Source source, Scope.Context context) {
     for (Catalog.Column column : key) {
       List<Rows.Value> values = compared(column, "=");
       if (values.isEmpty() || keys.size() * values.size() > MAX_KEYS) {
-        return range(key.getFirst());
+        return range(keys, column);
       }
       keys =
           keys.stream()
@@ -37,7 +39,8 @@ record Keys(Source source, Scope.Context context) {
     return switch (expr) {
       case Expr.Cast cast when cast.isPlain() && casts.contains(cast.type()) ->
           value(cast.operand(), column);
-      case Expr.Parameter(int number) when !context.nested() -> new Rows.Parameter(number - 1);
+      case Expr.Parameter(int number) when !scope.context.nested() ->
+          new Rows.Parameter(number - 1);
       case Expr.Constant(String text) -> new Rows.Literal(text);
       case Expr.Name(List<String> parts, _)
           when parts.size() == 2 && parts.getFirst().matches("new|old") ->
@@ -46,15 +49,11 @@ record Keys(Source source, Scope.Context context) {
     };
   }
 
-  private Rows range(Catalog.Column head) {
-    List<Rows.Value> equal = compared(head, "=");
-    if (equal.size() == 1) {
-      return new Rows.Range(equal.getFirst(), equal.getFirst());
-    }
-    if (KeyValues.Family.of(head).orElseThrow() != KeyValues.Family.INTEGER) {
-      return Rows.ANY;
-    }
-    return new Rows.Range(bound(head, ">=?", Long.MIN_VALUE), bound(head, "<=?", Long.MAX_VALUE));
+  private Rows range(List<List<Rows.Value>> prefixes, Catalog.Column next) {
+    return KeyValues.Family.INTEGER.has(next.type())
+        ? new Rows.Range(
+            prefixes, bound(next, ">=?", Long.MIN_VALUE), bound(next, "<=?", Long.MAX_VALUE))
+        : new Rows.Range(prefixes, Rows.Value.UNKNOWN, Rows.Value.UNKNOWN);
   }
 
   private Rows.Value bound(Catalog.Column column, String operators, long none) {
@@ -63,21 +62,46 @@ record Keys(Source source, Scope.Context context) {
         .orElse(new Rows.Literal(Long.toString(none)));
   }
 
-  /** The values of the first such condition on the column that are the same for all its rows. */
+  /** The values of a condition on the column that are the same for all rows, if there is one. */
   private List<Rows.Value> compared(Catalog.Column column, String operators) {
-    return source.constraints.stream()
-        .filter(it -> it.column().equals(column.name()) && it.operator().matches(operators))
-        .filter(it -> (Term.sourcesOf(it.values()) & source.bit) == 0)
+    return compared(new Term.Field(source, column.name()), column, operators, new HashSet<>());
+  }
+
+  /** A column that a join equates with another has that one's conditions too. */
+  private List<Rows.Value> compared(
+      Term.Field field, Catalog.Column key, String operators, Set<Term.Field> seen) {
+    if (!seen.add(field)) {
+      return List.of();
+    }
+    List<Source.Constraint> all =
+        field.source().constraints.stream()
+            .filter(it -> it.column().equals(field.column()))
+            .toList();
+    for (Source.Constraint it : all) {
+      if (it.operator().matches(operators) && (Term.sourcesOf(it.values()) & scope.bits()) == 0) {
+        return it.values().stream().map(term -> value(term.expr(), key)).toList();
+      }
+    }
+    return all.stream()
+        .filter(it -> it.operator().equals("=") && it.values().size() == 1)
+        .flatMap(it -> joined(it.values().getFirst(), key).stream())
+        .map(other -> compared(other, key, operators, seen))
+        .filter(values -> !values.isEmpty())
         .findFirst()
-        .stream()
-        .flatMap(it -> it.values().stream())
-        .map(it -> value(it.expr(), column))
-        .toList();
+        .orElse(List.of());
+  }
+
+  /** The term, if it is a column of a table of this level that compares as the key does. */
+  private Optional<Term.Field> joined(Term term, Catalog.Column key) {
+    return Optional.ofNullable(term.field())
+        .filter(it -> term.sources() == it.source().bit && scope.sources.contains(it.source()))
+        .filter(it -> !it.source().rowKey().isEmpty() && !term.is(ValueType.Trait.LOOSE))
+        .filter(_ -> KeyValues.Family.of(key).filter(it -> it.has(term.type().oid())).isPresent());
   }
 
   /** Whether a column of a trigger's row is under a foreign key to this table. */
   private boolean isVouchedFor(String column) {
-    Table own = context.triggeredBy();
+    Table own = scope.context.triggeredBy();
     return own != null
         && source.table != null
         && own.all(Catalog.Relation::foreignKeys).stream()

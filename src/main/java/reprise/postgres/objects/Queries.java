@@ -61,8 +61,8 @@ record Queries(Analysis analysis) {
     if (table == null) {
       return;
     }
-    var keys = new Keys(source, scope.context);
-    Rows rows = alone ? keys.selected() : Rows.ANY;
+    var keys = new Keys(source, scope);
+    Rows rows = keys.selected();
     if (locking.locks()) {
       boolean own = alone && outermost;
       long exposed = alone ? keys.exposed(rows, own) : source.used;

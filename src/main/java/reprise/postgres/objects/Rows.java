@@ -11,8 +11,8 @@ sealed interface Rows {
   /** Rows by their whole primary keys. */
   record Keys(List<List<Value>> keys) implements Rows {}
 
-  /** The rows whose first key column lies between two values. */
-  record Range(Value low, Value high) implements Rows {}
+  /** The rows whose keys begin in one of some ways, and whose next column lies between bounds. */
+  record Range(List<List<Value>> prefixes, Value low, Value high) implements Rows {}
 
   /** A value in a statement. */
   sealed interface Value {

@@ -77,8 +77,12 @@ public final class Schema {
 
   /** That of a capture, from its catalogs at both ends and the texts of its statements. */
   public static Schema during(Catalog start, Catalog end, Stream<String> statements) {
-    WindowCatalog window = DeepStack.call(() -> new WindowCatalog(start, end, statements));
-    return new Schema(window.catalog(), window.learned);
+    var busy = new BusyColumns();
+    WindowCatalog window =
+        DeepStack.call(() -> new WindowCatalog(start, end, statements.map(busy::count)));
+    var schema = new Schema(window.catalog(), window.learned);
+    busy.mark(schema);
+    return schema;
   }
 
   public Catalog catalog() {

@@ -92,7 +92,7 @@ public final class Survivors {
   /** A column's values in the rows with these keys. Only keys that may recur need rows to stay. */
   List<String> byKey(Table table, String column, List<Touch> rows, boolean keysRecur) {
     long mask = table.mask(List.of(column)) | table.keyMask() | (keysRecur ? Table.EXISTENCE : 0);
-    if (rows.getFirst().isWholeTable() || (overwritten(table) & mask) != 0) {
+    if (!rows.stream().allMatch(Touch::isRow) || (overwritten(table) & mask) != 0) {
       return List.of();
     }
     return complete(
@@ -141,11 +141,17 @@ public final class Survivors {
         row.values.put(columns.get(i), cells.get(i + 2));
       }
       stored.byXid.computeIfAbsent(Long.parseLong(cells.get(0)), _ -> new ArrayList<>(1)).add(row);
-      KeyValues.position(
-              table.key(),
-              (family, i) ->
-                  KeyValues.ofText(family, row.values.getOrDefault(table.key().get(i).name(), "")))
-          .ifPresent(position -> stored.byKey.merge(position, row, (_, _) -> AMBIGUOUS));
+      Touch place =
+          table
+              .layout()
+              .prefix(
+                  table.name,
+                  (family, i) ->
+                      KeyValues.ofText(
+                          family, row.values.getOrDefault(table.key().get(i).name(), "")));
+      if (place.isRow()) {
+        stored.byKey.merge(place.low(), row, (_, _) -> AMBIGUOUS);
+      }
     }
     return stored;
   }

@@ -38,6 +38,11 @@ public final class Table {
 
   final String name;
 
+  /** The names of its other lines of objects, which {@link Locks} describes. */
+  final String steadyLine;
+
+  final String checksLine;
+
   /** The relations that a catalog showed. */
   final List<Catalog.Relation> parts = new ArrayList<>();
 
@@ -46,7 +51,12 @@ public final class Table {
 
   final List<Child> children = new ArrayList<>();
   private final Map<String, Long> bits = new HashMap<>();
-  private List<Catalog.Column> key = List.of();
+  private KeyLayout layout = new KeyLayout(List.of());
+  private List<KeyLayout> contestedKeys = List.of();
+  private long contestedMask;
+  private long keyMask;
+  private long busyColumns;
+  private boolean linksToParents;
   private final Set<String> derived = new HashSet<>();
   private long uniqueMask;
   private long checkMask;
@@ -61,6 +71,8 @@ public final class Table {
 
   Table(String name) {
     this.name = name;
+    steadyLine = name + "#steady columns";
+    checksLine = name + "#key checks";
   }
 
   /** Relations from a catalog must come before those that the capture defined. */
@@ -83,12 +95,14 @@ public final class Table {
     relation.columns().forEach(column -> bits.putIfAbsent(column.name(), 1L << (bits.size() % 62)));
     uniqueMask |= mentioned(String.join(" ", relation.uniques()));
     checkMask |= mentioned(relation.checks());
+    keyMask |= mask(relation.key());
+    linksToParents |= !relation.foreignKeys().isEmpty();
   }
 
   /** Works out its keys and columns, once all its relations have been added. */
   void complete(Predicate<Long> isComposite) {
     Optional<Catalog.Relation> root = root().filter(_ -> !reshaped);
-    key =
+    List<Catalog.Column> key =
         root.stream()
             .flatMap(it -> it.key().stream().flatMap(name -> column(it, name).stream()))
             .toList();
@@ -96,10 +110,11 @@ public final class Table {
         !key.isEmpty()
             && KeyValues.canPlace(key.getFirst())
             && key.stream().allMatch(column -> hasStandIn(column.name()));
-    key = placed ? key : List.of();
+    layout = new KeyLayout(placed ? key : List.of());
     // A unique index does not cover a table's heirs.
     root = root.filter(it -> parts.size() == 1 || it.kind().equals("p"));
     uniqueKeys = root.map(Table::uniqueKeysOf).orElse(List.of());
+    findContested(root);
     var columns = new LinkedHashMap<String, ValueType>();
     for (Catalog.Column column : parts.stream().flatMap(it -> it.columns().stream()).toList()) {
       columns.merge(
@@ -113,6 +128,20 @@ public final class Table {
             root.map(Catalog.Relation::key).filter(it -> !it.isEmpty()).orElse(null),
             false,
             0);
+  }
+
+  private void findContested(Optional<Catalog.Relation> root) {
+    var keys = new ArrayList<KeyLayout>();
+    for (String index : all(Catalog.Relation::uniques)) {
+      List<String> names = indexed(Tokens.of(index));
+      List<Catalog.Column> columns =
+          root.stream().flatMap(it -> names.stream().flatMap(n -> column(it, n).stream())).toList();
+      if (key().isEmpty() || !columns.containsAll(key())) {
+        contestedMask |= mentioned(index);
+        keys.add(new KeyLayout(columns.size() == names.size() ? columns : List.of()));
+      }
+    }
+    contestedKeys = keys;
   }
 
   public String name() {
@@ -135,7 +164,11 @@ public final class Table {
 
   /** The primary key's columns, or none if its rows are not objects of their own. */
   List<Catalog.Column> key() {
-    return key;
+    return layout.columns();
+  }
+
+  KeyLayout layout() {
+    return layout;
   }
 
   /** The columns of its primary key, and of each unique index that is just a list of columns. */
@@ -196,7 +229,7 @@ public final class Table {
 
   /** Whether it is at either end of a foreign key. */
   boolean isLinked() {
-    return !children.isEmpty() || !all(Catalog.Relation::foreignKeys).isEmpty();
+    return !children.isEmpty() || linksToParents;
   }
 
   /** Whether a CHECK or a partition's bounds may turn a value of the column away. */
@@ -249,7 +282,34 @@ public final class Table {
   }
 
   long keyMask() {
-    return mask(all(Catalog.Relation::key));
+    return keyMask;
+  }
+
+  /** What a write must change to conflict with a foreign key's check. */
+  long identityMask() {
+    return EXISTENCE | keyMask | uniqueMask;
+  }
+
+  /**
+   * The columns that the capture often updates, if reads of only the others, its steady columns,
+   * are to pass those updates. Otherwise 0.
+   */
+  long busyColumns() {
+    return busyColumns;
+  }
+
+  void setBusyColumns(long columns) {
+    busyColumns = columns;
+  }
+
+  /** The columns of the unique indexes in which rows with different primary keys can meet. */
+  long contestedMask() {
+    return contestedMask;
+  }
+
+  /** Those indexes. One that is more than a list of columns has none here. */
+  List<KeyLayout> contestedKeys() {
+    return contestedKeys;
   }
 
   public long uniqueMask() {
@@ -278,12 +338,19 @@ public final class Table {
     var keys = new ArrayList<>(List.of(table.key()));
     for (String definition : table.uniques()) {
       Tokens index = Tokens.of(definition);
-      if (index.is(0, "using", "btree", "(") && !index.has("where")) {
-        keys.add(index.inside(2).split(",").stream().map(Tokens::canonical).toList());
+      if (!index.has("where")) {
+        keys.add(indexed(index));
       }
     }
     keys.removeIf(List::isEmpty);
     return keys;
+  }
+
+  /** The items of a unique index, or none if it is an exclusion constraint's of another kind. */
+  private static List<String> indexed(Tokens index) {
+    return index.is(0, "using", "btree", "(")
+        ? index.inside(2).split(",").stream().map(Tokens::canonical).toList()
+        : List.of();
   }
 
   private static Optional<Catalog.Column> column(Catalog.Relation relation, String name) {

@@ -57,7 +57,7 @@ public final class UniqueKeys {
         List<Touch> rows = footprint.values.rows(table, access.rows());
         keys.addAll(rows);
         if ((access.mode() == Effects.Mode.SHARE || (access.uses() & table.uniqueMask()) != 0)
-            && rows.stream().anyMatch(it -> it.low() != it.high())) {
+            && rows.stream().anyMatch(it -> !it.isRow())) {
           keys.add(table.uniqueValues().asRead());
         }
       }

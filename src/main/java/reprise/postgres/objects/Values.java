@@ -11,10 +11,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.stream.LongStream;
 import reprise.model.ByteReader;
 import reprise.model.Codec;
-import reprise.model.KeyLine;
 import reprise.model.Statement;
 import reprise.model.Touch;
 import reprise.pgtypes.Display;
@@ -87,32 +87,33 @@ public final class Values {
         && unknown.stream().anyMatch(new Footprint.Cells(rows, columns)::isChangedBy);
   }
 
-  /** Reads of the rows, or of the whole table if any is unknown. */
+  /** Reads of the rows, as narrow as the values that are known allow. */
   List<Touch> rows(Table table, Rows rows) {
-    List<Catalog.Column> key = table.key();
-    List<Touch> whole = List.of(Touch.wholeTable(Touch.Mode.READ, table.name));
-    if (rows instanceof Rows.Range(Rows.Value from, Rows.Value to)) {
-      KeyValues.Family family = KeyValues.Family.of(key.getFirst()).orElseThrow();
-      OptionalLong low = number(from, family, 0, 1);
-      OptionalLong high = number(to, family, 0, 1);
-      return low.isPresent() && high.isPresent() && low.getAsLong() <= high.getAsLong()
-          ? List.of(KeyLine.heads(table.name, key.size() > 1, low.getAsLong(), high.getAsLong()))
-          : whole;
-    }
-    if (!(rows instanceof Rows.Keys(List<List<Rows.Value>> keys)) || key.isEmpty()) {
-      return whole;
-    }
-    var touches = new ArrayList<Touch>(keys.size());
-    for (List<Rows.Value> values : keys) {
-      int row = touches.size();
-      OptionalLong position =
-          KeyValues.position(key, (family, i) -> number(values.get(i), family, row, keys.size()));
-      if (position.isEmpty()) {
-        return whole;
+    return rows(table.name, table.layout(), rows);
+  }
+
+  List<Touch> rows(String line, KeyLayout key, Rows rows) {
+    var touches = new ArrayList<Touch>(1);
+    if (rows instanceof Rows.Range(List<List<Rows.Value>> prefixes, var low, var high)) {
+      prefixes.forEach(it -> touches.add(key.range(line, bound(it, low), bound(it, high))));
+    } else if (rows instanceof Rows.Keys(List<List<Rows.Value>> keys)) {
+      for (List<Rows.Value> values : keys) {
+        int row = touches.size();
+        touches.add(
+            key.prefix(line, (family, i) -> number(values.get(i), family, row, keys.size())));
       }
-      touches.add(Touch.row(Touch.Mode.READ, table.name, position.getAsLong()));
     }
-    return touches;
+    return touches.isEmpty() || touches.stream().anyMatch(Touch::isWholeTable)
+        ? List.of(Touch.wholeTable(Touch.Mode.READ, line))
+        : touches;
+  }
+
+  private BiFunction<KeyValues.Family, Integer, OptionalLong> bound(
+      List<Rows.Value> prefix, Rows.Value next) {
+    return (family, i) ->
+        i > prefix.size()
+            ? OptionalLong.empty()
+            : number(i < prefix.size() ? prefix.get(i) : next, family, 0, 1);
   }
 
   private OptionalLong number(Rows.Value value, KeyValues.Family family, int row, int rows) {

@@ -6,15 +6,22 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import reprise.model.Touch;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.rows.RowChange;
 import reprise.postgres.rows.RowIndex;
 
 /** A transaction, and the generated values that its surviving rows show. */
 public final class Writer {
+  private static final int MAX_WRITTEN = 256;
+
   final Survivors survivors;
   final boolean committed;
   private final long xid;
+
+  /** What its statements have changed so far. Past the limit, that may be anything. */
+  private final List<Touch> written = new ArrayList<>(0);
+
   private final List<Effects> statements;
   private final Set<Effects.Generated> given = new HashSet<>(0);
 
@@ -101,6 +108,15 @@ public final class Writer {
       givenWhole.add(value);
     }
     return values;
+  }
+
+  void noteWritten(List<Footprint.Cells> changes) {
+    changes.stream().limit(MAX_WRITTEN - written.size()).forEach(it -> written.add(it.rows()));
+  }
+
+  boolean mayHaveWritten(List<Touch> reads) {
+    return written.size() == MAX_WRITTEN
+        || written.stream().anyMatch(write -> reads.stream().anyMatch(write::conflictsWith));
   }
 
   void noteGiven(Effects.Generated value) {

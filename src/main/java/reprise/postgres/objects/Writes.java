@@ -39,14 +39,19 @@ final class Writes {
     var triggers = new Triggers(schema, table);
     long assigned = triggers.assigned(Catalog.Trigger.INSERT);
     boolean skips = insertion.insert.onConflict() == OnConflict.SKIP;
-    List<String> key = table.key().stream().map(Catalog.Column::name).toList();
-    Rows rows =
-        (assigned & table.keyMask()) == 0 ? insertion.keys(key, table.key(), keys) : Rows.ANY;
+    Rows rows = named(insertion, names(table.key()), table.key(), keys, assigned);
     effects.loose |= skips && !own;
     effects.skipsConflicts |= skips && own;
     effects.listedRows = own ? insertion.rows.size() : effects.listedRows;
     long exposed = skips ? Table.EXISTENCE | table.uniqueMask() : 0;
     add(table, Effects.Mode.INSERT, rows, uses | triggers.used(), exposed, Table.ALL, own);
+    if (!table.contestedKeys().isEmpty()) {
+      effects.uniqueValues.put(
+          effects.accesses.getLast(),
+          table.contestedKeys().stream()
+              .map(it -> named(insertion, names(it.columns()), it.columns(), keys, assigned))
+              .toList());
+    }
     for (Catalog.Column column : table.filled()) {
       boolean omitted = insertion.mayOmit(column.name());
       boolean given = insertion.givesSometimes(column.name());
@@ -63,14 +68,27 @@ final class Writes {
     }
     for (Catalog.ForeignKey reference : table.all(Catalog.Relation::foreignKeys)) {
       Table parent = schema.table(reference.parent());
-      boolean byKey =
-          (assigned & table.mask(reference.columns())) == 0
-              && parent.key().size() == 1
-              && reference.parentColumns().equals(List.of(parent.key().getFirst().name()));
-      share(parent, byKey ? insertion.keys(reference.columns(), parent.key(), keys) : Rows.ANY);
+      List<String> columns = reference.columnsFor(names(parent.key()));
+      share(parent, named(insertion, columns, parent.key(), keys, assigned), false);
     }
     follow(table, Catalog.Trigger.INSERT);
     return rows;
+  }
+
+  /** The values that it gives some columns, as a key's, unless a trigger may assign others. */
+  private static Rows named(
+      Insertion insertion,
+      List<String> columns,
+      List<Catalog.Column> key,
+      Keys keys,
+      long assigned) {
+    return (assigned & insertion.table.mask(columns)) == 0
+        ? insertion.keys(columns, key, keys)
+        : Rows.ANY;
+  }
+
+  private static List<String> names(List<Catalog.Column> columns) {
+    return columns.stream().map(Catalog.Column::name).toList();
   }
 
   /** The updates of an upsert that adds those rows, and sets some columns to their defaults. */
@@ -94,10 +112,10 @@ final class Writes {
         exposed,
         moves ? Table.ALL : changes,
         own && !moves);
-    // A row that its own transaction wrote is checked again even if its key stays.
-    table
-        .all(Catalog.Relation::foreignKeys)
-        .forEach(k -> share(schema.table(k.parent()), Rows.ANY));
+    for (Catalog.ForeignKey key : table.all(Catalog.Relation::foreignKeys)) {
+      boolean stays = own && !moves && (changes & table.maskOrAll(key.columns())) == 0;
+      share(schema.table(key.parent()), Rows.ANY, stays);
+    }
     for (Table.Child child : table.children) {
       List<String> referenced = child.key().parentColumns();
       if (referenced.isEmpty() || (changes & table.maskOrAll(referenced)) != 0) {
@@ -246,8 +264,8 @@ final class Writes {
     }
   }
 
-  private void share(Table table, Rows rows) {
-    add(table, Effects.Mode.SHARE, rows, Table.EXISTENCE, 0, 0, false);
+  private void share(Table table, Rows rows, boolean recheck) {
+    add(table, Effects.Mode.SHARE, rows, Table.EXISTENCE, 0, 0, recheck);
   }
 
   private void add(

@@ -269,7 +269,7 @@ final class Action {
 
   boolean needsOneRow() {
     List<Touch> needs = footprint.needs;
-    return needs.size() == 1 && needs.getFirst().low() == needs.getFirst().high();
+    return needs.size() == 1 && needs.getFirst().isRow();
   }
 
   /** The step that runs it in the given way. */

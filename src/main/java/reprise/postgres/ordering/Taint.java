@@ -20,7 +20,7 @@ final class Taint {
 
   /** A unique value in one row decides whether a write to any other fails. */
   void add(Touch where, long columns) {
-    if (where.isWholeTable() || rows.size() == MAX_ROWS || (columns & table.uniqueMask()) != 0) {
+    if (!where.isRow() || rows.size() == MAX_ROWS || (columns & table.uniqueMask()) != 0) {
       inAllRows |= columns;
     } else {
       rows.add(where.low());

@@ -86,7 +86,7 @@ record Overrides(List<String> untested, List<String> mayLock) {
     for (Catalog.Relation now : test.relations()) {
       Catalog.Relation before = captured.getOrDefault(now.qualified(), now);
       now.foreignKeys().stream()
-          .filter(key -> !before.foreignKeys().contains(key))
+          .filter(key -> before.foreignKeys().stream().noneMatch(key::isLike))
           .forEach(
               key ->
                   changes.add("the foreign key from %s to %s".formatted(now.name(), key.parent())));

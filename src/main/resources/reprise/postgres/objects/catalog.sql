@@ -70,9 +70,9 @@ WITH RECURSIVE spaces AS (
     (SELECT coalesce(json_agg(json_build_object(
         'parent', (SELECT relname FROM pg_class WHERE oid = confrelid),
         'columns', ARRAY(SELECT attname FROM pg_attribute
-          WHERE attrelid = conrelid AND attnum = ANY (conkey)),
+          WHERE attrelid = conrelid AND attnum = ANY (conkey) ORDER BY array_position(conkey, attnum)),
         'parent_columns', ARRAY(SELECT attname FROM pg_attribute
-          WHERE attrelid = confrelid AND attnum = ANY (confkey)),
+          WHERE attrelid = confrelid AND attnum = ANY (confkey) ORDER BY array_position(confkey, attnum)),
         'acts', confdeltype IN ('c', 'n', 'd') OR confupdtype IN ('c', 'n', 'd'),
         'sets_default', 'd' IN (confdeltype, confupdtype))), '[]')
       FROM pg_constraint WHERE conrelid = c.oid AND contype = 'f') AS foreign_keys,
