@@ -23,6 +23,9 @@ final class Feed {
   private final RpcClient peer;
   private final LongSupplier limit;
 
+  /** A follower holds all of it in memory until its disk has taken it. */
+  private final long windowBytes;
+
   private long next;
   private long matched;
   private long bytesInFlight;
@@ -41,6 +44,7 @@ final class Feed {
     this.log = log;
     this.peer = new RpcClient(env, address);
     this.limit = limit;
+    this.windowBytes = Math.min(WINDOW_BYTES, env.heapBytes() / 8);
     this.next = log.lastIndex() + 1;
   }
 
@@ -53,7 +57,7 @@ final class Feed {
     while (!stopped
         && reachable
         && !reading
-        && bytesInFlight < WINDOW_BYTES
+        && bytesInFlight < windowBytes
         && position() <= limit.getAsLong()) {
       CompletableFuture<List<Entry>> read = log.read(next, limit.getAsLong());
       if (read.isDone()) {
