@@ -2,9 +2,7 @@ package reprise.store.backend;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import reprise.gateway.Seat;
 import reprise.gateway.TieBreaks;
 import reprise.model.ByteWriter;
@@ -27,7 +25,7 @@ final class Recording {
   private final TieBreaks tieBreaks;
   private final Clock clock;
   private final long origin;
-  private final Set<Stamper> open = new LinkedHashSet<>();
+  private final List<Stamper> open = new ArrayList<>();
   private long latest;
   private boolean cutOff;
 
@@ -66,12 +64,17 @@ final class Recording {
 
   Stamper begin(long session, long snapshotTimestamp) {
     var stamper = new Stamper(this, seat.mark(session), snapshotTimestamp);
+    stamper.place = open.size();
     open.add(stamper);
     return stamper;
   }
 
   void ended(Stamper stamper) {
-    open.remove(stamper);
+    Stamper last = open.removeLast();
+    if (!last.equals(stamper)) {
+      last.place = stamper.place;
+      open.set(last.place, last);
+    }
   }
 
   /** Ends every open transaction in a rollback, as far as the capture can tell. */

@@ -23,6 +23,9 @@ final class Stamper {
 
   final Recording recording;
 
+  /** Its index among the recording's open transactions. */
+  int place;
+
   private final long session;
   private final long snapshotTimestamp;
   private final Footprint footprint = new Footprint();
@@ -134,8 +137,10 @@ final class Stamper {
   private boolean releaseOpener(boolean closes) {
     Request held = opener;
     opener = null;
-    ended = true;
-    recording.ended(this);
+    if (!ended) {
+      ended = true;
+      recording.ended(this);
+    }
     if (held != null) {
       recording.tape.append(
           new Request(
