@@ -52,7 +52,7 @@ final class Replica implements Voter.Listener {
     this.recent = new RecentCommits(env.cacheBytes());
     this.shards = new ShardClient(env, layout);
     List<Address> others = layout.voters().stream().filter(it -> !it.equals(self)).toList();
-    this.voter = new Voter(env, others, tuning.log(), this);
+    this.voter = new Voter(env, others, tuning.log(), tuning.electsEagerly(), this);
   }
 
   CompletableFuture<Done> start() {

@@ -11,6 +11,7 @@ import reprise.store.consensus.Log;
  * @param clientTimeout how long a silent client's snapshots are kept
  * @param historyBytes how much each of the node's two partitions keeps for old snapshots
  * @param runAheadBytes how much a replay may write past its saved marks
+ * @param electsEagerly false where an election costs more than a stall: it ends a replay's attempt
  */
 record Tuning(
     Log.Sizes log,
@@ -18,7 +19,8 @@ record Tuning(
     int imageBytes,
     Duration clientTimeout,
     long historyBytes,
-    long runAheadBytes) {
+    long runAheadBytes,
+    boolean electsEagerly) {
   static Tuning of(long heapBytes, boolean replays) {
     long runAhead = heapBytes / 32;
     // A replayed snapshot can be taken a run-ahead early and be saved one late, and one more is
@@ -32,7 +34,8 @@ record Tuning(
         segment / 128,
         Duration.ofSeconds(30),
         history,
-        runAhead);
+        runAhead,
+        !replays);
   }
 
   /** How much the ledger keeps for old snapshots. It has the keys of all partitions. */

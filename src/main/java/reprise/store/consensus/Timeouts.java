@@ -25,10 +25,15 @@ final class Timeouts {
   /** A silence counts half as much after about 5 s. */
   private static final double FADING = 0.9965;
 
+  private final int shortest;
   private int silence;
 
   /** The longest recent silence after which a leader spoke again. A cold JVM stalls often. */
   private double usualSilence = LONGEST / 2.0;
+
+  Timeouts(boolean eager) {
+    shortest = eager ? SHORTEST : LONGEST;
+  }
 
   static int ticks(Duration time) {
     return (int) time.dividedBy(TICK);
@@ -47,8 +52,13 @@ final class Timeouts {
     silence = 0;
   }
 
+  /** True for one tick of a silence, at the first moment when an election could succeed. */
+  boolean justOverdue() {
+    return silence == SHORTEST;
+  }
+
   /** Twice the usual silence, so that a leader on a crowded machine is not taken for lost. */
   int ticksToSuspect() {
-    return Math.clamp((int) (2 * usualSilence), SHORTEST, LONGEST);
+    return Math.clamp((int) (2 * usualSilence), shortest, LONGEST);
   }
 }

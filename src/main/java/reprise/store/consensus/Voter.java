@@ -44,6 +44,7 @@ public final class Voter {
   private static final int TICKS_TO_GIVE_WAY = Timeouts.ticks(Duration.ofSeconds(2));
   private static final Duration VOTE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(1);
+  private static final Candidacy TERM_QUERY = new Candidacy(true, 0, 0, 0);
   private static final int ENTRIES_TO_STEP_BACK = 64;
 
   private final Env env;
@@ -51,7 +52,7 @@ public final class Voter {
   private final List<Peer> peers;
   private final Log log;
   private final TermFile termFile;
-  private final Timeouts timeouts = new Timeouts();
+  private final Timeouts timeouts;
 
   private long term;
   private int uninformedBy;
@@ -83,7 +84,9 @@ public final class Voter {
     void committed();
   }
 
-  public Voter(Env env, List<Address> others, Log.Sizes sizes, Listener listener) {
+  /** An {@code eager} voter gives a silent leader up as soon as it safely can. */
+  public Voter(Env env, List<Address> others, Log.Sizes sizes, boolean eager, Listener listener) {
+    this.timeouts = new Timeouts(eager);
     this.env = env;
     this.listener = listener;
     this.peers = others.stream().map(it -> new Peer(it, new RpcClient(env, it))).toList();
@@ -145,7 +148,7 @@ public final class Voter {
     Futures.detach(
         env,
         peer.control()
-            .call(Messages.VOTE, new Candidacy(true, 0, 0, 0), QUERY_TIMEOUT)
+            .call(Messages.VOTE, TERM_QUERY, QUERY_TIMEOUT)
             .handle(
                 (ballot, error) -> {
                   if (error != null) {
@@ -157,6 +160,18 @@ public final class Voter {
                   }
                   return true;
                 }));
+  }
+
+  /** A node that refuses calls is not merely busy, so no patience is spent on it. */
+  private void hurryIfGone(Peer peer) {
+    peer.control()
+        .call(Messages.VOTE, TERM_QUERY, QUERY_TIMEOUT)
+        .whenComplete(
+            (_, error) -> {
+              if (error != null && !promised() && election == null) {
+                campaignAfter(0);
+              }
+            });
   }
 
   private void campaignAfter(int ticks) {
@@ -175,6 +190,9 @@ public final class Voter {
 
   private void tick() {
     timeouts.tick();
+    if (timeouts.justOverdue() && leader == null) {
+      peers.forEach(this::hurryIfGone);
+    }
     boolean patient = patientTicks-- > 0;
     boolean inTouch = inTouchTicks-- > 0;
     strandedTicks =

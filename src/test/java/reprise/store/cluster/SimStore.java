@@ -26,7 +26,8 @@ final class SimStore {
           2 << 10,
           CLIENT_TIMEOUT,
           64 << 20,
-          32 << 20);
+          32 << 20,
+          true);
 
   final Simulation sim;
   final List<Machine> machines;
