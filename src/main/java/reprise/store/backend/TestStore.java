@@ -93,11 +93,9 @@ public final class TestStore implements TestDatabase {
             seen -> {
               Function<@Nullable Long, CompletableFuture<Done>> load =
                   held -> worker.load(new CutWorker.Load(capture, held, cut, seen), progress);
-              return cut == null
-                  ? load.apply(null)
-                  : advance(cut, load)
-                      .thenCompose(reached -> reached ? Futures.done() : load.apply(null))
-                      .thenCompose(_ -> checkStillReady(capture));
+              return (cut == null ? completedFuture(false) : advance(cut, load))
+                  .thenCompose(reached -> reached ? Futures.done() : load.apply(null))
+                  .thenCompose(_ -> checkStillReady(capture));
             });
   }
 
