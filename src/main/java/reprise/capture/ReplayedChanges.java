@@ -21,8 +21,6 @@ import reprise.vault.Vault;
  * numbered by their request IDs. If it is consistent, they are adopted as production's.
  */
 public final class ReplayedChanges {
-  public static final String FROM_LOG = "/log-changes";
-
   private static final String FOLDERS = "/changes-";
   private static final String ADOPTED = "adopted";
   private static final Codec<List<ChangeBlock>> BLOCKS =
@@ -130,7 +128,7 @@ public final class ReplayedChanges {
             .thenApply(_ -> found[0]);
   }
 
-  public CompletableFuture<List<ChangeBlock>> sealed(String folder, long commits) {
+  private CompletableFuture<List<ChangeBlock>> sealed(String folder, long commits) {
     var blocks = new ArrayList<ChangeBlock>();
     return vault
         .keys(folder, Layout.SEALS)

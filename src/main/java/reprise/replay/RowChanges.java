@@ -181,13 +181,6 @@ public final class RowChanges {
   }
 
   private CompletableFuture<Optional<Index>> find(Manifest capture) {
-    Long made = java.util.Objects.requireNonNull(capture.closing()).commits();
-    if (made != null && "log".equals(System.getenv("REPRISE_ROW_CHANGES"))) {
-      String folder = capture.folder() + ReplayedChanges.FROM_LOG;
-      return replayed
-          .sealed(folder, made)
-          .thenApply(it -> Optional.of(new Index(folder, false, it)));
-    }
     return captures
         .changes(capture)
         .thenCompose(

@@ -5,14 +5,11 @@ import java.util.concurrent.CompletableFuture;
 import reprise.capture.StreamWriter;
 import reprise.model.Done;
 import reprise.model.Request;
-import reprise.store.cluster.LogChanges;
 import reprise.store.kv.Codecs;
 import reprise.store.kv.WriteSet;
 
 /** Where one gateway's stamped requests go during one capture. They are not in key order. */
 public interface Tape {
-  boolean FROM_GATEWAYS = LogChanges.SOURCE.equals("gateways");
-
   /** Must never wait. */
   void append(Request request);
 
@@ -33,9 +30,7 @@ public interface Tape {
 
       @Override
       public void changed(long timestamp, int witness, WriteSet writes) {
-        if (FROM_GATEWAYS) {
-          stream.changes().add(timestamp, witness, writes, Codecs.WRITES, writes.bytes(0));
-        }
+        stream.changes().add(timestamp, witness, writes, Codecs.WRITES, writes.bytes(0));
       }
 
       @Override

@@ -52,10 +52,6 @@ final class Shard {
   private long originIndex;
 
   private long imagesEnd = UNKNOWN;
-
-  /** Gets each record that is applied. */
-  java.util.function.Consumer<LogRecord> tap = _ -> {};
-
   private int waitingReads;
   private long appliedIndex;
   private long timestamp;
@@ -189,7 +185,6 @@ final class Shard {
   }
 
   private void apply(LogRecord record) {
-    tap.accept(record);
     for (VersionedRows rows : partitions.values()) {
       rows.apply(record);
     }

@@ -10,7 +10,6 @@ import reprise.runtime.Futures;
 import reprise.runtime.Node;
 import reprise.runtime.RpcServer;
 import reprise.store.consensus.Voter;
-import reprise.vault.Vaults;
 
 /** A store node: a shard on a loop of its own and, on a side's first three nodes, a voter. */
 public final class StoreNode {
@@ -41,15 +40,7 @@ public final class StoreNode {
             env,
             Futures.done()
                 .thenComposeAsync(
-                    _ -> {
-                      var shard = new Shard(shardLoop, layout, number, tuning.historyBytes());
-                      if (LogChanges.SOURCE.equals("log")
-                          && node.side() == Node.Side.PRODUCTION
-                          && node.equals(layout.nodes().getLast())) {
-                        shard.tap = new LogChanges(shardLoop, Vaults.connect(shardLoop, cluster));
-                      }
-                      return shard.listen();
-                    },
+                    _ -> new Shard(shardLoop, layout, number, tuning.historyBytes()).listen(),
                     shardLoop))
         .thenCompose(
             _ -> {
