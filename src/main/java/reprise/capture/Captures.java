@@ -254,13 +254,13 @@ public final class Captures {
 
   /** Refused, naming the place, if no good copy is left. */
   public CompletableFuture<byte[]> readBlock(String folder, String key) {
-    return readBlock(folder, key, Integer.MAX_VALUE);
+    return readBlock(folder, key, 0, Integer.MAX_VALUE);
   }
 
-  /** The same, cut off after {@code maxBytes}. */
-  public CompletableFuture<byte[]> readBlock(String folder, String key, int maxBytes) {
+  /** The same, cut off after {@code maxBytes}, and without the first {@code skip} of those. */
+  public CompletableFuture<byte[]> readBlock(String folder, String key, int skip, int maxBytes) {
     return vault
-        .get(folder, key, maxBytes)
+        .get(folder, key, skip, maxBytes)
         .thenApply(
             found ->
                 found.orElseThrow(

@@ -1,6 +1,7 @@
 package reprise.vault;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reprise.model.ByteReader;
@@ -30,9 +31,9 @@ final class Protocol {
     }
   }
 
-  record Get(Name name, int maxBytes) {
+  record Get(Name name, int skip, int maxBytes) {
     static Get whole(Name name) {
-      return new Get(name, Integer.MAX_VALUE);
+      return new Get(name, 0, Integer.MAX_VALUE);
     }
   }
 
@@ -115,8 +116,8 @@ final class Protocol {
       Method.of(
           "vault.get",
           new Codec<>(
-              (get, out) -> out.value(get.name, NAME).varint(get.maxBytes),
-              in -> new Get(in.value(NAME), in.smallVarint())),
+              (get, out) -> out.value(get.name, NAME).varint(get.skip).varint(get.maxBytes),
+              in -> new Get(in.value(NAME), in.smallVarint(), in.smallVarint())),
           COPY);
 
   /** The name's key is a prefix. */
@@ -131,6 +132,14 @@ final class Protocol {
       Method.of("vault.changes", Codec.json(Cursor.class), Codec.json(Changes.class));
 
   private Protocol() {}
+
+  /** What a {@link Get} asks for. */
+  static byte[] part(byte[] blob, int skip, int maxBytes) {
+    int end = Math.min(blob.length, maxBytes);
+    return skip == 0 && end == blob.length
+        ? blob
+        : Arrays.copyOfRange(blob, Math.min(skip, end), end);
+  }
 
   static Failure deleted(String folder) {
     return Failure.refused(folder + " has been deleted");

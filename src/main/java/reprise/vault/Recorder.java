@@ -3,7 +3,6 @@ package reprise.vault;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -104,8 +103,7 @@ public final class Recorder {
         .read(get.name())
         .thenApply(
             read -> {
-              byte[] all = read.bytes();
-              byte[] asked = all.length > get.maxBytes() ? Arrays.copyOf(all, get.maxBytes()) : all;
+              byte[] asked = Protocol.part(read.bytes(), get.skip(), get.maxBytes());
               return new Protocol.Copy(awaited, read.holding(), asked);
             });
   }

@@ -113,10 +113,17 @@ final class RecorderVault implements Vault {
 
   @Override
   public CompletableFuture<Optional<byte[]>> get(String folder, String key, int maxBytes) {
+    return get(folder, key, 0, maxBytes);
+  }
+
+  @Override
+  public CompletableFuture<Optional<byte[]>> get(
+      String folder, String key, int skip, int maxBytes) {
     var name = new Name(folder, key);
     return patiently(
         () ->
-            Round.search(remotes, new Protocol.Get(name, maxBytes), RecorderVault::provenAbsent)
+            Round.search(
+                    remotes, new Protocol.Get(name, skip, maxBytes), RecorderVault::provenAbsent)
                 .thenApply(round -> found(name, round)));
   }
 

@@ -27,6 +27,13 @@ public interface Vault {
   /** The same, cut off after {@code maxBytes}. The recorder still verifies the whole copy. */
   CompletableFuture<Optional<byte[]>> get(String folder, String key, int maxBytes);
 
+  /** The same, without the first {@code skip} of those bytes. */
+  default CompletableFuture<Optional<byte[]>> get(
+      String folder, String key, int skip, int maxBytes) {
+    return get(folder, key, maxBytes)
+        .thenApply(found -> found.map(bytes -> Protocol.part(bytes, skip, maxBytes)));
+  }
+
   /** Sorted. Every confirmed key is there, and unconfirmed ones may be. */
   CompletableFuture<List<String>> keys(String folder, String prefix);
 

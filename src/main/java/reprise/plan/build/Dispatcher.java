@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -44,6 +45,9 @@ final class Dispatcher {
   /** A task is slow once it has taken this long plus three times its stage's mean. */
   private static final long SLOW_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /** With more planners, running a lost one's share again costs less than backups do. */
+  private static final int MOST_WITH_BACKUPS = 4;
+
   /** How long nothing may succeed, while planners or their tasks fail. */
   private static final long PATIENCE_NANOS = Duration.ofSeconds(60).toNanos();
 
@@ -73,12 +77,14 @@ final class Dispatcher {
 
   private static final class Assignment {
     final Task task;
+    final @Nullable Worker home;
     final CompletableFuture<Task.Result> result = new CompletableFuture<>();
     final List<Worker> copies = new ArrayList<>();
     long started;
 
-    Assignment(Task task) {
+    Assignment(Task task, @Nullable Worker home) {
       this.task = task;
+      this.home = home;
     }
   }
 
@@ -92,6 +98,8 @@ final class Dispatcher {
   private final Set<Assignment> active = new LinkedHashSet<>();
   private final Map<Stage, LongSummaryStatistics> durations = new EnumMap<>(Stage.class);
   private final Map<Task.Id, Made> made = new HashMap<>();
+  private int running;
+  private boolean assignDue;
   private long lastSuccess;
   private @Nullable Throwable ended;
 
@@ -130,13 +138,13 @@ final class Dispatcher {
     if (earlier != null && !task.again()) {
       return completedFuture(earlier.result);
     }
-    var assignment = new Assignment(task);
+    var assignment = new Assignment(task, task.again() ? null : home(task.id()));
     if (task.again()) {
       queue.addFirst(assignment);
     } else {
       queue.add(assignment);
     }
-    assign();
+    assignSoon();
     return assignment.result;
   }
 
@@ -195,16 +203,30 @@ final class Dispatcher {
     }
   }
 
+  /** Waits for the rest of a stage's tasks, so that none takes the place of one that is at home. */
+  private void assignSoon() {
+    if (!assignDue) {
+      assignDue = true;
+      env.execute(this::assign);
+    }
+  }
+
   private void assign() {
+    assignDue = false;
+    for (Iterator<Assignment> waiting = queue.iterator(); waiting.hasNext(); ) {
+      Assignment next = waiting.next();
+      Worker worker = next.task.again() ? idlest(next) : next.home;
+      if (worker != null && hasRoom(worker)) {
+        waiting.remove();
+        begin(next, worker);
+      }
+    }
     while (!queue.isEmpty()) {
       Worker worker = idlest(queue.element());
       if (worker == null) {
         return;
       }
-      Assignment next = queue.remove();
-      next.started = env.nanoTime();
-      active.add(next);
-      send(next, worker);
+      begin(queue.remove(), worker);
     }
     for (Assignment assignment : List.copyOf(active)) {
       Worker worker =
@@ -222,37 +244,47 @@ final class Dispatcher {
         && env.nanoTime() - assignment.started > SLOW_NANOS + 3 * others.getAverage();
   }
 
+  private void begin(Assignment assignment, Worker worker) {
+    assignment.started = env.nanoTime();
+    active.add(assignment);
+    send(assignment, worker);
+  }
+
+  private boolean hasRoom(Worker worker) {
+    return (limit > 0 ? running < limit && worker.slots > 0 : worker.running < worker.slots)
+        && env.nanoTime() - worker.restUntil >= 0;
+  }
+
+  /** A task that runs again avoids its last planner, as its readers may be cut off from that. */
   private @Nullable Worker idlest(Assignment assignment) {
-    if (limit > 0 && workers.stream().mapToInt(worker -> worker.running).sum() >= limit) {
-      return null;
-    }
+    Worker last = lastPlanner(assignment.task.id());
     return workers.stream()
-        .filter(worker -> worker.slots > 0 && env.nanoTime() - worker.restUntil >= 0)
-        .filter(worker -> limit > 0 || worker.running < worker.slots)
-        .filter(worker -> !assignment.copies.contains(worker))
+        .filter(worker -> hasRoom(worker) && !assignment.copies.contains(worker))
         .min(
-            Comparator.<Worker>comparingInt(worker -> dislike(assignment.task.id(), worker))
+            Comparator.comparing((Worker worker) -> worker == last)
                 .thenComparingDouble(Worker::loadWithOneMore))
         .orElse(null);
   }
 
-  /**
-   * A task that runs again avoids its last planner, as its readers may be cut off from that one. A
-   * layout seeks the planner that has its draft.
-   */
-  private int dislike(Task.Id id, Worker worker) {
-    if (id.stage() == Stage.LAYOUT && ranLast(new Task.Id(Stage.DRAFT, id.index()), worker)) {
-      return -1;
-    }
-    return ranLast(id, worker) ? 1 : 0;
+  /** The planner that last worked on the task's chunk, and so has its stamps, blocks or draft. */
+  private @Nullable Worker home(Task.Id id) {
+    return Stream.of(Stage.DRAFT, Stage.SCAN, Stage.ORDER)
+        .filter(stage -> id.stage().isByChunk())
+        .map(stage -> lastPlanner(new Task.Id(stage, id.index())))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 
-  private boolean ranLast(Task.Id id, Worker worker) {
-    return holders(id).indexOf(worker) == 0;
+  private @Nullable Worker lastPlanner(Task.Id id) {
+    return holders(id).stream().findFirst().orElse(null);
   }
 
   /** The next planner that answers, and one on another machine if there is such a one. */
   private @Nullable Worker backupOf(Worker worker) {
+    if (workers.size() > MOST_WITH_BACKUPS) {
+      return null;
+    }
     var others = new ArrayList<>(workers);
     Collections.rotate(others, -workers.indexOf(worker));
     return others.stream()
@@ -263,6 +295,7 @@ final class Dispatcher {
   }
 
   private void send(Assignment assignment, Worker worker) {
+    running++;
     worker.running++;
     assignment.copies.add(worker);
     long sent = env.nanoTime();
@@ -277,6 +310,7 @@ final class Dispatcher {
         .call(PlannerCalls.RUN, call, TASK_TIMEOUT)
         .whenCompleteAsync(
             (result, error) -> {
+              running--;
               worker.running--;
               assignment.copies.remove(worker);
               if (error == null && result.lost().isEmpty()) {

@@ -37,6 +37,7 @@ public final class Planner {
   private final Env env;
   private final Vault vault;
   private final Spill spill;
+  private final BlockSupply blocks;
   private final Address self;
   private final PlannerLinks links;
   private final Allowance memory;
@@ -45,10 +46,11 @@ public final class Planner {
   private final Map<Key, CompletableFuture<Task.Result>> underWay = new HashMap<>();
   private long tasksRun;
 
-  private Planner(Env env, Vault vault, Node node) {
+  private Planner(Env env, Vault vault, Node node, boolean besideRecorder) {
     this.env = env;
     this.vault = vault;
     spill = new Spill(env, vault);
+    blocks = new BlockSupply(env, vault, spill, !besideRecorder);
     self = node.control();
     links = new PlannerLinks(env);
     // The rest of the heap is slack for the collector, and for estimates that are too low.
@@ -60,12 +62,14 @@ public final class Planner {
   /** Adds its handlers to {@code control}, and completes once the node may listen. */
   public static CompletableFuture<Done> start(
       Env env, Cluster cluster, Node node, RpcServer control) {
-    serve(env, Vaults.connect(env, cluster), node, control);
+    serve(env, cluster, Vaults.connect(env, cluster), node, control);
     return Futures.done();
   }
 
-  static void serve(Env env, Vault vault, Node node, RpcServer control) {
-    var planner = new Planner(env, vault, node);
+  static void serve(Env env, Cluster cluster, Vault vault, Node node, RpcServer control) {
+    boolean besideRecorder =
+        cluster.nodes(Node.Role.RECORDER).stream().anyMatch(it -> it.host().equals(node.host()));
+    var planner = new Planner(env, vault, node, besideRecorder);
     control.on(PlannerCalls.RUN, planner::accept);
     control.answer(PlannerCalls.SILENT, planner.links::avoid);
     control.on(PlannerCalls.COPY, planner.spill::keep);
@@ -90,7 +94,7 @@ public final class Planner {
     var key = new Key(task.job().folder(), task.id(), task.again());
     CompletableFuture<Task.Result> result = underWay.get(key);
     if (result == null) {
-      result = run(task, new TaskRun(env, vault, spill, links, self, call));
+      result = run(task, new TaskRun(env, vault, spill, blocks, links, self, call));
       underWay.put(key, result);
       result.whenComplete((_, _) -> underWay.remove(key));
     }

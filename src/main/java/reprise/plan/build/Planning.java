@@ -31,7 +31,7 @@ public final class Planning {
   /** Of compressed requests, samples aside. It cuts captures of large requests finer. */
   private static final long CHUNK_BYTES = 48 << 20;
 
-  private static final long PART_REQUESTS = 3_000_000;
+  private static final long PART_REQUESTS = 1_500_000;
 
   /**
    * @param workers tasks at once over all planners, or 0 for as many as they have cores for

@@ -12,7 +12,6 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import reprise.capture.Captures;
 import reprise.capture.block.BlockReader;
 import reprise.capture.block.CallFormat;
 import reprise.model.Done;
@@ -20,7 +19,6 @@ import reprise.model.Failure;
 import reprise.plan.build.PlannerCalls.Copy;
 import reprise.plan.build.PlannerCalls.Name;
 import reprise.plan.format.PlanFolders;
-import reprise.plan.input.BlockFetch;
 import reprise.plan.input.Prefetch;
 import reprise.plan.input.Ranks;
 import reprise.plan.stages.ChunkLayout;
@@ -44,6 +42,7 @@ final class TaskRun {
   private final Env env;
   private final Vault vault;
   private final Spill spill;
+  private final BlockSupply supply;
   private final PlannerLinks links;
   private final Address self;
   private final Task task;
@@ -55,10 +54,17 @@ final class TaskRun {
   private final CompletableFuture<Task.Result> result = new CompletableFuture<>();
 
   TaskRun(
-      Env env, Vault vault, Spill spill, PlannerLinks links, Address self, PlannerCalls.Run call) {
+      Env env,
+      Vault vault,
+      Spill spill,
+      BlockSupply supply,
+      PlannerLinks links,
+      Address self,
+      PlannerCalls.Run call) {
     this.env = env;
     this.vault = vault;
     this.spill = spill;
+    this.supply = supply;
     this.links = links;
     this.self = self;
     this.task = call.task();
@@ -79,6 +85,9 @@ final class TaskRun {
 
   /** The result does not wait for the backup, but the task holds its memory until then. */
   CompletableFuture<Task.Result> run(Allowance memory, Allowance reading, Allowance storing) {
+    if (task.id().stage() == Stage.SCAN && !task.again()) {
+      supply.prefetchCalls(job, slice());
+    }
     memory
         .with(
             task.memory(),
@@ -156,7 +165,7 @@ final class TaskRun {
   }
 
   private CompletableFuture<List<BlockReader>> blocks(BlockReader.Need need) {
-    return BlockFetch.of(new Captures(env, vault), job.capture(), slice(), need);
+    return supply.read(job, slice(), need);
   }
 
   /** What each producer left for this task. A lost input reads as empty, so that all are found. */

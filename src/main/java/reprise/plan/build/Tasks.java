@@ -97,7 +97,7 @@ final class Tasks {
   private Task task(Task.Id id, boolean again) {
     Stage stage = id.stage();
     Ranks.Slice slice =
-        stage == Stage.ORDER || stage == Stage.LAYOUT || stage == Stage.DRAFT
+        stage.isByChunk()
             ? ranks.slice(job.chunks().first(id.index()), job.chunks().last(id.index()))
             : null;
     long callBytes = slice == null ? 0 : (long) (slice.bytes() * callShare);

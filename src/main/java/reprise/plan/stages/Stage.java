@@ -21,6 +21,10 @@ public enum Stage {
   }
 
   public int tasks(Job job) {
-    return this == OBJECTS || this == SESSIONS ? job.parts() : job.chunks().count();
+    return isByChunk() ? job.chunks().count() : job.parts();
+  }
+
+  public boolean isByChunk() {
+    return this != OBJECTS && this != SESSIONS;
   }
 }

@@ -12,7 +12,7 @@ import reprise.plan.objects.Survey;
 /**
  * One pure function from blobs to blobs.
  *
- * @param slice the blocks of its chunk, if it reads the capture
+ * @param slice the blocks of its chunk, if it has one
  * @param survey each table's {@link Survey} bits, if it scans
  * @param memory about the most bytes that it holds at once
  * @param again true to run it even if it has finished before, because an output was lost

@@ -206,6 +206,18 @@ class PlanFaultTest {
   }
 
   @Test
+  void manyPlannersKeepNoBackupsAndRunALostOnesShareAgain() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      var rig = new PlanRig(seed, 6);
+      Manifest capture = rig.capture("c", Histories.of(seed, Style.EVERY_MODE, 300));
+      Plan clean = rig.plan(capture, CHUNKS);
+      List<Object> bytes = contents(rig, clean);
+      assertThat(contents(rig, planUnderFaults(rig, capture, options(8 * (seed % 2)))))
+          .isEqualTo(bytes);
+    }
+  }
+
+  @Test
   void givesUpWithoutPlannersAndCarriesOnLater() {
     var rig = new PlanRig(1, new MemoryVault());
     Manifest capture = rig.capture("c", Histories.of(1, Style.PLAIN, 300));

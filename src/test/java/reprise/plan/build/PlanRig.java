@@ -74,7 +74,7 @@ public final class PlanRig {
                         node.host(),
                         nodeEnv -> {
                           var control = new RpcServer(nodeEnv);
-                          Planner.serve(nodeEnv, shared, node, control);
+                          Planner.serve(nodeEnv, cluster, shared, node, control);
                           return control.listen(node.control());
                         }))
             .toList();
