@@ -11,6 +11,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import reprise.capture.Captures;
 import reprise.capture.ChangeBlock;
 import reprise.capture.Manifest;
@@ -45,9 +46,10 @@ public final class RowChanges {
   private final Env env;
   private final Captures captures;
   private final ReplayedChanges replayed;
-  private final Map<String, CompletableFuture<Opened>> opened = new HashMap<>();
+  private String openedFolder = "";
+  private @Nullable CompletableFuture<Opened> opened;
 
-  /** It remembers where the blocks are of each capture that it has been asked about. */
+  /** It remembers where the blocks are of the last capture that it was asked about. */
   public RowChanges(Env env, Vault vault) {
     this.env = env;
     captures = new Captures(env, vault);
@@ -166,18 +168,19 @@ public final class RowChanges {
   }
 
   private CompletableFuture<Opened> open(Manifest capture) {
-    CompletableFuture<Opened> known = opened.get(capture.folder());
-    if (known == null || known.isCompletedExceptionally()) {
-      known =
+    if (opened == null
+        || opened.isCompletedExceptionally()
+        || !openedFolder.equals(capture.folder())) {
+      openedFolder = capture.folder();
+      opened =
           captures
               .blocks(capture)
               .thenApply(Ranks::new)
               .thenCombine(
                   find(capture),
                   (ranks, index) -> new Opened(ranks, index.orElseThrow(() -> lacking(capture))));
-      opened.put(capture.folder(), known);
     }
-    return known;
+    return opened;
   }
 
   private CompletableFuture<Optional<Index>> find(Manifest capture) {

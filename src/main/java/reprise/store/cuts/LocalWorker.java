@@ -16,25 +16,22 @@ import reprise.vault.Vault;
 /** Works in this process. A task stops if its progress throws. */
 public final class LocalWorker implements CutWorker {
   private final Env env;
-  private final Vault vault;
+  private final RowChanges changes;
   private final Captures captures;
   private final StoreAdmin store;
   private Meter loading = new Meter("", Progress.NONE);
 
   public LocalWorker(Env env, Vault vault, StoreAdmin store) {
     this.env = env;
-    this.vault = vault;
     this.store = store;
     captures = new Captures(env, vault);
+    changes = new RowChanges(env, vault);
   }
 
   @Override
   public CompletableFuture<List<Cut>> scan(Scan task, Progress progress) {
     var meter = new Meter("finding the cuts", progress);
-    return new CutScan(
-            task.capture(),
-            new RowChanges(env, vault),
-            share -> new Rounds(env, captures, meter, share))
+    return new CutScan(task.capture(), changes, share -> new Rounds(env, captures, meter, share))
         .run(task.positions());
   }
 
@@ -45,7 +42,7 @@ public final class LocalWorker implements CutWorker {
     loading = meter;
     var load = new StateLoad(env, captures, store, task, meter);
     return Futures.done()
-        .thenCompose(_ -> load.run(new RowChanges(env, vault)))
+        .thenCompose(_ -> load.run(changes))
         .whenComplete((_, _) -> meter.stop(Failure.failed("the restore is over")));
   }
 }

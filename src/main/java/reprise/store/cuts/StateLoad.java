@@ -97,7 +97,11 @@ final class StateLoad {
                 emptying.empty(table);
               }
             });
-    return send(List.of(emptying.finish()))
+    CompletableFuture<Done> begun = send(List.of(emptying.finish()));
+    if (after == cut.lastCommit()) {
+      return loaded;
+    }
+    return begun
         .thenCompose(_ -> changes.index(task.capture()))
         .thenCompose(index -> Share.cover(share -> loadShare(index, after, cut, share)))
         .thenCompose(_ -> loaded);

@@ -6,6 +6,7 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Hashes;
+import reprise.model.TableDigests.Digest;
 
 /**
  * A run of neighbouring rows with all their versions, packed in one array so that the garbage
@@ -39,6 +40,12 @@ final class Leaf {
   private int rows;
   private byte[] data;
   private int used;
+
+  /** Of the newest versions, as long as nothing has touched the array since they were read. */
+  private @Nullable Digest digest;
+
+  /** No version is later. */
+  private long lastWritten;
 
   /** A value where it lies, so that a bulk load copies it once. A deletion's length is negative. */
   record Value(byte[] bytes, int at, int length) {
@@ -142,8 +149,34 @@ final class Leaf {
   }
 
   /** Covers the key and the value. */
-  long hash(int version) {
+  private long hash(int version) {
     return Hashes.of(data, version + KEY_LENGTH, size(version) - KEY_LENGTH);
+  }
+
+  /** Whether {@link #digest} would not have to read the rows. */
+  boolean knowsDigest(int fromSlot, long snapshot) {
+    return digest != null && fromSlot == 0 && snapshot >= lastWritten;
+  }
+
+  /** Of the rows from a slot on. */
+  Digest digest(int fromSlot, long snapshot) {
+    if (digest != null && knowsDigest(fromSlot, snapshot)) {
+      return digest;
+    }
+    long count = 0;
+    long sum = 0;
+    for (int slot = fromSlot; slot < rows; slot++) {
+      int version = visible(slot, snapshot);
+      if (exists(version)) {
+        count++;
+        sum += hash(version);
+      }
+    }
+    var found = new Digest(count, sum);
+    if (fromSlot == 0 && snapshot >= lastWritten) {
+      digest = found;
+    }
+    return found;
   }
 
   /** The size of the version that a put at what {@link #find} returned would replace. */
@@ -153,6 +186,8 @@ final class Leaf {
 
   /** Adds a row's newest version at what {@link #find} returned. There must be room. */
   void put(int found, byte[] key, long timestamp, Value value) {
+    digest = null;
+    lastWritten = Math.max(lastWritten, timestamp);
     int slot = found < 0 ? ~found : found;
     if (found < 0) {
       System.arraycopy(heads, slot, heads, slot + 1, rows - slot);
@@ -197,6 +232,8 @@ final class Leaf {
 
   /** Copies this leaf's live versions, which lie in {@code source}'s array, to its own. */
   private boolean pack(Leaf source, Retention retention, int extra, byte[] scratch) {
+    digest = null;
+    lastWritten = source.lastWritten;
     boolean large = source.used > scratch.length;
     byte[] packed = large ? new byte[withSlack(keptBytes(source, retention) + extra)] : scratch;
     int size = 0;

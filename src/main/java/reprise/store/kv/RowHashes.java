@@ -7,7 +7,7 @@ import reprise.model.Hashes;
 public final class RowHashes {
   private final ByteWriter scratch = new ByteWriter();
 
-  /** What a row adds to its table's digest. It equals {@link Leaf#hash}. */
+  /** What a row adds to its table's digest. It must be what {@link Leaf#digest} adds. */
   public long ofRow(byte[] bytes, int keyAt, int keyLength, int valueAt, int valueLength) {
     scratch.truncate(0);
     scratch.int32(Integer.reverseBytes(keyLength));

@@ -34,15 +34,28 @@ final class RowTree {
 
   /** Visits the rows from a key on, and returns whether it reached the end. */
   boolean walk(byte[] from, Visitor visitor) {
+    return walkLeaves(
+        from,
+        (leaf, first) -> {
+          for (int slot = first; slot < leaf.rows(); slot++) {
+            if (!visitor.visit(leaf, slot)) {
+              return false;
+            }
+          }
+          return true;
+        });
+  }
+
+  /** The same, but visits only the first of those rows in each leaf. */
+  boolean walkLeaves(byte[] from, Visitor visitor) {
     long head = Leaf.head(from);
     int first = indexOf(from, head);
     int found = leaves.get(first).find(from, head);
     int slot = found < 0 ? ~found : found;
     for (int index = first; index < leaves.size(); index++, slot = 0) {
-      for (Leaf leaf = leaves.get(index); slot < leaf.rows(); slot++) {
-        if (!visitor.visit(leaf, slot)) {
-          return false;
-        }
+      Leaf leaf = leaves.get(index);
+      if (slot < leaf.rows() && !visitor.visit(leaf, slot)) {
+        return false;
       }
     }
     return true;

@@ -200,7 +200,7 @@ public final class VersionedRows {
       digester.rows = 0;
       digester.sum = 0;
       if (tree != null) {
-        tree.walk(table.equals(from.table()) ? from.key() : FIRST_KEY, digester);
+        tree.walkLeaves(table.equals(from.table()) ? from.key() : FIRST_KEY, digester);
       }
       if (digester.rows > 0) {
         found.put(table, new Digest(digester.rows, digester.sum));
@@ -370,15 +370,14 @@ public final class VersionedRows {
 
     @Override
     public boolean visit(Leaf leaf, int slot) {
-      if (budget-- <= 0) {
+      if (budget <= 0) {
         stoppedAt = leaf.key(slot);
         return false;
       }
-      int version = leaf.visible(slot, snapshot);
-      if (leaf.exists(version)) {
-        rows++;
-        sum += leaf.hash(version);
-      }
+      budget -= leaf.knowsDigest(slot, snapshot) ? 1 : leaf.rows() - slot;
+      Digest found = leaf.digest(slot, snapshot);
+      rows += found.rows();
+      sum += found.sum();
       return true;
     }
   }

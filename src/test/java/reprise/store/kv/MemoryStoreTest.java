@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import reprise.model.Failure;
+import reprise.model.TableDigests;
 
 class MemoryStoreTest {
   private final MemoryStore store = new MemoryStore();
@@ -41,6 +42,10 @@ class MemoryStoreTest {
         assertThat(show(store.scan(snapshot, table, from, to, 80).join()))
             .isEqualTo(show(model.scan(at, table, from, to, 80)));
       }
+      if (step % 50 == 0) {
+        assertThat(store.digests(snapshot).join().tables().get(table))
+            .isEqualTo(digestOf(table, model.scan(at, table, new byte[0], null, keys * 100)));
+      }
       WriteSet writes = Model.randomWrites(random, keys, 4000);
       CommitResult result = store.commit(snapshot, writes, null).join();
       assertThat(result.committed()).isEqualTo(!model.conflicts(at, latest, writes));
@@ -50,6 +55,13 @@ class MemoryStoreTest {
       assertThat(result.timestamp()).isEqualTo(latest);
       store.release(snapshot);
     }
+  }
+
+  /** A new store has no digest to remember. */
+  private static TableDigests.Digest digestOf(String table, List<Row> rows) {
+    var fresh = new MemoryStore();
+    fresh.load(RowPack.of(table, rows), 0).join();
+    return fresh.digests(fresh.snapshot(null).join()).join().tables().get(table);
   }
 
   @Test
