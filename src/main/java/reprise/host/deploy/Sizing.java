@@ -79,7 +79,7 @@ public record Sizing(List<Node> neighbours, int cores, long memoryMib, boolean p
     }
     flags.addAll(
         switch (role) {
-          case GATEWAY, STORE -> serving(heapMib);
+          case GATEWAY, STORE -> serving(heapMib, entry.node().side());
           case RECORDER -> recording(heapMib);
           case PLANNER -> throughput(role);
           case AGENT -> count(role) < MANY_AGENTS ? throughput(role) : frugal();
@@ -120,12 +120,13 @@ public record Sizing(List<Node> neighbours, int cores, long memoryMib, boolean p
     return (int) neighbours.stream().filter(node -> node.role() == role).count();
   }
 
-  /** The other nodes wait during a pause, so it may use their cores. */
-  private List<String> serving(int heapMib) {
+  /** The other nodes wait during a pause, so it may use their cores. A replay waits altogether. */
+  private List<String> serving(int heapMib, Node.@Nullable Side side) {
     int youngMib = Math.min(YOUNG_MIB, heapMib / 4);
     var flags = new ArrayList<>(List.of("-XX:+UseG1GC", "-Xmn" + youngMib + "m"));
     flags.add("-Xms" + 2 * youngMib + "m");
-    flags.add("-XX:ParallelGCThreads=" + Math.clamp(cores / 4, Math.min(cores, 2), 8));
+    int threads = side == Node.Side.TEST ? cores : cores / 4;
+    flags.add("-XX:ParallelGCThreads=" + Math.clamp(threads, Math.min(cores, 2), 8));
     return flags;
   }
 
