@@ -75,6 +75,13 @@ final class ReplayCommand extends ClusterCommand {
   boolean unordered;
 
   @Option(
+      names = "--async-commit",
+      description =
+          "Let the test database confirm commits before they are durable. It is faster, and does"
+              + " not test the disks.")
+  boolean asyncCommit;
+
+  @Option(
       names = "--inject",
       paramLabel = "BUG",
       description =
@@ -144,6 +151,7 @@ final class ReplayCommand extends ClusterCommand {
       long longestStallMs,
       int takeovers,
       int attempts,
+      boolean asyncCommit,
       @Nullable String report,
       @Nullable String undecidableList) {
 
@@ -166,6 +174,7 @@ final class ReplayCommand extends ClusterCommand {
           result.longestStallMs(),
           result.takeovers(),
           result.attempts(),
+          written.content().asyncCommit(),
           written.html().toString(),
           written.content().undecidableList());
     }
@@ -188,6 +197,7 @@ final class ReplayCommand extends ClusterCommand {
           0,
           0,
           0,
+          false,
           null,
           null);
     }
@@ -372,6 +382,7 @@ final class ReplayCommand extends ClusterCommand {
             || (!fault.isEmpty() && !fault.equals(info.fault()))
             || (allowUndecidable != 0 && allowUndecidable != info.allowUndecidable())
             || (unordered && !info.unordered())
+            || (asyncCommit && !info.asyncCommit())
             || (skipIdle && !info.skipIdle())
             || (noRestore && info.restore())
             || (slices != null && Math.min(slices, info.plan().requests()) != info.slices())
@@ -421,16 +432,17 @@ final class ReplayCommand extends ClusterCommand {
 
   private RunInfo newRun(String run, Instant now, Plan plan) {
     return new RunInfo(
-        run,
-        name,
-        plan,
-        now,
-        !noRestore,
-        speedFactor(),
-        skipIdle,
-        unordered,
-        fault,
-        allowUndecidable);
+            run,
+            name,
+            plan,
+            now,
+            !noRestore,
+            speedFactor(),
+            skipIdle,
+            unordered,
+            fault,
+            allowUndecidable)
+        .withAsyncCommit(asyncCommit);
   }
 
   private CompletableFuture<Reply> report(Session in, String run, RunResult result) {

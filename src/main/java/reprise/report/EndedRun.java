@@ -2,7 +2,9 @@ package reprise.report;
 
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.stream.Stream;
 import reprise.capture.CaptureSource.Caveat;
+import reprise.model.Failure;
 import reprise.run.Counts;
 import reprise.run.RunInfo;
 import reprise.run.RunResult;
@@ -22,6 +24,7 @@ record EndedRun(RunInfo info, RunResult result, Timings timings) {
         info.slices(),
         info.started(),
         pace(),
+        info.asyncCommit(),
         info.fault(),
         decoder.values(),
         result.captured(),
@@ -53,6 +56,12 @@ record EndedRun(RunInfo info, RunResult result, Timings timings) {
   /** The first run of each side stands for it, except in the latencies. */
   static Comparison compare(
       List<EndedRun> a, List<EndedRun> b, double noisePercent, Decoder decoder) {
+    if (Stream.concat(a.stream(), b.stream()).map(run -> run.info.asyncCommit()).distinct().count()
+        > 1) {
+      throw Failure.badInput(
+          "runs with and without --async-commit cannot be compared: only one kind waits for the"
+              + " disks");
+    }
     Changes changes = Changes.between(shapes(a), shapes(b), noisePercent, decoder::label);
     boolean sameRun = a.getFirst().info.equals(b.getFirst().info) && a.size() + b.size() == 2;
     return new Comparison(
@@ -93,6 +102,7 @@ record EndedRun(RunInfo info, RunResult result, Timings timings) {
     return (info.speed() == 0 ? "flat out" : "at speed " + speed)
         + (info.skipIdle() ? ", skipping idle time" : "")
         + (info.slices() > 0 ? ", in " + Words.count(info.slices(), "slice", "slices") : "")
+        + (info.asyncCommit() ? ", with asynchronous commits" : "")
         + (info.unordered() ? ", unordered" : "");
   }
 }

@@ -34,6 +34,7 @@ public record Report(
     int slices,
     Instant started,
     String pace,
+    boolean asyncCommit,
     String fault,
     boolean values,
     long captured,
