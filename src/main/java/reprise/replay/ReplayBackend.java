@@ -34,6 +34,11 @@ public interface ReplayBackend {
     /** Hints at a step that will soon run. */
     default void prefetch(Step.Work work) {}
 
+    /**
+     * Until it is told this, the database may gather commits for a moment, to sync them together.
+     */
+    default void hurryCommits() {}
+
     /** From now on, gives the writer the rows of each commit that takes effect, by its position. */
     default void keepChanges(ChangeWriter writer) {}
 

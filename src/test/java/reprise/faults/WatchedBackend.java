@@ -45,6 +45,11 @@ public record WatchedBackend(ReplayBackend real, Observer observer) implements R
     Sessions sessions = real.join(attempt, loop, asyncCommit);
     return new Sessions() {
       @Override
+      public void hurryCommits() {
+        sessions.hurryCommits();
+      }
+
+      @Override
       public void prefetch(Step.Work work) {
         sessions.prefetch(work);
       }

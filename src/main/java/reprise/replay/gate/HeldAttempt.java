@@ -59,6 +59,7 @@ final class HeldAttempt {
       Runnable onReplayed) {
     this.env = env;
     name = join.attempt();
+    var deadlines = new Deadlines(join.lanes().size() * HeldLane.WINDOW);
     for (int i = 0; i < loops.size(); i++) {
       int own = i;
       Env loop = loops.get(i);
@@ -80,6 +81,7 @@ final class HeldAttempt {
                           database.apply(loop),
                           join,
                           lanes,
+                          deadlines,
                           neighbours,
                           onReplayed)));
       members.add(member);

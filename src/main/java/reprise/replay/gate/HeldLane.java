@@ -16,7 +16,7 @@ import reprise.runtime.Env;
  */
 final class HeldLane {
   /** The most unfinished steps. The oldest is always among them, so the bound cannot deadlock. */
-  private static final int WINDOW = 64;
+  static final int WINDOW = Integer.getInteger("window", 64);
 
   private final Scheduler scheduler;
   private final LaneResults results;
@@ -28,6 +28,7 @@ final class HeldLane {
   private long horizon;
   private long admittedThrough;
   private long idleSince;
+  private boolean refillDue;
 
   HeldLane(
       Env env, Scheduler scheduler, StatementCache statements, LaneResults results, Mark start) {
@@ -64,11 +65,19 @@ final class HeldLane {
     results.dropBefore(saved.page());
   }
 
-  void finished(HeldStep held, @Nullable Outcome outcome, long now) {
+  /** Returns whether the lane now needs a {@link #refill}, and did not before. */
+  boolean finished(HeldStep held, @Nullable Outcome outcome, long now) {
     held.finished = true;
     held.outcome = outcome;
     unfinished--;
     idleSince = now;
+    boolean first = !refillDue;
+    refillDue = true;
+    return first;
+  }
+
+  void refill() {
+    refillDue = false;
     admit();
   }
 
@@ -98,6 +107,7 @@ final class HeldLane {
   }
 
   private @Nullable Step oldestStep() {
+    report();
     return unreported.isEmpty() ? pages.peek() : unreported.element().step;
   }
 
@@ -115,6 +125,10 @@ final class HeldLane {
         scheduler.admit(held);
       }
     }
+    report();
+  }
+
+  private void report() {
     while (!unreported.isEmpty() && unreported.element().finished) {
       results.add(unreported.remove());
     }

@@ -45,12 +45,14 @@ final class LaneGroup {
       ReplayBackend.Sessions database,
       Join join,
       List<Integer> ownLanes,
+      Deadlines deadlines,
       Consumer<Peers.Notices> neighbours,
       Runnable onReplayed) {
     this.database = database;
     progress = new SessionProgress(join.marks());
     peers = new Peers(loop, cluster, join, progress, neighbours);
-    scheduler = new Scheduler(loop, database, progress, peers, join.unordered(), onReplayed);
+    scheduler =
+        new Scheduler(loop, database, progress, peers, deadlines, join.unordered(), onReplayed);
     var statements = new StatementCache();
     var samples =
         new LaneResults.SampleBudget((double) ownLanes.size() / Math.max(1, join.lanes().size()));

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.model.Outcome;
+import reprise.model.Request;
 import reprise.plan.format.Step;
 import reprise.replay.ReplayBackend;
 import reprise.replay.protocol.GateControl.Broken;
@@ -22,7 +23,10 @@ import reprise.runtime.Futures;
  */
 final class Scheduler {
   /** Steps that finish at once must not keep the loop from its input. */
-  private static final int STEPS_PER_TURN = 64;
+  private static final int URGENT_PER_TURN = 32;
+
+  private static final int SLACK_PER_TURN = Integer.getInteger("turn", 8);
+  private static final int LOOK_AHEAD = 8;
 
   private final Env env;
   private final ReplayBackend.Sessions database;
@@ -32,7 +36,15 @@ final class Scheduler {
   private final Runnable onReplayed;
   private final Timetable<HeldSession> timetable;
   private final Long2ObjectOpenHashMap<HeldSession> sessions = new Long2ObjectOpenHashMap<>();
-  private final ArrayDeque<HeldSession> runnable = new ArrayDeque<>();
+  private final Deadlines deadlines;
+
+  // The sessions that may be able to run, apart by whether another step soon needs theirs.
+  private final ArrayDeque<HeldSession> urgent = new ArrayDeque<>();
+  private final ArrayDeque<HeldSession> slack = new ArrayDeque<>();
+
+  /** Lanes with room for more steps. Admitting them is never urgent. */
+  private final ArrayDeque<HeldLane> toRefill = new ArrayDeque<>();
+
   private GateTimes times = new GateTimes();
   private volatile @Nullable Broken broken;
   private int running;
@@ -84,8 +96,10 @@ final class Scheduler {
       ReplayBackend.Sessions database,
       SessionProgress progress,
       Peers peers,
+      Deadlines deadlines,
       boolean unordered,
       Runnable onReplayed) {
+    this.deadlines = deadlines;
     this.env = env;
     this.database = database;
     this.progress = progress;
@@ -104,6 +118,16 @@ final class Scheduler {
     Step.Work work = held.step.work();
     if (work != null) {
       database.prefetch(work);
+    }
+    long position = held.step.position();
+    long[] predecessors = held.step.predecessors();
+    for (int pair = 0; pair < predecessors.length; pair += 2) {
+      if (predecessors[pair] >= 0) {
+        deadlines.noteEdge(predecessors[pair + 1], position);
+      }
+    }
+    if (work != null && work.opens() && !session.steps.isEmpty()) {
+      deadlines.noteEdge(session.steps.getLast().step.position(), position);
     }
     session.steps.add(held);
     if (session.steps.size() == 1) {
@@ -166,24 +190,59 @@ final class Scheduler {
   }
 
   private void enqueue(HeldSession session) {
-    runnable.add(session);
+    (ORDER && isUrgent(session) ? urgent : slack).add(session);
+    drainSoon();
+  }
+
+  static final boolean ORDER = !Boolean.getBoolean("arrival");
+  static final boolean EAGER = Boolean.getBoolean("eager");
+
+  /** A step is as urgent as any later one of its transaction. */
+  private boolean isUrgent(HeldSession session) {
+    int seen = 0;
+    for (HeldStep held : session.steps) {
+      Step.Work work = held.step.work();
+      if (work == null || deadlines.isUrgent(held.step.position())) {
+        return true;
+      } else if (work.closes() || ++seen == LOOK_AHEAD) {
+        break;
+      }
+    }
+    return false;
+  }
+
+  private void drainSoon() {
     if (!draining) {
       draining = true;
       env.execute(this::drain);
     }
   }
 
+  /** A turn runs either urgent steps or others, so that news of the first never waits. */
   private void drain() {
-    for (int left = STEPS_PER_TURN; !runnable.isEmpty() && !closed && broken == null; left--) {
-      if (left == 0) {
-        peers.flush();
-        env.execute(this::drain);
-        return;
+    if (!urgent.isEmpty()) {
+      for (int left = URGENT_PER_TURN; left > 0 && !urgent.isEmpty() && isLive(); left--) {
+        advance(urgent.remove());
       }
-      advance(runnable.remove());
+    } else {
+      for (int left = SLACK_PER_TURN; left > 0 && urgent.isEmpty() && isLive(); left--) {
+        if (!toRefill.isEmpty()) {
+          toRefill.remove().refill();
+        }
+        if (!slack.isEmpty()) {
+          advance(slack.remove());
+        }
+      }
     }
     peers.flush();
     draining = false;
+    if (isLive() && !(urgent.isEmpty() && slack.isEmpty() && toRefill.isEmpty())) {
+      drainSoon();
+    }
+  }
+
+  private boolean isLive() {
+    return !closed && broken == null;
   }
 
   private void advance(HeldSession session) {
@@ -230,6 +289,11 @@ final class Scheduler {
         work.snapshotNode()
             ? session.connection.execute(position, work, () -> finishSnapshot(session, position))
             : session.connection.execute(position, work);
+    if (work.kind() == Request.Kind.COMMIT
+        && !result.isDone()
+        && (EAGER || timetable.isPaced() || deadlines.isUrgent(position))) {
+      database.hurryCommits();
+    }
     if (session.ahead > 0) {
       session.ahead--;
     } else if (!timetable.isPaced() && !result.isDone()) {
@@ -303,7 +367,10 @@ final class Scheduler {
         session.connection.close();
       }
     }
-    held.lane.finished(held, outcome, now);
+    if (held.lane.finished(held, outcome, now)) {
+      toRefill.add(held.lane);
+      drainSoon();
+    }
     peers.announce(session.id, Step.rank(held.step.position()));
   }
 

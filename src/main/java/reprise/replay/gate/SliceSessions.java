@@ -62,6 +62,11 @@ final class SliceSessions implements ReplayBackend.Sessions {
   }
 
   @Override
+  public void hurryCommits() {
+    database.hurryCommits();
+  }
+
+  @Override
   public List<String> outOfReach() {
     return database.outOfReach();
   }

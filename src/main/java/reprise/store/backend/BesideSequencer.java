@@ -13,7 +13,7 @@ final class BesideSequencer implements ReplayBackend {
   /** The other half is for the sequencer, the shard, the disk and the collector. */
   private static final int CORES_PER_LOOP = 2;
 
-  private static final int MOST_LOOPS = 8;
+  private static final int MOST_LOOPS = Integer.getInteger("loops", 8);
 
   private final Env env;
   private final StoreNode node;
@@ -43,6 +43,11 @@ final class BesideSequencer implements ReplayBackend {
       @Override
       public Session open(long session) {
         return sessions.open(session);
+      }
+
+      @Override
+      public void hurryCommits() {
+        store.hurryCommits();
       }
 
       @Override

@@ -7,6 +7,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import reprise.model.Done;
 import reprise.model.Failure;
@@ -119,11 +120,15 @@ final class LocalAttempt {
   <T> CompletableFuture<T> call(Env loop, Function<Sequencer, CompletableFuture<T>> work) {
     var turn = new CompletableFuture<Done>();
     CompletableFuture<T> answer = Futures.back(loop, turn.thenCompose(_ -> work.apply(serving())));
-    requests.add(() -> turn.complete(Done.DONE));
+    tell(_ -> turn.complete(Done.DONE));
+    return answer;
+  }
+
+  void tell(Consumer<Sequencer> work) {
+    requests.add(() -> work.accept(sequencer));
     if (!drainDue.getAndSet(true)) {
       env.execute(this::drain);
     }
-    return answer;
   }
 
   private Sequencer serving() {

@@ -57,6 +57,13 @@ public final class LocalStore implements Storage {
     raiseFloor();
   }
 
+  /** Has the commits so far synced now, and not with later ones. */
+  public void hurryCommits() {
+    if (!asyncCommit) {
+      shared.tell(Sequencer::flushIfAwaited);
+    }
+  }
+
   public void close() {
     closed = true;
     floor.set(Long.MAX_VALUE);
@@ -141,7 +148,7 @@ public final class LocalStore implements Storage {
                 sequencer ->
                     asyncCommit
                         ? completedFuture(sequencer.commitAsync(commit))
-                        : sequencer.commit(commit)));
+                        : sequencer.commitGathered(commit)));
   }
 
   @Override

@@ -73,7 +73,7 @@ final class Replica implements Voter.Listener {
     tell(SequencerCalls.UNPIN, Ledger::unpin);
     tell(SequencerCalls.RESET, (it, reset) -> it.reset(reset.request(), reset.seen()));
     tell(SequencerCalls.LOAD, (it, load) -> it.load(load.rows(), load.seen()));
-    tell(SequencerCalls.FORGET_BELOW, (it, low) -> it.forgetBelow(low.attempt(), low.position()));
+    server.on(SequencerCalls.FORGET_BELOW, low -> serving().forgetBelow(low));
     server.on(SequencerCalls.ALLOWANCE, it -> serving().runAhead(it.attempt()).next(it.known()));
     server.answer(
         SequencerCalls.PROGRESS,
@@ -93,12 +93,7 @@ final class Replica implements Voter.Listener {
   }
 
   private <Q, R> void ask(Method<Q, R> method, BiFunction<Ledger, Q, R> decision) {
-    server.on(
-        method,
-        request -> {
-          serving().catchUpWithLocal();
-          return serving().durably(() -> decision.apply(ledger, request));
-        });
+    server.on(method, request -> serving().durably(() -> decision.apply(ledger, request)));
   }
 
   private <Q> void tell(Method<Q, Done> method, BiConsumer<Ledger, Q> decision) {

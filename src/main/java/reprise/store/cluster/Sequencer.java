@@ -41,7 +41,8 @@ final class Sequencer {
   private static final Duration TICK = Duration.ofMillis(200);
 
   /** How long commits that nobody waits for gather in one entry. */
-  private static final Duration GATHERING = Duration.ofMillis(1);
+  private static final Duration GATHERING =
+      Duration.ofNanos(1000 * Integer.getInteger("gather", 1000));
 
   private static final int BATCH_BYTES = 1 << 20;
   private static final int TICKS_BETWEEN_CHECKPOINTS = 25;
@@ -69,6 +70,7 @@ final class Sequencer {
   private RunAhead runAhead;
   private volatile @Nullable LocalAttempt local;
   private boolean flushDue;
+  private Env.@Nullable Timer gathering;
   private long lastOrigin;
   private long ticksToCheckpoint;
   private boolean checkpointing;
@@ -150,6 +152,13 @@ final class Sequencer {
   }
 
   CompletableFuture<CommitResult> commit(Commit commit) {
+    CompletableFuture<CommitResult> result = commitGathered(commit);
+    flushIfAwaited();
+    return result;
+  }
+
+  /** Its entry waits a moment for more, unless {@link #flushIfAwaited} is called. */
+  CompletableFuture<CommitResult> commitGathered(Commit commit) {
     Ticket ticket = commit.ticket();
     if (ticket == null) {
       // It may come long after its client was last heard, who has yet to ask how it ended.
@@ -158,22 +167,15 @@ final class Sequencer {
       // The winner is safe already, so the loser's record can ride in the next entry.
       return completedFuture(ledger.commit(commit.snapshot(), commit.writes(), 0, ticket));
     }
-    return durably(() -> decide(commit));
+    return gathered(() -> decide(commit));
   }
 
   /** Answers before the decision is durable. Only a replay's own snapshots see it until then. */
   CommitResult commitAsync(Commit commit) {
     requireRoom();
-    if (!flushDue) {
-      flushDue = true;
-      env.schedule(
-          GATHERING,
-          () -> {
-            flushDue = false;
-            flush();
-          });
-    }
-    return decide(commit);
+    CommitResult result = decide(commit);
+    gather();
+    return result;
   }
 
   private CommitResult decide(Commit commit) {
@@ -199,12 +201,17 @@ final class Sequencer {
     return local;
   }
 
-  /** Logs the snapshots that this node's replay loops have taken so far. */
-  void catchUpWithLocal() {
+  /** Completes once every answer so far is durable, the snapshots of this node's loops included. */
+  CompletableFuture<Done> forgetBelow(Ticket lowest) {
     LocalAttempt attempt = local;
     if (attempt != null) {
       attempt.drain();
     }
+    return gathered(
+        () -> {
+          ledger.forgetBelow(lowest.attempt(), lowest.position());
+          return Done.DONE;
+        });
   }
 
   private void endLocal() {
@@ -277,12 +284,21 @@ final class Sequencer {
 
   /** Decides now, and answers or refuses once all that the decision rests on is confirmed. */
   <T> CompletableFuture<T> durably(Supplier<T> decision) {
+    CompletableFuture<T> answer = gathered(decision);
+    flushIfAwaited();
+    return answer;
+  }
+
+  /**
+   * The same, but it begins no sync for a moment, so that an urgent commit finds the disks idle.
+   */
+  <T> CompletableFuture<T> gathered(Supplier<T> decision) {
     requireRoom();
     try {
       T answer = decision.get();
-      return allConfirmed().thenApply(_ -> answer);
+      return gather().thenApply(_ -> answer);
     } catch (Failure refusal) {
-      return allConfirmed().thenCompose(_ -> failedFuture(refusal));
+      return gather().thenCompose(_ -> failedFuture(refusal));
     }
   }
 
@@ -323,14 +339,35 @@ final class Sequencer {
   }
 
   private CompletableFuture<Done> allConfirmed() {
+    CompletableFuture<Done> confirmation = gather();
+    flushIfAwaited();
+    return confirmation;
+  }
+
+  /** Completes once all records so far are confirmed. */
+  private CompletableFuture<Done> gather() {
     if (batch.size() == 0) {
       return unconfirmed.isEmpty() ? Futures.done() : unconfirmed.getLast().confirmed();
     }
     if (batchConfirmed == null) {
       batchConfirmed = new CompletableFuture<>();
-      env.execute(this::flush);
+    }
+    if (!flushDue && gathering == null) {
+      gathering = env.schedule(GATHERING, this::flush);
     }
     return batchConfirmed;
+  }
+
+  /** Ends the entry with this turn of the loop, if an answer waits for it. */
+  void flushIfAwaited() {
+    if (batchConfirmed != null && !flushDue) {
+      flushDue = true;
+      env.execute(
+          () -> {
+            flushDue = false;
+            flush();
+          });
+    }
   }
 
   private void flush() {
@@ -347,6 +384,10 @@ final class Sequencer {
       batch = new ByteWriter();
     }
     batch.truncate(0);
+    if (gathering != null) {
+      gathering.cancel();
+      gathering = null;
+    }
     batchConfirmed = null;
     unconfirmed.add(new Unconfirmed(log.lastIndex() + 1, batchTimestamp, completedOrigin, done));
     leader.append(origin, payload);
