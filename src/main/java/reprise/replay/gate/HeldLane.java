@@ -71,6 +71,10 @@ final class HeldLane {
     held.outcome = outcome;
     unfinished--;
     idleSince = now;
+    if (unfinished <= WINDOW / 2) {
+      admit();
+      return false;
+    }
     boolean first = !refillDue;
     refillDue = true;
     return first;

@@ -23,9 +23,9 @@ import reprise.runtime.Futures;
  */
 final class Scheduler {
   /** Steps that finish at once must not keep the loop from its input. */
-  private static final int URGENT_PER_TURN = 32;
+  private static final int STEPS_PER_TURN = Integer.getInteger("turn", 12);
 
-  private static final int SLACK_PER_TURN = Integer.getInteger("turn", 8);
+  private static final int LANES_PER_TURN = 2;
   private static final int LOOK_AHEAD = 8;
 
   private final Env env;
@@ -38,11 +38,13 @@ final class Scheduler {
   private final Long2ObjectOpenHashMap<HeldSession> sessions = new Long2ObjectOpenHashMap<>();
   private final Deadlines deadlines;
 
-  // The sessions that may be able to run, apart by whether another step soon needs theirs.
+  // The sessions that may be able to run: those whose successors are near, those that take a
+  // snapshot or will commit, and those that only their own session waits for.
   private final ArrayDeque<HeldSession> urgent = new ArrayDeque<>();
-  private final ArrayDeque<HeldSession> slack = new ArrayDeque<>();
+  private final ArrayDeque<HeldSession> soon = new ArrayDeque<>();
+  private final ArrayDeque<HeldSession> later = new ArrayDeque<>();
 
-  /** Lanes with room for more steps. Admitting them is never urgent. */
+  /** Lanes with room for more steps. Admitting them fills the time in which no step can run. */
   private final ArrayDeque<HeldLane> toRefill = new ArrayDeque<>();
 
   private GateTimes times = new GateTimes();
@@ -66,6 +68,9 @@ final class Scheduler {
     long turnNanos;
     long readyNanos;
     boolean sent;
+
+    /** Whether its open transaction has written. */
+    boolean wrote;
 
     HeldSession(long id) {
       this.id = id;
@@ -123,7 +128,7 @@ final class Scheduler {
     long[] predecessors = held.step.predecessors();
     for (int pair = 0; pair < predecessors.length; pair += 2) {
       if (predecessors[pair] >= 0) {
-        deadlines.noteEdge(predecessors[pair + 1], position);
+        deadlines.noteEdge(Math.abs(predecessors[pair + 1]), position);
       }
     }
     if (work != null && work.opens() && !session.steps.isEmpty()) {
@@ -190,7 +195,7 @@ final class Scheduler {
   }
 
   private void enqueue(HeldSession session) {
-    (ORDER && isUrgent(session) ? urgent : slack).add(session);
+    (ORDER ? queueOf(session) : later).add(session);
     drainSoon();
   }
 
@@ -198,17 +203,20 @@ final class Scheduler {
   static final boolean EAGER = Boolean.getBoolean("eager");
 
   /** A step is as urgent as any later one of its transaction. */
-  private boolean isUrgent(HeldSession session) {
+  private ArrayDeque<HeldSession> queueOf(HeldSession session) {
+    boolean holdsOthers = false;
     int seen = 0;
     for (HeldStep held : session.steps) {
       Step.Work work = held.step.work();
       if (work == null || deadlines.isUrgent(held.step.position())) {
-        return true;
-      } else if (work.closes() || ++seen == LOOK_AHEAD) {
+        return urgent;
+      }
+      holdsOthers |= work.opens() || work.kind() == Request.Kind.WRITE || session.wrote;
+      if (work.closes() || ++seen == LOOK_AHEAD) {
         break;
       }
     }
-    return false;
+    return holdsOthers ? soon : later;
   }
 
   private void drainSoon() {
@@ -218,25 +226,21 @@ final class Scheduler {
     }
   }
 
-  /** A turn runs either urgent steps or others, so that news of the first never waits. */
+  /** A turn runs steps of one queue only, so that news of urgent ones never waits for others. */
   private void drain() {
-    if (!urgent.isEmpty()) {
-      for (int left = URGENT_PER_TURN; left > 0 && !urgent.isEmpty() && isLive(); left--) {
-        advance(urgent.remove());
+    ArrayDeque<HeldSession> queue = !urgent.isEmpty() ? urgent : !soon.isEmpty() ? soon : later;
+    if (queue.isEmpty()) {
+      for (int left = LANES_PER_TURN; left > 0 && !toRefill.isEmpty() && isLive(); left--) {
+        toRefill.remove().refill();
       }
-    } else {
-      for (int left = SLACK_PER_TURN; left > 0 && urgent.isEmpty() && isLive(); left--) {
-        if (!toRefill.isEmpty()) {
-          toRefill.remove().refill();
-        }
-        if (!slack.isEmpty()) {
-          advance(slack.remove());
-        }
-      }
+    }
+    for (int left = STEPS_PER_TURN; left > 0 && !queue.isEmpty() && isLive(); left--) {
+      advance(queue.remove());
     }
     peers.flush();
     draining = false;
-    if (isLive() && !(urgent.isEmpty() && slack.isEmpty() && toRefill.isEmpty())) {
+    if (isLive()
+        && !(urgent.isEmpty() && soon.isEmpty() && later.isEmpty() && toRefill.isEmpty())) {
       drainSoon();
     }
   }
@@ -284,6 +288,7 @@ final class Scheduler {
       session.connection = database.open(session.id);
     }
     session.sent = true;
+    session.wrote = !work.closes() && (session.wrote || work.kind() == Request.Kind.WRITE);
     running++;
     CompletableFuture<Outcome> result =
         work.snapshotNode()
@@ -313,9 +318,9 @@ final class Scheduler {
   }
 
   private void sendAhead(HeldSession session, ReplayBackend.Session connection) {
-    Iterator<HeldStep> later = session.steps.iterator();
-    for (later.next(); later.hasNext(); session.ahead++) {
-      Step step = later.next().step;
+    Iterator<HeldStep> next = session.steps.iterator();
+    for (next.next(); next.hasNext(); session.ahead++) {
+      Step step = next.next().step;
       Step.Work work = step.work();
       if (work == null
           || work.snapshotNode()

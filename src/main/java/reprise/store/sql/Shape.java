@@ -16,7 +16,7 @@ final class Shape {
   private static final int MAX_PLANS = 8;
 
   /** A plan is many times the size of its text, so a longer text keeps only one. */
-  private static final int LONG_TEXT = 2000;
+  static final int LONG_TEXT = 2000;
 
   /**
    * A plan and what it was made for.

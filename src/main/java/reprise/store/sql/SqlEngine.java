@@ -7,7 +7,6 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Statement;
 import reprise.model.Touch;
-import reprise.pgtypes.PgType;
 import reprise.store.kv.Snapshot;
 import reprise.store.kv.Storage;
 import reprise.store.sql.expr.Frame;
@@ -35,7 +34,12 @@ public final class SqlEngine {
   private final LinkedHashMap<Long, CompletableFuture<Catalog>> catalogs =
       new LinkedHashMap<>(MAX_CATALOGS, 0.5f, true);
 
+  /** The plans of statements with parameters, found without touching their shapes' memory. */
+  private final @Nullable Recent[] recent = new Recent[1 << 13];
+
   private @Nullable Catalog latestLoaded;
+
+  private record Recent(Statement statement, Shape.Compiled compiled) {}
 
   /** A plan with its arguments' values. */
   record Bound(Plan plan, Frame frame) {}
@@ -58,7 +62,7 @@ public final class SqlEngine {
   /** Tells the storage which rows a statement is likely to read, going by the latest catalog. */
   public void prefetch(Statement statement, List<byte @Nullable []> arguments, Inputs inputs) {
     try {
-      if (latestLoaded != null && parse(statement).kind().needsSnapshot()) {
+      if (latestLoaded != null) {
         Bound bound = bind(statement, arguments, inputs, latestLoaded, new ArrayList<>(1));
         bound.plan.prefetch(bound.frame, storage);
       }
@@ -75,13 +79,33 @@ public final class SqlEngine {
       List<Touch> reads) {
     @Nullable Object[] values = new Object[arguments.size()];
     boolean inline = statement.inline();
-    List<PgType> given =
-        inline ? Arguments.readLiterals(arguments, values) : Arguments.declaredTypes(statement);
-    Shape.Compiled compiled = shape(statement.text()).compile(catalog, inline, given, reads);
+    Shape.Compiled compiled =
+        inline
+            ? shape(statement.text())
+                .compile(catalog, true, Arguments.readLiterals(arguments, values), reads)
+            : compileBound(statement, catalog, reads);
     if (!inline) {
       Arguments.readBound(statement, arguments, compiled.parameterTypes(), inputs, values);
     }
     return new Bound(compiled.plan(), compiled.program().start(inputs, values));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Comparing statements would cost what this saves.
+  private Shape.Compiled compileBound(Statement statement, Catalog catalog, List<Touch> reads) {
+    int slot = System.identityHashCode(statement) & (recent.length - 1);
+    Recent known = recent[slot];
+    if (known != null
+        && known.statement == statement
+        && known.compiled.catalogVersion() == catalog.version) {
+      reads.addAll(known.compiled.definitions());
+      return known.compiled;
+    }
+    Shape.Compiled compiled =
+        shape(statement.text()).compile(catalog, false, Arguments.declaredTypes(statement), reads);
+    if (statement.text().length() <= Shape.LONG_TEXT) {
+      recent[slot] = new Recent(statement, compiled);
+    }
+    return compiled;
   }
 
   Shape shape(String sql) {
