@@ -1,6 +1,7 @@
 package reprise.capture;
 
 import java.util.List;
+import java.util.function.IntFunction;
 import reprise.capture.block.Packing;
 import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
@@ -43,7 +44,8 @@ public record ChangeBlock(String key, long lowest, long highest, int commits, in
     return blocks.stream().mapToLong(ChangeBlock::commits).sum();
   }
 
-  public static void read(byte[] stored, Visitor visitor) {
+  /** {@code room} is as for {@link Packing#unpack}. */
+  public static void read(byte[] stored, IntFunction<byte[]> room, Visitor visitor) {
     var header = new ByteReader(stored);
     int version = header.int8();
     if (version != VERSION) {
@@ -51,7 +53,7 @@ public record ChangeBlock(String key, long lowest, long highest, int commits, in
           "row changes have format version " + version + ", and this release reads " + VERSION);
     }
     long number = 0;
-    for (ByteReader in = Packing.unpack(header); in.hasMore(); ) {
+    for (ByteReader in = Packing.unpack(header, room); in.hasMore(); ) {
       number += in.signed();
       int hash = in.int32();
       int length = in.int32();

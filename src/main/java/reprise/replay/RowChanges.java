@@ -138,6 +138,7 @@ public final class RowChanges {
     var picked = new HashMap<Long, byte[]>();
     ChangeBlock.read(
         stored,
+        byte[]::new,
         (number, _, rows) -> {
           if (ids.containsKey(number)) {
             picked.put(ids.get(number), rows.raw(rows.remaining()));

@@ -3,6 +3,7 @@ package reprise.capture.block;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdException;
+import java.util.function.IntFunction;
 import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
 import reprise.model.Failure;
@@ -49,6 +50,11 @@ public final class Packing implements AutoCloseable {
 
   /** Reads the next section. The result may share the input's array. */
   public static ByteReader unpack(ByteReader in) {
+    return unpack(in, byte[]::new);
+  }
+
+  /** {@code room} gives an array of at least that length to decompress into. */
+  public static ByteReader unpack(ByteReader in, IntFunction<byte[]> room) {
     int raw = in.smallVarint();
     int stored = in.smallVarint();
     int start = in.skip(stored);
@@ -57,9 +63,9 @@ public final class Packing implements AutoCloseable {
     }
     try {
       if (Zstd.getFrameContentSize(in.array(), start, stored) == raw) {
-        var bytes = new byte[raw];
+        byte[] bytes = room.apply(raw);
         if (Zstd.decompressByteArray(bytes, 0, raw, in.array(), start, stored) == raw) {
-          return new ByteReader(bytes);
+          return new ByteReader(bytes, 0, raw);
         }
       }
     } catch (ZstdException e) {

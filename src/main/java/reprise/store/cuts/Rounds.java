@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -25,9 +26,9 @@ import reprise.store.kv.RowPack;
  */
 final class Rounds {
   private static final long LARGEST_ROUND_BYTES = 48 << 20;
-  private static final int READS_AT_ONCE = 12;
+  private static final int READS_AT_ONCE = 24;
 
-  private record Blob(String folder, String key, long bytes, Function<byte[], RowBatch> parse) {}
+  private record Blob(String folder, String key, long bytes, BiConsumer<RowBatch, byte[]> parse) {}
 
   private record Round(List<Blob> blobs, Runnable after) {}
 
@@ -36,6 +37,7 @@ final class Rounds {
   private final Meter meter;
   private final Share share;
   private final long roundBytes;
+  private final ArrayDeque<RowBatch> spare = new ArrayDeque<>();
   private final ArrayDeque<Round> rounds = new ArrayDeque<>();
 
   Rounds(Env env, Captures captures, Meter meter, Share share) {
@@ -50,13 +52,7 @@ final class Rounds {
     add(
         IntStream.range(0, capture.opening().baseParts())
             .mapToObj(Captures::baseKey)
-            .map(
-                key ->
-                    new Blob(
-                        capture.folder(),
-                        key,
-                        RowPack.USUAL_BYTES,
-                        part -> RowBatch.ofBase(part, share)))
+            .map(key -> new Blob(capture.folder(), key, RowPack.USUAL_BYTES, RowBatch::readBase))
             .toList());
   }
 
@@ -72,7 +68,7 @@ final class Rounds {
                         index.folder(),
                         block.key(),
                         block.plainBytes(),
-                        bytes -> RowBatch.ofChanges(bytes, after, through, share)))
+                        (batch, bytes) -> batch.readChanges(bytes, after, through)))
             .toList());
   }
 
@@ -102,6 +98,7 @@ final class Rounds {
                         .ifPresent(next -> ahead.add(read(next)));
                     return work.apply(batches)
                         .thenAccept(keys -> Share.checkRoom(keys, env.heapBytes()))
+                        .thenRun(() -> spare.addAll(batches))
                         .thenApply(_ -> true);
                   });
         });
@@ -141,21 +138,24 @@ final class Rounds {
   }
 
   private CompletableFuture<List<RowBatch>> read(Round round) {
-    var batches = new RowBatch[round.blobs.size()];
+    var batches = new ArrayList<RowBatch>();
     return Futures.forEach(
-            IntStream.range(0, batches.length).boxed().toList(),
+            round.blobs,
             READS_AT_ONCE,
-            at -> {
-              Blob blob = round.blobs.get(at);
+            blob -> {
+              RowBatch batch = spare.isEmpty() ? new RowBatch(share) : spare.remove();
+              batches.add(batch);
               return captures
                   .readBlock(blob.folder, blob.key)
-                  .thenCompose(bytes -> env.offload(() -> blob.parse.apply(bytes)))
-                  .thenAccept(
-                      batch -> {
-                        batches[at] = batch;
-                        meter.advance();
-                      });
+                  .thenCompose(
+                      bytes ->
+                          env.offload(
+                              () -> {
+                                blob.parse.accept(batch, bytes);
+                                return Done.DONE;
+                              }))
+                  .thenRun(meter::advance);
             })
-        .thenApply(_ -> List.of(batches));
+        .thenApply(_ -> batches);
   }
 }

@@ -19,6 +19,9 @@ import reprise.store.kv.WriteSet;
 /**
  * The row versions of one blob, by table, left where they lie. Tables fall into groups, each of
  * which one thread can take on its own.
+ *
+ * <p>It is used again for blob after blob. Fresh ones live just long enough for the collector to
+ * copy them.
  */
 final class RowBatch {
   static final int GROUPS = 16;
@@ -30,6 +33,7 @@ final class RowBatch {
   private final List<List<Table>> groups =
       Stream.<List<Table>>generate(ArrayList::new).limit(GROUPS).toList();
   private final Share share;
+  private byte[] buffer = {};
   private long commits;
   private long commit = BASE;
   private long hashSum;
@@ -87,32 +91,34 @@ final class RowBatch {
     }
   }
 
-  private RowBatch(Share share) {
+  RowBatch(Share share) {
     this.share = share;
   }
 
-  static RowBatch ofBase(byte[] part, Share share) {
-    var batch = new RowBatch(share);
+  void readBase(byte[] part) {
+    clear();
     new RowPack(part)
         .forEach(
+            this::room,
             (table, _) -> {
               byte[] name = table.getBytes(UTF_8);
-              return batch.table(name, 0, name.length);
+              return table(name, 0, name.length);
             });
-    return batch;
   }
 
-  /** A block's commits above {@code after}, up to {@code through}. Checks their hashes. */
-  static RowBatch ofChanges(byte[] block, long after, long through, Share share) {
-    var batch = new RowBatch(share);
+  /**
+   * Takes a block's commits above {@code after}, up to {@code through}, and checks their hashes.
+   */
+  void readChanges(byte[] block, long after, long through) {
+    clear();
     ChangeBlock.read(
         block,
+        this::room,
         (number, hash, rows) -> {
           if (number > after && number <= through) {
-            batch.add(number, hash, rows);
+            add(number, hash, rows);
           }
         });
-    return batch;
   }
 
   List<Table> group(int group) {
@@ -144,6 +150,26 @@ final class RowBatch {
           "the capture's row changes are wrong: those of commit %s do not have its write-set hash"
               .formatted(number));
     }
+  }
+
+  /** Keeps the room of the tables that the last blob had rows of. */
+  private void clear() {
+    commits = 0;
+    commit = BASE;
+    tables.values().removeIf(table -> table.size() == 0);
+    groups.forEach(group -> group.removeIf(table -> table.size() == 0));
+    for (Table table : tables.values()) {
+      table.emptiedBy = BASE;
+      table.keysAndCommits.clear();
+      table.places.clear();
+    }
+  }
+
+  private byte[] room(int bytes) {
+    if (buffer.length < bytes || buffer.length / 2 > bytes) {
+      buffer = new byte[Math.addExact(bytes, bytes / 16)];
+    }
+    return buffer;
   }
 
   private Table table(byte[] bytes, int nameAt, int nameLength) {

@@ -4,6 +4,7 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
@@ -75,7 +76,12 @@ public final class RowPack {
 
   /** The first call decompresses it, and keeps the result. */
   public void forEach(Visitor visitor) {
-    for (var in = new ByteReader(plain()); in.hasMore(); ) {
+    forEach(byte[]::new, visitor);
+  }
+
+  /** {@code room} gives an array of at least that length to decompress into. */
+  public void forEach(IntFunction<byte[]> room, Visitor visitor) {
+    for (var in = new ByteReader(plain(room), 0, plainBytes); in.hasMore(); ) {
       String table = in.string();
       boolean emptied = version > 1 && in.bool();
       Rows rows =
@@ -101,9 +107,9 @@ public final class RowPack {
     }
   }
 
-  private byte[] plain() {
+  private byte[] plain(IntFunction<byte[]> room) {
     if (plain == null) {
-      var bytes = new byte[plainBytes];
+      byte[] bytes = room.apply(plainBytes);
       try {
         int frame = stored.length - frameAt;
         if (Zstd.decompressByteArray(bytes, 0, plainBytes, stored, frameAt, frame) != plainBytes) {
