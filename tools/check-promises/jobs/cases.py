@@ -51,6 +51,16 @@ CHANGED_WRITES = ["CREATE FUNCTION skew() RETURNS trigger LANGUAGE plpgsql AS"
                   "CREATE TRIGGER skew BEFORE UPDATE ON counters FOR EACH ROW EXECUTE FUNCTION skew()"]
 
 
+def without_snapshot_nodes(graph, exported):
+    """The graph that an import gives: each snapshot node is one with its read."""
+    requests = dict(enumerate(map(json.loads, exported), 1))
+    edges = [tuple(map(int, line.split())) for line in graph.splitlines()]
+    reads = {a: b for a, b in edges if a not in requests and requests.get(b, {}).get("snapshot_node")}
+    merged = sorted((reads.get(b, b), reads.get(a, a)) for a, b in edges)
+    return "".join(f"{a}\t{b}\n" for b, a in merged
+                   if not (a in requests and b in requests and requests[a]["session"] == requests[b]["session"]))
+
+
 def digest(text):
     return text and hashlib.sha256(text.encode()).hexdigest()
 
@@ -161,7 +171,8 @@ class Cases(Staged):
             file.writelines(self.random.sample(lines, len(lines)))
             file.flush()
             self.insist("capture", "import", "imported", file.name)
-        self.observe("same", outputs=[digest(self.insist("graph", it)) for it in (self.case, "imported")])
+        self.observe("same", outputs=[digest(without_snapshot_nodes(self.insist("graph", self.case), lines)),
+                                      digest(self.insist("graph", "imported"))])
 
     def generate(self):
         names = [self.case, "generated-again"]

@@ -67,6 +67,11 @@ class Capture:
             latest[request["session"]] = number
         return predecessors
 
+    def start(self, number):
+        """A request's snapshot node, which is its first predecessor, or else the request."""
+        split = self.requests[number].get("snapshot_node") and self.predecessors[number]
+        return self.predecessors[number][0] if split else number
+
     def surely_holds(self, transaction):
         return self.starting[1] < transaction.began and transaction.last.answered < self.stopping[0]
 

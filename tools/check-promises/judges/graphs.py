@@ -59,7 +59,7 @@ def check_capture(run, capture, report):
     for what, place, nodes, neighbours in directions:
         reached = commits_reached(nodes, neighbours, bits)
         for snapshot, commit in ((it[0], it[place]) for it in nearest if it[place]):
-            report.check(SUFFICIENT, f"commits {what}", reached.get(snapshot, 0) & bits[commit],
+            report.check(SUFFICIENT, f"commits {what}", reached.get(capture.start(snapshot), 0) & bits[commit],
                          lambda: f"no path between {snapshot} and the {what} commit {commit} in {capture.name}")
 
 

@@ -76,7 +76,9 @@ class WholeJobIT {
     for (JsonNode mismatch : mismatches) {
       hasFields(mismatch, "request session statement expected actual path from_base");
       List<Integer> path = mismatch.get("path").valueStream().map(JsonNode::asInt).toList();
-      assertThat(path).isSorted().endsWith(mismatch.get("request").asInt());
+      assertThat(path).endsWith(mismatch.get("request").asInt());
+      // Snapshot nodes have IDs above the last request's.
+      assertThat(path.stream().filter(id -> id <= stamps.size()).toList()).isSorted();
       for (int step = 1; step < path.size(); step++) {
         int from = path.get(step - 1);
         int to = path.get(step);

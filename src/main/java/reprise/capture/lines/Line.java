@@ -24,9 +24,16 @@ import reprise.model.Touch;
  * @param type what the objects are accessed as: a commit writes them, and the others read them
  * @param kind what the request is counted as
  * @param touches those that no object can express
+ * @param snapshotNode whether the plan has a node for its snapshot. An import ignores that.
  */
 record Line(
-    long ts, long session, Kind type, Kind kind, List<String> objects, List<Touch> touches) {
+    long ts,
+    long session,
+    Kind type,
+    Kind kind,
+    List<String> objects,
+    List<Touch> touches,
+    boolean snapshotNode) {
   private static final Statement IMPORTED = Statement.plain("-- an imported stamp");
   private static final Outcome NO_OUTCOME = new Outcome("", 0, 0, new byte[0], 0);
   private static final int MAX_INTEGER_LENGTH = 20;
@@ -75,7 +82,8 @@ record Line(
         type,
         request.kind(),
         objects,
-        stamp.subList(stamp.size() - context.smallVarint(), stamp.size()));
+        stamp.subList(stamp.size() - context.smallVarint(), stamp.size()),
+        false);
   }
 
   /** A commit that lost a conflict has the type of its stamp, which is a read's. */
@@ -98,7 +106,7 @@ record Line(
         others.add(touch);
       }
     }
-    return new Line(id, request.session(), type, kind, objects, others);
+    return new Line(id, request.session(), type, kind, objects, others, request.snapshotNode());
   }
 
   private static Touch.Mode modeOf(Kind type) {

@@ -21,7 +21,7 @@ final class LineParser {
   private static final JsonFactory JSON =
       JsonFactory.builder().recyclerPool(JsonRecyclerPools.threadLocalPool()).build();
   private static final List<String> FIELDS =
-      List.of("ts", "session", "type", "objects", "touches", "kind");
+      List.of("ts", "session", "type", "objects", "touches", "kind", "snapshot_node");
   private static final int REQUIRED_FIELDS = 4;
   private static final List<String> TOUCH_FIELDS = List.of("mode", "table", "low", "high");
   private static final int REQUIRED_TOUCH_FIELDS = 2;
@@ -80,12 +80,13 @@ final class LineParser {
         case "session" -> session = integer(field);
         case "type" -> type = oneOf(field, TYPES);
         case "kind" -> kind = oneOf(field, KINDS);
+        case "snapshot_node" -> requireBoolean(field);
         case "objects" -> objects = array(field, () -> string("each object"));
         default -> touches = array(field, this::touch);
       }
     }
     require(seen, FIELDS, REQUIRED_FIELDS);
-    return new Line(ts, session, type, kind == null ? type : kind, objects, touches);
+    return new Line(ts, session, type, kind == null ? type : kind, objects, touches, false);
   }
 
   private Touch touch() {
@@ -138,6 +139,12 @@ final class LineParser {
     int firstMissing = Integer.numberOfTrailingZeros(~seen);
     if (firstMissing < required) {
       throw Failure.badInput(quote(fields.get(firstMissing)) + " is missing");
+    }
+  }
+
+  private void requireBoolean(String field) {
+    if (!in.currentToken().isBoolean()) {
+      throw Failure.badInput(quote(field) + " must be true or false");
     }
   }
 

@@ -20,6 +20,9 @@ final class LineWriter {
     if (line.kind() != line.type()) {
       out.append(", \"kind\": \"").append(word(line.kind())).append('"');
     }
+    if (line.snapshotNode()) {
+      out.append(", \"snapshot_node\": true");
+    }
     out.append("}\n");
   }
 

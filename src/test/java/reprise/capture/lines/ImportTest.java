@@ -63,6 +63,16 @@ class ImportTest {
   }
 
   @Test
+  void anExportNamesASnapshotNodeAndAnImportHasNone() {
+    var text = new StringBuilder();
+    LineWriter.write(
+        new Line(1, 3, Request.Kind.READ, Request.Kind.READ, List.of("t/1"), List.of(), true),
+        text);
+    assertThat(text).contains("\"snapshot_node\": true");
+    assertThat(requests(load(text.toString(), 50_000))).hasSize(1).noneMatch(Request::snapshotNode);
+  }
+
+  @Test
   void aFileAsPeopleSaveItReadsLikeACleanOne() {
     String second = GOOD.replace("1", "2");
     assertThat(
@@ -116,7 +126,7 @@ class ImportTest {
       List<Touch> stamp =
           Stream.generate(() -> touch(random)).limit(random.nextInt(4)).distinct().toList();
       Request.Kind kind = Request.Kind.values()[random.nextInt(5)];
-      recorded.add(new Line(id, 3, Request.Kind.READ, kind, List.of(), stamp).toRequest(id));
+      recorded.add(new Line(id, 3, Request.Kind.READ, kind, List.of(), stamp, false).toRequest(id));
       LineWriter.write(Line.ofRecorded(id, recorded.getLast()), text);
     }
     Manifest capture = load(text.toString(), 50_000);
