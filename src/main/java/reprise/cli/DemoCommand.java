@@ -39,7 +39,7 @@ final class DemoCommand extends BaseCommand {
 
   @Option(
       names = "--postgres",
-      description = "Use two temporary PostgreSQL servers, not the stores.")
+      description = "Use temporary PostgreSQL servers, not the stores: production, test and control.")
   private boolean postgres;
 
   private volatile boolean interrupted;
@@ -54,10 +54,11 @@ final class DemoCommand extends BaseCommand {
     if (!postgres) {
       return onCluster();
     }
-    announce("Starting two PostgreSQL servers");
+    announce("Starting three PostgreSQL servers");
     try (var production = PostgresServer.start();
-        var test = PostgresServer.start()) {
-      return onCluster("--production", production.url(), "--test", test.url());
+        var test = PostgresServer.start();
+        var control = PostgresServer.start()) {
+      return onCluster("--production", production.url(), "--test", test.url(), "--control", control.url());
     }
   }
 

@@ -255,7 +255,7 @@ final class ReplayCommand extends ClusterCommand {
             : planAndRestore(in, plan)
                 .whenComplete((_, _) -> windDownOnInterrupt(in, false))
                 .thenCompose(info -> in.replays.start(in.capture, info, stopAfter())))
-        .thenCompose(result -> planStored.thenCompose(_ -> report(in, run, result)));
+        .thenCompose(result -> planStored.thenCompose(_ -> checkAndReport(in, run, result)));
   }
 
   /** A plan that could not be stored is finished by the next reader who misses a part of it. */
@@ -299,7 +299,7 @@ final class ReplayCommand extends ClusterCommand {
               return (info.slices() > 0
                       ? in.fleet.resume(in.capture, info)
                       : in.replays.resume(in.capture, info, stopAfter()))
-                  .thenCompose(result -> report(in, info.run(), result));
+                  .thenCompose(result -> checkAndReport(in, info.run(), result));
             });
   }
 
@@ -443,6 +443,17 @@ final class ReplayCommand extends ClusterCommand {
             fault,
             allowUndecidable)
         .withAsyncCommit(asyncCommit);
+  }
+
+  private CompletableFuture<Reply> checkAndReport(Session in, String run, RunResult result) {
+    return ReplayCommands.control(in.context, in.vault, trust)
+        .map(
+            control -> {
+              in.context.onInterrupt(control::interrupt);
+              return control.check(in.capture, run, result, in.replays);
+            })
+        .orElseGet(() -> completedFuture(result))
+        .thenCompose(checked -> report(in, run, checked));
   }
 
   private CompletableFuture<Reply> report(Session in, String run, RunResult result) {

@@ -20,6 +20,7 @@ import reprise.model.Failure;
 import reprise.node.Roles;
 import reprise.postgres.replay.TestServer;
 import reprise.replay.TestDatabase;
+import reprise.replay.coordinator.Control;
 import reprise.replay.coordinator.Replays;
 import reprise.replay.coordinator.TestGateways;
 import reprise.replay.protocol.GateControl.Wish;
@@ -55,6 +56,16 @@ final class ReplayCommands {
       throw Failure.badInput("--trust is for PostgreSQL: the store runs no code of yours");
     }
     return new Replays(context.env(), context.cluster(), vault, database, context.progress());
+  }
+
+  /** Empty if the cluster has no control server. */
+  static Optional<Control> control(ClusterCommand.Context context, Vault vault, Trust trust) {
+    return TestServer.control(context.env(), context.cluster(), vault)
+        .map(
+            server -> {
+              server.trust(trust.names);
+              return new Control(context.env(), context.cluster(), vault, server, context.progress());
+            });
   }
 
   /** The running replay, for {@code status}. */

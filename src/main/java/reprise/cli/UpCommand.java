@@ -15,8 +15,10 @@ import reprise.host.deploy.Deployment;
 import reprise.host.deploy.Layout;
 import reprise.host.deploy.PostgresUrl;
 import reprise.model.Failure;
+import reprise.postgres.replay.ControlServer;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.ServerUrl;
+import reprise.runtime.Cluster;
 import reprise.runtime.Node;
 
 @Command(
@@ -77,6 +79,15 @@ final class UpCommand extends BaseCommand {
               + " the test gateways.")
   private @Nullable String test;
 
+  @Option(
+      names = "--control",
+      paramLabel = "URL",
+      description =
+          "An unchanged PostgreSQL server of production's version, on which differences are checked"
+              + " before they are reported. Its password may be in REPRISE_CONTROL_PASSWORD. It can"
+              + " be added or changed later.")
+  private @Nullable String control;
+
   @Mixin private JavaOptions java;
 
   @Override
@@ -94,15 +105,19 @@ final class UpCommand extends BaseCommand {
               if (!folder.hasSettings()
                   || !url.password().isEmpty()
                   || (moves && side == Node.Side.TEST)) {
-                requireLogin(side, url);
+                requireLogin(side.name(), url);
               }
             });
+    PostgresUrl newControl = newControl(folder, layout);
     try (var _ =
         PidLock.acquire(folder.changeLock(), LOCK_PATIENCE, "another `reprise up` is under way")) {
-      if (moves) {
+      if (moves || (newControl != null && folder.hasSettings())) {
         TestServerChange.requireNoReplay(folder.load());
       }
       layout.applyTo(folder);
+      if (newControl != null) {
+        folder.setControlServer(newControl);
+      }
       Deployment deployment = folder.load();
       TestServerChange.stopOutdatedGateways(deployment);
       deployment.writePasswordFile();
@@ -118,8 +133,38 @@ final class UpCommand extends BaseCommand {
     }
   }
 
+  /** Null unless the flag changes the cluster's control, for one that is fit. */
+  private @Nullable PostgresUrl newControl(ClusterFolder folder, Layout layout) {
+    if (control == null) {
+      return null;
+    }
+    PostgresUrl url = server("CONTROL", control);
+    var servers = new EnumMap<Node.Side, ServerUrl>(Node.Side.class);
+    if (folder.hasSettings()) {
+      Cluster cluster = folder.load().cluster();
+      if (url.reveal().equals(cluster.controlUrl()) || url.reveal().equals(String.valueOf(folder.settings().control()))) {
+        return null;
+      }
+      cluster.postgresUrls().keySet().forEach(side -> servers.put(side, ServerUrl.of(cluster, side)));
+    }
+    layout.servers().forEach(
+        (side, given) -> {
+          if (!given.password().isEmpty() || !servers.containsKey(side) || (side == Node.Side.TEST && layout.changesTestServer(folder.settings()))) {
+            servers.put(side, ServerUrl.parse(given.reveal()));
+          }
+        });
+    ServerUrl productionUrl = servers.get(Node.Side.PRODUCTION);
+    ServerUrl testUrl = servers.get(Node.Side.TEST);
+    if (productionUrl == null || testUrl == null) {
+      throw Failure.badInput("--control is for a cluster with --production and --test");
+    }
+    requireLogin("CONTROL", url);
+    ControlServer.requireFit(ServerUrl.parse(url.reveal()), productionUrl, testUrl);
+    return url;
+  }
+
   /** Keeps a mistyped URL or password out of the cluster's files. */
-  private static void requireLogin(Node.Side side, PostgresUrl url) {
+  private static void requireLogin(String side, PostgresUrl url) {
     try {
       new Database(ServerUrl.parse(url.reveal())).close();
     } catch (Failure error) {
@@ -128,12 +173,12 @@ final class UpCommand extends BaseCommand {
     }
   }
 
-  private static String variable(Node.Side side) {
+  private static String variable(String side) {
     return "REPRISE_" + side + "_PASSWORD";
   }
 
-  private static String flag(Node.Side side) {
-    return "--" + side.name().toLowerCase(Locale.ROOT);
+  private static String flag(String side) {
+    return "--" + side.toLowerCase(Locale.ROOT);
   }
 
   private static Reply summary(Deployment deployment, List<StatusCommand.Line> lines) {
@@ -148,15 +193,15 @@ final class UpCommand extends BaseCommand {
   private Map<Node.Side, PostgresUrl> servers() {
     var servers = new EnumMap<Node.Side, PostgresUrl>(Node.Side.class);
     if (production != null) {
-      servers.put(Node.Side.PRODUCTION, server(Node.Side.PRODUCTION, production));
+      servers.put(Node.Side.PRODUCTION, server("PRODUCTION", production));
     }
     if (test != null) {
-      servers.put(Node.Side.TEST, server(Node.Side.TEST, test));
+      servers.put(Node.Side.TEST, server("TEST", test));
     }
     return servers;
   }
 
-  private static PostgresUrl server(Node.Side side, String text) {
+  private static PostgresUrl server(String side, String text) {
     PostgresUrl url = PostgresUrl.parse(text, flag(side));
     return url.password().isEmpty() ? url.withPassword(Main.environment(variable(side), "")) : url;
   }

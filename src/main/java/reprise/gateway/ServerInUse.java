@@ -2,6 +2,7 @@ package reprise.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Objects;
 import java.util.UUID;
 import reprise.model.Codec;
 import reprise.model.Done;
@@ -17,9 +18,9 @@ public final class ServerInUse {
 
   private ServerInUse() {}
 
-  /** A hash of the test server's URL and password. */
+  /** A hash of the URLs and passwords of the test server and the control. */
   public static String of(Cluster cluster) {
-    String url = cluster.postgresUrls().getOrDefault(Node.Side.TEST, "");
+    String url = cluster.postgresUrls().getOrDefault(Node.Side.TEST, "") + Objects.toString(cluster.controlUrl(), "");
     return UUID.nameUUIDFromBytes((cluster.password() + url).getBytes(UTF_8)).toString();
   }
 }

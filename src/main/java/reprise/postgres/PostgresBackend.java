@@ -10,6 +10,7 @@ import reprise.gateway.Incarnation;
 import reprise.gateway.Seat;
 import reprise.postgres.proxy.Proxy;
 import reprise.postgres.replay.Attempt;
+import reprise.postgres.replay.ControlServer;
 import reprise.postgres.replay.Holders;
 import reprise.postgres.replay.Restored;
 import reprise.postgres.replay.TestServer;
@@ -77,7 +78,7 @@ public final class PostgresBackend {
     var holders = new Holders(env, cluster, control);
     return new FrontDoor(env, proxy, FrontDoor.sessionLimit(env, 2))
         .open(node, control)
-        .thenApply(_ -> Attempt.backend(env, vault, url, holders));
+        .thenApply(_ -> Attempt.backend(env, vault, url, ControlServer.urlOf(cluster), holders));
   }
 
   public static CaptureSource captureSource(Env env, Cluster cluster) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param password what clients give a gateway to reach a store, as user and database {@code
  *     reprise}
  * @param postgresUrls each side's PostgreSQL server, passwords included; empty with stores
+ * @param controlUrl the control server, with its password, if there is one
  * @param testDatabase the number of the one that is the test side
  */
 public record Cluster(
@@ -21,19 +22,20 @@ public record Cluster(
     List<Node> nodes,
     String password,
     Map<Node.Side, String> postgresUrls,
+    @Nullable String controlUrl,
     int testDatabase) {
-  /** With the first test database as the test side. */
+  /** With no control, and the first test database as the test side. */
   public Cluster(
       String id,
       Path folder,
       List<Node> nodes,
       String password,
       Map<Node.Side, String> postgresUrls) {
-    this(id, folder, nodes, password, postgresUrls, 1);
+    this(id, folder, nodes, password, postgresUrls, null, 1);
   }
 
   public Cluster onTestDatabase(int number) {
-    return new Cluster(id, folder, nodes, password, postgresUrls, number);
+    return new Cluster(id, folder, nodes, password, postgresUrls, controlUrl, number);
   }
 
   /** The cluster with each of its test databases as the test side, by their numbers. */

@@ -17,9 +17,6 @@ import reprise.runtime.Node;
 
 /** The folder that {@code --cluster} names, and the files in it. */
 public record ClusterFolder(Path path) {
-  private static final Pattern TEST_SERVER =
-      Pattern.compile("(?m)^[ \\t]*([\"']?)test\\1[ \\t]*=[ \\t]*([\"']).*?\\2");
-
   public ClusterFolder {
     path = path.toAbsolutePath().normalize();
     if (Files.exists(path) && !Files.isDirectory(path)) {
@@ -91,8 +88,24 @@ public record ClusterFolder(Path path) {
   /** Changes one line of cluster.toml. The old server's password is not kept for the new one. */
   void replaceTestServer(PostgresUrl url) {
     PrivateFiles.write(secretsFile(), load().secrets().withoutPasswordOf(Node.Side.TEST).toToml());
-    String line = TomlTable.line(TomlTable.spelling(Node.Side.TEST), url.toString()).strip();
-    rewriteSettings(text -> TEST_SERVER.matcher(text).replaceFirst(Matcher.quoteReplacement(line)));
+    setServer(TomlTable.spelling(Node.Side.TEST), url);
+  }
+
+  /** Adds or replaces the control server, with the URL's password. */
+  public void setControlServer(PostgresUrl url) {
+    PrivateFiles.write(secretsFile(), load().secrets().withControlPassword(url.password()).toToml());
+    setServer(Settings.CONTROL, url);
+  }
+
+  /** A new key goes to the top, where it is in no node's table. */
+  private void setServer(String key, PostgresUrl url) {
+    String line = TomlTable.line(key, url.toString());
+    var old = Pattern.compile("(?m)^[ \\t]*([\"']?)" + key + "\\1[ \\t]*=[ \\t]*([\"']).*?\\2");
+    rewriteSettings(
+        text ->
+            old.matcher(text).find()
+                ? old.matcher(text).replaceFirst(Matcher.quoteReplacement(line.strip()))
+                : line + text);
   }
 
   private void rewriteSettings(UnaryOperator<String> change) {

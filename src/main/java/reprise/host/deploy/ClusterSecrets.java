@@ -18,20 +18,22 @@ import reprise.runtime.Node;
  * @param secret what nodes and commands prove to each other that they know
  * @param password the stores' password
  * @param serverPasswords those of the PostgreSQL servers that have one
+ * @param controlPassword the control server's, or empty
  */
 public record ClusterSecrets(
-    String clusterId, String secret, String password, Map<Node.Side, String> serverPasswords) {
+    String clusterId, String secret, String password, Map<Node.Side, String> serverPasswords, String controlPassword) {
+  private static final String CONTROL_KEY = "control_password";
   private static final int LEAST_SECRET_LENGTH = 32;
 
   static ClusterSecrets generate() {
-    return new ClusterSecrets(Secrets.token(), Secrets.token(), Secrets.token(), Map.of());
+    return new ClusterSecrets(Secrets.token(), Secrets.token(), Secrets.token(), Map.of(), "");
   }
 
   static ClusterSecrets read(Path file) {
     requirePrivate(file);
     TomlTable table =
         TomlTable.read(file)
-            .allowOnly("cluster_id", "secret", "password", "production_password", "test_password");
+            .allowOnly("cluster_id", "secret", "password", "production_password", "test_password", CONTROL_KEY);
     var serverPasswords = new EnumMap<Node.Side, String>(Node.Side.class);
     for (Node.Side side : Node.Side.values()) {
       table.text(key(side)).ifPresent(password -> serverPasswords.put(side, password));
@@ -41,7 +43,7 @@ public record ClusterSecrets(
       throw table.problem("\"secret\" must be at least " + LEAST_SECRET_LENGTH + " characters");
     }
     return new ClusterSecrets(
-        required(table, "cluster_id"), secret, required(table, "password"), serverPasswords);
+        required(table, "cluster_id"), secret, required(table, "password"), serverPasswords, table.text(CONTROL_KEY).orElse(""));
   }
 
   /** Takes the passwords of those URLs that have one. */
@@ -54,14 +56,18 @@ public record ClusterSecrets(
             passwords.put(side, url.password());
           }
         });
-    return new ClusterSecrets(clusterId, secret, password, passwords);
+    return new ClusterSecrets(clusterId, secret, password, passwords, controlPassword);
   }
 
   ClusterSecrets withoutPasswordOf(Node.Side side) {
     var passwords = new EnumMap<Node.Side, String>(Node.Side.class);
     passwords.putAll(serverPasswords);
     passwords.remove(side);
-    return new ClusterSecrets(clusterId, secret, password, passwords);
+    return new ClusterSecrets(clusterId, secret, password, passwords, controlPassword);
+  }
+
+  ClusterSecrets withControlPassword(String value) {
+    return new ClusterSecrets(clusterId, secret, password, serverPasswords, value);
   }
 
   String toToml() {
@@ -71,6 +77,9 @@ public record ClusterSecrets(
     text.append(TomlTable.line("secret", secret));
     text.append(TomlTable.line("password", password));
     serverPasswords.forEach((side, value) -> text.append(TomlTable.line(key(side), value)));
+    if (!controlPassword.isEmpty()) {
+      text.append(TomlTable.line(CONTROL_KEY, controlPassword));
+    }
     return text.toString();
   }
 

@@ -1,5 +1,6 @@
 package reprise.host.deploy;
 
+import java.util.List;
 import java.util.Optional;
 import reprise.runtime.Address;
 import reprise.runtime.Node;
@@ -13,8 +14,7 @@ public record NodeSettings(
   }
 
   static NodeSettings read(TomlTable table) {
-    for (Node.Side side : Node.Side.values()) {
-      String key = TomlTable.spelling(side);
+    for (String key : List.of("production", "test", Settings.CONTROL)) {
       if (table.values().has(key)) {
         throw table.problem("\"" + key + "\" goes above the first [[node]]");
       }

@@ -18,12 +18,19 @@ import reprise.runtime.Shape;
  * What cluster.toml says. It holds no secret.
  *
  * @param servers each side's PostgreSQL server; empty with stores
+ * @param control the unchanged server on which differences are checked, if there is one
  */
-public record Settings(List<NodeSettings> entries, Map<Node.Side, PostgresUrl> servers) {
+public record Settings(List<NodeSettings> entries, Map<Node.Side, PostgresUrl> servers, @Nullable PostgresUrl control) {
+  static final String CONTROL = "control";
+
   private static final int FORMAT = 1;
 
+  public Settings(List<NodeSettings> entries, Map<Node.Side, PostgresUrl> servers) {
+    this(entries, servers, null);
+  }
+
   static Settings read(Path file) {
-    TomlTable table = TomlTable.read(file).allowOnly("format", "production", "test", "node");
+    TomlTable table = TomlTable.read(file).allowOnly("format", "production", "test", CONTROL, "node");
     if (table.number("format", 1, Integer.MAX_VALUE).orElse(FORMAT) != FORMAT) {
       throw table.problem("its format is newer than this version of Reprise");
     }
@@ -34,8 +41,9 @@ public record Settings(List<NodeSettings> entries, Map<Node.Side, PostgresUrl> s
           .text(key)
           .ifPresent(url -> servers.put(side, PostgresUrl.parse(url, file + ": \"" + key + "\"")));
     }
+    PostgresUrl control = table.text(CONTROL).map(url -> PostgresUrl.parse(url, file + ": \"control\"")).orElse(null);
     var settings =
-        new Settings(table.tables("node").stream().map(NodeSettings::read).toList(), servers);
+        new Settings(table.tables("node").stream().map(NodeSettings::read).toList(), servers, control);
     settings.checkServers(table);
     settings.checkClashes(table);
     settings.checkCounts(table);
@@ -80,6 +88,12 @@ public record Settings(List<NodeSettings> entries, Map<Node.Side, PostgresUrl> s
   }
 
   private void checkServers(TomlTable table) {
+    if (control != null && servers.isEmpty()) {
+      throw table.problem("only a cluster that tests PostgreSQL has a \"control\"");
+    }
+    if (control != null && !control.password().isEmpty()) {
+      throw table.problem("a URL holds a password: move it to control_password in secrets.toml");
+    }
     if (servers.size() == 1) {
       throw table.problem("give both \"production\" and \"test\", or neither");
     }

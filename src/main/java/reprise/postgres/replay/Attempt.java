@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import reprise.model.Codec;
 import reprise.model.Done;
 import reprise.model.Failure;
+import reprise.model.Failure;
 import reprise.model.Json;
 import reprise.model.Outcome;
 import reprise.model.Statement;
@@ -55,6 +56,7 @@ public final class Attempt implements ReplayBackend.Sessions {
    * @param changedDefaults as {@link ReplacedValues#untested} gives them
    * @param unlike what no restore has as production had, unless a run has shown it to be harmless
    * @param unchanged whether the run restored the base itself, on production's version and settings
+   * @param onControl whether the database is on the control server
    */
   record Ticket(
       String database,
@@ -76,7 +78,8 @@ public final class Attempt implements ReplayBackend.Sessions {
       ChangedRules changedRules,
       DatabaseName databaseName,
       Boolean unchanged,
-      Boolean unordered) {
+      Boolean unordered,
+      Boolean onControl) {
     /** A run that an earlier release began has only the first four. */
     Ticket {
       defaults = Objects.requireNonNullElse(defaults, Map.of());
@@ -90,6 +93,7 @@ public final class Attempt implements ReplayBackend.Sessions {
       changedDefaults = Objects.requireNonNullElse(changedDefaults, List.of());
       unchanged = Objects.requireNonNullElse(unchanged, false);
       unordered = Objects.requireNonNullElse(unordered, false);
+      onControl = Objects.requireNonNullElse(onControl, false);
       unlike = Objects.requireNonNullElse(unlike, List.of());
       overrides = Objects.requireNonNullElse(overrides, Overrides.NONE);
       untested = Objects.requireNonNullElse(untested, Untested.NONE);
@@ -161,10 +165,17 @@ public final class Attempt implements ReplayBackend.Sessions {
     }
   }
 
-  public static ReplayBackend backend(Env env, Vault vault, ServerUrl url, Holders holders) {
-    var login = new Login(env, url);
-    return (attempt, _, asyncCommit) ->
-        new Attempt(env, vault, url, login, holders, Ticket.parse(attempt), asyncCommit);
+  public static ReplayBackend backend(Env env, Vault vault, ServerUrl test, Optional<ServerUrl> control, Holders holders) {
+    var logins = new HashMap<ServerUrl, Login>();
+    return (attempt, _, asyncCommit) -> {
+      Ticket ticket = Ticket.parse(attempt);
+      ServerUrl url =
+          ticket.onControl
+              ? control.orElseThrow(() -> Failure.refused("a test gateway knows of no control: run `reprise up`"))
+              : test;
+      Login login = logins.computeIfAbsent(url, _ -> new Login(env, url));
+      return new Attempt(env, vault, url, login, holders, ticket, asyncCommit);
+    };
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +53,8 @@ public final class TestServer implements TestDatabase {
   private final OffLoop loop;
   private final ServerUrl url;
   private final ServerUrl production;
+  private final ServerUrl test;
+  private final boolean isControl;
   private final Vault vault;
   private final Restored restored;
   private final List<Node> gateways;
@@ -59,12 +62,23 @@ public final class TestServer implements TestDatabase {
   private Set<String> trusted = Set.of();
 
   public TestServer(Env env, Cluster cluster, Vault vault) {
+    this(env, cluster, vault, ServerUrl.of(cluster, Node.Side.TEST), false);
+  }
+
+  /** The control in the test server's place, if the cluster has one. Test gateways serve both. */
+  public static Optional<TestServer> control(Env env, Cluster cluster, Vault vault) {
+    return ControlServer.urlOf(cluster).map(url -> new TestServer(env, cluster, vault, url, true));
+  }
+
+  private TestServer(Env env, Cluster cluster, Vault vault, ServerUrl url, boolean isControl) {
+    this.url = url;
+    this.isControl = isControl;
     this.env = env;
     this.vault = vault;
     loop = new OffLoop(env);
     restored = new Restored(cluster);
     gateways = cluster.nodes(Node.Role.GATEWAY, Node.Side.TEST);
-    url = ServerUrl.of(cluster, Node.Side.TEST);
+    test = ServerUrl.of(cluster, Node.Side.TEST);
     production = ServerUrl.of(cluster, Node.Side.PRODUCTION);
   }
 
@@ -160,6 +174,9 @@ public final class TestServer implements TestDatabase {
     users.forEach(user -> startups.put(user, defaults.startupOf(user)));
     List<String> changes =
         Stream.concat(defaults.differences(users).stream(), roles.differences().stream()).toList();
+    if (isControl && !changes.isEmpty()) {
+      throw Failure.refused("unlike on production, " + String.join("; ", changes));
+    }
     var asked = loop.call(() -> new Runs(env, vault).info(run));
     return new Attempt.Ticket(
         database.url().database(),
@@ -184,7 +201,8 @@ public final class TestServer implements TestDatabase {
         changes.isEmpty()
             && Objects.equals(captured.majorVersion(), catalog.majorVersion())
             && asked.restore(),
-        asked.unordered());
+        asked.unordered(),
+        isControl);
   }
 
   private static void requireBase(Database database, Manifest capture, Layout layout) {
@@ -283,6 +301,10 @@ public final class TestServer implements TestDatabase {
   private Accepted accept(Database server, Manifest capture) {
     if (!capture.opening().backend().equals(Beginning.BACKEND)) {
       throw Failure.refused(capture.name() + " was not captured from PostgreSQL");
+    }
+    if (isControl) {
+      ControlServer.requireFit(url, production, test);
+      ControlServer.requireVersionOf(Beginning.read(loop, vault, capture.folder()), server);
     }
     if (url.address().equals(production.address()) || isProduction(server, capture)) {
       throw Failure.refused("the test URL leads to production's own server: " + url);

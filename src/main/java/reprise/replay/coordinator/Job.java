@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import reprise.capture.Manifest;
 import reprise.model.Done;
@@ -28,6 +29,7 @@ import reprise.runtime.Progress;
  * @param doubt why a difference would prove no regression, or empty
  * @param accepted the statements whose requests may be undecidable in a consistent run
  * @param until the last request to replay
+ * @param onFinalState hears what the database holds at the end
  * @param interrupted completes when the user asks the command to stop
  */
 record Job(
@@ -43,6 +45,7 @@ record Job(
     Set<StatementName> accepted,
     RunLog log,
     long until,
+    Consumer<TestDatabase.FinalState> onFinalState,
     CompletableFuture<Done> interrupted,
     Progress progress) {
 
@@ -57,9 +60,11 @@ record Job(
 
   /** A slice has compared its rows already, at the cut. */
   CompletableFuture<TestDatabase.FinalState> finish(String attempt) {
-    return end == null
+    return (end == null
         ? database.finish(capture, info.run(), attempt)
-        : database.finishSlice(capture, info.run(), attempt);
+        : database.finishSlice(capture, info.run(), attempt)).thenApply(state -> {
+ onFinalState.accept(state);
+ return state;});
   }
 
   GateControl.Claim claim() {

@@ -59,6 +59,7 @@ public final class Replays {
   private CompletableFuture<Done> interrupted = new CompletableFuture<>();
   private @Nullable List<StatementName> toAccept;
   private boolean restored;
+  private TestDatabase.@Nullable FinalState finalState;
 
   /** Those of the slice that is being run, if it is one, and any others that are known. */
   private List<Cut> cuts = List.of();
@@ -88,6 +89,11 @@ public final class Replays {
   /** Stops the run soon, and leaves it resumable. */
   public void interrupt() {
     interrupted.complete(Done.DONE);
+  }
+
+  /** Of the last run that it finished. It is read again if another command finished that run. */
+  CompletableFuture<TestDatabase.FinalState> finalState(Manifest capture, String run, String attempt) {
+    return finalState == null ? database.finish(capture, run, attempt) : completedFuture(finalState);
   }
 
   /** A run that is restoring, or waiting for a node, cannot wind down. It is safe to just leave. */
@@ -297,6 +303,7 @@ public final class Replays {
                     accepted,
                     log,
                     until,
+                    state -> finalState = state,
                     interrupted,
                     progress));
   }

@@ -69,13 +69,7 @@ public final class Verdicts {
     if (!doubt.isEmpty() && (counts.mismatches() > 0 || !differing.isEmpty())) {
       return result(Verdict.INCONCLUSIVE, doubt, capture, standing, finalState, differing, false);
     }
-    List<String> doubtful =
-        Stream.concat(
-                closing.caveats().stream().flatMap(caveat -> caveat.tables().stream()),
-                state.doubtful().stream())
-            .toList();
-    if (counts.mismatches() > 0
-        || !(doubtful.contains(Touch.EVERY_TABLE) || doubtful.containsAll(differing))) {
+    if (counts.mismatches() > 0 || !beyondDoubt(capture, state, differing).isEmpty()) {
       return result(
           Verdict.REGRESSIONS, state.note(), capture, standing, finalState, differing, false);
     }
@@ -95,6 +89,18 @@ public final class Verdicts {
         finalState,
         differing,
         false);
+  }
+
+  /** Those of the tables whose difference no doubt explains. */
+  static List<String> beyondDoubt(Manifest capture, TestDatabase.FinalState state, List<String> tables) {
+    List<String> doubtful =
+        Stream.concat(
+                requireNonNull(capture.closing()).caveats().stream().flatMap(caveat -> caveat.tables().stream()),
+                state.doubtful().stream())
+            .toList();
+    return doubtful.contains(Touch.EVERY_TABLE)
+        ? List.of()
+        : tables.stream().filter(table -> !doubtful.contains(table)).toList();
   }
 
   /** Why not even a mismatch of this run means anything, or empty. */

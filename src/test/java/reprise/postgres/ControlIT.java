@@ -1,0 +1,132 @@
+package reprise.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import reprise.harness.Ran;
+import reprise.host.PostgresServer;
+import tools.jackson.databind.JsonNode;
+
+/** Production has an index that is out of date. No restore can copy that, and no doubt names it. */
+class ControlIT {
+  private static final String SCHEMA =
+      """
+      CREATE TABLE t (id int PRIMARY KEY, v int);
+      INSERT INTO t SELECT i, 0 FROM generate_series(1, 20) i;
+      CREATE TABLE marks (id int, v int);
+      INSERT INTO marks SELECT * FROM t;
+      CREATE FUNCTION price(int) RETURNS int LANGUAGE sql AS 'SELECT $1 * 2';
+      CREATE FUNCTION slot(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1; END';
+      CREATE INDEX ON t (slot(id));
+      CREATE INDEX ON marks (slot(id));
+      """
+          + slotPlus(1);
+
+  private static Rig rig;
+  private static PostgresServer control;
+  private static String reads;
+  private static String write;
+
+  private static String slotPlus(int step) {
+    return "CREATE OR REPLACE FUNCTION slot(int) RETURNS int IMMUTABLE LANGUAGE plpgsql"
+        + (" AS 'BEGIN RETURN $1 + " + step + "; END'");
+  }
+
+  @BeforeAll
+  static void start() throws Exception {
+    rig = new Rig(true);
+    control = PostgresServer.start(Rig.olderBin(), "fsync = off");
+    rig.cluster.run("up", "--control", control.url()).expect(0);
+    rig.reset(SCHEMA);
+    reads = capture("SELECT id FROM t WHERE slot(id) = 5", "SELECT price(4)", "SELECT random()");
+    write = capture("UPDATE marks SET v = 1 WHERE slot(id) = 5");
+  }
+
+  private static String capture(String... statements) throws Exception {
+    return rig.capture(
+        () -> {
+          try (Connection connection = rig.connect()) {
+            Rig.execute(connection, "SET enable_seqscan = off");
+            for (String statement : statements) {
+              Rig.run(connection, statement);
+            }
+          }
+        });
+  }
+
+  @AfterAll
+  static void stop() {
+    rig.close();
+    control.close();
+  }
+
+  private static void expect(Ran replay, int code, int mismatches, int undecidable, String reason) {
+    JsonNode result = replay.expect(code).json();
+    assertThat(result.get("reason").asString()).contains(reason);
+    assertThat(result.get("mismatches").asInt()).isEqualTo(mismatches);
+    assertThat(result.get("undecidable").asInt()).isEqualTo(undecidable);
+  }
+
+  @Test
+  void aResultThatTheControlGivesTooIsUndecidable() throws Exception {
+    Ran replay = rig.replay(reads, "--allow-undecidable", "100");
+    expect(replay, 4, 0, 2, "The control server gave the test server's result for 1 of");
+    assertThat(rig.mismatches(replay)).doesNotContain("slot");
+    assertThat(Files.readString(Path.of(replay.json().get("report").asString())))
+        .contains("The control server gave", "slot(id)");
+  }
+
+  @Test
+  void aResultThatOnlyTheTestServerGivesIsARegressionUnlessItIsByChance() {
+    Ran replay =
+        rig.replayAfter(
+            reads, "CREATE OR REPLACE FUNCTION price(int) RETURNS int LANGUAGE sql AS 'SELECT 9'");
+    expect(replay, 1, 1, 2, "result for 1 of");
+    assertThat(rig.mismatches(replay)).contains("price(4)").doesNotContain("slot", "random");
+  }
+
+  @Test
+  void aThirdResultIsARegression() {
+    expect(rig.replayAfter(reads, slotPlus(2) + "; REINDEX TABLE t"), 1, 1, 1, "explains none");
+  }
+
+  @Test
+  void aFinalStateThatTheControlReachesTooIsInconclusive() {
+    expect(rig.replay(write), 4, 0, 0, "final state of public.marks");
+  }
+
+  @Test
+  void anotherFinalStateIsARegression() {
+    expect(rig.replayAfter(write, slotPlus(2) + "; REINDEX TABLE marks"), 1, 0, 0, "explains none");
+  }
+
+  @Test
+  void aControlThatIsDownExcusesNothing() {
+    control.crash();
+    try {
+      expect(rig.replay(reads), 1, 1, 1, "The control server could not check");
+    } finally {
+      control.startAgain();
+    }
+  }
+
+  @Test
+  void onlyAThirdServerOfProductionsVersionIsTaken() {
+    for (PostgresServer server : List.of(rig.test, rig.production)) {
+      assertThat(rig.cluster.run("up", "--control", server.url()).expect(3).err())
+          .contains("a server of its own");
+    }
+    assumeFalse(Rig.newerBin().equals(Rig.olderBin()));
+    try (var newer = PostgresServer.start(Rig.newerBin())) {
+      assertThat(rig.cluster.run("up", "--control", newer.url()).expect(3).err())
+          .contains("and production runs");
+    }
+  }
+}
