@@ -39,7 +39,8 @@ final class DemoCommand extends BaseCommand {
 
   @Option(
       names = "--postgres",
-      description = "Use temporary PostgreSQL servers, not the stores: production, test and control.")
+      description =
+          "Use temporary PostgreSQL servers, not the stores: production, test and control.")
   private boolean postgres;
 
   private volatile boolean interrupted;
@@ -58,7 +59,8 @@ final class DemoCommand extends BaseCommand {
     try (var production = PostgresServer.start();
         var test = PostgresServer.start();
         var control = PostgresServer.start()) {
-      return onCluster("--production", production.url(), "--test", test.url(), "--control", control.url());
+      return onCluster(
+          "--production", production.url(), "--test", test.url(), "--control", control.url());
     }
   }
 

@@ -64,7 +64,8 @@ final class ReplayCommands {
         .map(
             server -> {
               server.trust(trust.names);
-              return new Control(context.env(), context.cluster(), vault, server, context.progress());
+              return new Control(
+                  context.env(), context.cluster(), vault, server, context.progress());
             });
   }
 

@@ -142,17 +142,25 @@ final class UpCommand extends BaseCommand {
     var servers = new EnumMap<Node.Side, ServerUrl>(Node.Side.class);
     if (folder.hasSettings()) {
       Cluster cluster = folder.load().cluster();
-      if (url.reveal().equals(cluster.controlUrl()) || url.reveal().equals(String.valueOf(folder.settings().control()))) {
+      if (url.reveal().equals(cluster.controlUrl())
+          || url.reveal().equals(String.valueOf(folder.settings().control()))) {
         return null;
       }
-      cluster.postgresUrls().keySet().forEach(side -> servers.put(side, ServerUrl.of(cluster, side)));
+      cluster
+          .postgresUrls()
+          .keySet()
+          .forEach(side -> servers.put(side, ServerUrl.of(cluster, side)));
     }
-    layout.servers().forEach(
-        (side, given) -> {
-          if (!given.password().isEmpty() || !servers.containsKey(side) || (side == Node.Side.TEST && layout.changesTestServer(folder.settings()))) {
-            servers.put(side, ServerUrl.parse(given.reveal()));
-          }
-        });
+    layout
+        .servers()
+        .forEach(
+            (side, given) -> {
+              if (!given.password().isEmpty()
+                  || !servers.containsKey(side)
+                  || (side == Node.Side.TEST && layout.changesTestServer(folder.settings()))) {
+                servers.put(side, ServerUrl.parse(given.reveal()));
+              }
+            });
     ServerUrl productionUrl = servers.get(Node.Side.PRODUCTION);
     ServerUrl testUrl = servers.get(Node.Side.TEST);
     if (productionUrl == null || testUrl == null) {

@@ -9,9 +9,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.Optional;
 import reprise.capture.Captures;
 import reprise.capture.Manifest;
 import reprise.host.Host;
@@ -77,7 +77,7 @@ final class HostileReplay {
               env,
               vault,
               ServerUrl.of(cluster, Node.Side.TEST),
-            Optional.empty(),
+              Optional.empty(),
               new Holders(env, cluster, new RpcServer(env)));
       ReplayBackend.Sessions sessions =
           TestHosts.on(env, () -> Futures.done().thenApply(_ -> backend.join(attempt, env, false)));

@@ -93,7 +93,8 @@ public record ClusterFolder(Path path) {
 
   /** Adds or replaces the control server, with the URL's password. */
   public void setControlServer(PostgresUrl url) {
-    PrivateFiles.write(secretsFile(), load().secrets().withControlPassword(url.password()).toToml());
+    PrivateFiles.write(
+        secretsFile(), load().secrets().withControlPassword(url.password()).toToml());
     setServer(Settings.CONTROL, url);
   }
 

@@ -21,7 +21,11 @@ import reprise.runtime.Node;
  * @param controlPassword the control server's, or empty
  */
 public record ClusterSecrets(
-    String clusterId, String secret, String password, Map<Node.Side, String> serverPasswords, String controlPassword) {
+    String clusterId,
+    String secret,
+    String password,
+    Map<Node.Side, String> serverPasswords,
+    String controlPassword) {
   private static final String CONTROL_KEY = "control_password";
   private static final int LEAST_SECRET_LENGTH = 32;
 
@@ -33,7 +37,13 @@ public record ClusterSecrets(
     requirePrivate(file);
     TomlTable table =
         TomlTable.read(file)
-            .allowOnly("cluster_id", "secret", "password", "production_password", "test_password", CONTROL_KEY);
+            .allowOnly(
+                "cluster_id",
+                "secret",
+                "password",
+                "production_password",
+                "test_password",
+                CONTROL_KEY);
     var serverPasswords = new EnumMap<Node.Side, String>(Node.Side.class);
     for (Node.Side side : Node.Side.values()) {
       table.text(key(side)).ifPresent(password -> serverPasswords.put(side, password));
@@ -43,7 +53,11 @@ public record ClusterSecrets(
       throw table.problem("\"secret\" must be at least " + LEAST_SECRET_LENGTH + " characters");
     }
     return new ClusterSecrets(
-        required(table, "cluster_id"), secret, required(table, "password"), serverPasswords, table.text(CONTROL_KEY).orElse(""));
+        required(table, "cluster_id"),
+        secret,
+        required(table, "password"),
+        serverPasswords,
+        table.text(CONTROL_KEY).orElse(""));
   }
 
   /** Takes the passwords of those URLs that have one. */

@@ -19,7 +19,13 @@ public record Deployment(ClusterFolder folder, Settings settings, ClusterSecrets
     settings.servers().keySet().forEach(side -> urls.put(side, login(side).reveal()));
     PostgresUrl control = settings.control();
     return new Cluster(
-        secrets.clusterId(), folder.path(), settings.nodes(), secrets.password(), urls, control == null ? null : control.withPassword(secrets.controlPassword()).reveal(), 1);
+        secrets.clusterId(),
+        folder.path(),
+        settings.nodes(),
+        secrets.password(),
+        urls,
+        control == null ? null : control.withPassword(secrets.controlPassword()).reveal(),
+        1);
   }
 
   /** {@code self} is null for a command. */

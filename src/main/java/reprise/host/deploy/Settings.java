@@ -20,7 +20,10 @@ import reprise.runtime.Shape;
  * @param servers each side's PostgreSQL server; empty with stores
  * @param control the unchanged server on which differences are checked, if there is one
  */
-public record Settings(List<NodeSettings> entries, Map<Node.Side, PostgresUrl> servers, @Nullable PostgresUrl control) {
+public record Settings(
+    List<NodeSettings> entries,
+    Map<Node.Side, PostgresUrl> servers,
+    @Nullable PostgresUrl control) {
   static final String CONTROL = "control";
 
   private static final int FORMAT = 1;
@@ -30,7 +33,8 @@ public record Settings(List<NodeSettings> entries, Map<Node.Side, PostgresUrl> s
   }
 
   static Settings read(Path file) {
-    TomlTable table = TomlTable.read(file).allowOnly("format", "production", "test", CONTROL, "node");
+    TomlTable table =
+        TomlTable.read(file).allowOnly("format", "production", "test", CONTROL, "node");
     if (table.number("format", 1, Integer.MAX_VALUE).orElse(FORMAT) != FORMAT) {
       throw table.problem("its format is newer than this version of Reprise");
     }
@@ -41,9 +45,11 @@ public record Settings(List<NodeSettings> entries, Map<Node.Side, PostgresUrl> s
           .text(key)
           .ifPresent(url -> servers.put(side, PostgresUrl.parse(url, file + ": \"" + key + "\"")));
     }
-    PostgresUrl control = table.text(CONTROL).map(url -> PostgresUrl.parse(url, file + ": \"control\"")).orElse(null);
+    PostgresUrl control =
+        table.text(CONTROL).map(url -> PostgresUrl.parse(url, file + ": \"control\"")).orElse(null);
     var settings =
-        new Settings(table.tables("node").stream().map(NodeSettings::read).toList(), servers, control);
+        new Settings(
+            table.tables("node").stream().map(NodeSettings::read).toList(), servers, control);
     settings.checkServers(table);
     settings.checkClashes(table);
     settings.checkCounts(table);

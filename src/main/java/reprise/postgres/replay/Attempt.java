@@ -13,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import reprise.model.Codec;
 import reprise.model.Done;
 import reprise.model.Failure;
-import reprise.model.Failure;
 import reprise.model.Json;
 import reprise.model.Outcome;
 import reprise.model.Statement;
@@ -165,13 +164,15 @@ public final class Attempt implements ReplayBackend.Sessions {
     }
   }
 
-  public static ReplayBackend backend(Env env, Vault vault, ServerUrl test, Optional<ServerUrl> control, Holders holders) {
+  public static ReplayBackend backend(
+      Env env, Vault vault, ServerUrl test, Optional<ServerUrl> control, Holders holders) {
     var logins = new HashMap<ServerUrl, Login>();
     return (attempt, _, asyncCommit) -> {
       Ticket ticket = Ticket.parse(attempt);
       ServerUrl url =
           ticket.onControl
-              ? control.orElseThrow(() -> Failure.refused("a test gateway knows of no control: run `reprise up`"))
+              ? control.orElseThrow(
+                  () -> Failure.refused("a test gateway knows of no control: run `reprise up`"))
               : test;
       Login login = logins.computeIfAbsent(url, _ -> new Login(env, url));
       return new Attempt(env, vault, url, login, holders, ticket, asyncCommit);

@@ -120,7 +120,16 @@ public final class Control {
     private CompletableFuture<FinalState> replay() {
       var flatOut =
           new RunInfo(
-              controlRun, info.capture(), info.plan(), info.started(), true, 0, false, false, "", 0);
+              controlRun,
+              info.capture(),
+              info.plan(),
+              info.started(),
+              true,
+              0,
+              false,
+              false,
+              "",
+              0);
       // A restore would wait minutes for a server that is gone.
       return database
           .checkReady(capture)
@@ -184,7 +193,10 @@ public final class Control {
                           it -> revision.excuse(requireNonNull(shared.get(it.id())), it.request()))
                       .thenCompose(_ -> log.checkCurrent())
                       .thenCompose(
-                          _ -> shared.isEmpty() ? Futures.done() : log.startOver(revision.checkpoint()))
+                          _ ->
+                              shared.isEmpty()
+                                  ? Futures.done()
+                                  : log.startOver(revision.checkpoint()))
                       .thenApply(_ -> revision.result(result, tables, onTest, onControl)));
     }
   }

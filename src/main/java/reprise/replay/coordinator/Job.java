@@ -61,10 +61,13 @@ record Job(
   /** A slice has compared its rows already, at the cut. */
   CompletableFuture<TestDatabase.FinalState> finish(String attempt) {
     return (end == null
-        ? database.finish(capture, info.run(), attempt)
-        : database.finishSlice(capture, info.run(), attempt)).thenApply(state -> {
- onFinalState.accept(state);
- return state;});
+            ? database.finish(capture, info.run(), attempt)
+            : database.finishSlice(capture, info.run(), attempt))
+        .thenApply(
+            state -> {
+              onFinalState.accept(state);
+              return state;
+            });
   }
 
   GateControl.Claim claim() {

@@ -92,8 +92,11 @@ public final class Replays {
   }
 
   /** Of the last run that it finished. It is read again if another command finished that run. */
-  CompletableFuture<TestDatabase.FinalState> finalState(Manifest capture, String run, String attempt) {
-    return finalState == null ? database.finish(capture, run, attempt) : completedFuture(finalState);
+  CompletableFuture<TestDatabase.FinalState> finalState(
+      Manifest capture, String run, String attempt) {
+    return finalState == null
+        ? database.finish(capture, run, attempt)
+        : completedFuture(finalState);
   }
 
   /** A run that is restoring, or waiting for a node, cannot wind down. It is safe to just leave. */

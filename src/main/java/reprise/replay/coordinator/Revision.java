@@ -90,7 +90,8 @@ final class Revision {
             ? "replayed the capture too, and explains none of these differences."
             : "gave the test server's "
                 + found
-                + ". That is a limit of Reprise and no regression, and --accept does not excuse it.";
+                + ". That is a limit of Reprise and no regression, and --accept does not excuse"
+                + " it.";
     boolean stands = counts.mismatches() > 0 || shared.size() < tables.size();
     return revised(first, stands ? Verdict.REGRESSIONS : Verdict.INCONCLUSIVE, counts, note);
   }

@@ -92,10 +92,12 @@ public final class Verdicts {
   }
 
   /** Those of the tables whose difference no doubt explains. */
-  static List<String> beyondDoubt(Manifest capture, TestDatabase.FinalState state, List<String> tables) {
+  static List<String> beyondDoubt(
+      Manifest capture, TestDatabase.FinalState state, List<String> tables) {
     List<String> doubtful =
         Stream.concat(
-                requireNonNull(capture.closing()).caveats().stream().flatMap(caveat -> caveat.tables().stream()),
+                requireNonNull(capture.closing()).caveats().stream()
+                    .flatMap(caveat -> caveat.tables().stream()),
                 state.doubtful().stream())
             .toList();
     return doubtful.contains(Touch.EVERY_TABLE)
