@@ -64,3 +64,19 @@ The same goes for a claim whose transaction rolls back. Both are undone if their
 
 Production's final rows are not stored, and the base is only a dump. But a row that neither side wrote cannot differ. The stream has production's written rows, and
 `xmin` tells the replay's, so those two sets are compared. That misses a row that only the replay deleted, which only a second restore of the base could name.
+
+## What running it showed
+
+The application scripts, `RandomWorkloadIT`, `RacesIT` and `HardCasesIT` were run once with `wal_level = logical`. Nine expectations failed. Seven describe taints or gaps that
+row changes remove. Two were faults:
+
+- A SQL-level `EXECUTE` is analysed on a copy of its record, which lacked the log's positions. Its changes looked empty, so mending undid its row: a false regression.
+- A new `NOT NULL` rejected a statement, and then production's row too. Any failure to apply counted as a doubt, which turned a regression into `inconclusive`. A constraint
+  would have stopped the real writer as well, so it no longer does.
+
+A pgbench job queue in the style of pg-boss, with eight clients, a direct producer and an archiver, gave 12,907 requests. 1,562 were undecidable: all 1,519 inserts that call
+`gen_random_uuid()`, and 43 of 1,405 `SKIP LOCKED` claims. No other request was, the final state was equal, and a changed price gave 1,405 mismatches. pg-boss itself was not run.
+Flat out, that replay took 14 s for 5 s of production, on an overloaded machine. It was not profiled.
+
+Setting `session_replication_role` empties the session's plan cache. It is now set only if a table has triggers or rules. 1,000 mends from one session took
+1.5 and 1.8 s without the switch, and 2.8 and 2.9 s with it. The job queue's time did not change.

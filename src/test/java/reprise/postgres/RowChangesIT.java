@@ -245,6 +245,7 @@ class RowChangesIT {
             "UPDATE rate SET cents = random() * 1e9",
             "INSERT INTO log (n) SELECT random() FROM generate_series(1, 3)",
             "SELECT churn()",
+            "PREPARE add (float) AS INSERT INTO log VALUES (NULL, $1); EXECUTE add (random())",
             "INSERT INTO rate SELECT i, random() * 1e9 FROM generate_series(6, 999) i WHERE"
                 + " random() < 0.5",
             "DELETE FROM rate WHERE random() < 0.5",
@@ -256,6 +257,10 @@ class RowChangesIT {
     JsonNode run = expectMended(capture);
     assertThat(run.get("undecidable").asLong()).isEqualTo(chances.size());
     assertThat(run.get("reason").asString()).contains("production's rows: " + chances.size());
+    assertThat(
+            rig.mismatches(
+                rig.replayAfter(capture, "ALTER TABLE log ALTER at SET NOT NULL").expect(1)))
+        .contains("23502");
   }
 
   @Test

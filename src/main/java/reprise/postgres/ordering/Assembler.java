@@ -206,6 +206,8 @@ final class Assembler {
     var bare = new Exchange(call.type, call.session);
     bare.outcome = call.outcome;
     bare.draws = call.draws;
+    bare.loggedFrom = call.loggedFrom;
+    bare.loggedTo = call.loggedTo;
     bare.set(Exchange.Flag.BLANKED, call.is(Exchange.Flag.BLANKED));
     return bare;
   }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import reprise.postgres.base.Beginning;
 import reprise.postgres.base.End;
@@ -21,8 +22,10 @@ import reprise.vault.Vault;
 
 /** What production's row changes add to a run's verdict. Without them, that is nothing. */
 final class RowFindings {
-  /** A missing row and a taken key show only that the rows had come to differ before. */
-  private static final Set<String> FROM_OTHER_ROWS = Set.of("P0002", "23505");
+  /**
+   * A missing row shows an earlier difference, and a rejected one would stop its real writer too.
+   */
+  private static final Pattern FROM_A_CHANGE = Pattern.compile("P0002|2[23]...");
 
   private static final int NAMED_TABLES = 3;
 
@@ -149,7 +152,7 @@ final class RowFindings {
               .formatted(table.isEmpty() ? "" : " to " + table, failure.get(2));
       if (!inDoubt.test(table)) {
         untested.add(words);
-        doubt = FROM_OTHER_ROWS.contains(failure.get(1)) ? doubt : words;
+        doubt = FROM_A_CHANGE.matcher(failure.get(1)).matches() ? doubt : words;
       }
     }
   }

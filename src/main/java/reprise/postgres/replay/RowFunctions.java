@@ -33,7 +33,9 @@ final class RowFunctions {
         "INSERT INTO reprise.rows_run VALUES (sha256(convert_to(?, 'UTF8')),"
             + " pg_current_xact_id()::xid) RETURNING true",
         folder);
-    var settings = new StringBuilder("SET row_security = off");
+    var settings =
+        new StringBuilder(
+            "SET row_security = off SET jit = off SET plan_cache_mode = force_generic_plan");
     Database.PRINTING.forEach(
         (name, value) -> settings.append(" SET %s = '%s'".formatted(name, value)));
     // Operators of keys, and the functions that checks and indexes call by bare names.

@@ -80,7 +80,7 @@ public final class Versions {
   }
 
   /** As in {@code (id = 1, name = NULL)}, with long values cut short. */
-  public static String show(Map<String, @Nullable String> cells) {
+  private static String show(Map<String, @Nullable String> cells) {
     var words = new StringJoiner(", ", "(", ")");
     cells.forEach((column, value) -> words.add(column + " = " + show(value)));
     return words.toString();

@@ -87,17 +87,29 @@ BEGIN
   END IF;
 END $$;
 
+-- Only if there are any, since the session then plans all its statements again.
+CREATE OR REPLACE FUNCTION reprise.turn_triggers_off(edits jsonb) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  tables oid[] := ARRAY(SELECT DISTINCT to_regclass(edit->>'table') FROM jsonb_array_elements(edits) AS edit);
+BEGIN
+  IF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (tables) AND tgname <> 'reprise_guard')
+    OR EXISTS (SELECT FROM pg_rewrite WHERE ev_class = ANY (tables)) THEN
+    PERFORM set_config('session_replication_role', 'replica', true);
+  END IF;
+END $$;
+
 -- Makes all the edits or none, with triggers and foreign keys off: their work is among the edits.
 CREATE OR REPLACE FUNCTION reprise.apply(key text, origin text, edits bytea) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER AS $$
 DECLARE
   usual text := current_setting('session_replication_role');
+  list jsonb := convert_from(edits, 'UTF8');
   edit jsonb;
 BEGIN
   PERFORM reprise.require_key(key);
   BEGIN
-    PERFORM set_config('session_replication_role', 'replica', true);
-    FOR edit IN SELECT jsonb_array_elements(convert_from(edits, 'UTF8')::jsonb) LOOP
+    PERFORM reprise.turn_triggers_off(list);
+    FOR edit IN SELECT jsonb_array_elements(list) LOOP
       PERFORM reprise.make(edit);
     END LOOP;
     PERFORM set_config('session_replication_role', usual, true);
@@ -171,7 +183,7 @@ BEGIN
   IF NOT alike OR patches = '{}' THEN
     RETURN CASE WHEN alike THEN 'same' ELSE 'other rows' END;
   END IF;
-  PERFORM set_config('session_replication_role', 'replica', true);
+  PERFORM reprise.turn_triggers_off(list);
   PERFORM reprise.set_columns(patch->'edit', (patch->>'place')::tid,
     ARRAY(SELECT jsonb_array_elements_text(patch->'columns'))) FROM unnest(patches) AS patch;
   PERFORM set_config('session_replication_role', usual, true);
