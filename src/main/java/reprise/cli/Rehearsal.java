@@ -4,15 +4,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
-import reprise.capture.Manifest;
-import reprise.node.Roles;
-import reprise.replay.TestDatabase;
-import reprise.replay.coordinator.Replays;
-import reprise.run.RunInfo;
-import reprise.run.RunResult;
-import reprise.run.Runs;
-import reprise.runtime.Env;
 import java.util.ArrayList;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -42,8 +33,8 @@ import reprise.workload.Workload;
 
 /**
  * Goes through what every command and node does as it starts. The launcher runs it once after a
- * build, so that the JVM can cache the classes that this loads and links. It also plans and replays a small
- * capture. The cache then holds the profiles of that code, so that a new node compiles it at once.
+ * build, so that the JVM can cache the classes that this loads and links. It also plans a small
+ * capture. The cache then holds the profiles of that code, so that a planner compiles it at once.
  */
 public final class Rehearsal {
   private static final Duration PATIENCE = Duration.ofMinutes(1);
@@ -58,30 +49,30 @@ public final class Rehearsal {
       new Layout(null, null, null, null, null, ports.first(), Map.of()).applyTo(folder);
       Main.commands().execute("--cluster=" + folder.path(), "--json", "status");
       serveAndCall(folder.load());
-      replay(folder.load());
+      plan(folder.load());
     } finally {
       PrivateFiles.delete(folder.path());
     }
   }
 
-  private static void replay(Deployment deployment) {
+  private static void plan(Deployment deployment) {
     var hosts = new ArrayList<Host>();
     try {
       for (Node node : deployment.settings().nodes()) {
-        if (node.role() != Node.Role.GATEWAY && node.side() != Node.Side.PRODUCTION) {
+        if (node.role() == Node.Role.RECORDER || node.role() == Node.Role.PLANNER) {
           Path data = deployment.folder().path().resolve(node.name());
           hosts.add(new Host(data, deployment.credentials(node), Duration.ZERO));
           NodeMain.start(hosts.getLast().startLoop("loop"), deployment, node, new NodeStatus(0, ""))
               .join();
         }
       }
-      CommandLoop.run(deployment, Rehearsal::generateAndReplay);
+      CommandLoop.run(deployment, Rehearsal::generateAndPlan);
     } finally {
       hosts.forEach(Host::close);
     }
   }
 
-  private static CompletableFuture<RunResult> generateAndReplay(ClusterCommand.Context context) {
+  private static CompletableFuture<Plan> generateAndPlan(ClusterCommand.Context context) {
     Vault vault = Vaults.connect(context.env(), context.cluster());
     var workload = new Workload(Mix.named("hot-row"), Workload.SESSIONS, 40, 500, Workload.RATE, 1);
     var options = new Planning.Options(0, 3, Plan.Granularity.ROW);
@@ -89,16 +80,7 @@ public final class Rehearsal {
         .thenCompose(
             capture ->
                 Planning.build(
-                    context.env(), context.cluster(), vault, capture, options, Progress.NONE)
- .thenCompose(plan -> replay(context, vault, capture, plan)));
-  }
-
-  private static CompletableFuture<RunResult> replay(ClusterCommand.Context context, Vault vault, Manifest capture, Plan plan) {
-    Env env = context.env();
-    String run = new Runs(env, vault).newName(Instant.EPOCH);
-    var info = new RunInfo(run, capture.name(), plan, Instant.EPOCH, true, 0, false, false, "", 0);
-    TestDatabase database = Roles.testDatabase(env, context.cluster());
-    return new Replays(env, context.cluster(), vault, database, Progress.NONE).start(capture, info, Long.MAX_VALUE);
+                    context.env(), context.cluster(), vault, capture, options, Progress.NONE));
   }
 
   private static void serveAndCall(Deployment deployment) {
