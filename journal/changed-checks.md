@@ -192,3 +192,25 @@ The reviewer made two changes to the outside check itself, which nobody else has
 |---|---|
 | `replaced_gateway`'s two clients write different rows | Yes. No rule changed, and the sessions are the same. |
 | The new job `locks` lets a start fail once, and runs it again | It is looser than its first draft, which demanded more than the docs promise. Only two errors get a second try. No rule about clients changed. |
+
+## The gate moves into the sequencer (64e5e59)
+
+On the store, a test gateway no longer takes part in a replay, so a fault in one tests nothing. A model that wrote none of that
+commit read its changes to the tests, and looked for faults that still aimed at test gateways.
+
+| Change | As strict? |
+|---|---|
+| `ReplayFaultsIT`'s test of nodes that wake pauses the sequencer twice | Yes. It still demands a further attempt, and wakes the old gate while the next is at work. |
+| Two more of its tests still killed `test-gateway-2` | It was not. That fault had become harmless, and both tests passed. They now kill the second sequencer while the first is still down, and start both. |
+| `SmallHeapsTest` restarts the sequencer | Yes, for what it asserts. But it no longer has a new attempt under the same sequencer, where old versions are collected at once. Only the simulation reaches that, through partitions. |
+| `SimulatedReplay` is a cluster in front of a database server | Yes. It keeps several gates and their notices under test, and every assertion. |
+| `Replaying` still drew its victims from the test gateways | It was not. One scope struck no gate at all. It now favours the sequencer. |
+| `Soak`, and the outside check's `kill_early`, still struck test gateways | They were not. Both now strike the test store. Neither was run after the change. |
+| `WatchedBackend` and `Watcher` pass the loops and the prefetches on | Yes. The checker sees the same facts. |
+
+The reviewer made two changes of its own, which nobody else has read.
+
+| Change | As strict? |
+|---|---|
+| A seed waits for its intruder's write | Yes. The write came up to 500 ms late, and fell into the slice that follows, which was then rightly `inconclusive`. The verdict beside the intruder is judged as before. |
+| `Mayhem` and `World` add stalled loops, small caches and async commits | Stricter. Every seed takes another course. |

@@ -300,11 +300,21 @@ class Cases(Staged):
             time.sleep(1)
         self.insist("plan", self.case)
         for turn in range(24):
-            paused = f"test-gateway-{1 + turn % 2}" if turn % 3 == 2 else None
+            paused = self.gate(1 + turn % 2) if turn % 3 == 2 else None
             self.kill_and_resume(functools.partial(self.kill_by_time, paused), twice=turn % 4 == 1)
         for key in b"info", b"term/", b"checkpoint/":
-            for paused, delay in (None, 0), ("test-gateway-1", 0), ("test-gateway-1", 0.5), ("test-gateway-2", 0.5):
+            for number, delay in (None, 0), (1, 0), (1, 0.5), (2, 0.5):
+                paused = number and self.gate(number)
                 self.kill_and_resume(functools.partial(self.kill_at_record, key, paused, delay), twice=False)
+
+    def gate(self, number):
+        """A node that holds a replay's sessions. On the store that is the test side's sequencer."""
+        if self.postgres:
+            return f"test-gateway-{number}"
+        for _ in self.attempts("find the sequencer"):
+            for node in self.ask("status")["nodes"]:
+                if (node["side"], node["detail"]) == ("test", "sequencer"):
+                    return node["name"]
 
     def kill_by_time(self, paused):
         if paused:
