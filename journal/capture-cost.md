@@ -59,3 +59,25 @@ help. Their hosts were busy, and p99 without capture was 17 and 14 ms. The media
 
 With the reference tables of 25,000 rows, `capture start` took 9 s and `capture stop` 3 s on such a machine, in three rounds. p99 was 33 and
 29 ms while they ran, against 10 ms without capture. In the 2 s after the start it was still 21 ms. Why was not looked into.
+
+## Taking the stream off the loop
+
+Commits' row changes were added to the stream, at about 0.2% of the loop. Java code is about 28% of a full loop's time, and sending
+is about half of it. Then two things were tried.
+
+| Change | Result |
+|---|---|
+| Open transactions in a list, the footprint made lazily by the worker, and a constant size for each request | Capture went from 12.4 to 14.3% of the loop's Java samples to 10.6%. The cache misses moved to the next readers again. Only the list was kept, since a hash set draws an identity hash for each transaction. |
+| The stream on a loop of its own (`HandedTape`) | The serving loop no longer sizes requests, checks sessions' order, encodes row changes or uploads. It hands over a list every 10 ms. |
+
+`bench/capture --part peak --rounds 9 --window 3 --up "--gateways 1"`, once each, on 32 cores with a load average of 40 to 45 from other work.
+The second row also has the list and [the gateway's cache](gateway-cache.md). They were not timed apart.
+
+| | The loop's µs a request | Capture adds to those | Capture adds to the rate |
+|---|---|---|---|
+| Before | 41.1 | 6.1% ± 5.7, or 2.5 µs | -5.6% ± 4.9 |
+| After | 26.4 | 4.5% ± 4.6, or 1.2 µs | -4.1% ± 6.3 |
+
+**The target of 3% is not shown, and is probably still missed.** The intervals are too wide to prove even the gain. If capture's own time did
+halve, the cache made each request a third cheaper, so the share fell less. What is left on the loop is hashing and sampling result rows, and
+the footprint. Rows that fit in the sample could be hashed from it on the other loop. That was not built.

@@ -17,7 +17,7 @@ load. The time was all waiting:
 
 | Option | Why, or why not |
 |---|---|
-| Elect at once when the sequencer's port is closed | It does nothing for a pause or a power cut. And a refusal does not prove that the lease is void: a firewall can send one. Not built. |
+| Elect at once when the sequencer's port is closed | It does nothing for a pause or a power cut. And a refusal does not prove that the lease is void: a firewall can send one. It only [ends a follower's patience](#not-for-the-test-store). |
 | The sequencer asks for a promise that fits its own stalls | The lease would vary too. A voter that restarts forgets a long promise and is then given a short one, so safety would need a new argument. Not built. |
 | A fixed short timeout | A sequencer on a crowded machine would be replaced at every stall over 350 ms. `aSequencerWhoseStallsGrowIsWaitedFor` shows that case. |
 | **A fixed short promise, and a follower that waits twice the longest recent silence** | Chosen. Safety rests on the same two constants as before, at the same ratio: 240 and 300 ms, where they were 700 and 850. Only a choice of when to campaign adapts. |
@@ -37,6 +37,15 @@ kept its load average between 20 and 80. The figures are each fault's longest re
 | With the three changes in the gateway | 489, 541, 429, 384 | 456, 431, 495, 496 | none in 120 s |
 
 The gateway's three changes were not timed apart. They matter for a pause, where nothing tells a gateway that its calls are lost.
+
+## Not for the test store
+
+At first both sides had the short timeout. That was wrong. A new test sequencer stalls for 0.6 to 2.2 s in its first collections, while its heap is first
+touched. On virtual machines of 8 cores, one or two of 16 databases then lost an attempt in each run, and on the crowded machine two of three
+runs did. In production an election is cheaper than such a stall, and in a replay it is dearer. So a test store waits 950 ms, as before.
+
+That would also have made a killed sequencer cost a second. So after 350 ms of silence a follower calls both others. A refused call shows a dead process,
+and it then campaigns at once. The promise still has to end first, so safety does not rest on the refusal.
 
 ## What it costs
 
