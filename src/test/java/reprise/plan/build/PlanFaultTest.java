@@ -19,10 +19,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 import reprise.capture.Manifest;
 import reprise.model.Failure;
 import reprise.model.Hashes;
+import reprise.model.Request;
 import reprise.plan.build.Histories.Style;
 import reprise.plan.format.Plan;
 import reprise.plan.format.PlanFolders;
+import reprise.plan.read.Plans;
 import reprise.runtime.Node;
+import reprise.runtime.Progress;
 import reprise.sim.Machine;
 import reprise.sim.SimDisk;
 import reprise.sim.Simulation;
@@ -214,6 +217,35 @@ class PlanFaultTest {
       List<Object> bytes = contents(rig, clean);
       assertThat(contents(rig, planUnderFaults(rig, capture, options(8 * (seed % 2)))))
           .isEqualTo(bytes);
+    }
+  }
+
+  @Test
+  void aDraftIsReadAndStoredWhicheverNodeFails() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      var rig = new PlanRig(seed, seed % 2 == 0 ? 2 : 6);
+      List<Request> history = Histories.of(seed, Style.EVERY_MODE, 300);
+      Plan clean = rig.plan(rig.capture("clean", history), CHUNKS);
+      Manifest capture = rig.capture("c", history);
+      Planning.Draft draft =
+          rig.sim.await(
+              Planning.findOrDraft(
+                  rig.env, rig.cluster, rig.vault, capture, options(0), Progress.NONE));
+      RandomGenerator random = rig.sim.random();
+      rig.sim.runFor(Duration.ofNanos(random.nextInt(3_000_000)));
+      List<Node> nodes = rig.cluster.nodes(seed % 3 == 0 ? Node.Role.RECORDER : Node.Role.PLANNER);
+      Machine victim = rig.sim.machine(nodes.get(random.nextInt(nodes.size())).host());
+      Duration length = ofMillis(random.nextInt(random.nextBoolean() ? 50 : 20_000));
+      if (random.nextBoolean()) {
+        victim.losePowerFor(length);
+      } else {
+        victim.pauseFor(length);
+      }
+      assertThat(rig.lanes(new Plans(rig.env, rig.cluster, rig.vault), draft.plan()))
+          .as("seed %d", seed)
+          .usingRecursiveComparison()
+          .isEqualTo(rig.lanes(clean));
+      assertThat(rig.sim.await(draft.stored()).digest()).isEqualTo(clean.digest());
     }
   }
 
