@@ -70,13 +70,13 @@ class RestoreIT {
         INSERT INTO large (v) SELECT E'\\t\\\\.\\né' || i || repeat('x', 300) FROM generate_series(1, 5000) i;
         UPDATE pg_class SET relpages = 33000 WHERE oid = 'large'::regclass;
         CREATE TYPE mood AS ENUM ('a', 'b', 'c', 'd');
-        CREATE TABLE hashed (m mood, n int) PARTITION BY HASH (m);
+        CREATE TABLE hashed (m mood, n int, token uuid DEFAULT gen_random_uuid()) PARTITION BY HASH (m);
         DO $$ BEGIN FOR i IN 0..119 LOOP
-          EXECUTE format('CREATE TABLE h%s (n int, m mood); ALTER TABLE hashed ATTACH PARTITION h%1$s'
+          EXECUTE format('CREATE TABLE h%s (n int, token uuid, m mood); ALTER TABLE hashed ATTACH PARTITION h%1$s'
             ' FOR VALUES WITH (MODULUS 120, REMAINDER %1$s)', i);
         END LOOP; END $$;
         CREATE INDEX ON hashed (n); INSERT INTO hashed SELECT unnest(enum_range(NULL::mood)), 1;
-        CREATE TRIGGER same BEFORE UPDATE ON hashed FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger();
+        CREATE TRIGGER same AFTER DELETE ON hashed FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger();
         ALTER TABLE h7 DISABLE TRIGGER same;
         CREATE TABLE bare (); INSERT INTO bare DEFAULT VALUES;
         CREATE SEQUENCE untouched START 7; SELECT lo_from_bytea(4242, 'kept');
@@ -85,9 +85,11 @@ class RestoreIT {
         capture(
             "SELECT count(*), sum(twice), max(v) FROM large",
             "INSERT INTO large (v) VALUES ('new')",
-            "SELECT * FROM hashed ORDER BY m",
-            "SELECT lo_get(4242), count(*) FROM bare");
+            "INSERT INTO hashed (m, n) VALUES ('a', 2)",
+            "SELECT * FROM hashed ORDER BY m, n",
+            "SELECT count(*) FROM bare");
     rig.withOwnPrograms("restore", capture).expect(0);
+    assertThat(onTest("SELECT encode(lo_get(4242), 'escape')")).isEqualTo("kept");
     assertThat(onTest("SELECT last_value, is_called FROM untouched")).isEqualTo("7|f");
     assertThat(onTest("SELECT last_value FROM large_id_seq")).isEqualTo("5000");
     assertThat(onTest("SELECT count(*) FROM pg_index WHERE indexrelid > 16384 AND NOT indisvalid"))

@@ -24,7 +24,7 @@ public record Piece(
   /** A smaller table is one piece, and so a restore keeps the order of its rows exactly. */
   private static final long LEAST_PAGES_TO_SPLIT = 32 * PAGES;
 
-  private static final int MOST_RELATIONS = 100;
+  public static final int MOST_RELATIONS = 100;
 
   /**
    * Sizes are the last VACUUM's or ANALYZE's, which takes no lock. Only 14 scans a range of pages.
@@ -52,6 +52,7 @@ public record Piece(
   /** {@code pages} are its own, and {@code weight} counts those of its long values too. */
   private record Stored(
       long oid,
+      String name,
       boolean hasRows,
       String select,
       long pages,
@@ -61,6 +62,7 @@ public record Piece(
     static Stored of(List<String> row) {
       return new Stored(
           Long.parseLong(row.get(1)),
+          row.get(3),
           row.get(2).equals("r"),
           "SELECT %s FROM ONLY %s".formatted(row.get(7), row.get(3)),
           Long.parseLong(row.get(4)),
@@ -89,6 +91,15 @@ public record Piece(
                     : List.of(new Piece(source, source.from(), List.of(source.oid()), "", "")))
         .sorted(Comparator.comparingInt(List::size))
         .flatMap(List::stream)
+        .toList();
+  }
+
+  /** The names of a table's partitions that hold rows, or its own. */
+  public static List<String> storedIn(Database database, long table) {
+    return database.rows(STORED, new long[] {table}).stream()
+        .map(Stored::of)
+        .filter(Stored::hasRows)
+        .map(Stored::name)
         .toList();
   }
 

@@ -14,7 +14,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
 import reprise.model.Failure;
-import reprise.postgres.base.Digests;
 import reprise.postgres.base.Moment;
 import reprise.postgres.raw.Snapshot;
 import reprise.postgres.server.Crew;
@@ -177,14 +176,13 @@ final class SnapshotReader implements AutoCloseable {
     throw new Overtaken("a client needed a lock on " + name(wanted));
   }
 
-  /** As {@link #read}, with tables that are locked and as the snapshot knew them. */
-  <T> T readTables(String from, List<Long> tables, Function<Database, T> work) {
+  /** As {@link #read}, of tables that must still be as the snapshot knew them. */
+  <T> T readTables(List<Long> tables, Function<Database, T> work) {
     if (tables.equals(WHOLE_DATABASE)) {
       return read(work);
     }
     return read(
         database -> {
-          Digests.open(database, from);
           T result = work.apply(database);
           requireNone(changes(database, tables));
           return result;

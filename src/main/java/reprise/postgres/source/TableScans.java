@@ -131,7 +131,11 @@ final class TableScans {
                     () -> {
                       Digest digest =
                           hand.readTables(
-                              piece.from(), piece.relations(), it -> digester.apply(it, piece));
+                              piece.relations(),
+                              it -> {
+                                Digests.open(it, piece.from());
+                                return digester.apply(it, piece);
+                              });
                       digests.merge(piece.source(), digest, Digests::sum);
                     }));
     pieces.addAll(due);
@@ -162,9 +166,8 @@ final class TableScans {
               saved.put(
                   source.name(),
                   reader.readTables(
-                      source.from(),
                       List.of(source.oid()),
-                      it -> rows.save(it, table, writers.fromXid, writers.xids))));
+                      it -> rows.save(it, table, source.oid(), writers.fromXid, writers.xids))));
     }
   }
 

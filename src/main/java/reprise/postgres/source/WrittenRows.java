@@ -1,14 +1,18 @@
 package reprise.postgres.source;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
 import reprise.model.Codec;
+import reprise.postgres.base.Digests;
+import reprise.postgres.base.Piece;
 import reprise.postgres.objects.Survivors;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.OffLoop;
@@ -37,38 +41,53 @@ record WrittenRows(OffLoop loop, Vault vault, String folder) {
     return xid + LOOK_AHEAD > 1L << 32;
   }
 
-  Saved save(Database database, Survivors.Wanted table, long fromXid, long xids) {
+  /** It holds the locks of only a few partitions at a time. */
+  Saved save(Database database, Survivors.Wanted table, long oid, long fromXid, long xids) {
     String key = "rows/" + UUID.randomUUID() + "/";
     // The driver remembers the columns of a text that recurs, so no two tables share a FETCH.
     String cursor = Database.quote(key);
-    database.execute(
-        """
-        DECLARE %s NO SCROLL CURSOR FOR SELECT xmin, cmin%s FROM %s r
-        WHERE (xmin::text::bigint - %d) & 4294967295 < %d ORDER BY cmin::text::bigint%s LIMIT %d
-        """
-            .formatted(
-                cursor,
-                list(table.columns(), "::text"),
-                table.qualified(),
-                fromXid,
-                xids,
-                list(table.serials(), ""),
-                MAX_ROWS));
     var part = new ByteWriter();
     int parts = 0;
     int count = 0;
-    List<List<String>> rows;
-    do {
-      rows = database.rows("FETCH " + FETCH_ROWS + " FROM " + cursor);
-      count += rows.size();
-      rows.forEach(row -> part.list(row, Codec.STRING));
-      if (part.size() >= (rows.isEmpty() ? 1 : PART_BYTES)) {
-        loop.put(vault, folder, key + parts++, part.toArray());
-        part.truncate(0);
-      }
-    } while (!rows.isEmpty());
-    database.execute("CLOSE " + cursor);
+    for (String from : scopes(database, table, oid)) {
+      database.execute("SAVEPOINT scope");
+      Digests.open(database, from);
+      database.execute(
+          """
+          DECLARE %s NO SCROLL CURSOR FOR SELECT xmin, cmin%s FROM %s r
+          WHERE (xmin::text::bigint - %d) & 4294967295 < %d LIMIT %d
+          """
+              .formatted(
+                  cursor, list(table.columns(), "::text"), from, fromXid, xids, MAX_ROWS - count));
+      List<List<String>> rows;
+      do {
+        rows = database.rows("FETCH " + FETCH_ROWS + " FROM " + cursor);
+        count += rows.size();
+        rows.forEach(row -> part.list(row, Codec.STRING));
+        if (part.size() >= PART_BYTES) {
+          loop.put(vault, folder, key + parts++, part.toArray());
+          part.truncate(0);
+        }
+      } while (!rows.isEmpty());
+      database.execute("ROLLBACK TO scope; RELEASE scope");
+    }
+    if (part.size() > 0) {
+      loop.put(vault, folder, key + parts++, part.toArray());
+    }
     return new Saved(table.columns(), key, parts, count < MAX_ROWS);
+  }
+
+  private static List<String> scopes(Database database, Survivors.Wanted table, long oid) {
+    List<String> parts = Piece.storedIn(database, oid);
+    if (parts.size() <= Piece.MOST_RELATIONS) {
+      return List.of(table.qualified());
+    }
+    return parts.stream()
+        .map(
+            name -> "SELECT xmin, cmin%s FROM ONLY %s r".formatted(list(table.columns(), ""), name))
+        .gather(Gatherers.windowFixed(Piece.MOST_RELATIONS))
+        .map(some -> "(" + String.join(" UNION ALL ", some) + ")")
+        .toList();
   }
 
   /** The rows that a stop saved, less the look-alikes that its start saved. None if in doubt. */
@@ -82,7 +101,24 @@ record WrittenRows(OffLoop loop, Vault vault, String folder) {
       load(lookAlikes).forEach(row -> old.add(identity(row)));
       rows.removeIf(row -> old.contains(identity(row)));
     }
+    Comparator<List<String>> order = by(1);
+    for (String serial : table.serials()) {
+      order = order.thenComparing(by(2 + table.columns().indexOf(serial)));
+    }
+    rows.sort(order);
     return rows;
+  }
+
+  /** Orders whole numbers by their values. Anything else comes last. */
+  private static Comparator<List<String>> by(int column) {
+    return Comparator.comparingLong(
+        row -> {
+          try {
+            return row.get(column).isEmpty() ? Long.MAX_VALUE : Long.parseLong(row.get(column));
+          } catch (NumberFormatException other) {
+            return Long.MAX_VALUE;
+          }
+        });
   }
 
   private List<List<String>> load(Saved saved) {
