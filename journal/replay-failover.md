@@ -35,7 +35,7 @@ The same start makes a paced run late. These are runs of 200,000 requests at spe
 | | p99.9 behind schedule, ms |
 |---|---|
 | As it is | 1,662 and 1,146 |
-| The class cache has the profiles of a rehearsed replay | 880, 1,908 and 2,588, the last with a log of collections |
+| The class cache has the profiles of a rehearsed replay (3530294) | 880, 1,908 and 2,588, the last with a log of collections |
 | That, and `-XX:+AlwaysPreTouch` | 1,343 |
 | That rehearsal, and the experimental `-XX:+AOTCompileEagerly` | 933 |
 | That rehearsal, and the quick compiler only | 618 |
