@@ -53,6 +53,17 @@ class MainJobIT {
           .isGreaterThanOrEqualTo(40_000);
       assertThat(replay.get("final_state").asString()).isEqualTo("equal");
 
+      JsonNode async = cluster.json("replay", "peak", "--speed", "max", "--async-commit");
+      assertThat(async.get("verdict").asString()).isEqualTo("consistent");
+      assertThat(async.get("async_commit").asBoolean()).isTrue();
+      assertThat(replay.get("async_commit").asBoolean()).isFalse();
+      assertThat(
+              cluster
+                  .run("compare", replay.get("run").asString(), async.get("run").asString())
+                  .expect(2)
+                  .err())
+          .contains("with and without --async-commit");
+
       JsonNode unordered =
           cluster.run("replay", "peak", "--speed", "max", "--unordered", "--json").expect(4).json();
       assertThat(unordered.get("mismatches").asLong()).isGreaterThan(1000);

@@ -9,7 +9,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
  */
 final class Deadlines {
   /** A successor that is further away than this many requests leaves time for a second sync. */
-  private static final int NEAR = Integer.getInteger("near", 256);
+  private static final int NEAR = 256;
 
   private final AtomicLongArray urgent;
 

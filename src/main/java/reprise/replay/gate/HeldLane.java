@@ -16,7 +16,7 @@ import reprise.runtime.Env;
  */
 final class HeldLane {
   /** The most unfinished steps. The oldest is always among them, so the bound cannot deadlock. */
-  static final int WINDOW = Integer.getInteger("window", 64);
+  static final int WINDOW = 64;
 
   private final Scheduler scheduler;
   private final LaneResults results;

@@ -3,6 +3,7 @@ package reprise.replay.gate;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Iterator;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
@@ -23,10 +24,9 @@ import reprise.runtime.Futures;
  */
 final class Scheduler {
   /** Steps that finish at once must not keep the loop from its input. */
-  private static final int STEPS_PER_TURN = Integer.getInteger("turn", 12);
+  private static final int STEPS_PER_TURN = 12;
 
   private static final int LANES_PER_TURN = 2;
-  private static final int LOOK_AHEAD = 8;
 
   private final Env env;
   private final ReplayBackend.Sessions database;
@@ -38,11 +38,7 @@ final class Scheduler {
   private final Long2ObjectOpenHashMap<HeldSession> sessions = new Long2ObjectOpenHashMap<>();
   private final Deadlines deadlines;
 
-  // The sessions that may be able to run: those whose successors are near, those that take a
-  // snapshot or will commit, and those that only their own session waits for.
-  private final ArrayDeque<HeldSession> urgent = new ArrayDeque<>();
-  private final ArrayDeque<HeldSession> soon = new ArrayDeque<>();
-  private final ArrayDeque<HeldSession> later = new ArrayDeque<>();
+  private final RunQueue<HeldSession> runnable;
 
   /** Lanes with room for more steps. Admitting them fills the time in which no step can run. */
   private final ArrayDeque<HeldLane> toRefill = new ArrayDeque<>();
@@ -71,6 +67,8 @@ final class Scheduler {
 
     /** Whether its open transaction has written. */
     boolean wrote;
+
+    boolean hasSlack;
 
     HeldSession(long id) {
       this.id = id;
@@ -105,6 +103,7 @@ final class Scheduler {
       boolean unordered,
       Runnable onReplayed) {
     this.deadlines = deadlines;
+    runnable = new RunQueue<>(deadlines);
     this.env = env;
     this.database = database;
     this.progress = progress;
@@ -195,28 +194,8 @@ final class Scheduler {
   }
 
   private void enqueue(HeldSession session) {
-    (ORDER ? queueOf(session) : later).add(session);
+    session.hasSlack = runnable.add(session, session.steps, session.wrote) != RunQueue.Urgency.NOW;
     drainSoon();
-  }
-
-  static final boolean ORDER = !Boolean.getBoolean("arrival");
-  static final boolean EAGER = Boolean.getBoolean("eager");
-
-  /** A step is as urgent as any later one of its transaction. */
-  private ArrayDeque<HeldSession> queueOf(HeldSession session) {
-    boolean holdsOthers = false;
-    int seen = 0;
-    for (HeldStep held : session.steps) {
-      Step.Work work = held.step.work();
-      if (work == null || deadlines.isUrgent(held.step.position())) {
-        return urgent;
-      }
-      holdsOthers |= work.opens() || work.kind() == Request.Kind.WRITE || session.wrote;
-      if (work.closes() || ++seen == LOOK_AHEAD) {
-        break;
-      }
-    }
-    return holdsOthers ? soon : later;
   }
 
   private void drainSoon() {
@@ -226,9 +205,8 @@ final class Scheduler {
     }
   }
 
-  /** A turn runs steps of one queue only, so that news of urgent ones never waits for others. */
   private void drain() {
-    ArrayDeque<HeldSession> queue = !urgent.isEmpty() ? urgent : !soon.isEmpty() ? soon : later;
+    Queue<HeldSession> queue = runnable.nextTurn();
     if (queue.isEmpty()) {
       for (int left = LANES_PER_TURN; left > 0 && !toRefill.isEmpty() && isLive(); left--) {
         toRefill.remove().refill();
@@ -239,8 +217,7 @@ final class Scheduler {
     }
     peers.flush();
     draining = false;
-    if (isLive()
-        && !(urgent.isEmpty() && soon.isEmpty() && later.isEmpty() && toRefill.isEmpty())) {
+    if (isLive() && !(runnable.isEmpty() && toRefill.isEmpty())) {
       drainSoon();
     }
   }
@@ -275,8 +252,10 @@ final class Scheduler {
 
   private void countWaits(HeldSession session, long dueNanos, long now) {
     long ready = later(session.readyNanos, dueNanos);
-    times.graphMicros += micros(ready - later(session.turnNanos, dueNanos));
-    times.replayerMicros += micros(now - ready);
+    // Flat out, a step with slack waits for more urgent ones, which does not slow the run.
+    long blamedFrom = session.hasSlack && !timetable.isPaced() ? now : ready;
+    times.graphMicros += micros(blamedFrom - later(session.turnNanos, dueNanos));
+    times.replayerMicros += micros(now - blamedFrom);
     times.readyToSent.recordValue(micros(now - ready));
     if (timetable.isPaced()) {
       times.behindSchedule.recordValue(micros(now - dueNanos));
@@ -296,7 +275,7 @@ final class Scheduler {
             : session.connection.execute(position, work);
     if (work.kind() == Request.Kind.COMMIT
         && !result.isDone()
-        && (EAGER || timetable.isPaced() || deadlines.isUrgent(position))) {
+        && (timetable.isPaced() || deadlines.isUrgent(position))) {
       database.hurryCommits();
     }
     if (session.ahead > 0) {

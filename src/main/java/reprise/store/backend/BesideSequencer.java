@@ -13,7 +13,7 @@ final class BesideSequencer implements ReplayBackend {
   /** The other half is for the sequencer, the shard, the disk and the collector. */
   private static final int CORES_PER_LOOP = 2;
 
-  private static final int MOST_LOOPS = Integer.getInteger("loops", 8);
+  private static final int MOST_LOOPS = 12;
 
   private final Env env;
   private final StoreNode node;

@@ -41,8 +41,7 @@ final class Sequencer {
   private static final Duration TICK = Duration.ofMillis(200);
 
   /** How long commits that nobody waits for gather in one entry. */
-  private static final Duration GATHERING =
-      Duration.ofNanos(1000 * Integer.getInteger("gather", 1000));
+  private static final Duration GATHERING = Duration.ofMillis(1);
 
   private static final int BATCH_BYTES = 1 << 20;
   private static final int TICKS_BETWEEN_CHECKPOINTS = 25;
