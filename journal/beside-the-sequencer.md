@@ -1,0 +1,72 @@
+# Replaying beside the sequencer
+
+## Problem
+
+hot-row ran at 400,000 requests a second on one machine, and at 45,000 to 65,000 on hosts 1 ms apart. A read-modify-write cycle took eight hops
+and a sync. A model of the longest path through real plans said that shaving single hops gains a fifth, and that running the gate where the sequencer
+and the rows are gains six times.
+
+## Limits, worked out first
+
+| For 180 million requests | hot-row | hot-table | hot-write |
+|---|---|---|---|
+| Commits on the critical path, from the model | 0.33 million | 0.7 million | 1.1 million |
+| At one sync of 0.25 ms each | 1.4 min | 2.9 min | 4.6 min |
+| At a round trip of 0.9 ms and a sync | 6.3 min | 13 min | 21 min |
+
+One thread runs SQL at under 500,000 requests a second with a warm processor cache, so three minutes need several cores in any design.
+
+## Designs on paper
+
+| Design | Why not |
+|---|---|
+| A gateway process beside the sequencer, following the log | It helps only where the operator puts it, and the sequencer moves. A snapshot's ticket must reach the log before any commit that waited for it, which between processes costs a hop again. |
+| One scheduler that hands statements to worker threads | The scheduler alone is about 1 µs a step, and every statement crosses threads twice. |
+| Several loops in the sequencer's process, each with its own lanes | Chosen. Only edges between loops and commits cross threads, and one queue orders tickets before commits. |
+| A cache of blocks of 16 or 256 keys, for ranges | A miss would move 1.6 kB or more. Short integer ranges are lists of keys instead, and other ranges go to the shards. |
+| A library cache | An entry may not be evicted before the shards have its commit, and eviction must repeat exactly in the simulator. |
+| Deadlines stored in the plan | A gate admits 65,000 steps ahead, so it already knows every near successor. No format had to change. |
+
+Not built, and so not measured: a full copy of the rows in place of the cache, and sending work that has slack to other machines.
+
+## Steps
+
+All on one otherwise idle machine of 32 cores, with `bench/replay`, three alternating runs each. Figures are thousands of requests a second over a whole
+run on new nodes, so they include compiling. hot-write has 5 million requests. hot-row has 15 million in the first table and 12 million in the second.
+
+| Change | hot-write | hot-row |
+|---|---|---|
+| Eight loops, cache and fetching ahead, arrival order, a sync for every turn | 141, 146, 159 | 326, 355, 399 |
+| With commits that have slack gathered, and admitting put off; still arrival order | 176, 172, 181 | |
+| With urgent steps first too (b3d202f) | 176, 190, 181 | 362, 365, 354 |
+| That, with "near" at 48 requests and not 256 | 178, 183, 185 | |
+| That, with twelve loops and half the window | | 394, 395, 381 |
+
+| Change | hot-row |
+|---|---|
+| As the first row above (df1e80a) | 326, 342, 372 |
+| Three queues, admitting only when nothing can run, plans found by identity (1ddb574) | 409, 410, 424 |
+| That, with no gathering, twelve loops, a window of 24 and early tenuring | 408, 379, 427 |
+| Twelve loops, that window and tenuring, and `--async-commit` | 693, 738, 732; warm 739, 870, 846 |
+
+So on hot-write, gathering commits and putting admission off gave about a fifth, and deadline order alone 3%, which is within the noise. On hot-row the
+later changes together gave a fifth. Those were not timed one by one. 1ddb574 has switches for arrival order and for eager syncs; both lost and were removed.
+
+## Where the time goes now
+
+The median commit takes 0.6 ms on one machine, where three voters share a disk, against 0.25 ms in the limits above. It usually waits for the sync
+under way, and then for its own. In hot-row nearly every transaction touches the hot row, so each write to it is a barrier. Between two barriers lie about 3,300
+requests, with a chain of about six commits. That is 3.6 ms of commits in a cycle of 7 ms, and little else can overlap them.
+
+With `--async-commit` the loops are the limit. A request costs about 9 µs there, not the 2 to 3 µs of the engine's own benchmark. In a profile of a
+crowded machine, statements took 32% of the loops' time, fetching ahead 18%, the rest of admitting 15%, and notices between loops 12%. The hottest
+methods only follow pointers: 2,000 plans and thousands of admitted steps for each loop do not fit in a core's cache.
+
+## Wrong guesses
+
+- We expected 6 µs a request and a million requests a second from eight loops. Memory latency made it 9 µs, and more loops add notices.
+- We expected deadline order to halve the commits' wait, by leaving the disk idle for the urgent one. But a quarter or so of all commits look urgent, so
+  the disk is still seldom idle. That share is an estimate. A true deadline needs the slack of the whole path behind a step, and not only of its next edge.
+- The first cache was a concurrent hash map with a linked queue for eviction: six objects a row. Young collections took 27 ms at the median. c4200d9 made it two
+  objects in a flat table. The gain was not timed by itself.
+- Figures from the shared machine were useless. The same build ran at 600,000 and at 60,000 requests a second within one run.
