@@ -89,6 +89,6 @@ Five changes to pgbench with 6 clients, on a loaded machine. None gave a mismatc
 | locks a table under its own `lock_timeout = 0` | 60.8 s, as an endless statement |
 
 The last has since been cut short. The gateway ends the run once its looks, a second apart, have shown one wait for longer than the replay's own timeout, which takes 5 s. It terminates
-the session, since code can catch a cancel.
+the session, since code can catch a cancel. At first any holder counted. That ended a run whose commit someone else held up for a while, although only a replayed session can be waiting for the waiter.
 
 A statement that is in doubt may lock other rows on an unchanged server too. Its timeout stays undecidable, unless it uses changed code.

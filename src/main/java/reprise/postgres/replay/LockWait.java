@@ -57,6 +57,10 @@ record LockWait(String lock, int holder, long request) {
     return request != 0;
   }
 
+  boolean isSurelyWithinReplay() {
+    return request > 0;
+  }
+
   @Override
   public String toString() {
     if (request == UNKNOWN) {

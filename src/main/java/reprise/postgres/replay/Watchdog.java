@@ -19,7 +19,8 @@ import reprise.runtime.Env;
  * long. It counts its own ticks, so that a stall of the gateway is not blamed on a statement.
  *
  * <p>A statement that runs far past its client's timeout, or seems never to end, ends the run. So
- * does a lock wait that outlasts the replay's own timeout, which the database's code can lift.
+ * does a wait for another of the replay's sessions that outlasts the replay's own timeout, which
+ * the database's code can lift. Anyone else's lock may yet be freed.
  *
  * <p>The server keeps its timeouts and sleeps by its wall clock, so one that is under way lasts
  * longer if that is set back. Such a lock wait is cancelled. Nothing can end a sleep without an
@@ -186,6 +187,8 @@ final class Watchdog implements AutoCloseable {
     LockWait wait = sight.waits.get(it.link.process);
     long waited = batch.noteWait(wait);
     if (waited > SessionSetup.LOCK_TIMEOUT.toMillis()
+        && wait != null
+        && wait.isSurelyWithinReplay()
         && state == State.FREE
         && !ticket.unordered()) {
       abandon(it.link, Waits.describeAdded(batch, ticket, ""));
