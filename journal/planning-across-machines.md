@@ -29,16 +29,18 @@ Seconds at which each stage ended, for hot-row on new nodes of virtual machines 
 |---|---|---|---|---|---|---|
 | Intermediates stay on the planners (cf8cd60) | 16 | 4.2 | 7.5 | 11.8 | 16.7 | 61 |
 | The replay starts from a draft (48e140f) | 16 | 7 | 11 | 16.5 | 21 | 27.5 |
-| Blocks read once and early, chunks stay put, no backups, 128 parts (b00b2b3) | 32 | 7 | 10 | 12.7 | 15.3 | 19 to 20 |
+| Blocks read once and early, chunks stay put, no backups, 128 parts (b00b2b3) | 16 | 5.6 | 8.7 | 11 | 13.5 | 18 |
+| The same | 32 | 7 | 10 | 12.7 | 15.3 | 19 to 20 |
 
-The release was not run on these machines. The four changes of the last row were not timed apart, nor apart from the doubled planners.
+The release was not run on these machines. The four changes of the third row were not timed apart, and its runs had later commits too.
+Twice the planners gain nothing, so cores are not the limit.
 
 **Intermediates.** With 27 million requests on one machine, the recorders wrote 68 bytes a request where they had written 132, for the same
 digest. Wall time there stayed at 12.3 s: a recorder on the same machine was never the limit.
 
 **Backups.** The first version kept one copy (6e23fae). A test that kills the only busy planner then saw all its finished tasks run again, which the
 guarantees rule out. So a second planner got a copy, sent after the task had answered. That seemed free, and was not: the copies of one stage compete
-with the reads of the next. The two merges took 10 s with them on 16 planners, and 5.3 s without on 32. A lost planner costs its share of the work,
+with the reads of the next. The two merges took 10 s with them, and 4.8 s without them and with twice the parts. A lost planner costs its share of the work,
 so copies are now made only where that share is a quarter or more.
 
 **Drafts.** Storing the plan was 43 of the 61 s. A replay needs the pages and the digest, and neither two copies nor the critical path. The planners keep the pages
@@ -70,6 +72,6 @@ These were argued and not built.
 
 ## What is left
 
-Ordering ends at 7 s, of which 3 to 4 s pass before its first task has answered: the command starts, lists the blocks and connects, and the planners compile.
-The other stages take 2.5 to 4.5 s each, where their processor time would fit in one. No profile was taken on those machines, so compiling and first
+That is 18 s against a floor of about 10. Ordering ends at 5.6 s, of which 3.9 s pass before its first task has answered: the command starts, lists the blocks and connects, and the planners compile.
+The other stages take 2.3 to 4.5 s each, where their processor time would fit in one. No profile was taken on those machines, so compiling and first
 connections are a guess. Planners that had rehearsed before the seal would show it.
