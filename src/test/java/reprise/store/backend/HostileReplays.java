@@ -172,10 +172,22 @@ final class HostileReplays {
     sim.await(
         plans.edges(
             plan, (from, to) -> sources.computeIfAbsent(to, _ -> new ArrayList<>()).add(from)));
+    foldSnapshotNodes(sources);
     predecessors =
         LongStream.rangeClosed(1, requests.size())
             .mapToObj(id -> throughJoins(sources, id))
             .toList();
+  }
+
+  /** Requests run one at a time here, so a snapshot has been taken once its read has run. */
+  private void foldSnapshotNodes(Map<Long, List<Long>> sources) {
+    for (long id = 1; id <= requests.size(); id++) {
+      if (requests.get((int) id - 1).snapshotNode()) {
+        assertThat(sources.get(id)).hasSize(1).allMatch(node -> node > requests.size());
+        List<Long> awaited = sources.put(sources.get(id).getFirst(), List.of(id));
+        sources.put(id, awaited == null ? List.of() : awaited);
+      }
+    }
   }
 
   private int[] throughJoins(Map<Long, List<Long>> sources, long id) {
