@@ -98,7 +98,7 @@ class DeploymentIT {
 
       assertThat(cluster.run("restore", "c").expect(3).err()).contains("lacks the roles clerk");
       try (Connection direct = test.connect()) {
-        Rig.execute(direct, "CREATE ROLE clerk");
+        Rig.execute(direct, "CREATE ROLE clerk LOGIN");
       }
       JsonNode result = cluster.json("replay", "c", "--speed", "max");
       assertThat(result.get("verdict").asString()).isEqualTo("consistent");
@@ -125,7 +125,7 @@ class DeploymentIT {
         String capture =
             rig.capture(() -> Rig.run(boss, "INSERT INTO notes (body) VALUES ('') RETURNING who"));
         assertThat(rig.replay(capture).expect(3).toString()).contains("lacks the roles boss");
-        execute(rig.test, "CREATE ROLE boss SUPERUSER");
+        execute(rig.test, "CREATE ROLE boss LOGIN SUPERUSER");
         rig.expectConsistent(capture);
       }
     }
