@@ -55,6 +55,7 @@ Each loop now runs by itself ([simulator.md](simulator.md)), and seeds draw the 
 |---|---|
 | 700 seeds | A follower that caught up held 3 MB of entries in a heap of 2 MiB. The sequencer now sends at most an eighth of a heap ahead. |
 | 3,000 seeds after that: 7,257 runs, with 2,892 further attempts, 971 of them with async commits | Nothing |
+| 2,000 more on 83fd630, with 4,823 runs | Nothing |
 
 | Mutant | First seed that fails |
 |---|---|
@@ -64,5 +65,5 @@ Each loop now runs by itself ([simulator.md](simulator.md)), and seeds draw the 
 | `cache-eviction`: an uncommitted version is evicted | 9 |
 | `fencing`, which now also breaks the fence of the sequencer's own loops | 24 |
 | `local-lease` | 36 |
-| The cache ignores that a table was emptied | None of 150. It was not kept. `RowCacheTest` has such commits. |
+| The cache ignores that a table was emptied | None of 150. It was not kept. `RowCacheTest` catches it, in four of its five cases. |
 | A mark is confirmed before the queued snapshots are logged | None of 150. It was not kept. Any commit that such a snapshot must not see logs it first, so losing it may be harmless. |

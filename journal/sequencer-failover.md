@@ -35,6 +35,7 @@ kept its load average between 20 and 80. The figures are each fault's longest re
 | 69c59b6 | 1,249, 1,327, 1,383, 1,215 | 1,214, 1,371, 1,267, 1,113 | none in 96 s |
 | The voters' timeouts alone | 572, 440, 466, 498 | 691, 590, 564, 615 | none in 120 s |
 | With the three changes in the gateway | 489, 541, 429, 384 | 456, 431, 495, 496 | none in 120 s |
+| 73513cd, with the gateways' caches, at a load average of up to 95 | 466, 548, 427, 464 | 447, 487, 454, 425 | none in 120 s |
 
 The gateway's three changes were not timed apart. They matter for a pause, where nothing tells a gateway that its calls are lost.
 
