@@ -282,7 +282,12 @@ public final class Effects {
 
   /** Whether it is a query with an ORDER BY, and not the EXECUTE of one. */
   public boolean sortsItself() {
-    return !command.has(";", "execute") && !OrderBy.items(command).isEmpty();
+    return !isExecute() && !OrderBy.items(command).isEmpty();
+  }
+
+  /** An EXECUTE is read behind the statement that it runs. */
+  boolean isExecute() {
+    return command.has(";", "execute");
   }
 
   /** Whether it, or code that it reaches, has a command on roles, databases or the server. */

@@ -294,6 +294,7 @@ public final class Footprint {
   public boolean isDecidedAtBind() {
     return effects.verb == Verb.QUERY
         && QUERY_STARTS.stream().anyMatch(word -> effects.command.is(0, word))
+        && !effects.isExecute()
         && needs.isEmpty()
         && releases.isEmpty()
         && changesNothing()
