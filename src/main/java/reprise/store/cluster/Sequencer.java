@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
@@ -13,7 +12,6 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import reprise.model.ByteWriter;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.runtime.Env;
@@ -33,17 +31,12 @@ import reprise.store.kv.Ticket;
 import reprise.store.kv.Window;
 
 /**
- * Hands out snapshots and decides commits, for one term. The records of one turn of the loop become
- * one log entry. A ticket's snapshot is answered at once, and its record rides in the next entry.
+ * Hands out snapshots and decides commits, for one term. A ticket's snapshot is answered at once,
+ * and its record rides in the next log entry.
  */
 final class Sequencer {
   private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
   private static final Duration TICK = Duration.ofMillis(200);
-
-  /** How long commits that nobody waits for gather in one entry. */
-  private static final Duration GATHERING = Duration.ofMillis(1);
-
-  private static final int BATCH_BYTES = 1 << 20;
   private static final int TICKS_BETWEEN_CHECKPOINTS = 25;
 
   private final Env env;
@@ -54,30 +47,19 @@ final class Sequencer {
   private final ShardClient shards;
   private final Tuning tuning;
   private final Holds holds;
-  private final ArrayDeque<Unconfirmed> unconfirmed = new ArrayDeque<>();
+  private final Batcher batcher;
 
   /** The window whose roster each gateway is durably on. */
   private final Map<String, Window> enrolled = new HashMap<>();
-
-  private ByteWriter batch = new ByteWriter();
-  private long batchTimestamp;
-  private @Nullable CompletableFuture<Done> batchConfirmed;
 
   /** The last timestamp that is on two disks. Zero until this term has committed an entry. */
   private long confirmed;
 
   private RunAhead runAhead;
   private volatile @Nullable LocalAttempt local;
-  private boolean flushDue;
-  private Env.@Nullable Timer gathering;
-  private long lastOrigin;
   private long ticksToCheckpoint;
   private boolean checkpointing;
   private boolean stopped;
-
-  /** {@code completedOrigin}, unless 0, is where the log may begin once this is confirmed. */
-  private record Unconfirmed(
-      long index, long timestamp, long completedOrigin, CompletableFuture<Done> confirmed) {}
 
   Sequencer(
       Env env,
@@ -95,7 +77,7 @@ final class Sequencer {
     this.shards = shards;
     this.tuning = tuning;
     this.runAhead = new RunAhead(0, tuning.runAheadBytes());
-    this.batchTimestamp = ledger.timestamp();
+    this.batcher = new Batcher(env, leader, log, ledger.timestamp());
     long ticksToExpire = tuning.clientTimeout().dividedBy(TICK);
     this.holds = new Holds(ticksToExpire);
     // Nothing is collected at first, and the ledger is slow to write out until then.
@@ -109,12 +91,11 @@ final class Sequencer {
 
   /** Leaves every decision in the log, where it may or may not be committed. */
   void stop() {
-    flush();
+    batcher.stop();
     stopped = true;
     endLocal();
     runAhead.announce();
-    Failure deposed = Failure.unreachable("the store's sequencer changed");
-    unconfirmed.forEach(entry -> entry.confirmed().completeExceptionally(deposed));
+    batcher.failUnconfirmed(Failure.unreachable("the store's sequencer changed"));
   }
 
   /** Whether its ledger is known to hold every confirmed commit. */
@@ -173,7 +154,7 @@ final class Sequencer {
   CommitResult commitAsync(Commit commit) {
     requireRoom();
     CommitResult result = decide(commit);
-    gather();
+    batcher.gather();
     return result;
   }
 
@@ -295,101 +276,40 @@ final class Sequencer {
     requireRoom();
     try {
       T answer = decision.get();
-      return gather().thenApply(_ -> answer);
+      return batcher.gather().thenApply(_ -> answer);
     } catch (Failure refusal) {
-      return gather().thenCompose(_ -> failedFuture(refusal));
+      return batcher.gather().thenCompose(_ -> failedFuture(refusal));
     }
   }
 
   /** Takes the ledger's next record. */
   void record(LogRecord record) {
-    boolean origin = record instanceof LogRecord.Origin;
-    if (origin) {
-      flush();
-      lastOrigin = log.lastIndex() + 1;
-    }
-    Records.write(record, batch);
-    if (record instanceof LogRecord.Timed timed) {
-      batchTimestamp = timed.timestamp();
-    }
+    batcher.add(record);
     windowClock.observe(record);
     tellLocal(record);
-    if (record instanceof LogRecord.ImagesComplete
-        || (record instanceof LogRecord.Origin it && it.empty())) {
-      append(origin, lastOrigin);
-    } else if (origin || batch.size() >= BATCH_BYTES) {
-      append(origin, 0);
-    }
+    batcher.endEntryIfDue(record);
   }
 
   void committed() {
-    while (!unconfirmed.isEmpty() && unconfirmed.getFirst().index() <= leader.commitIndex()) {
-      Unconfirmed entry = unconfirmed.remove();
-      confirmed = entry.timestamp();
-      LocalAttempt attempt = local;
-      if (attempt != null) {
-        attempt.confirmed(confirmed);
-      }
-      if (entry.completedOrigin() > 0) {
-        leader.dropBefore(entry.completedOrigin());
-      }
-      entry.confirmed().complete(Done.DONE);
+    batcher.confirmCommitted(this::confirmUpTo);
+  }
+
+  private void confirmUpTo(long timestamp) {
+    confirmed = timestamp;
+    LocalAttempt attempt = local;
+    if (attempt != null) {
+      attempt.confirmed(timestamp);
     }
   }
 
   private CompletableFuture<Done> allConfirmed() {
-    CompletableFuture<Done> confirmation = gather();
+    CompletableFuture<Done> confirmation = batcher.gather();
     flushIfAwaited();
     return confirmation;
   }
 
-  /** Completes once all records so far are confirmed. */
-  private CompletableFuture<Done> gather() {
-    if (batch.size() == 0) {
-      return unconfirmed.isEmpty() ? Futures.done() : unconfirmed.getLast().confirmed();
-    }
-    if (batchConfirmed == null) {
-      batchConfirmed = new CompletableFuture<>();
-    }
-    if (!flushDue && gathering == null) {
-      gathering = env.schedule(GATHERING, this::flush);
-    }
-    return batchConfirmed;
-  }
-
-  /** Ends the entry with this turn of the loop, if an answer waits for it. */
   void flushIfAwaited() {
-    if (batchConfirmed != null && !flushDue) {
-      flushDue = true;
-      env.execute(
-          () -> {
-            flushDue = false;
-            flush();
-          });
-    }
-  }
-
-  private void flush() {
-    if (batch.size() > 0 && !stopped) {
-      append(false, 0);
-    }
-  }
-
-  private void append(boolean origin, long completedOrigin) {
-    CompletableFuture<Done> done =
-        batchConfirmed == null ? new CompletableFuture<>() : batchConfirmed;
-    byte[] payload = batch.toArray();
-    if (payload.length > 4 * BATCH_BYTES) {
-      batch = new ByteWriter();
-    }
-    batch.truncate(0);
-    if (gathering != null) {
-      gathering.cancel();
-      gathering = null;
-    }
-    batchConfirmed = null;
-    unconfirmed.add(new Unconfirmed(log.lastIndex() + 1, batchTimestamp, completedOrigin, done));
-    leader.append(origin, payload);
+    batcher.flushIfAwaited();
   }
 
   private void tick() {
@@ -410,7 +330,7 @@ final class Sequencer {
       }
       ledger.logWindowAge(windowClock::ageMicros);
     }
-    flush();
+    batcher.flush();
   }
 
   private void giveUpBelow(long horizon) {
@@ -422,11 +342,11 @@ final class Sequencer {
   /** Writes the state into the log again, rows from the shards, so that all before it can go. */
   private void checkpoint() {
     ticksToCheckpoint = TICKS_BETWEEN_CHECKPOINTS;
-    if (!ledger.beginCheckpoint(Entry.MAX_BYTES - BATCH_BYTES)) {
+    if (!ledger.beginCheckpoint(Entry.MAX_BYTES - Batcher.BATCH_BYTES)) {
       LOG.warn("the log cannot be shortened until an old snapshot is released");
       return;
     }
-    long origin = lastOrigin;
+    long origin = batcher.lastOrigin();
     checkpointing = true;
     LOG.info("checkpoint begun at entry {}, with {} bytes of log", origin, log.bytes());
     CompletableFuture<Done> copied =
@@ -455,7 +375,7 @@ final class Sequencer {
   }
 
   private CompletableFuture<Done> continuing(long origin, Runnable step) {
-    if (stopped || origin != lastOrigin) {
+    if (stopped || origin != batcher.lastOrigin()) {
       return failedFuture(Failure.failed("the store was reset, or its sequencer changed"));
     }
     step.run();
