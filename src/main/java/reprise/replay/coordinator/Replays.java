@@ -6,12 +6,10 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,16 +21,11 @@ import reprise.plan.read.PlanRepair;
 import reprise.replay.Cut;
 import reprise.replay.RowChanges;
 import reprise.replay.TestDatabase;
-import reprise.replay.protocol.GateControl;
-import reprise.replay.protocol.GateControl.Holding;
-import reprise.run.Checkpoint;
-import reprise.run.Mark;
 import reprise.run.RunInfo;
 import reprise.run.RunResult;
 import reprise.run.Runs;
 import reprise.run.Slice;
 import reprise.run.StatementName;
-import reprise.run.Timings;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
@@ -55,10 +48,10 @@ public final class Replays {
   private final RowChanges changes;
   private final TestDatabase database;
   private final TestGateways gateways;
+  private final Starter starter;
   private final Progress progress;
   private CompletableFuture<Done> interrupted = new CompletableFuture<>();
   private @Nullable List<StatementName> toAccept;
-  private boolean restored;
   private TestDatabase.@Nullable FinalState finalState;
 
   /** Those of the slice that is being run, if it is one, and any others that are known. */
@@ -73,6 +66,7 @@ public final class Replays {
     this.database = database;
     this.progress = progress;
     gateways = new TestGateways(env, cluster);
+    starter = new Starter(runs, database);
   }
 
   /** Has the run that is started or resumed next accept these statements, and no others. */
@@ -126,7 +120,7 @@ public final class Replays {
         };
     return clearTestSide(capture)
         .thenCompose(_ -> Futures.retry(env, Job.PATIENCE, () -> database.restore(capture, later)))
-        .thenRun(() -> restored = true);
+        .thenRun(starter::skipNextRestore);
   }
 
   /** Runs a new replay, up to request {@code until}. One that is refused leaves no run behind. */
@@ -134,7 +128,7 @@ public final class Replays {
     return clearTestSide(capture)
         .thenCompose(_ -> findCuts(capture, info))
         .thenCompose(_ -> create(capture, info, until))
-        .thenCompose(job -> untilInterrupted(info, toItsEnd(job, begin(job))));
+        .thenCompose(job -> untilInterrupted(info, toItsEnd(job, starter.begin(job))));
   }
 
   /**
@@ -149,7 +143,8 @@ public final class Replays {
     return gateways
         .clear()
         .thenCompose(_ -> create(capture, info, Long.MAX_VALUE))
-        .thenCompose(job -> toItsEnd(job, begin(job)).thenCompose(result -> rewound(job, result)));
+        .thenCompose(
+            job -> toItsEnd(job, starter.begin(job)).thenCompose(result -> rewound(job, result)));
   }
 
   /** Puts a slice's start in place ahead of {@link #startSlice}, on the same terms. */
@@ -227,7 +222,7 @@ public final class Replays {
   /** Takes a run over from its last checkpoint, whether its coordinator is dead or not. */
   public CompletableFuture<RunResult> resume(Manifest capture, RunInfo info, long until) {
     Function<Job, CompletableFuture<RunResult>> goOn =
-        job -> untilInterrupted(info, toItsEnd(job, takeOver(job)));
+        job -> untilInterrupted(info, toItsEnd(job, starter.takeOver(job)));
     // The coordinator may finish while this command claims the run, so it looks twice.
     return unlessFinished(
         info,
@@ -311,59 +306,6 @@ public final class Replays {
                     progress));
   }
 
-  private CompletableFuture<RunResult> begin(Job job) {
-    Manifest capture = job.capture();
-    boolean restore = job.info().restore() && !restored;
-    restored = false;
-    progress.update("preparing the test database", 0, 0, "");
-    return Futures.retry(
-            env,
-            Job.PATIENCE,
-            () ->
-                (restore
-                        ? job.database().restoreIf(job.log()::checkCurrent, capture, progress)
-                        : job.log().checkCurrent())
-                    .thenCompose(_ -> job.database().checkReady(capture)))
-        .thenCompose(_ -> Coordinator.beginAttempt(job, true))
-        .handle(
-            (attempt, error) ->
-                error == null
-                    ? atOrigin(job).thenCompose(it -> it.startIn(attempt))
-                    : notBegun(job, error))
-        .thenCompose(Function.identity());
-  }
-
-  private CompletableFuture<RunResult> notBegun(Job job, Throwable error) {
-    if (Failure.isRejection(error)) {
-      return job.log()
-          .checkCurrent()
-          .thenCompose(_ -> runs.delete(job.info().run()))
-          .thenCompose(_ -> failedFuture(error));
-    }
-    // A slice whose starting state is wrong must say so as its verdict.
-    return job.end() == null
-        ? failedFuture(error)
-        : atOrigin(job).thenCompose(it -> it.endWith(Coordinator.stoppedBy(error, false)));
-  }
-
-  private static CompletableFuture<Coordinator> atOrigin(Job job) {
-    return Ledger.origin(job).thenApply(origin -> new Coordinator(job, origin, Timings.none()));
-  }
-
-  private CompletableFuture<RunResult> takeOver(Job job) {
-    return gateways
-        .askAll(GateControl.FENCE, job.claim())
-        .thenCompose(
-            holdings ->
-                job.log()
-                    .recover()
-                    .thenCompose(
-                        last ->
-                            last.isEmpty() || last.get().standing().attempts() == 0
-                                ? gateways.clear().thenCompose(_ -> begin(job))
-                                : takeUp(job, last.get(), holdings)));
-  }
-
   /** A run whose requests can no longer be repeated starts over, under a new claim. */
   private CompletableFuture<RunResult> toItsEnd(Job job, CompletableFuture<RunResult> work) {
     var succession =
@@ -379,61 +321,9 @@ public final class Replays {
             result ->
                 result.attempts() > 1 && job.info().restore() && database.isLasting(result.reason())
                     ? claim(job.capture(), job.info(), job.until())
-                        .thenCompose(next -> toItsEnd(next, startOver(next, result.reason())))
+                        .thenCompose(
+                            next -> toItsEnd(next, starter.startOver(next, result.reason())))
                     : completedFuture(result)));
-  }
-
-  private CompletableFuture<RunResult> takeUp(
-      Job job, Checkpoint last, Map<String, Holding> holdings) {
-    Checkpoint.Standing standing = last.standing();
-    // Where it can, even a run with nothing left asks for an attempt, to learn of a restore since.
-    if (last.compared() == Mark.END.compared() && !database.canRepeat()) {
-      return coordinator(job, last)
-          .thenCompose(coordinator -> coordinator.endWith(new Ending.Complete()));
-    }
-    // A gateway that is only silent may still have sessions that cannot be made again.
-    Predicate<String> holds =
-        gateway ->
-            holdings.containsKey(gateway)
-                ? requireNonNull(holdings.get(gateway)).attempt().equals(standing.attempt())
-                : !database.canRepeat();
-    if (standing.gateways().stream().allMatch(holds)) {
-      return coordinator(job, last).thenCompose(Coordinator::carryOn);
-    }
-    return Coordinator.beginAttempt(job, false)
-        .handle(
-            (attempt, error) ->
-                error != null
-                    ? cannotGoOn(job, last, error)
-                    // The old coordinator is fenced only now, and may have saved more.
-                    : job.log()
-                        .recover()
-                        .thenCompose(latest -> coordinator(job, latest.orElseThrow()))
-                        .thenCompose(coordinator -> coordinator.startIn(attempt)))
-        .thenCompose(Function.identity());
-  }
-
-  /** A test store that has been restored or used since can still run it all again. */
-  private CompletableFuture<RunResult> cannotGoOn(Job job, Checkpoint last, Throwable error) {
-    if (!Failure.is(Failure.Kind.REFUSED, error)
-        || !database.canRepeat()
-        || !job.info().restore()) {
-      Ending ending = Coordinator.stoppedBy(error, database.canRepeat());
-      return coordinator(job, last).thenCompose(coordinator -> coordinator.endWith(ending));
-    }
-    return startOver(job, Failure.describe(error));
-  }
-
-  private CompletableFuture<RunResult> startOver(Job job, String why) {
-    LOG.warn("{}: starting the run over", why);
-    return Ledger.origin(job)
-        .thenCompose(job.log()::startOver)
-        .thenCompose(_ -> gateways.clear())
-        .thenCompose(_ -> begin(job));
-  }
-
-  private CompletableFuture<Coordinator> coordinator(Job job, Checkpoint from) {
-    return runs.timings(job.info().run()).thenApply(timings -> new Coordinator(job, from, timings));
   }
 
   private CompletableFuture<?> clearTestSide(Manifest capture) {

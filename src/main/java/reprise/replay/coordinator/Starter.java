@@ -1,0 +1,148 @@
+package reprise.replay.coordinator;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reprise.capture.Manifest;
+import reprise.model.Failure;
+import reprise.replay.TestDatabase;
+import reprise.replay.protocol.GateControl;
+import reprise.replay.protocol.GateControl.Holding;
+import reprise.run.Checkpoint;
+import reprise.run.Mark;
+import reprise.run.RunResult;
+import reprise.run.Runs;
+import reprise.run.Timings;
+import reprise.runtime.Futures;
+
+/** Gets a claimed run's coordinator going, from the beginning or from where another left off. */
+final class Starter {
+  private static final Logger LOG = LoggerFactory.getLogger(Starter.class);
+
+  private final Runs runs;
+  private final TestDatabase database;
+  private boolean restored;
+
+  Starter(Runs runs, TestDatabase database) {
+    this.runs = runs;
+    this.database = database;
+  }
+
+  /** The base is in place already for the run that begins next. */
+  void skipNextRestore() {
+    restored = true;
+  }
+
+  CompletableFuture<RunResult> begin(Job job) {
+    Manifest capture = job.capture();
+    boolean restore = job.info().restore() && !restored;
+    restored = false;
+    job.progress().update("preparing the test database", 0, 0, "");
+    return Futures.retry(
+            job.env(),
+            Job.PATIENCE,
+            () ->
+                (restore
+                        ? job.database().restoreIf(job.log()::checkCurrent, capture, job.progress())
+                        : job.log().checkCurrent())
+                    .thenCompose(_ -> job.database().checkReady(capture)))
+        .thenCompose(_ -> Coordinator.beginAttempt(job, true))
+        .handle(
+            (attempt, error) ->
+                error == null
+                    ? atOrigin(job).thenCompose(it -> it.startIn(attempt))
+                    : notBegun(job, error))
+        .thenCompose(Function.identity());
+  }
+
+  private CompletableFuture<RunResult> notBegun(Job job, Throwable error) {
+    if (Failure.isRejection(error)) {
+      return job.log()
+          .checkCurrent()
+          .thenCompose(_ -> runs.delete(job.info().run()))
+          .thenCompose(_ -> failedFuture(error));
+    }
+    // A slice whose starting state is wrong must say so as its verdict.
+    return job.end() == null
+        ? failedFuture(error)
+        : atOrigin(job).thenCompose(it -> it.endWith(Coordinator.stoppedBy(error, false)));
+  }
+
+  private static CompletableFuture<Coordinator> atOrigin(Job job) {
+    return Ledger.origin(job).thenApply(origin -> new Coordinator(job, origin, Timings.none()));
+  }
+
+  /** Fences the run's earlier coordinator, and goes on from its last checkpoint. */
+  CompletableFuture<RunResult> takeOver(Job job) {
+    return job.gateways()
+        .askAll(GateControl.FENCE, job.claim())
+        .thenCompose(
+            holdings ->
+                job.log()
+                    .recover()
+                    .thenCompose(
+                        last ->
+                            last.isEmpty() || last.get().standing().attempts() == 0
+                                ? job.gateways().clear().thenCompose(_ -> begin(job))
+                                : takeUp(job, last.get(), holdings)));
+  }
+
+  private CompletableFuture<RunResult> takeUp(
+      Job job, Checkpoint last, Map<String, Holding> holdings) {
+    Checkpoint.Standing standing = last.standing();
+    // Where it can, even a run with nothing left asks for an attempt, to learn of a restore since.
+    if (last.compared() == Mark.END.compared() && !database.canRepeat()) {
+      return coordinator(job, last)
+          .thenCompose(coordinator -> coordinator.endWith(new Ending.Complete()));
+    }
+    // A gateway that is only silent may still have sessions that cannot be made again.
+    Predicate<String> holds =
+        gateway ->
+            holdings.containsKey(gateway)
+                ? requireNonNull(holdings.get(gateway)).attempt().equals(standing.attempt())
+                : !database.canRepeat();
+    if (standing.gateways().stream().allMatch(holds)) {
+      return coordinator(job, last).thenCompose(Coordinator::carryOn);
+    }
+    return Coordinator.beginAttempt(job, false)
+        .handle(
+            (attempt, error) ->
+                error != null
+                    ? cannotGoOn(job, last, error)
+                    // The old coordinator is fenced only now, and may have saved more.
+                    : job.log()
+                        .recover()
+                        .thenCompose(latest -> coordinator(job, latest.orElseThrow()))
+                        .thenCompose(coordinator -> coordinator.startIn(attempt)))
+        .thenCompose(Function.identity());
+  }
+
+  /** A test store that has been restored or used since can still run it all again. */
+  private CompletableFuture<RunResult> cannotGoOn(Job job, Checkpoint last, Throwable error) {
+    if (!Failure.is(Failure.Kind.REFUSED, error)
+        || !database.canRepeat()
+        || !job.info().restore()) {
+      Ending ending = Coordinator.stoppedBy(error, database.canRepeat());
+      return coordinator(job, last).thenCompose(coordinator -> coordinator.endWith(ending));
+    }
+    return startOver(job, Failure.describe(error));
+  }
+
+  CompletableFuture<RunResult> startOver(Job job, String why) {
+    LOG.warn("{}: starting the run over", why);
+    return Ledger.origin(job)
+        .thenCompose(job.log()::startOver)
+        .thenCompose(_ -> job.gateways().clear())
+        .thenCompose(_ -> begin(job));
+  }
+
+  private CompletableFuture<Coordinator> coordinator(Job job, Checkpoint from) {
+    return runs.timings(job.info().run()).thenApply(timings -> new Coordinator(job, from, timings));
+  }
+}
