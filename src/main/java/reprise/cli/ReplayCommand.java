@@ -4,19 +4,15 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import reprise.capture.CaptureSource;
 import reprise.capture.Captures;
@@ -34,17 +30,14 @@ import reprise.report.Report;
 import reprise.report.Reports;
 import reprise.report.TerminalText;
 import reprise.run.AcceptFile;
-import reprise.run.Counts;
 import reprise.run.RunInfo;
 import reprise.run.RunResult;
 import reprise.run.RunResult.Verdict;
 import reprise.run.Runs;
 import reprise.run.Slice;
 import reprise.run.StatementName;
-import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
-import reprise.store.kv.PlantedFault;
 import reprise.vault.Vault;
 import reprise.vault.Vaults;
 
@@ -55,163 +48,19 @@ final class ReplayCommand extends ClusterCommand {
   @Parameters(paramLabel = "NAME", description = "The capture's name.")
   String name;
 
-  @Option(
-      names = "--speed",
-      paramLabel = "X|max",
-      description = "Times production's pace, or flat out. The default is 1.")
-  @Nullable String speed;
-
-  @Option(names = "--skip-idle", description = "Cut short the pauses in which no request ran.")
-  boolean skipIdle;
-
-  @Option(
-      names = "--no-restore",
-      description = "Use the test database as it is. Its rows must be the capture's base.")
-  boolean noRestore;
-
-  @Option(
-      names = "--unordered",
-      description = "Ignore the graph, as a speed baseline. The verdict is inconclusive.")
-  boolean unordered;
-
-  @Option(
-      names = "--async-commit",
-      description =
-          "Let the test database confirm commits before they are durable. It is faster, and does"
-              + " not test the disks.")
-  boolean asyncCommit;
-
-  @Option(
-      names = "--inject",
-      paramLabel = "BUG",
-      description =
-          "Plant a fault in the test store: stale-read, lost-write, phantom or slow:TABLE:PERCENT.")
-  String fault = "";
-
-  @Option(
-      names = "--accept",
-      paramLabel = "FILE",
-      description =
-          "Accept the undecidable statements that the file names. A run writes such a list, for you"
-              + " to review.")
-  @Nullable Path acceptFile;
-
-  @Option(
-      names = "--allow-undecidable",
-      paramLabel = "PERCENT",
-      description =
-          "The share of requests that may be undecidable in a consistent run, whatever their"
-              + " statements. Prefer --accept.")
-  double allowUndecidable;
-
-  @Option(
-      names = "--slices",
-      paramLabel = "N",
-      description =
-          "Cut the capture into N slices, and replay them on all the test databases at once.")
-  @Nullable Integer slices;
-
-  @Option(
-      names = "--from",
-      paramLabel = "REQUEST",
-      description = "Start with this request's transaction, on the rows that production had then.")
-  @Nullable Long from;
-
-  @Option(
-      names = "--until",
-      paramLabel = "REQUEST",
-      description =
-          "Stop after this request. The run can be resumed. With --from, it ends the stretch.")
-  long until = Long.MAX_VALUE;
-
-  @Option(
-      names = "--resume",
-      description = "Finish the capture's last run, with the options that it began with.")
-  boolean resume;
-
-  @Mixin ReplayCommands.Trust trust = new ReplayCommands.Trust();
+  @Mixin ReplayOptions options = new ReplayOptions();
 
   private CompletableFuture<?> planStored = Futures.done();
 
-  /** What {@code --json} prints. */
-  record Summary(
-      @Nullable String run,
-      Verdict verdict,
-      String reason,
-      @Nullable Slice stretch,
-      int slices,
-      long requests,
-      long reads,
-      long readsCompared,
-      long mismatches,
-      long undecidable,
-      long interrupted,
-      RunResult.FinalState finalState,
-      double seconds,
-      long longestStallMs,
-      int takeovers,
-      int attempts,
-      boolean asyncCommit,
-      @Nullable String report,
-      @Nullable String undecidableList) {
-
-    static Summary of(String run, RunResult result, Reports.Written<Report> written) {
-      Counts counts = result.counts();
-      return new Summary(
-          run,
-          result.verdict(),
-          result.reason(),
-          written.content().stretch(),
-          written.content().slices(),
-          counts.requests(),
-          counts.reads(),
-          counts.readsCompared(),
-          counts.mismatches(),
-          counts.undecidable(),
-          counts.interrupted(),
-          result.finalState(),
-          result.seconds(),
-          result.longestStallMs(),
-          result.takeovers(),
-          result.attempts(),
-          written.content().asyncCommit(),
-          written.html().toString(),
-          written.content().undecidableList());
-    }
-
-    static Summary refused(String reason) {
-      return new Summary(
-          null,
-          Verdict.REFUSED,
-          reason,
-          null,
-          0,
-          0,
-          0,
-          0,
-          0,
-          0,
-          0,
-          RunResult.FinalState.UNKNOWN,
-          0,
-          0,
-          0,
-          0,
-          false,
-          null,
-          null);
-    }
-  }
-
   @Override
   CompletableFuture<Reply> run(Context context) {
-    checkOptions(context.cluster());
+    options.check(context.cluster());
     Env env = context.env();
     Vault vault = Vaults.connect(env, context.cluster());
-    Replays replays = ReplayCommands.replays(context, vault, trust);
+    Replays replays = ReplayCommands.replays(context, vault, options.trust);
     var fleet = new Fleet(env, context.cluster(), vault, Roles::testDatabase, context.progress());
-    if (acceptFile != null) {
-      List<StatementName> accepted = AcceptFile.read(acceptFile);
+    if (options.acceptFile != null) {
+      List<StatementName> accepted = AcceptFile.read(options.acceptFile);
       replays.accept(accepted);
       fleet.accept(accepted);
     }
@@ -221,10 +70,10 @@ final class ReplayCommand extends ClusterCommand {
         .thenCompose(
             capture -> {
               Replays.checkReplayable(capture, context.cluster());
-              checkSlowTable(capture);
+              options.checkSlowTable(capture);
               nameCaveats(capture);
               var session = new Session(context, vault, capture, replays, fleet);
-              return resume ? goOn(session) : begin(session);
+              return options.resume ? goOn(session) : begin(session);
             })
         .exceptionallyCompose(
             error ->
@@ -232,7 +81,7 @@ final class ReplayCommand extends ClusterCommand {
                     ? completedFuture(
                         new Reply(
                             Verdict.REFUSED.exitCode,
-                            Summary.refused(Failure.describe(error)),
+                            ReplaySummary.refused(Failure.describe(error)),
                             "Refused: " + Failure.describe(error)))
                     : failedFuture(error));
   }
@@ -245,16 +94,16 @@ final class ReplayCommand extends ClusterCommand {
     Instant now = Instant.ofEpochMilli(env.wallMicros() / 1000);
     String run = new Runs(env, in.vault).newName(now);
     Supplier<CompletableFuture<RunInfo>> plan =
-        () -> plan(in).thenCompose(built -> narrowed(newRun(run, now, built), in));
-    return (slices != null
+        () -> plan(in).thenCompose(built -> narrowed(options.newRun(run, name, now, built), in));
+    return (options.slices != null
             ? in.fleet.start(
                 in.capture,
                 run,
-                slices,
+                options.slices,
                 () -> plan.get().whenComplete((_, _) -> windDownOnInterrupt(in, true)))
             : planAndRestore(in, plan)
                 .whenComplete((_, _) -> windDownOnInterrupt(in, false))
-                .thenCompose(info -> in.replays.start(in.capture, info, stopAfter())))
+                .thenCompose(info -> in.replays.start(in.capture, info, options.stopAfter())))
         .thenCompose(result -> planStored.thenCompose(_ -> checkAndReport(in, run, result)));
   }
 
@@ -283,7 +132,7 @@ final class ReplayCommand extends ClusterCommand {
         .thenCompose(
             found -> {
               CompletableFuture<RunInfo> planned = plan.get();
-              return found.isPresent() || noRestore || from != null
+              return found.isPresent() || options.noRestore || options.from != null
                   ? planned
                   : in.replays.restoreDuring(planned, in.capture).thenCompose(_ -> planned);
             });
@@ -292,13 +141,13 @@ final class ReplayCommand extends ClusterCommand {
   private CompletableFuture<Reply> goOn(Session in) {
     return in.replays
         .resumable(in.capture)
-        .thenApply(this::checkSameOptions)
+        .thenApply(options::checkSameAs)
         .thenCompose(
             info -> {
               windDownOnInterrupt(in, info.slices() > 0);
               return (info.slices() > 0
                       ? in.fleet.resume(in.capture, info)
-                      : in.replays.resume(in.capture, info, stopAfter()))
+                      : in.replays.resume(in.capture, info, options.stopAfter()))
                   .thenCompose(result -> checkAndReport(in, info.run(), result));
             });
   }
@@ -307,111 +156,16 @@ final class ReplayCommand extends ClusterCommand {
     in.context.onInterrupt(sliced ? in.fleet::interrupt : in.replays::interrupt);
   }
 
-  private long stopAfter() {
-    return from == null ? until : Long.MAX_VALUE;
-  }
-
-  private void checkSlices() {
-    if (slices != null && (slices < 1 || slices > Fleet.MOST_SLICES)) {
-      throw Failure.badInput("--slices takes a number from 1 to " + Fleet.MOST_SLICES);
-    }
-    if (slices != null && (from != null || until != Long.MAX_VALUE || noRestore || unordered)) {
-      throw Failure.badInput(
-          "--slices restores each slice's rows and replays the whole capture in order, so it"
-              + " cannot take --from, --until, --no-restore or --unordered");
-    }
-  }
-
-  private void checkOptions(Cluster cluster) {
-    speedFactor();
-    checkSlices();
-    if (!(allowUndecidable >= 0 && allowUndecidable <= 100)) {
-      throw Failure.badInput("--allow-undecidable takes a percentage from 0 to 100");
-    }
-    if (noRestore && !trust.names.isEmpty()) {
-      throw Failure.badInput("--trust takes effect in a restore: give it to `reprise restore`");
-    }
-    if (until < 1) {
-      throw Failure.badInput("--until takes a request ID, from 1");
-    }
-    if (from != null && (from < 1 || from > until)) {
-      throw Failure.badInput("--from takes a request ID, from 1 up to that of --until");
-    }
-    if (from != null && noRestore) {
-      throw Failure.badInput(
-          "--from restores the rows that production had at that request, so it cannot take"
-              + " --no-restore");
-    }
-    if (!fault.isEmpty()) {
-      if (cluster.usesPostgres()) {
-        throw Failure.badInput(
-            "--inject plants a fault in the test store, and this cluster tests PostgreSQL");
-      }
-      PlantedFault.parse(fault, 0);
-    }
-  }
-
-  private void checkSlowTable(Manifest capture) {
-    PlantedFault planted = PlantedFault.parse(fault, 0);
-    if (planted != null
-        && planted.kind() == PlantedFault.Kind.SLOW
-        && Stream.of(capture.opening().digests(), requireNonNull(capture.closing()).digests())
-            .noneMatch(digests -> digests.tables().containsKey(planted.slowTable()))) {
-      throw Failure.badInput(
-          name + " has no rows in a table named '" + planted.slowTable() + "' to slow down");
-    }
-  }
-
-  /** 0 for flat out. */
-  private double speedFactor() {
-    if (speed == null) {
-      return 1;
-    }
-    if (speed.equals("max")) {
-      return 0;
-    }
-    if (!speed.matches("\\d*\\.?\\d+") || Double.parseDouble(speed) < 0.001) {
-      throw Failure.badInput("--speed takes max, or a number from 0.001 up, not '" + speed + "'");
-    }
-    return Double.parseDouble(speed);
-  }
-
-  private RunInfo checkSameOptions(RunInfo info) {
-    boolean differs =
-        (speed != null && speedFactor() != info.speed())
-            || (!fault.isEmpty() && !fault.equals(info.fault()))
-            || (allowUndecidable != 0 && allowUndecidable != info.allowUndecidable())
-            || (unordered && !info.unordered())
-            || (asyncCommit && !info.asyncCommit())
-            || (skipIdle && !info.skipIdle())
-            || (noRestore && info.restore())
-            || (slices != null && Math.min(slices, info.plan().requests()) != info.slices())
-            || (until != Long.MAX_VALUE && info.slices() > 0)
-            || (from != null && !isSameStretch(info, from));
-    if (differs) {
-      throw Failure.badInput(
-          "run " + info.run() + " began with other options; give --resume alone to keep them");
-    }
-    return info;
-  }
-
-  private boolean isSameStretch(RunInfo info, long request) {
-    Slice slice = info.slice();
-    return slice != null
-        && slice.from() <= request
-        && slice.until() == Math.min(until, info.plan().requests());
-  }
-
   /** A slice judges the transactions that begin in it, so it starts where the request's does. */
   private CompletableFuture<RunInfo> narrowed(RunInfo whole, Session in) {
-    if (from == null) {
+    if (options.from == null) {
       return completedFuture(whole);
     }
     var traces = new ArrayList<Trace>();
-    long last = Math.min(until, whole.plan().requests());
+    long last = Math.min(options.until, whole.plan().requests());
     return new PlanRepair(in.context.env(), in.context.cluster(), in.vault)
         .plans()
-        .trace(whole.plan(), in.capture, new long[] {from}, traces::add)
+        .trace(whole.plan(), in.capture, new long[] {options.from}, traces::add)
         .thenApply(_ -> whole.withSlice(new Slice(traces.getFirst().transaction(), last)));
   }
 
@@ -430,23 +184,8 @@ final class ReplayCommand extends ClusterCommand {
     }
   }
 
-  private RunInfo newRun(String run, Instant now, Plan plan) {
-    return new RunInfo(
-            run,
-            name,
-            plan,
-            now,
-            !noRestore,
-            speedFactor(),
-            skipIdle,
-            unordered,
-            fault,
-            allowUndecidable)
-        .withAsyncCommit(asyncCommit);
-  }
-
   private CompletableFuture<Reply> checkAndReport(Session in, String run, RunResult result) {
-    return ReplayCommands.control(in.context, in.vault, trust)
+    return ReplayCommands.control(in.context, in.vault, options.trust)
         .map(
             control -> {
               in.context.onInterrupt(control::interrupt);
@@ -478,7 +217,7 @@ final class ReplayCommand extends ClusterCommand {
     }
     return new Reply(
         result.verdict().exitCode,
-        Summary.of(run, result, written),
+        ReplaySummary.of(run, result, written),
         text + advice + "\nReport: " + written.html());
   }
 }

@@ -1,0 +1,210 @@
+package reprise.cli;
+
+import static java.util.Objects.requireNonNull;
+
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import reprise.capture.Manifest;
+import reprise.model.Failure;
+import reprise.plan.format.Plan;
+import reprise.replay.fleet.Fleet;
+import reprise.run.RunInfo;
+import reprise.run.Slice;
+import reprise.runtime.Cluster;
+import reprise.store.kv.PlantedFault;
+
+/** The options of {@code replay}, and which of them go together. */
+final class ReplayOptions {
+  @Option(
+      names = "--speed",
+      paramLabel = "X|max",
+      description = "Times production's pace, or flat out. The default is 1.")
+  @Nullable String speed;
+
+  @Option(names = "--skip-idle", description = "Cut short the pauses in which no request ran.")
+  boolean skipIdle;
+
+  @Option(
+      names = "--no-restore",
+      description = "Use the test database as it is. Its rows must be the capture's base.")
+  boolean noRestore;
+
+  @Option(
+      names = "--unordered",
+      description = "Ignore the graph, as a speed baseline. The verdict is inconclusive.")
+  boolean unordered;
+
+  @Option(
+      names = "--async-commit",
+      description =
+          "Let the test database confirm commits before they are durable. It is faster, and does"
+              + " not test the disks.")
+  boolean asyncCommit;
+
+  @Option(
+      names = "--inject",
+      paramLabel = "BUG",
+      description =
+          "Plant a fault in the test store: stale-read, lost-write, phantom or slow:TABLE:PERCENT.")
+  String fault = "";
+
+  @Option(
+      names = "--accept",
+      paramLabel = "FILE",
+      description =
+          "Accept the undecidable statements that the file names. A run writes such a list, for you"
+              + " to review.")
+  @Nullable Path acceptFile;
+
+  @Option(
+      names = "--allow-undecidable",
+      paramLabel = "PERCENT",
+      description =
+          "The share of requests that may be undecidable in a consistent run, whatever their"
+              + " statements. Prefer --accept.")
+  double allowUndecidable;
+
+  @Option(
+      names = "--slices",
+      paramLabel = "N",
+      description =
+          "Cut the capture into N slices, and replay them on all the test databases at once.")
+  @Nullable Integer slices;
+
+  @Option(
+      names = "--from",
+      paramLabel = "REQUEST",
+      description = "Start with this request's transaction, on the rows that production had then.")
+  @Nullable Long from;
+
+  @Option(
+      names = "--until",
+      paramLabel = "REQUEST",
+      description =
+          "Stop after this request. The run can be resumed. With --from, it ends the stretch.")
+  long until = Long.MAX_VALUE;
+
+  @Option(
+      names = "--resume",
+      description = "Finish the capture's last run, with the options that it began with.")
+  boolean resume;
+
+  @Mixin ReplayCommands.Trust trust = new ReplayCommands.Trust();
+
+  long stopAfter() {
+    return from == null ? until : Long.MAX_VALUE;
+  }
+
+  private void checkSlices() {
+    if (slices != null && (slices < 1 || slices > Fleet.MOST_SLICES)) {
+      throw Failure.badInput("--slices takes a number from 1 to " + Fleet.MOST_SLICES);
+    }
+    if (slices != null && (from != null || until != Long.MAX_VALUE || noRestore || unordered)) {
+      throw Failure.badInput(
+          "--slices restores each slice's rows and replays the whole capture in order, so it"
+              + " cannot take --from, --until, --no-restore or --unordered");
+    }
+  }
+
+  void check(Cluster cluster) {
+    speedFactor();
+    checkSlices();
+    if (!(allowUndecidable >= 0 && allowUndecidable <= 100)) {
+      throw Failure.badInput("--allow-undecidable takes a percentage from 0 to 100");
+    }
+    if (noRestore && !trust.names.isEmpty()) {
+      throw Failure.badInput("--trust takes effect in a restore: give it to `reprise restore`");
+    }
+    if (until < 1) {
+      throw Failure.badInput("--until takes a request ID, from 1");
+    }
+    if (from != null && (from < 1 || from > until)) {
+      throw Failure.badInput("--from takes a request ID, from 1 up to that of --until");
+    }
+    if (from != null && noRestore) {
+      throw Failure.badInput(
+          "--from restores the rows that production had at that request, so it cannot take"
+              + " --no-restore");
+    }
+    if (!fault.isEmpty()) {
+      if (cluster.usesPostgres()) {
+        throw Failure.badInput(
+            "--inject plants a fault in the test store, and this cluster tests PostgreSQL");
+      }
+      PlantedFault.parse(fault, 0);
+    }
+  }
+
+  void checkSlowTable(Manifest capture) {
+    PlantedFault planted = PlantedFault.parse(fault, 0);
+    if (planted != null
+        && planted.kind() == PlantedFault.Kind.SLOW
+        && Stream.of(capture.opening().digests(), requireNonNull(capture.closing()).digests())
+            .noneMatch(digests -> digests.tables().containsKey(planted.slowTable()))) {
+      throw Failure.badInput(
+          capture.name()
+              + " has no rows in a table named '"
+              + planted.slowTable()
+              + "' to slow down");
+    }
+  }
+
+  /** 0 for flat out. */
+  private double speedFactor() {
+    if (speed == null) {
+      return 1;
+    }
+    if (speed.equals("max")) {
+      return 0;
+    }
+    if (!speed.matches("\\d*\\.?\\d+") || Double.parseDouble(speed) < 0.001) {
+      throw Failure.badInput("--speed takes max, or a number from 0.001 up, not '" + speed + "'");
+    }
+    return Double.parseDouble(speed);
+  }
+
+  RunInfo checkSameAs(RunInfo info) {
+    boolean differs =
+        (speed != null && speedFactor() != info.speed())
+            || (!fault.isEmpty() && !fault.equals(info.fault()))
+            || (allowUndecidable != 0 && allowUndecidable != info.allowUndecidable())
+            || (unordered && !info.unordered())
+            || (asyncCommit && !info.asyncCommit())
+            || (skipIdle && !info.skipIdle())
+            || (noRestore && info.restore())
+            || (slices != null && Math.min(slices, info.plan().requests()) != info.slices())
+            || (until != Long.MAX_VALUE && info.slices() > 0)
+            || (from != null && !isSameStretch(info, from));
+    if (differs) {
+      throw Failure.badInput(
+          "run " + info.run() + " began with other options; give --resume alone to keep them");
+    }
+    return info;
+  }
+
+  private boolean isSameStretch(RunInfo info, long request) {
+    Slice slice = info.slice();
+    return slice != null
+        && slice.from() <= request
+        && slice.until() == Math.min(until, info.plan().requests());
+  }
+
+  RunInfo newRun(String run, String capture, Instant now, Plan plan) {
+    return new RunInfo(
+            run,
+            capture,
+            plan,
+            now,
+            !noRestore,
+            speedFactor(),
+            skipIdle,
+            unordered,
+            fault,
+            allowUndecidable)
+        .withAsyncCommit(asyncCommit);
+  }
+}

@@ -1,0 +1,79 @@
+package reprise.cli;
+
+import org.jspecify.annotations.Nullable;
+import reprise.report.Report;
+import reprise.report.Reports;
+import reprise.run.Counts;
+import reprise.run.RunResult;
+import reprise.run.RunResult.Verdict;
+import reprise.run.Slice;
+
+/** What {@code replay --json} prints. */
+record ReplaySummary(
+    @Nullable String run,
+    Verdict verdict,
+    String reason,
+    @Nullable Slice stretch,
+    int slices,
+    long requests,
+    long reads,
+    long readsCompared,
+    long mismatches,
+    long undecidable,
+    long interrupted,
+    RunResult.FinalState finalState,
+    double seconds,
+    long longestStallMs,
+    int takeovers,
+    int attempts,
+    boolean asyncCommit,
+    @Nullable String report,
+    @Nullable String undecidableList) {
+
+  static ReplaySummary of(String run, RunResult result, Reports.Written<Report> written) {
+    Counts counts = result.counts();
+    return new ReplaySummary(
+        run,
+        result.verdict(),
+        result.reason(),
+        written.content().stretch(),
+        written.content().slices(),
+        counts.requests(),
+        counts.reads(),
+        counts.readsCompared(),
+        counts.mismatches(),
+        counts.undecidable(),
+        counts.interrupted(),
+        result.finalState(),
+        result.seconds(),
+        result.longestStallMs(),
+        result.takeovers(),
+        result.attempts(),
+        written.content().asyncCommit(),
+        written.html().toString(),
+        written.content().undecidableList());
+  }
+
+  static ReplaySummary refused(String reason) {
+    return new ReplaySummary(
+        null,
+        Verdict.REFUSED,
+        reason,
+        null,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        RunResult.FinalState.UNKNOWN,
+        0,
+        0,
+        0,
+        0,
+        false,
+        null,
+        null);
+  }
+}
