@@ -1,4 +1,5 @@
 """Runs commands on a fresh local cluster, for the benchmarks in this folder."""
+import collections
 import contextlib
 import json
 import os
@@ -45,14 +46,13 @@ def metric(node, name):
         return next(float(line.split()[-1]) for line in page.read().decode().splitlines() if line.startswith(name))
 
 
-def cpu_micros(node, thread=None):
-    """How long a node's threads, or those of one name, have had a core."""
-    total = 0
+def cpu_micros(node):
+    """How long a node's threads have had a core, by their name. It includes the time that idle loops poll."""
+    used = collections.Counter()
     for task in pathlib.Path(f"/proc/{node['pid']}/task").glob("*"):
         with contextlib.suppress(OSError):
-            if thread in (None, (task / "comm").read_text().strip()):
-                total += int((task / "schedstat").read_text().split()[0]) / 1000
-    return total
+            used[(task / "comm").read_text().strip()] += int((task / "schedstat").read_text().split()[0]) / 1000
+    return used
 
 
 @contextlib.contextmanager
