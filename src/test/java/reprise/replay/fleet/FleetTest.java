@@ -7,6 +7,7 @@ import static reprise.run.RunResult.Verdict.CONSISTENT;
 import static reprise.run.RunResult.Verdict.INCONCLUSIVE;
 import static reprise.run.RunResult.Verdict.REGRESSIONS;
 
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +15,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import reprise.model.Failure;
+import reprise.replay.TestDatabase;
 import reprise.replay.protocol.GateControl.Wish;
 import reprise.run.RunInfo;
 import reprise.run.RunResult;
@@ -46,6 +49,26 @@ class FleetTest {
     assertThat(fleet.await(REGRESSIONS).counts().mismatches()).isPositive();
     fleet.start(0, "");
     fleet.await(CONSISTENT);
+  }
+
+  @Test
+  void cutsThatFailTheirCheckMakeTheRunInconclusive() {
+    var fleet = new SimulatedFleet(8);
+    fleet.backend =
+        (_, _) ->
+            (TestDatabase)
+                Proxy.newProxyInstance(
+                    getClass().getClassLoader(),
+                    new Class<?>[] {TestDatabase.class},
+                    (_, method, _) -> {
+                      assertThat(method.getName()).isEqualTo("cuts");
+                      return CompletableFuture.failedFuture(Failure.failed("a commit is missing"));
+                    });
+    fleet.start(0, "");
+    RunResult result = fleet.await();
+    assertThat(result.verdict()).isEqualTo(INCONCLUSIVE);
+    assertThat(result.reason()).endsWith("a commit is missing");
+    assertThat(result.counts().requests()).isZero();
   }
 
   @Test

@@ -51,6 +51,7 @@ final class SimulatedFleet {
   /** The latest command, its run and its outcome. */
   Machine command;
 
+  Fleet.Backend backend = Roles::testDatabase;
   String run = "";
   CompletableFuture<RunResult> outcome;
 
@@ -106,8 +107,7 @@ final class SimulatedFleet {
     String host = "command-" + sim.machines().size();
     Env env = sim.client(host);
     command = sim.machine(host);
-    return new Fleet(
-        env, cluster, Vaults.connect(env, cluster), Roles::testDatabase, Progress.NONE);
+    return new Fleet(env, cluster, Vaults.connect(env, cluster), backend, Progress.NONE);
   }
 
   List<Machine> machines(int testDatabase) {
