@@ -21,14 +21,18 @@
 </p>
 @template.charts(List.of(new HtmlPage.Series("", speed.timeline())))
 !{boolean timed = speed.statements().stream().anyMatch(shape -> shape.production().timed());}
-<h2>Statements <span>${timed ? "by time lost or gained, production → replay" : "by total time; the capture holds no latencies"}</span></h2>
+!{boolean compared = timed && speed.timedAlike();}
+<h2>Statements <span>${compared ? "by time lost or gained, production → replay" : timed ? "by total time, production → replay" : "by total time; the capture holds no latencies"}</span></h2>
+@if(timed && !compared)
+  <p class="warning">Do not set these latencies against each other. Production's include the hops from a gateway to the store, and the replay's do not. To judge speed, compare two replays.</p>
+@endif
 <table class="figures">
-  <tr><th class="text">Statement</th><th>Count</th><th>p50</th><th>p99</th><th>Total</th>@if(timed)<th>Change</th>@endif</tr>
+  <tr><th class="text">Statement</th><th>Count</th><th>p50</th><th>p99</th><th>Total</th>@if(compared)<th>Change</th>@endif</tr>
   @for(Speed.Shape shape : HtmlPage.first(speed.statements()))
     <tr>
       <td class="text"><code>${Words.label(shape.statement(), 200)}</code></td>
       @template.latencies(shape.production(), shape.replay())
-      @if(timed)<td class="${shape.lostMicros() > 0 ? "bad" : "good"}">${Words.signedDuration(shape.lostMicros())}</td>@endif
+      @if(compared)<td class="${shape.lostMicros() > 0 ? "bad" : "good"}">${Words.signedDuration(shape.lostMicros())}</td>@endif
     </tr>
   @endfor
 </table>

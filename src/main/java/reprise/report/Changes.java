@@ -38,6 +38,9 @@ record Changes(
   /** How far identical runs move a statement away from the drift, with no wobble to show it. */
   private static final double SCATTER = 0.05;
 
+  /** The same for one of a few microseconds, which the compiler and the CPU's caches move more. */
+  private static final double SCATTER_OF_INSTANT = 0.1;
+
   /** The same for one that follows the drift only in part, or not at all. */
   private static final double SCATTER_OF_UNLIKE = 0.6;
 
@@ -69,8 +72,6 @@ record Changes(
 
   private static final int ENOUGH_STRETCHES = 4;
 
-  private static final double TRIVIAL = Math.log(Course.INSTANT_MICROS);
-
   /** The chance that sampling error alone flags any statement. */
   private static final double FALSE_ALARMS = 0.01;
 
@@ -84,8 +85,7 @@ record Changes(
       double noisePercent,
       UnaryOperator<String> shapeText) {
     List<StatementPair> pairs = pairs(a, b);
-    double medianLevel =
-        median(pairs.stream().mapToDouble(StatementPair::level).filter(it -> it > TRIVIAL));
+    double medianLevel = medianLevel(pairs);
     List<StatementPair> reference =
         bestMeasured(pairs.stream().filter(it -> !it.isUnlike(medianLevel)).toList());
     double overall = median(reference.stream().mapToDouble(StatementPair::shift));
@@ -120,7 +120,7 @@ record Changes(
       double noise =
           unexcused
               + combined(
-                  unlike ? SCATTER_OF_UNLIKE : SCATTER,
+                  unlike ? SCATTER_OF_UNLIKE : pair.isInstant() ? SCATTER_OF_INSTANT : SCATTER,
                   UNEVEN_DRIFT * excused,
                   scatter(others, drift),
                   pair.before().rounding(),
@@ -150,6 +150,17 @@ record Changes(
         changes.stream().filter(change -> change.ratio() < 1).toList(),
         maybeSlower,
         unjudged);
+  }
+
+  /** Instant statements set the level only where most requests are theirs, as on the store. */
+  private static double medianLevel(List<StatementPair> pairs) {
+    long lead =
+        pairs.stream()
+            .filter(it -> !it.isCommit())
+            .mapToLong(it -> it.isInstant() ? it.requests() : -it.requests())
+            .sum();
+    return median(
+        pairs.stream().filter(it -> it.isInstant() == (lead > 0)).mapToDouble(StatementPair::level));
   }
 
   /**

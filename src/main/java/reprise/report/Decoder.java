@@ -33,6 +33,10 @@ record Decoder(boolean values, @Nullable RunInfo repeatable) {
     return new Decoder(values, capture.opening().backend().equals("store") ? run : null);
   }
 
+  boolean onStore() {
+    return repeatable != null;
+  }
+
   Mismatch mismatch(Trace trace, @Nullable Outcome actual, @Nullable Long cause) {
     Call call = trace.request().call();
     Statement statement = call.statement();

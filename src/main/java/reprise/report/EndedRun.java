@@ -50,7 +50,7 @@ record EndedRun(RunInfo info, RunResult result, Timings timings) {
         caveats.stream()
             .map(it -> new Report.Caveat(it.reason(), decoder.label(it.example()), it.requests()))
             .toList(),
-        Speed.of(timings, decoder::label));
+        Speed.of(timings, !decoder.onStore(), decoder::label));
   }
 
   /** The first run of each side stands for it, except in the latencies. */

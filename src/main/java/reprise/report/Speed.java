@@ -10,12 +10,14 @@ import reprise.run.Timings;
 /**
  * A run's speed, in figures. Durations are in microseconds.
  *
- * @param statements ranked by the time gained or lost against production
+ * @param statements ranked by the time gained or lost against production, or else by total time
+ * @param timedAlike false on the store, where only production's latencies include a gateway's hops
  * @param timeline at most {@link #MAX_POINTS} points, evenly spaced
  * @param limit what kept the run from going faster
  */
 public record Speed(
     List<Shape> statements,
+    boolean timedAlike,
     List<Point> timeline,
     long databaseMicros,
     long graphMicros,
@@ -73,15 +75,16 @@ public record Speed(
     }
   }
 
-  static Speed of(Timings timings, UnaryOperator<String> shapeText) {
+  static Speed of(Timings timings, boolean timedAlike, UnaryOperator<String> shapeText) {
     return new Speed(
         timings.shapes().stream()
-            .map(shape -> shape(shapeText.apply(shape.statement()), shape))
+            .map(shape -> shape(shapeText.apply(shape.statement()), shape, timedAlike))
             .sorted(
                 Comparator.comparingLong((Shape shape) -> -Math.abs(shape.lostMicros))
                     .thenComparingLong(shape -> -shape.replay.totalMicros)
                     .thenComparing(Shape::statement))
             .toList(),
+        timedAlike,
         thin(timings.timeline()),
         timings.databaseMicros(),
         timings.graphMicros(),
@@ -99,10 +102,10 @@ public record Speed(
     return timings.replayerMicros() > timings.databaseMicros() ? Limit.REPLAYER : Limit.DATABASE;
   }
 
-  private static Shape shape(String statement, Timings.Shape shape) {
+  private static Shape shape(String statement, Timings.Shape shape, boolean timedAlike) {
     Latency production = Latency.of(shape.production());
     Latency replay = Latency.of(shape.replay());
-    long lost = production.timed() ? replay.totalMicros - production.totalMicros : 0;
+    long lost = timedAlike && production.timed() ? replay.totalMicros - production.totalMicros : 0;
     return new Shape(statement, production, replay, lost);
   }
 

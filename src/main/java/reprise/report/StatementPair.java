@@ -28,9 +28,7 @@ record StatementPair(
   /** What is this much faster does another kind of work, such as no I/O. */
   private static final double FAR_FASTER = Math.log(2.5);
 
-  /** Beyond this share of instant requests, the others may be those that met a pause. */
-  private static final double MOST_INSTANT = 0.75;
-
+  private static final double INSTANT_LEVEL = Math.log(Course.INSTANT_MICROS);
   private static final double LEAST_INSTANT = 0.02;
 
   /** Instant requests that changed by this much are the news, and stay in. */
@@ -43,7 +41,7 @@ record StatementPair(
 
   /**
    * A statement that is answered from memory at some times and waits at others is judged by the
-   * requests that waited. The instant ones are too short to time, and do not follow a drift. Both
+   * requests that waited. The instant ones do not follow the drift of those that wait. Both
    * sides leave out the same share, so that a cache that stops working still shows.
    */
   static StatementPair of(String statement, List<Timings.Shape> a, List<Timings.Shape> b) {
@@ -52,7 +50,9 @@ record StatementPair(
                 .mapToDouble(run -> run.replay().getPercentileAtOrBelowValue(Course.INSTANT_MICROS))
                 .reduce(100, Math::min)
             / 100;
-    if (instant > LEAST_INSTANT && instant < MOST_INSTANT) {
+    if (instant >= Typical.INSTANT_UP_TO) {
+      return new StatementPair(statement, a, b, Typical.ofInstant(a), Typical.ofInstant(b), false);
+    } else if (instant > LEAST_INSTANT) {
       double instantBefore = Typical.of(a, 0, instant).log();
       double instantAfter = Typical.of(b, 0, instant).log();
       var waited =
@@ -87,7 +87,20 @@ record StatementPair(
   }
 
   boolean isUnlike(double medianLevel) {
-    return level() < medianLevel - FAR_FASTER || COMMIT.matcher(statement).lookingAt();
+    return isCommit()
+        || (medianLevel > INSTANT_LEVEL ? level() < medianLevel - FAR_FASTER : !isInstant());
+  }
+
+  boolean isInstant() {
+    return level() <= INSTANT_LEVEL;
+  }
+
+  long requests() {
+    return a.getFirst().replay().getTotalCount();
+  }
+
+  boolean isCommit() {
+    return COMMIT.matcher(statement).lookingAt();
   }
 
   /** Statements with the same operations run much the same code in the database. */

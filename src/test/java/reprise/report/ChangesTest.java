@@ -161,6 +161,21 @@ class ChangesTest {
   }
 
   @Test
+  void statementsOfAFewMicrosecondsAreJudged() {
+    for (int tenths = 20; tenths <= 60; tenths += 3) {
+      double micros = tenths / 10.0;
+      List<Timings.Shape> before = instant(1, micros, 1);
+      Changes drifted = between(before, instant(2, 1.1 * micros, 1));
+      assertThat(drifted.slower()).isEmpty();
+      assertThat(drifted.faster()).isEmpty();
+      assertThat(drifted.noiseRatio()).isLessThan(Comparison.TOO_NOISY);
+      assertThat(between(before, instant(2, micros, 1.2)).slower())
+          .extracting(Comparison.Change::statement)
+          .containsExactly("s0");
+    }
+  }
+
+  @Test
   void runsWithNothingInCommonCompareNothing() {
     assertThat(between(run(1, 5, _ -> 1), List.of()).compared()).isZero();
   }
@@ -173,6 +188,20 @@ class ChangesTest {
     for (int table = 0; table < 3; table++) {
       double micros = 160 * scanSlowdown.applyAsDouble(table);
       run.add(timed("SELECT a FROM t" + table + " WHERE id BETWEEN $1 AND $2", _ -> micros));
+    }
+    return run;
+  }
+
+  /** Timed by counting a clock's ticks, beside a commit that waits. */
+  private static List<Timings.Shape> instant(long seed, double micros, double firstSlowdown) {
+    var random = new SplittableRandom(seed);
+    var run = new ArrayList<>(List.of(timed("COMMIT", _ -> 900)));
+    for (int shape = 0; shape < 8; shape++) {
+      double usual = micros * (1 + shape / 10.0) * (shape == 0 ? firstSlowdown : 1);
+      run.add(
+          timed(
+              "s" + shape,
+              _ -> Math.floor(usual * Math.exp(random.nextGaussian(0, 0.2)) + random.nextDouble())));
     }
     return run;
   }

@@ -38,7 +38,7 @@ final class BesideSequencer implements ReplayBackend {
   @Override
   public Sessions join(String attempt, Env loop, boolean asyncCommit) {
     LocalStore store = node.join(Long.parseLong(attempt), loop, asyncCommit);
-    Sessions sessions = new StoreReplay(store, memory, Clock.of(loop)).join(attempt);
+    Sessions sessions = new StoreReplay(store, memory, loop).join(attempt);
     return new Sessions() {
       @Override
       public Session open(long session) {

@@ -22,6 +22,7 @@ import reprise.model.Touch;
 import reprise.pgtypes.SqlError;
 import reprise.plan.format.Step;
 import reprise.replay.ReplayBackend;
+import reprise.runtime.Env;
 import reprise.store.kv.Codecs;
 import reprise.store.kv.CommitResult;
 import reprise.store.kv.Snapshot;
@@ -44,16 +45,23 @@ public final class StoreReplay {
 
   private final Storage storage;
   private final SqlEngine engine;
-  private final Clock clock;
+  private final Env env;
+  private final Slowdown slowdown;
 
-  public StoreReplay(Storage storage, Memory memory, Clock clock) {
+  public StoreReplay(Storage storage, Memory memory, Env env) {
     this.storage = storage;
     this.engine = new SqlEngine(storage, memory);
-    this.clock = clock;
+    this.env = env;
+    this.slowdown = new Slowdown(env);
   }
 
   public ReplayBackend.Sessions join(String attempt) {
     return new Attempt(Long.parseLong(attempt));
+  }
+
+  /** Counts the clock's ticks, so that a mean of many is exact to far less than a microsecond. */
+  private long microsSince(long nanos) {
+    return env.nanoTime() / 1000 - nanos / 1000;
   }
 
   private final class Attempt implements ReplayBackend.Sessions {
@@ -205,7 +213,7 @@ public final class StoreReplay {
 
     private CompletableFuture<Outcome> statement(
         OpenTransaction open, Step.Work work, Context context) {
-      long began = clock.micros();
+      long began = env.nanoTime();
       Call call = work.call();
       var digest = new Digest();
       inputs.use(context);
@@ -219,9 +227,9 @@ public final class StoreReplay {
                   inputs,
                   reads)
               : open.execute(call.statement(), call.arguments(), inputs, digest, reads);
-      return running.handle(
+      return slowdown.apply(began, running, open::snapshot, reads).handle(
           (result, error) -> {
-            long micros = clock.micros() - began;
+            long micros = microsSince(began);
             boolean strayed = Witness.differs(context.witness(), digest.witness());
             if (error == null && work.kind() == Request.Kind.READ && strayed) {
               return ended(
@@ -277,7 +285,7 @@ public final class StoreReplay {
 
     private CompletableFuture<Outcome> commit(
         OpenTransaction open, WriteSet writes, long position, Step.Work work) {
-      long began = clock.micros();
+      long began = env.nanoTime();
       // The plan orders only the writes that production committed. Any others would race.
       boolean trial = work.expected().failed();
       if (attempt.kept != null && !trial) {
@@ -285,7 +293,7 @@ public final class StoreReplay {
         attempt.kept.add(position, Witness.of(writes), writes, Codecs.WRITES, writes.bytes(0));
       }
       return open.commit(writes, new Ticket(attempt.number, position, trial))
-          .thenCompose(result -> outcome(result, clock.micros() - began, position, work));
+          .thenCompose(result -> outcome(result, microsSince(began), position, work));
     }
 
     private CompletableFuture<Outcome> outcome(

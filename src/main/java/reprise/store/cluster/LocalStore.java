@@ -35,7 +35,6 @@ public final class LocalStore implements Storage {
   private final ShardClient shards;
   private final SequencerClient voters;
   private final CachedRows rows;
-  private final Slowdown slowdown;
   private final OpenSnapshots open = new OpenSnapshots();
   private final AtomicLong floor;
   private boolean closed;
@@ -52,7 +51,6 @@ public final class LocalStore implements Storage {
     this.shards = shards;
     this.asyncCommit = asyncCommit;
     rows = new CachedRows(loop, shared.cache, shards);
-    slowdown = new Slowdown(loop);
     floor = shared.addFloor();
     raiseFloor();
   }
@@ -110,19 +108,19 @@ public final class LocalStore implements Storage {
   @Override
   public CompletableFuture<List<byte @Nullable []>> get(
       Snapshot snapshot, String table, List<byte[]> keys) {
-    return slowdown.apply(snapshot, table, rows.get(snapshot, table, keys));
+    return rows.get(snapshot, table, keys);
   }
 
   @Override
   public CompletableFuture<List<Row>> scan(
       Snapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
-    return slowdown.apply(snapshot, table, shards.scan(snapshot, table, from, to, limit));
+    return shards.scan(snapshot, table, from, to, limit);
   }
 
   @Override
   public CompletableFuture<List<Row>> scanIntegers(
       Snapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
-    return slowdown.apply(snapshot, table, rows.scanIntegers(snapshot, table, from, to, limit));
+    return rows.scanIntegers(snapshot, table, from, to, limit);
   }
 
   @Override

@@ -44,7 +44,6 @@ public final class StoreClient implements Storage, StoreAdmin {
   final SequencerClient sequencer;
   final ShardClient shards;
 
-  private final Slowdown slowdown;
   private final int partitions;
 
   /** {@code incarnation} is a gateway's name on rosters, or empty for a client that is none. */
@@ -52,13 +51,12 @@ public final class StoreClient implements Storage, StoreAdmin {
     Layout layout = Layout.of(cluster, side);
     this.shards = new ShardClient(env, layout);
     this.sequencer = new SequencerClient(env, layout, incarnation, shards::avoid);
-    this.slowdown = new Slowdown(env);
     this.partitions = layout.partitions().size();
   }
 
   @Override
   public CompletableFuture<Snapshot> snapshot(@Nullable Ticket ticket) {
-    return ticket == null ? sequencer.snapshot(null) : slowdown.timed(sequencer.snapshot(ticket));
+    return sequencer.snapshot(ticket);
   }
 
   @Override
@@ -69,13 +67,13 @@ public final class StoreClient implements Storage, StoreAdmin {
   @Override
   public CompletableFuture<List<byte @Nullable []>> get(
       Snapshot snapshot, String table, List<byte[]> keys) {
-    return slowdown.apply(snapshot, table, shards.get(snapshot, table, keys));
+    return shards.get(snapshot, table, keys);
   }
 
   @Override
   public CompletableFuture<List<Row>> scan(
       Snapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
-    return slowdown.apply(snapshot, table, shards.scan(snapshot, table, from, to, limit));
+    return shards.scan(snapshot, table, from, to, limit);
   }
 
   @Override

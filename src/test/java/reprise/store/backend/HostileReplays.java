@@ -106,7 +106,7 @@ final class HostileReplays {
     var passing = new TestStore(env, serial, captures);
     sim.await(passing.restore(capture, Progress.NONE));
     var backend =
-        new StoreReplay(serial, Memory.ofHeap(), Clock.of(env))
+        new StoreReplay(serial, Memory.ofHeap(), env)
             .join(String.valueOf(sim.await(serial.beginAttempt("run", true, ""))));
     var sessions = new HashMap<Long, ReplayBackend.Session>();
     int next = 0;
@@ -213,7 +213,7 @@ final class HostileReplays {
     sim.await(
         database.restore(capture, Progress.NONE).thenCompose(_ -> database.checkReady(capture)));
     change.accept(store);
-    var backend = new StoreReplay(store, new Memory(memoryBytes), Clock.of(env));
+    var backend = new StoreReplay(store, new Memory(memoryBytes), env);
     var random = new Random(order);
     String attempt = String.valueOf(sim.await(store.beginAttempt("run", true, fault)));
     List<String> mismatches = run(backend.join(attempt), random);

@@ -91,7 +91,6 @@ class StoreBenchmark {
       attempt = on(env, () -> store.beginAttempt("benchmark", true, ""));
       drive("warm-up", clients, 100, 5);
       drive("1 session", clients.subList(0, 1), 1, 5);
-      on(env, () -> plantedSlowdown(store));
       drive("100 sessions", clients, 50, 10);
       drive("1,000 sessions", clients, 500, Integer.getInteger("store.seconds", 10));
       for (Node node : cluster.cluster().nodes(Node.Role.STORE, Node.Side.TEST)) {
@@ -175,35 +174,6 @@ class StoreBenchmark {
                                     commits,
                                     () -> store.commit(snapshot, writes(random), ticket())))
                     .thenRun(() -> store.release(snapshot)));
-  }
-
-  /** Times a snapshot and its read, on a slowed table and on another in turn. */
-  private CompletableFuture<Void> plantedSlowdown(StoreClient store) {
-    List<Histogram> micros = List.of(new Histogram(3), new Histogram(3));
-    Function<Integer, CompletableFuture<?>> statement =
-        i ->
-            timed(
-                micros.get(i % 2),
-                () ->
-                    store
-                        .snapshot(ticket())
-                        .thenCompose(
-                            it ->
-                                store
-                                    .get(it, TABLES.get(i % 2), List.of(key(i % ROWS)))
-                                    .thenRun(() -> store.release(it))));
-    return store
-        .beginAttempt("benchmark", false, "slow:t1:20")
-        .thenAccept(begun -> attempt = begun)
-        .thenCompose(
-            _ -> Futures.forEach(IntStream.range(0, 20_000).boxed().toList(), 1, statement))
-        .thenCompose(_ -> store.beginAttempt("benchmark", false, ""))
-        .thenAccept(
-            begun -> {
-              attempt = begun;
-              System.out.printf(
-                  "statement: %s; slowed by 20%%: %s%n", show(micros.get(0)), show(micros.get(1)));
-            });
   }
 
   private static CompletableFuture<?> plainCommit(Storage store) {

@@ -282,22 +282,6 @@ class StoreScenariosTest {
   }
 
   @Test
-  void aPlantedSlowdownDelaysOneTableByItsShare() {
-    long attempt = sim.await(client.beginAttempt("run", true, "slow:slowed:50"));
-    var nanos = new long[2];
-    for (int position = 0; position < 4000; position++) {
-      String table = position % 2 == 0 ? "t" : "slowed";
-      long start = env.nanoTime();
-      sim.await(
-          client
-              .snapshot(new Ticket(attempt, position))
-              .thenCompose(snapshot -> client.get(snapshot, table, List.of(key(1)))));
-      nanos[position % 2] += env.nanoTime() - start;
-    }
-    assertThat((double) nanos[1] / nanos[0]).isBetween(1.35, 1.65);
-  }
-
-  @Test
   void aTrialLosesWithoutASyncOnlyToASafeWinnerAndLosesAgainAfterACrash() {
     long attempt = sim.await(client.beginAttempt("run", true, ""));
     Snapshot early = sim.await(client.snapshot(new Ticket(attempt, 1)));
