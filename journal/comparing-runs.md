@@ -243,3 +243,21 @@ The rule was frozen at "Judge a cached statement by the requests that waited, an
   All three finds came in a cluster's third or fourth round, so warming up is the likely limit. Longer runs and warm clusters were not tried.
 - The one miss of `hot-table` showed as 12% against a noise of 14%.
 - Three more runs were to count pgbench, paced and flat out, beside a third cluster with `hot-row`. Each hit our limit of 150 s before it printed anything, and we did not find out why. **So pgbench has no count with this rule.**
+
+## Statements of a few microseconds
+
+Once the store's replay ran beside the sequencer, a statement took 2 to 6 µs and its read about 0.3 µs. The planted slowdown covered only the read. `compare` took its median level from statements
+of over 10 µs, so all the short ones got the 82% allowance. Half a microsecond of rounding on each side is another 24% at 3 µs.
+
+**The fault** now delays the whole statement, and waits on the spot for up to 150 µs, as slower code would hold its loop. That replaced the queue of held reads and its making up for overruns.
+
+| Option for `compare` | Result |
+|---|---|
+| Time in nanoseconds | Not built: it changes stored runs. A latency is a count of clock ticks, so its rounding cancels in a mean. |
+| One band, the fastest three quarters, for a statement that is instant so often | Built. The fastest fifth is one whole number, in which nothing cancels. The fifth of the rounding that is allowed for is an estimate. |
+| Let instant statements set the level if most *statements* are instant | Failed: paced `hot-row` found 0 of 4, at a noise of up to 109%. By our reading, its many rare statements miss the cache and outvote the hot ones. |
+| **If most *requests* are**, and give those that wait the wide allowance | Built. With 5% scatter, `hot-table` and `hot-row` each found 5 of 5 with no false alarm. |
+| **10% scatter for instant statements** | Built, since a pair of a million requests with a cold first run had flagged 6 statements at about 13% under the rule before. It probably costs finds on `hot-row`. |
+
+[The manual](../docs/reports.md#how-well-it-does) has the counts of fresh runs with that rule, on a crowded machine. One identical pair of a million requests still flagged 18 statements, the first at 16%.
+Before the replay moved, `hot-table` had 0 false alarms and 14 finds in 15 rounds, and paced `hot-row` 0 and 3 in 12. The section "Fresh runs" above refers to those.

@@ -160,7 +160,9 @@ record Changes(
             .mapToLong(it -> it.isInstant() ? it.requests() : -it.requests())
             .sum();
     return median(
-        pairs.stream().filter(it -> it.isInstant() == (lead > 0)).mapToDouble(StatementPair::level));
+        pairs.stream()
+            .filter(it -> it.isInstant() == (lead > 0))
+            .mapToDouble(StatementPair::level));
   }
 
   /**

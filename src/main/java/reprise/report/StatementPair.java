@@ -41,8 +41,8 @@ record StatementPair(
 
   /**
    * A statement that is answered from memory at some times and waits at others is judged by the
-   * requests that waited. The instant ones do not follow the drift of those that wait. Both
-   * sides leave out the same share, so that a cache that stops working still shows.
+   * requests that waited. The instant ones do not follow the drift of those that wait. Both sides
+   * leave out the same share, so that a cache that stops working still shows.
    */
   static StatementPair of(String statement, List<Timings.Shape> a, List<Timings.Shape> b) {
     double instant =

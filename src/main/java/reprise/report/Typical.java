@@ -54,8 +54,8 @@ record Typical(double log, double error, double rounding) {
   }
 
   /**
-   * Of a statement that takes a few microseconds. Its fastest fifth would be one whole number, so it
-   * is judged by one wide band, in which the roundings up and down mostly cancel.
+   * Of a statement that takes a few microseconds. Its fastest fifth would be one whole number, so
+   * it is judged by one wide band, in which the roundings up and down mostly cancel.
    */
   static Typical ofInstant(List<Timings.Shape> runs) {
     Typical wide = mean(runs, all -> of(all, INSTANT_UP_TO, INSTANT_UP_TO));

@@ -201,7 +201,8 @@ class ChangesTest {
       run.add(
           timed(
               "s" + shape,
-              _ -> Math.floor(usual * Math.exp(random.nextGaussian(0, 0.2)) + random.nextDouble())));
+              _ ->
+                  Math.floor(usual * Math.exp(random.nextGaussian(0, 0.2)) + random.nextDouble())));
     }
     return run;
   }

@@ -12,7 +12,8 @@ import reprise.store.kv.Snapshot;
 
 /**
  * The planted fault {@code slow}: holds a statement's result back by a share of the time that it
- * took. A loop cannot keep a timer of microseconds, so the end of a delay is waited out on the spot.
+ * took. A loop cannot keep a timer of microseconds, so the end of a delay is waited out on the
+ * spot.
  */
 final class Slowdown {
   /** A timer is this late at worst. */

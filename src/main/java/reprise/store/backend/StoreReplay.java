@@ -227,30 +227,32 @@ public final class StoreReplay {
                   inputs,
                   reads)
               : open.execute(call.statement(), call.arguments(), inputs, digest, reads);
-      return slowdown.apply(began, running, open::snapshot, reads).handle(
-          (result, error) -> {
-            long micros = microsSince(began);
-            boolean strayed = Witness.differs(context.witness(), digest.witness());
-            if (error == null && work.kind() == Request.Kind.READ && strayed) {
-              return ended(
-                  work, Witness.strayedRead(digest.outcome(result, micros), digest.witness()));
-            } else if (error == null && !strayed) {
-              wroteMore |=
-                  work.kind() == Request.Kind.WRITE
-                      && result.rowCount() > work.expected().rowCount();
-              return ended(work, digest.outcome(result, micros));
-            }
-            SqlError failure = error == null ? Witness.otherRows() : Outcomes.asResult(error);
-            if (failure == null) {
-              throw Failure.unwrap(error) instanceof SqlError outOfMemory
-                  ? Failure.failed(outOfMemory.message())
-                  : new CompletionException(Failure.unwrap(error));
-            }
-            open.abort();
-            // Whether a key outside the stamp is taken depends on timing.
-            boolean racy = strayed && failure.sqlState.equals(SqlError.UNIQUE_VIOLATION);
-            return ended(work, Outcomes.of(racy ? Witness.otherRows() : failure, micros));
-          });
+      return slowdown
+          .apply(began, running, open::snapshot, reads)
+          .handle(
+              (result, error) -> {
+                long micros = microsSince(began);
+                boolean strayed = Witness.differs(context.witness(), digest.witness());
+                if (error == null && work.kind() == Request.Kind.READ && strayed) {
+                  return ended(
+                      work, Witness.strayedRead(digest.outcome(result, micros), digest.witness()));
+                } else if (error == null && !strayed) {
+                  wroteMore |=
+                      work.kind() == Request.Kind.WRITE
+                          && result.rowCount() > work.expected().rowCount();
+                  return ended(work, digest.outcome(result, micros));
+                }
+                SqlError failure = error == null ? Witness.otherRows() : Outcomes.asResult(error);
+                if (failure == null) {
+                  throw Failure.unwrap(error) instanceof SqlError outOfMemory
+                      ? Failure.failed(outOfMemory.message())
+                      : new CompletionException(Failure.unwrap(error));
+                }
+                open.abort();
+                // Whether a key outside the stamp is taken depends on timing.
+                boolean racy = strayed && failure.sqlState.equals(SqlError.UNIQUE_VIOLATION);
+                return ended(work, Outcomes.of(racy ? Witness.otherRows() : failure, micros));
+              });
     }
 
     /**
