@@ -26,6 +26,7 @@ across the snapshot. The stop drops what the snapshot sees, and open readers, an
 - **Two IDs.** A session goes on under a new greeting after its open transaction. Under one ID, its second connect could be ordered before its first commit, which waits for a snapshot to show it. So the early part has an ID of its own.
 - **Which statements are exact.** One whose snapshot is no older than the base, and a write that locked all that it read: nobody can have changed those rows. I also considered clearing a read
   if no recorded commit had changed its tables since. That is unsound, because writes past the gateways are not looked for before the snapshot.
+- **Notifiers.** A transaction that only notifies gets its ID as it commits, where no probe sees it. At first it was dropped as a reader, although listeners heard it. Now it is kept if its text, or code that it reaches, may notify.
 - **The pause** waits for a recorded reader only while it is under 100 ms old, and for a writer under 750 ms. Waiting alike for both would have made each pause as long as its limit.
 
 ## Seen
@@ -41,4 +42,3 @@ Beside pgbench at 400 transactions a second, on a loaded machine, two starts eac
 
 - A transaction that began before the command and outlasts `--wait` still fails the start.
 - A session that is never between two transactions, as with `COMMIT AND CHAIN`, counts as such a transaction.
-- By the code, an open transaction that only sends a notification is dropped as a reader, and the replay then reports that notification as missing.

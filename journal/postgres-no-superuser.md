@@ -28,4 +28,7 @@ My first rule for finding it also matched `THEN UPDATE SET role = 'none'` in a `
 ## Left open
 
 The server checks `SET ROLE` against the user who logged in. So one that production denied succeeds if the administrator has that role. Treating it as interrupted would hide, in a superuser's replay too, that a
-user has gained a role. No real managed service was tried: the tests use plain servers with such an administrator.
+user has gained a role. So a run that borrows roles ends as `inconclusive` there: the session is then another user, and its later results prove nothing. `set_config` got a stand-in, since its arguments
+are often parameters. A change of role inside a routine is still not recognized.
+
+No real managed service was tried: the tests use plain servers with such an administrator.

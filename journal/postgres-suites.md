@@ -56,6 +56,7 @@ directly, and only the rest was captured. That found more than the whole files h
 | Kind | Rule now | Not chosen |
 |---|---|---|
 | A statement named a subscription or a tablespace that no restore makes. | The error's source function tells it from others, in any locale. A lone read is undecidable, and anything else ends the run with the object's name. | Listing them with what a restore cannot copy. Every difference would then be `inconclusive` for any production that has a tablespace. |
+| Code caught that error and took another branch. | The replay never sees the error, so the stop doubts a statement that reaches both an `EXCEPTION` clause and a word for such a look-up. | Searching for `subscription` too, which many schemas use for a table. |
 | A client's `ANALYZE` of a temporary `ON COMMIT DELETE ROWS` table that had lost its heirs was a gap. It empties the table at its commit, under an exclusive lock, which marked it as a schema change. | Such a lock counts only if the commit invalidates a lasting table. The rest is judged like any other `ANALYZE`, which here gives a doubt. | Excusing every stray transaction beside a client's `ANALYZE`, which would hide a `GRANT`. |
 | A stale plan was pinned after a wait of under 1 ms, or if an old table became an heir and left again. | The gateway records how many transactions ended between a query's first Bind and its last. The stop doubts what was planned before a `NO INHERIT` and ended after it. | Asking for the checksum before every second Bind. That costs production a round trip, and still misses the heir that came and left. |
 | A write stored the `max`, `min` or `DISTINCT` of floats that held 0 and -0. | It is in doubt, as a read already was. The price is that a rollup of float maxima is tainted. | Looking for -0 in the base and at the stop. A value that came and went would be missed. |
@@ -71,6 +72,5 @@ All but the last came from cut files only.
 - `capture start` waited with no limit behind a prepared transaction that holds an exclusive lock. [That is fixed](postgres-giving-way.md#waiting-for-others).
 - Three bases do not survive a dump and restore: a language on PL/pgSQL's handler, a wrapper whose options its validator refuses, and text that is not valid UTF-8.
   The start refuses the first two, and the restore failed on the third. [Now the start refuses that too](postgres-restore.md#invalid-text).
-- Code that catches the error of a missing tablespace or subscription, and then returns something else, can still be a mismatch.
 - Clients' output differs from the suites' where it shows the probes or a portal, and where a rule made in the capture returns rows. One error of `ALTER SUBSCRIPTION` is worded otherwise.
   In two specs, notices sometimes came a step later.

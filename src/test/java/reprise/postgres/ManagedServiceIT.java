@@ -1,13 +1,17 @@
 package reprise.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import reprise.harness.Ran;
 import reprise.host.PostgresServer;
+import tools.jackson.databind.JsonNode;
 
 /** Neither URL names a superuser, and clients have roles of their own. */
 class ManagedServiceIT {
@@ -37,6 +41,9 @@ class ManagedServiceIT {
     "SELECT session_user, current_user, count(*) FROM secret",
     "SET ROLE NONE",
     "SELECT current_user",
+    "SELECT set_config('role', 'auditor', false)",
+    "SELECT set_config('role', 'none', false)",
+    "SELECT current_user, count(*) FROM orders",
     "DISCARD ALL",
     "SELECT current_user, count(*) FROM orders"
   };
@@ -71,7 +78,35 @@ class ManagedServiceIT {
                   .get("mismatches")
                   .asLong())
           .isEqualTo(1);
+
+      expectNeedsSuperuser(
+          rig,
+          url,
+          client ->
+              assertThatThrownBy(() -> Rig.execute(client, "SET ROLE shop"))
+                  .hasMessageContaining("permission denied"));
+      expectNeedsSuperuser(
+          rig,
+          url,
+          client ->
+              assertThatNoException()
+                  .isThrownBy(() -> Rig.execute(client, "SET SESSION AUTHORIZATION clerk")));
     }
+  }
+
+  private static void expectNeedsSuperuser(Rig rig, String url, Consumer<Connection> change)
+      throws Exception {
+    String capture =
+        rig.capture(
+            () -> {
+              try (Connection client = DriverManager.getConnection(url, "clerk", "clerk")) {
+                change.accept(client);
+                Rig.execute(client, "SELECT current_user");
+              }
+            });
+    JsonNode run = rig.replay(capture).expect(4).json();
+    assertThat(run.get("reason").asString()).contains("Only a superuser can replay it");
+    assertThat(run.get("mismatches").asLong()).isZero();
   }
 
   private static String asAdmin(PostgresServer server) {

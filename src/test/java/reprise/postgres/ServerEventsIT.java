@@ -87,7 +87,13 @@ class ServerEventsIT {
 
   @Test
   void aTablespaceOrASubscriptionThatTheTestServerLacksIsNoRegression() throws Exception {
-    rig.reset("");
+    rig.reset(
+        """
+        CREATE TABLE misses (id int PRIMARY KEY);
+        CREATE FUNCTION has_fast() RETURNS boolean LANGUAGE plpgsql AS $$
+        BEGIN SET LOCAL default_tablespace = fast; RETURN true;
+        EXCEPTION WHEN OTHERS THEN RETURN false; END $$;
+        """);
     try (Connection direct = rig.production.connect()) {
       Rig.execute(direct, "SET allow_in_place_tablespaces = on");
       Rig.execute(direct, "CREATE TABLESPACE fast LOCATION ''");
@@ -102,6 +108,17 @@ class ServerEventsIT {
               "SET default_tablespace = fast",
               "SET temp_tablespaces = fast");
       assertThat(reads.get("undecidable").asLong()).isEqualTo(4);
+      JsonNode caught =
+          replayWithoutRestore(
+              "SELECT has_fast()",
+              "DO $$ BEGIN PERFORM pg_get_object_address('subscription', '{feed}', '{}');"
+                  + " EXCEPTION WHEN OTHERS THEN INSERT INTO misses VALUES (1); END $$",
+              "TABLE misses",
+              "DO $$ BEGIN CREATE TABLE u (id int) TABLESPACE fast;"
+                  + " EXCEPTION WHEN OTHERS THEN NULL; END $$",
+              "TABLE u",
+              "DROP TABLE u");
+      assertThat(caught.get("undecidable").asLong()).isEqualTo(5);
       JsonNode writes =
           replayWithoutRestore(
               "CREATE TABLE t (id int) TABLESPACE fast", "INSERT INTO t VALUES (1)", "TABLE t");

@@ -225,12 +225,14 @@ class SetbacksIT {
     try (Connection oldest = rig.connect();
         Connection report = cluster.connect(Rig.OTHER_GATEWAY);
         Connection batch = rig.connect();
+        Connection herald = rig.connect();
         Connection other = rig.connect()) {
       Rig.execute(oldest, "BEGIN; UPDATE pair SET v = v + 1 WHERE id = 1");
       try (Running start = cluster.start("capture", "start", "amid", "--wait", "20")) {
         LocalCluster.awaitUntil("it records early", () -> start.errSoFar().contains("waiting"));
         Rig.execute(report, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT sum(v) FROM pair");
         Rig.execute(report, "SET extra_float_digits = -5");
+        Rig.execute(herald, "BEGIN; NOTIFY news, 'late'");
         Rig.execute(batch, "SET TimeZone = 'Asia/Tokyo'");
         Rig.execute(batch, "BEGIN; UPDATE pair SET v = v + 10 WHERE id = 2");
         Rig.execute(
@@ -239,6 +241,9 @@ class SetbacksIT {
         Rig.execute(other, "UPDATE pair SET v = v + 100 WHERE id = 1");
         start.await().expect(0);
       }
+      Rig.execute(herald, "COMMIT");
+      // A notification from the capture's last second is not demanded.
+      Rig.execute(herald, "DO 'BEGIN PERFORM pg_sleep(1.5); END'");
       Rig.execute(other, "UPDATE pair SET v = v + 1000 WHERE id = 1; EXECUTE total");
       Rig.execute(report, "SELECT sum(v) FROM pair; COMMIT");
       Rig.execute(batch, "SELECT sum(v), timestamptz '2020-01-01 00:00Z'::text FROM pair; COMMIT");
@@ -247,7 +252,7 @@ class SetbacksIT {
     }
     JsonNode stopped = cluster.json("capture", "stop", "amid");
     assertThat(stopped.toString()).doesNotContain("open at the start", "cannot be ruled out");
-    assertThat(rig.expectConsistent("amid").get("reads_compared").asLong()).isEqualTo(4);
+    assertThat(rig.expectConsistent("amid").get("reads_compared").asLong()).isEqualTo(6);
   }
 
   @Test

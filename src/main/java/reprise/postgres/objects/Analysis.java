@@ -2,6 +2,7 @@ package reprise.postgres.objects;
 
 import java.util.HashSet;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.syntax.Code;
 import reprise.postgres.syntax.Command;
@@ -17,6 +18,10 @@ import reprise.postgres.text.Verb;
 final class Analysis {
   private static final Set<String> COUNT_OWN_ROWS =
       Tokens.words("( select table values with insert update delete");
+
+  private static final Pattern NOTIFIES = Pattern.compile("(?i)\\b(pg_)?notify\\b");
+  private static final Pattern LOOKS_UP_SERVER_OBJECT =
+      Pattern.compile("(?i)tablespace|pg_get_object_address");
 
   final Schema schema;
   final Effects effects = new Effects();
@@ -41,6 +46,7 @@ final class Analysis {
 
   private Trace trace = new Trace();
   private boolean unreadQueries;
+  private boolean looksUpServerObject;
   private int numbers;
 
   Analysis(Schema schema) {
@@ -70,12 +76,16 @@ final class Analysis {
       effects.doubts.add(Doubt.UNREPLAYED);
     }
     effects.commandsServer = Outside.hasServerCommand(sql);
+    noteWords(text);
     switch (effects.verb) {
       case QUERY, DATA, COPY, SCHEMA, MAINTENANCE, LOCK ->
           statements(schema.parser.statements(text));
       case SAVEPOINT -> effects.maySubcommit = true;
       case SESSION -> builtins.sessionCommand(sql);
       default -> {}
+    }
+    if (looksUpServerObject && effects.maySubcommit) {
+      effects.doubts.add(Doubt.CAUGHT_LOOKUP);
     }
     effects.opaqueByQueries = unreadQueries && !effects.opaque;
     effects.opaque |= unreadQueries;
@@ -113,6 +123,12 @@ final class Analysis {
       case Command.Dynamic _ -> unreadable(false);
     }
     return Result.UNKNOWN;
+  }
+
+  /** Searches a statement or code as text, since dynamic SQL is in its strings. */
+  void noteWords(String text) {
+    effects.notifies |= NOTIFIES.matcher(text).find();
+    looksUpServerObject |= LOOKS_UP_SERVER_OBJECT.matcher(text).find();
   }
 
   /** Notes code that may touch anything. {@code queries} is true if it looks like plain queries. */

@@ -63,6 +63,9 @@ public enum Doubt {
   DEFERRED(
       "failed at its commit, where other sessions or the order of rows may decide a deferred"
           + " check"),
+  CAUGHT_LOOKUP(
+      "may catch the error for a tablespace or a subscription, which no restore makes",
+      Reach.SCHEMA),
   INHERITED("depends on rows that an undecidable write may have changed"),
   AFTER_UNREPLAYED("may need a role or an index that is not replayed", Reach.SERVER),
   LOST_OBJECT("may need an object that an undecidable request made or dropped", Reach.SCHEMA);

@@ -122,6 +122,8 @@ public final class Effects {
 
   boolean commandsServer;
 
+  boolean notifies;
+
   /** Only the number of its rows is defined. */
   boolean anyRows;
 
@@ -293,6 +295,11 @@ public final class Effects {
   /** Whether it, or code that it reaches, has a command on roles, databases or the server. */
   public boolean commandsServer() {
     return commandsServer;
+  }
+
+  /** Whether it, or code that it reaches, may send a notification. */
+  public boolean notifies() {
+    return notifies;
   }
 
   public boolean changesSession() {

@@ -204,6 +204,7 @@ final class Routines {
   }
 
   private void noteText(String code) {
+    analysis.noteWords(code);
     if (Outside.isInCode(code)) {
       effects.doubts.add(Doubt.UNREPLAYED);
     }

@@ -9,7 +9,8 @@ import reprise.postgres.raw.Snapshot;
 /**
  * Sifts the transactions that were recorded ahead of a capture's first snapshot. The base holds
  * what ended before it, and a reader that was open then is no part of the capture. A writer that
- * was open then is replayed whole, as if it had begun there.
+ * was open then is replayed whole, as if it had begun there. So is one that notifies, which gets
+ * its ID only as it commits.
  */
 record Prelude(Schema schema, Snapshot first) {
   static boolean hasSession(long session) {
@@ -65,7 +66,9 @@ record Prelude(Schema schema, Snapshot first) {
     return records.getFirst().start > first.clock()
         || (last.end > first.clock()
             && (last.is(Exchange.Flag.UNREPLAYED)
-                || schema.effects(last.statement.text()).verb().commitsUnseen()));
+                || schema.effects(last.statement.text()).verb().commitsUnseen()
+                || records.stream()
+                    .anyMatch(it -> schema.effects(it.statement.text()).notifies())));
   }
 
   private boolean isOlder(Snapshot snapshot) {

@@ -119,6 +119,7 @@ final class Judge {
     if (directions.action == Directions.Action.FAIL) {
       return completedFuture(judgeInterrupted(outcome));
     }
+    BorrowedRoles.requireSameUser(attempt.ticket, position, text, work.expected(), outcome);
     boolean differs = !outcome.sameResultAs(work.expected());
     Outcome judged = differs && areCausedBy(excuses()) ? outcome.undecided() : outcome;
     if (differs && !judged.isUndecided() && ServerObjects.isMissing(answer.errorFields())) {

@@ -62,6 +62,13 @@ public record DatabaseName(
         && (set == 0 || sql.isAny(set - 1, Tokens.BEFORE_COMMAND));
   }
 
+  /** Whether the token calls the server's function that can do the same. */
+  boolean mayDropRoleByName(Tokens sql, int index) {
+    return borrowsRoles
+        && sql.is(index, "set_config", "(")
+        && sql.inside(index + 1).split(",").size() == 3;
+  }
+
   /** Whether the token is the target of a REINDEX. */
   boolean isReindexed(Tokens sql, int index) {
     return isAt(sql, index)

@@ -81,6 +81,7 @@ public final class Repeatable {
                     sql.slice(i + 1, last + 1).canonical());
       } else if (readsClock(sql, i)
           || sql.is(i, "nextval", "(")
+          || database.mayDropRoleByName(sql, i)
           || (database.known() && sql.is(i, "has_database_privilege", "("))) {
         first -= sql.is(i - 2, "pg_catalog", ".") ? 2 : 0;
         replacement = sql.is(first - 1, ".") ? null : "reprise." + token.name();

@@ -31,7 +31,14 @@ public record SetCommand(String name, boolean local, Optional<String> value) {
 
   /** Whether it is a SET SESSION AUTHORIZATION that names a user. */
   public static boolean becomesAnotherUser(Tokens sql) {
-    return sql.is(0, "set") && sql.has("session", "authorization") && !sql.has("default");
+    return sql.is(0, "set")
+        && (sql.has("session", "authorization") || sql.has("session_authorization"))
+        && !sql.has("default");
+  }
+
+  /** Whether it is a SET ROLE, or calls the function that can do the same. */
+  public static boolean maySetRole(Tokens sql) {
+    return (sql.is(0, "set") && sql.slice(1, 3).has("role")) || sql.has("set_config", "(");
   }
 
   private static Optional<String> valueAt(Tokens sql, int index) {

@@ -16,6 +16,7 @@ class BorrowedRolesTest {
       value = {
         "SET ROLE NONE|SET ROLE TO DEFAULT",
         "SET LOCAL role = 'none'|SET LOCAL role = DEFAULT",
+        "SELECT pg_catalog.set_config($1, $2, true)|SELECT reprise.set_config($1, $2, true)",
         "SELECT SESSION_USER|SELECT reprise.\"session_user\"()"
       })
   void whatWouldLeadToTheTestUrlsUserIsReplaced(String captured, String replayed) {
@@ -29,6 +30,7 @@ class BorrowedRolesTest {
       strings = {
         "UPDATE t SET role = 'none'",
         "MERGE INTO t USING u ON true WHEN MATCHED THEN UPDATE SET role = 'none'",
+        "SELECT set_config('role', 'none')",
         "ALTER TABLE t OWNER TO SESSION_USER",
         "REVOKE ALL ON t FROM SESSION_USER",
         "SELECT t.session_user AS session_user FROM t"
