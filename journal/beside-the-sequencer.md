@@ -70,3 +70,10 @@ methods only follow pointers: 2,000 plans and thousands of admitted steps for ea
 - The first cache was a concurrent hash map with a linked queue for eviction: six objects a row. Young collections took 27 ms at the median. c4200d9 made it two
   objects in a flat table. The gain was not timed by itself.
 - Figures from the shared machine were useless. The same build ran at 600,000 and at 60,000 requests a second within one run.
+
+## Across machines
+
+On hosts 1 ms apart, hot-row went from 57,000 to 159,000 requests a second, where the model promised six times. Real machines of 8 cores gave 169,000, and
+50,000 for hot-write. The first release had needed 58 and 125 minutes there, which is 52,000 and 24,000 a second. The model has unlimited processors, and a commit in it costs a round trip and 0.1 ms.
+With `--async-commit` those machines ran 285,000 and 239,000, so four loops alone keep hot-row under its target of 375,000. hot-write's commits take about
+3 ms each if the model's count holds. We did not find out why that is over twice a round trip and a sync, and it is the next thing to look at.
