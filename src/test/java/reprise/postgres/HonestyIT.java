@@ -82,7 +82,9 @@ class HonestyIT {
                             "UPDATE t SET v = v + 1 WHERE id = ?",
                             1 + (number + i) % 20);
                         Rig.run(
-                            connection, "INSERT INTO copied SELECT ?, max(v) + min(v) FROM t", i);
+                            connection,
+                            "INSERT INTO copied SELECT ?, max(v::int) + min(v::int) FROM t",
+                            i);
                         Rig.run(connection, "SELECT v FROM copied WHERE id = ?", i);
                       }
                     }));
