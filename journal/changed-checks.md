@@ -176,6 +176,10 @@ A model that wrote none of these changes read every changed test, tool and bench
 | `OutputsTest` lists undecidable statements with their values | Reports show both results. | Stricter. The test for hidden values now includes such a statement. |
 | `PreparationIT`, `StoredPostgresCaptureIT`, `UndecidableTallyTest`, `OrderingIT`, `LedgerTest`, the proxy's tests, `StrictDatabase`, `SimStore` | Renamed tables, classes and parameters | Yes. No assertion was lost. |
 | `Mayhem`, `World`, `SimulatedFaultsTest` | Memory limits, and a sequencer that no gateway reaches | Stricter. They add a fault and two branches that must be reached. Every seed takes another course. |
+
+Another model has since read the first of them (c150140), and ran nothing. It is as strict. The write has the same delay and text, and the
+verdict has the same assertion. The wait comes after the verdict, so it cannot move the write out of the run, and it fails the seed after five minutes.
+What went is a late write into the next slice, by accident and against an assertion that it made wrong. No seed puts an intruder beside a slice on purpose.
 | `bench/compare` | `compare` may now call a pair too noisy. | It counts those apart, so its false alarms mean little without that number. Neighbouring pairs share a run, and are not independent. |
 | Tools pass `--disconnect` to `down` | As for `NodesIT` | No rule changed. `store-postgres-capture` may be given an older build, which refuses the option and would leave its nodes running. It has no client left by then, so the option is gone again. |
 
@@ -208,7 +212,7 @@ commit read its changes to the tests, and looked for faults that still aimed at 
 | `Soak`, and the outside check's `kill_early`, still struck test gateways | They were not. Both now strike the test store. Neither was run after the change. |
 | `WatchedBackend` and `Watcher` pass the loops and the prefetches on | Yes. The checker sees the same facts. |
 
-The reviewer made two changes of its own, which nobody else has read.
+The reviewer made two changes of its own. Nobody else has read the second.
 
 | Change | As strict? |
 |---|---|

@@ -379,3 +379,41 @@ Not covered:
 - a start's pause at 6,000 sessions, and the cost of recording, which `bench/postgres` measures;
 - clients with a short `lock_timeout` or `NOWAIT`, and a gateway that is itself paused beside DDL;
 - cancels, disconnects and production's log, which only the project's own tests check.
+
+## Replay in the sequencer, asynchronous commits and slices
+
+The store's replay moved into the test sequencer, behind a row cache, and gained `--async-commit`, `--slices` and `--from`. Gateways gained caches, and
+elections became faster. `lists` reaches the caches and the elections as it is, but gets through only two clean replays in a run. So a model that wrote
+none of the product added the job `modes`. It replays one capture again and again on two test stores, in the storm, and strikes a sequencer in each run.
+
+| Promise | How it is judged |
+|---|---|
+| A gateway's cache is exact | By the rule for snapshot isolation, over clients of two gateways. |
+| The loops' cache is exact, and a crash under `--async-commit` leaves the verdict the same | Clean runs are `consistent`, and a whole run ends with each captured tag once. `lost-write` has the same first causes in each whole run. |
+| Slices judge every request once | A sliced run counts the capture's requests, and lists no mismatch twice. |
+| A slice keeps a replay's promises | Until the first planted bug, each state of either test store is a prefix of production's lists. A whole run shows which receipts `lost-write` loses. A read of one must be reported if its insert began in the same slice, and no read of another may be. Paths are judged as in `lists`. |
+| A stretch runs the transactions that begin in it | It starts at the first request of the named transaction. Its count fits the clients' record, it reports nothing outside, and it leaves each write up to its end once. |
+| A killed sliced run resumes | The command is killed in the storm, and the same rules hold. |
+
+All runs were on 39e3e29, two at a time on the same 6 cores of a busy machine. Each seed was run once, and none broke a promise.
+
+| Job, seed | Kills, pauses, spoilt disks | Confirmed commits | Values read | Clean replays | Planted runs, and their mismatches |
+|---|---|---|---|---|---|
+| `lists`, 1 | 85, 77, 24 | 33,309 | 173,177 | 2 whole | 1, 3,660 |
+| `lists`, 2 | 89, 94, 13 | 21,109 | 113,711 | 1 whole, asynchronous | none |
+| `modes`, 3 | 85, 90, 33 | 7,300 | 41,049 | 2 whole, 2 sliced, 1 stretch; 3 of them asynchronous | 4, 12,540 |
+| `modes`, 4 | 103, 82, 9 | 7,155 | 39,662 | 1 of each; 2 of them asynchronous | 3, 9,358 |
+
+`check plant` caught all 19 on seed 1, and all 5 on seed 3. Only seed 1 judged a lost agent's stall: 1.63 s, while the second cluster was starting on its cores.
+The cores were so short that a node took up to 11 s to start, and replays stalled for up to 86 s. The two stalls that were traced, of 28 and 86 s, began with two
+or three voters down. In the longer one all recorders then restarted.
+
+The plant that adds mismatches beyond a stretch was missed at first. They were the capture's last requests, which overlap the stop and are tied to no client.
+The rule now also goes by the export's sessions, and the same plant is caught. The first strikes came at a drawn time, and most fell into the restore. They now wait for a drawn share of the requests.
+
+Not covered:
+
+- the order of requests in `modes`, since a reader cannot tell a cut's restore from a replay. `lists` checks it for whole runs;
+- a sliced run's final rows, which only its own verdict vouches for, a stranger's write beside slices, and a test database that stays lost;
+- how fast a failover is, a cache that is full, and rows of over 8 KiB;
+- power losses, partitions and several machines. A kill loses only the asynchronous commits that had not left the sequencer's process.

@@ -23,7 +23,10 @@ def named(nodes, role, side=None):
 
 
 def replicated_groups(nodes):
-    groups = [named(nodes, "recorder"), named(nodes, "store", "production"), named(nodes, "store", "test")]
+    test_stores = collections.defaultdict(list)
+    for name in named(nodes, "store", "test"):
+        test_stores[nodes[name].get("test_database", 1)].append(name)
+    groups = [named(nodes, "recorder"), named(nodes, "store", "production"), *test_stores.values()]
     return [group[:3] for group in groups if group]
 
 

@@ -147,6 +147,7 @@ class Lists(User):
         options = ["--speed", speed, "--no-restore"] + ["--allow-undecidable", self.undecidable_percent] * self.postgres
         options += {"clean": [], "again": [], "unordered": ["--unordered"],
                     "planted": ["--inject", "lost-write"] * (not self.postgres)}[kind]
+        options += ["--async-commit"] * (not self.postgres and self.random.random() < 0.5)
         about = {"capture": name, "kind": kind}
         for _ in self.attempts(f"replay {name}"):
             if len(self.events("restored", **about)) == len(self.events("abandoned", **about)):

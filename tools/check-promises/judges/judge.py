@@ -4,18 +4,19 @@ import functools
 import json
 
 import record
-from judges import captures, graphs, history, isolation, replays, scenes, sql, staged
+from judges import captures, graphs, history, isolation, modes, replays, scenes, sql, staged
 
 CODES = "exit codes are as documented"
 RECOVERS = "nodes stay up, and every job ends"
 PROMISES = [isolation.DURABLE, isolation.ISOLATED, isolation.EDGES, captures.EXACT, captures.GAPS, captures.KEPT,
             captures.UNHINDERED, captures.PLANS, graphs.SUFFICIENT, replays.ORDERED, replays.ONCE,
             replays.NO_NOISE, replays.REPORTED, replays.STALLS, replays.STRANGERS, replays.NEWEST, scenes.STEERED,
-            scenes.DAMAGE, scenes.CLOCKS, scenes.CAUSES, sql.HONEST, *staged.PROMISES, CODES, RECOVERS]
+            scenes.DAMAGE, scenes.CLOCKS, scenes.CAUSES, sql.HONEST, modes.AS_ASKED, *staged.PROMISES, CODES, RECOVERS]
 VERDICT_CODES = {"consistent": 0, "regressions": 1, "refused": 3, "inconclusive": 4}
 REPLAY_CODES = {"planted": {1, 4, -9}, "unordered": {4, -9}, "disturbed": {0, 3, 4},
                 "cancelled": {4}, "after cancel": {0, 2, 3, 4}, "stopped early": {4}, "from its plan": {0, 3}}
 JUDGES = {"lists": [captures, graphs, replays, isolation], "scenes": [captures, graphs, replays, isolation, scenes],
+          "modes": [captures, graphs, modes, isolation],
           "sql": [captures, sql], **dict.fromkeys(["cases", "jumps", "memory", "locks", "outages"], [staged])}
 
 

@@ -3,7 +3,7 @@ import json
 import multiprocessing
 import os
 
-from judges import captures, graphs, isolation, judge, replays, scenes, sql, staged
+from judges import captures, graphs, isolation, judge, modes, replays, scenes, sql, staged
 
 
 def middle(items):
@@ -210,6 +210,36 @@ def hide_mismatches(run):
     change_file(run, run.having("report", restored=replay["restored"])[-1]["file"], lambda it: it | {"undecidable": 0})
 
 
+def sliced(run, kind):
+    return run.having("replayed as", kind=kind, shape="sliced")[0]
+
+
+def report_noise_in_a_slice(run):
+    run.mismatches(sliced(run, "clean")).append({})
+
+
+def hide_a_slices_mismatches(run):
+    replay = sliced(run, "planted")
+    mismatches = run.mismatches(replay)
+    del mismatches[len(mismatches) // 2:]
+    replay["run"]["mismatches"] = len(mismatches)
+
+
+def judge_a_request_twice(run):
+    for call in run.having("returned", kind="clean", code=0):
+        answer = json.loads(call["output"])
+        call["output"] = json.dumps(answer | {"requests": answer["requests"] + 1})
+
+
+def lose_a_write_in_a_stretch(run):
+    change_state(run, lambda state: {key: value for key, value in state.items() if key % 100}, what="tail")
+
+
+def report_beyond_a_stretch(run):
+    stretch, whole = (run.having("replayed as", kind="planted", shape=it)[0] for it in ("stretch", "whole"))
+    run.mismatches(stretch).extend(run.mismatches(whole)[-20:])
+
+
 LISTS = {
     lose_a_commit: isolation.DURABLE,
     read_an_old_value: isolation.ISOLATED,
@@ -253,7 +283,14 @@ SQL = {
     hide_mismatches: replays.REPORTED,
     serve_an_older_restore: replays.NEWEST,
 }
-PLANTS = {"lists": LISTS, "scenes": SCENES, "sql": SQL}
+MODES = {
+    report_noise_in_a_slice: replays.NO_NOISE,
+    hide_a_slices_mismatches: replays.REPORTED,
+    judge_a_request_twice: modes.AS_ASKED,
+    lose_a_write_in_a_stretch: replays.ONCE,
+    report_beyond_a_stretch: modes.AS_ASKED,
+}
+PLANTS = {"lists": LISTS, "modes": MODES, "scenes": SCENES, "sql": SQL}
 
 # For each rule of the staged jobs, facts that must break it.
 WRONG_FACTS = {

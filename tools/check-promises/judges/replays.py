@@ -18,13 +18,19 @@ def commit_requests(capture):
             if kind == "commit" and transaction.outcome() == "confirmed" for it in transaction.writes()}
 
 
+def check_prefix(run, view, report):
+    """Returns the state, in which each value must be one that production had."""
+    state = run.state(view)
+    wrong = [key for key, value in state.items() if not run.final.get(key, "").startswith(value)]
+    report.check(ONCE, "states read during replays", not wrong, lambda: f"{view}: {wrong[0]} is {state[wrong[0]]}")
+    return state
+
+
 def check_views(run, capture, replay, report):
     """A commit that an outside reader sees brings every commit before it in the graph."""
     commits = commit_requests(capture)
     for view in run.having("view", what="during", restored=replay["restored"]):
-        state = run.state(view)
-        wrong = [key for key, value in state.items() if not run.final.get(key, "").startswith(value)]
-        report.check(ONCE, "states read during replays", not wrong, lambda: f"{view}: {wrong[0]} is {state[wrong[0]]}")
+        state = check_prefix(run, view, report)
         visible = {number for (key, tag), number in commits.items() if f"{tag}," in state.get(key, "")}
         needed, pending = set(visible), list(visible)
         while pending:
@@ -96,12 +102,21 @@ def check_mismatch(capture, mismatch, commits, report):
             report.check(REPORTED, "paths from a known commit", path[0] == source, f"{mismatch}: not {source}")
 
 
-def check_planted(run, capture, replay, report):
-    """A receipt never changes, so the test database alone says which reads of one must mismatch."""
+def check_reports(run, capture, replay, report):
+    """Judges each mismatch of a run with a planted bug, and returns how often each request was reported."""
     mismatches = run.mismatches(replay)
     times = collections.Counter(it["request"] for it in mismatches)
     report.check(REPORTED, "runs", replay["run"]["verdict"] == "regressions"
                  and replay["run"]["mismatches"] == len(mismatches) == len(times), replay)
+    commits = commit_requests(capture)
+    for mismatch in mismatches:
+        check_mismatch(capture, mismatch, commits, report)
+    return times
+
+
+def check_planted(run, capture, replay, report):
+    """A receipt never changes, so the test database alone says which reads of one must mismatch."""
+    times = check_reports(run, capture, replay, report)
     state = run.state(run.having("view", what="end", kind="planted", capture=capture.name)[-1])
     for number, (_, statement, _) in capture.sent.items():
         if statement.verb == "probe" and statement.rows is not None:
@@ -113,9 +128,6 @@ def check_planted(run, capture, replay, report):
             continue
         report.check(REPORTED if struck else NO_NOISE, "struck reads" if struck else "spared requests beside a bug",
                      times[number] == struck, lambda: f"{times[number]} reports of {number}, {statement}: {replay}")
-    commits = commit_requests(capture)
-    for mismatch in mismatches:
-        check_mismatch(capture, mismatch, commits, report)
 
 
 def check_stall(run, call, report):
