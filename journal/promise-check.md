@@ -384,7 +384,7 @@ Not covered:
 
 The store's replay moved into the test sequencer, behind a row cache, and gained `--async-commit`, `--slices` and `--from`. Gateways gained caches, and
 elections became faster. `lists` reaches the caches and the elections as it is, but gets through only two clean replays in a run. So a model that wrote
-none of the product added the job `modes`. It replays one capture again and again on two test stores, in the storm, and strikes a sequencer in each run.
+none of the product added the job `modes`. It replays one capture again and again on two test stores, in the storm, and tries to strike a sequencer in each run. It did in 15 of 21.
 
 | Promise | How it is judged |
 |---|---|
@@ -395,7 +395,7 @@ none of the product added the job `modes`. It replays one capture again and agai
 | A stretch runs the transactions that begin in it | It starts at the first request of the named transaction. Its count fits the clients' record, it reports nothing outside, and it leaves each write up to its end once. |
 | A killed sliced run resumes | The command is killed in the storm, and the same rules hold. |
 
-All runs were on 39e3e29, two at a time on the same 6 cores of a busy machine. Each seed was run once, and none broke a promise.
+All runs were on 39e3e29, on 6 cores of a busy machine, which the first four shared in pairs. Each seed was run once, and none broke a promise.
 
 | Job, seed | Kills, pauses, spoilt disks | Confirmed commits | Values read | Clean replays | Planted runs, and their mismatches |
 |---|---|---|---|---|---|
@@ -403,17 +403,19 @@ All runs were on 39e3e29, two at a time on the same 6 cores of a busy machine. E
 | `lists`, 2 | 89, 94, 13 | 21,109 | 113,711 | 1 whole, asynchronous | none |
 | `modes`, 3 | 85, 90, 33 | 7,300 | 41,049 | 2 whole, 2 sliced, 1 stretch; 3 of them asynchronous | 4, 12,540 |
 | `modes`, 4 | 103, 82, 9 | 7,155 | 39,662 | 1 of each; 2 of them asynchronous | 3, 9,358 |
+| `modes`, 5, for 200 s | 41, 24, 10 | 5,828 | 33,848 | 1 of each; 2 of them asynchronous | 3, 4,784 |
 
 `check plant` caught all 19 on seed 1, and all 5 on seed 3. Only seed 1 judged a lost agent's stall: 1.63 s, while the second cluster was starting on its cores.
 The cores were so short that a node took up to 11 s to start, and replays stalled for up to 86 s. The two stalls that were traced, of 28 and 86 s, began with two
 or three voters down. In the longer one all recorders then restarted.
 
 The plant that adds mismatches beyond a stretch was missed at first. They were the capture's last requests, which overlap the stop and are tied to no client.
-The rule now also goes by the export's sessions, and the same plant is caught. The first strikes came at a drawn time, and most fell into the restore. They now wait for a drawn share of the requests.
+The rule now also goes by the export's sessions, and the same plant is caught. Seed 3's strikes came at a drawn time, which could be before the first request. They now wait for a drawn share of the requests.
 
 Not covered:
 
 - the order of requests in `modes`, since a reader cannot tell a cut's restore from a replay. `lists` checks it for whole runs;
 - a sliced run's final rows, which only its own verdict vouches for, a stranger's write beside slices, and a test database that stays lost;
+- first causes of sliced runs, since no run got to a second one with a bug. Whole runs were compared once, on seed 3;
 - how fast a failover is, a cache that is full, and rows of over 8 KiB;
 - power losses, partitions and several machines. A kill loses only the asynchronous commits that had not left the sequencer's process.
