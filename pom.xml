@@ -16,6 +16,9 @@
     <lint.main>${lint} -Xep:NullAway:ERROR -Xep:RequireExplicitNullMarking:ERROR -XepOpt:NullAway:OnlyNullMarked=true -XepOpt:NullAway:JSpecifyMode=true -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Parameters,picocli.CommandLine.Option,picocli.CommandLine.Spec,picocli.CommandLine.Mixin,picocli.CommandLine.ParentCommand</lint.main>
     <lint.test>${lint} -Xep:NullAway:OFF -Xep:RequireExplicitNullMarking:OFF</lint.test>
     <lint.warnings>-Werror</lint.warnings>
+    <forkCount>0.25C</forkCount>
+    <!-- Keeps apart the files of test runs that go side by side, as in .ci/run. -->
+    <lane>all</lane>
   </properties>
 
   <dependencies>
@@ -58,12 +61,8 @@
       <plugin>
         <artifactId>maven-toolchains-plugin</artifactId>
         <version>3.3.0</version>
-        <executions>
-          <execution>
-            <goals><goal>select-jdk-toolchain</goal></goals>
-            <configuration><version>[25,26)</version></configuration>
-          </execution>
-        </executions>
+        <configuration><version>[25,26)</version></configuration>
+        <executions><execution><goals><goal>select-jdk-toolchain</goal></goals></execution></executions>
       </plugin>
       <plugin><artifactId>maven-resources-plugin</artifactId><version>3.5.0</version></plugin>
       <plugin>
@@ -120,7 +119,6 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <forkCount>0.25C</forkCount>
           <excludes><exclude>**/*IT.java</exclude></excludes>
           <argLine>--enable-native-access=ALL-UNNAMED -Xmx4g -XX:+UseParallelGC -XX:ParallelGCThreads=4 -Dorg.slf4j.simpleLogger.defaultLogLevel=error</argLine>
         </configuration>
@@ -129,10 +127,11 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <forkCount>0.25C</forkCount>
-          <!-- Starts the longest classes, which are in reprise.postgres, early. -->
-          <runOrder>reversealphabetical</runOrder>
+          <!-- Starts the longest classes early. -->
+          <runOrder>alphabetical</runOrder>
           <argLine>--enable-native-access=ALL-UNNAMED -Xmx4g</argLine>
+          <summaryFile>${project.build.directory}/failsafe-reports/${lane}-summary.xml</summaryFile>
+          <tempDir>failsafe-${lane}</tempDir>
           <systemPropertyVariables>
             <archive>${project.build.directory}/reprise-${project.version}.tar.gz</archive>
             <packaged>${project.build.directory}</packaged>
@@ -230,6 +229,11 @@
         <lint.warnings>-nowarn</lint.warnings>
         <exec.skip>true</exec.skip>
       </properties>
+    </profile>
+    <!-- Compiles with the linters in a folder of its own, while tests run. -->
+    <profile>
+      <id>lint</id>
+      <build><directory>${project.basedir}/target/linted</directory></build>
     </profile>
     <!-- The launcher's build has its own folder, so that it never stands in for a checked one. -->
     <profile>

@@ -5,6 +5,7 @@ import json
 import os
 import pathlib
 import shlex
+import shutil
 import signal
 import subprocess
 import sys
@@ -13,6 +14,7 @@ import time
 import urllib.request
 
 FAULTS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP}
+SECRETS = "secrets.toml"
 LAUNCHER = pathlib.Path(__file__).resolve().parent.parent / "reprise"
 
 
@@ -65,3 +67,41 @@ def local_cluster(up_flags, prepare=lambda folder: None):
             yield folder
         finally:
             reprise("down --allow-gap --disconnect")
+
+
+def borrow(kept, folder):
+    """A recorder's data belongs to the cluster that has the same secrets."""
+    if kept is None:
+        return
+    (folder / "nodes").mkdir()
+    for recorder in ("recorder-1", "recorder-2", "recorder-3"):
+        (kept / recorder).mkdir(parents=True, exist_ok=True)
+        (folder / "nodes" / recorder).symlink_to((kept / recorder).resolve())
+    if (kept / SECRETS).exists():
+        shutil.copy(kept / SECRETS, folder)
+
+
+def cpu_seconds(nodes):
+    """By role and kind of thread."""
+    used = collections.Counter()
+    for node in nodes:
+        for thread, micros in cpu_micros(node).items():
+            used[f"{node['role']} {thread.rstrip('0123456789#')}"] += micros / 1e6
+    return used
+
+
+@contextlib.contextmanager
+def keeping_cluster(up_flags, kept):
+    """Its captures and plans stay in the folder `kept`, if there is one, so that later runs need not make them again."""
+    with local_cluster(up_flags, lambda folder: borrow(kept, pathlib.Path(folder))) as folder:
+        if kept:
+            shutil.copy(pathlib.Path(folder, SECRETS), kept)
+        yield folder
+
+
+def generated(workload, requests, flags):
+    """The name of such a capture, which is made unless the cluster has it."""
+    name = "-".join([workload, str(requests), *flags.replace("-", " ").split()])
+    if name not in (capture["name"] for capture in reprise("capture list")):
+        reprise(f"generate {name} --workload {workload} --requests {requests} {flags}")
+    return name

@@ -77,3 +77,48 @@ On hosts 1 ms apart, hot-row went from 57,000 to 159,000 requests a second, wher
 50,000 for hot-write. The first release had needed 58 and 125 minutes there, which is 52,000 and 24,000 a second. The model has unlimited processors, and a commit in it costs a round trip and 0.1 ms.
 With `--async-commit` those machines ran 285,000 and 239,000, so four loops alone keep hot-row under its target of 375,000. hot-write's commits take about
 3 ms each if the model's count holds. We did not find out why that is over twice a round trip and a sync, and it is the next thing to look at.
+
+## One test gateway
+
+Test gateways take no part in a replay, so `up` now starts one, and not two to six. On 8 cores that also leaves the test side enough cores [to poll](waking-the-loop.md). It changed nothing
+that shows: 2 million requests of hot-row took 10.4, 10.9 and 10.8 s with two gateways a side, and 10.1, 13.4 and 11.2 s with one. An explicit `--gateways` still counts both sides, since scripts may name a second.
+
+## The figures of release 4776682
+
+These stood in the manual until the next release replaced them.
+
+These runs are short and on newly started nodes, so they include the time in which the nodes compile their code. The times for 180 million requests are
+**extrapolated** from their rates. Every target is **missed**. hot-table has been timed only with small tables.
+
+| Replay | Thousand requests/s | For 180 million | Target |
+|---|---|---|---|
+| One machine, 12 million of hot-row, at 1ddb574 | 409, 410, 424 | 7.3 min | 3 min |
+| The same with `--async-commit`, twelve loops, a smaller window and early tenuring | 693, 738, 732 | 4.1 min | 3 min |
+| One machine, 5 million of hot-write, at b3d202f | 176, 190, 181 | 17 min | 6 min |
+| Three machines, 15 million of hot-row, at 32f8580 | 169 | 18 min | 8 min |
+| The same with `--async-commit` | 285 | 11 min | 3 min |
+| Three machines, 10 million of hot-write | 50 | 60 min | 25 min |
+| The same with `--async-commit` | 239 | 13 min | 3 min |
+
+The first three rows are from `bench/replay WORKLOAD REQUESTS` on an idle machine. The others are single runs on virtual machines of 8 cores, about 1 ms apart, with
+a store node on each. Durable commits set the pace: the median takes 0.6 ms even on one machine. Without them the limit is the 9 µs of processor
+time that a request costs. [journal/beside-the-sequencer.md](beside-the-sequencer.md) has the profile.
+
+### Against 69c59b6
+
+Three alternating runs on an idle machine, with a new seed for each pair. The first two rows are on eight network namespaces 1 ms apart, where
+each store node has six cores and 69c59b6 has a test gateway beside each. The others are from `bench/verdict`.
+
+| | 69c59b6 | Now | Ratio of the medians |
+|---|---|---|---|
+| Hosts 1 ms apart, 4 million of hot-row: replay, thousand requests/s | 57, 59, 56 | 164, 127, 159 | 2.8 |
+| Its time to verdict, s | 98, 90, 95 | 40, 49, 40 | 2.3 |
+| One machine, 5 million of hot-row: replay | 210, 219, 218 | 239, 327, 341 | 1.5 |
+| Its time to verdict (target 15 s, **missed**) | 44, 38, 37 | 33, 27, 26 | 1.4 |
+| One machine, 2.5 million of hot-write: replay | 108, 113, 110 | 144, 158, 156 | 1.4 |
+| Its time to verdict | 36, 36, 36 | 29, 27, 27 | 1.4 |
+| One machine, 1.5 million of hot-table with `--rows 4000`: replay | 63, 94, 43 | 146, 161, 153 | 2.4 |
+| 600,000 of scan-heavy with `--rows 4000`: replay | 54, 57, 47 | 68, 105, 99 | 1.8 |
+| 100,000 of big-rows with `--rows 100`: replay | 14, 22, and one that ran out of time | 28, 29, 24 | |
+
+In the last three rows the host was busy, more so in 69c59b6's turns, and the cache holds every row. So their ratios are too high.

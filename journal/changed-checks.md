@@ -218,3 +218,33 @@ The reviewer made two changes of its own. Nobody else has read the second.
 |---|---|
 | A seed waits for its intruder's write | Yes. The write came up to 500 ms late, and fell into the slice that follows, which was then rightly `inconclusive`. The verdict beside the intruder is judged as before. |
 | `Mayhem` and `World` add stalled loops, small caches and async commits | Stricter. Every seed takes another course. |
+
+## The review of 4776682 to 30f1b87
+
+A model that wrote none of these changes read them, and compared the lists of test methods and scripts. No test was dropped or disabled. It ran one
+experiment: the new rule of `compare` on the old test's pairs.
+
+| Change | As strict? |
+|---|---|
+| `ChangesTest`'s 20% slowdown orders each pair so that the machine does not get faster | It was not. On the old pairs the new rule found 15 of 20, where 18 are demanded, and was silent on the other five. The rule was mended, and the old pairs and limit are back (36e4cab). So is the cached read whose misses are 20% slower. |
+| Other cases of `ChangesTest`, since `compare` no longer knows latencies over time, or kinds of statement | **No.** A lone statement that is 20% slower shows only in `overall_ratio`. Unsteady, overloaded and cold runs have milder inputs, and need not be called too noisy. A gain is listed from a quarter, where it was from a fifth. Statements are judged from 2.3 µs, where it was 2.0, and cache hits may drift by a tenth, where it was by half. |
+| `ManagedServiceIT` expects an undecidable role change, where the run used to end | It was not, since any undecidable request would do. The report must now list exactly that statement. |
+| `ScriptFilesIT` skips a variant that cannot be set up | At first a false gap, or an error that a gateway caused, was a skip too. Now only the variants in `variants-unfit.txt` can be skipped (fdd401a). Those that were left out for a wrong verdict run again. Three scripts stay left out past the gateways, where a replay cannot see their change. |
+| All scripts go from 15 to 18, where a fifth went from 15 to 15 | Yes. Each keeps its verdict, counts and texts, and two gain a count. |
+| `TicketsUnderFaultsTest` and a trial's scenario go through a replay loop | Yes, for the answers and the digests. When the sequencer's process dies, the test's own loop now supplies the error "is over", so that assertion proves less. The remote path that gave it is deleted. |
+| `CutsTest` forges a matching hash | Stricter. The digests are still tested, and the hash is too. |
+| The history checker ignores one bit of a session's ID | Yes, for what the docs promise. It does so only for a transaction that began before `capture start` returned. No planted history tests the exception. |
+| `RowChangesIT` | Stricter. A changed fee beside a clock must be a regression, and an abort's slot must be gone when it returns. |
+| `ControlIT` no longer expects a conviction through dynamic SQL | Yes, for the new rule. Both statements stay, and each demands one verdict. |
+| `WholeJobIT` expects `compare` to refuse a whole run against a sliced one | Yes. That is the new rule. |
+| Integration tests reuse commands' JVMs, and their nodes use only the quick compiler | No assertion changed. The fault tests start processes as before. The others no longer run fully optimised nodes. |
+| `SlotIT`, `PreparationIT`, `ParserTest`, `OutputsTest`, `DemoIT` and the store's changed signatures | Yes. No assertion was lost. |
+
+The changes from there to 25eefce were read too, and none is looser. They follow changed signatures, add cases and add a fault to the simulation, whose seeds take another course.
+`RowCacheTest` keeps its seeds, budgets and assertions for a cache without reservations. A simulated replay now runs 10 s more before it demands that no samples are left. The renewed mutants were not read.
+
+A model that did not write it read the change to `judges/graphs.py` in dc4277a. A statement that is only prepared no longer counts as a transaction's first step. The first real
+statement must still have its edges, so the judge is as strict.
+
+`SimulatedReplay` now waits ten simulated seconds before it asserts that no samples are left, so that a replaced coordinator can wake and clear up. That lets a folder linger for a while, and
+still fails if one stays.

@@ -33,7 +33,21 @@ then begins an empty cache. That one rule covers every failure, and `tools/mutan
 - Up to 1/16 of each gateway's heap, and 2 MiB on the sequencer.
 - Every gateway that serves applies every commit, and the sequencer sends each commit to each of them. So this part does not get cheaper with more gateways.
   It was not measured with more than two, or on a load that only writes.
-- A snapshot that the store has given up may still be answered from the cache. The answer is exact, and the 72000 comes later or never.
+- A transaction loses the cache after 0.1 to 0.2 s, for the reason below. What that costs was not measured.
+
+## Reads that no replay could repeat
+
+At first the cache also answered for a snapshot that the store had given up. The answer was exact, so we took that to be harmless. But a test store keeps production's
+share of old versions plus the run-ahead, which is enough only if production refuses what is older. In one seed of the simulation, with heaps of 2 MiB, a transaction read from the cache
+after 1.3 s of idleness, long after the shards had dropped its snapshot. The replay needed a shard for that read, and ended with "snapshot too old" in every try.
+Our first guesses were the run-ahead and the shares of the heap. A trace of commits and allowances showed that the run-ahead kept its budget.
+
+| Option | Why, or why not |
+|---|---|
+| The replay skips such a read | It would hide a result. |
+| The sequencer tells gateways its horizon | A gateway that is cut off would never hear it. Not built. |
+| The gateway counts the bytes of the commits that it applies | An idle gateway gets none. Not built. |
+| **The cache serves only recent snapshots** | Chosen. It takes no message. The bound is the sequencer's tick of 200 ms, by which one shard may already lag behind another's horizon. |
 
 ## A fault that it uncovered
 

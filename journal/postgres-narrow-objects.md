@@ -42,6 +42,31 @@ No one of them is enough, since a single coarse object orders all warehouses aga
 
 An update moves its row on disk. So a scan passes updates of other columns only if its order is fixed or provably open, and nothing in doubt passes them.
 
+## Narrow only what is proved
+
+The first version narrowed unless it knew a reason not to. Seven inputs then gave a mismatch on an unchanged server, each because one session ran ahead of another that it
+depended on. The random workload had missed them all, since it uses only forms that its author had thought of. Now each step has a list of safe forms, and anything else takes the table.
+
+| It assumed | Which failed on | It now needs |
+|---|---|---|
+| A literal that ends in a quote is a plain string | `N'a'`, which got the number of the empty string | a literal that starts with a quote |
+| A name in scope means that table | an alias hidden by its join's own | Joins hide aliases. An `ON` that seems to name a table outside its join gives no keys, nor does a schema that `FROM` did not write. |
+| Only `#variable_conflict` makes a variable win | the same choice as a setting of the database | a name that no variable, parameter or label has |
+| A trigger sets only `NEW` | one that changes `OLD` and returns it | Either row counts. A compiled trigger must be on a list. |
+| A table with no listed key takes any row | the primary key of a table that inherits | Each primary key is either the rows' place or a unique index. |
+| Only a change of the primary key moves a row | a keyless partitioned table | a primary key on each partitioned level. A move also fires insert and delete triggers. |
+| The two catalogs show every key | a unique index that was made and dropped in between | definitions from a safe list, in `KeyChanges` |
+
+For variables, reading the setting was the obvious fix, and it is not sound: a file, a role, a routine or a session can each set it, and `pg_settings` lacks it until the language is loaded.
+Giving up on all bare names in PL/pgSQL would have cost the common trigger, `WHERE id = NEW.account`. So the catalog now holds parameters' names. Under the default setting such
+a clash is an error, so working code loses nothing.
+
+A key that unreadable dynamic SQL makes and drops is still unseen, and needs no rule of its own. Such SQL taints every table, so an insert that runs ahead is undecidable and no mismatch
+(`narrow-key-by-dynamic-sql.sql`). Widening every table wherever code may add a key was not built, since a routine that is never called would cost the whole capture its parallelism.
+
+Recording each table's partition key would keep updates of keyless partitioned tables narrower. They already took the whole table, so it was not built.
+The critical path of TPC-C was not measured again. Its forms are in `FootprintIT`, whose expectations did not change.
+
 ## Checking
 
 A real replay keeps close to production's order, so it finds a missing edge only by luck. `HostileReplay` runs one request at a time, and lets some sessions run as far ahead of the others as

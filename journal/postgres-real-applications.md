@@ -66,10 +66,45 @@ of every stack but sysbench.
 - Under asyncpg and psycopg, the release lost generated values of inserts into a table whose unique key often conflicted, and the taint hid the change. The new code records them.
   It also no longer counts a function's failed `CHECK` as dependent on the order of rows.
 - pg-boss's change is hidden by `create_queue`, whose dynamic `CREATE TABLE` taints every table even when the queue exists and it returns early. With no such call in the
-  capture, the same change gave 267 mismatches. Excusing dynamic DDL in a transaction that wrote nothing would cure it, and was not built.
+  capture, the same change gave 267 mismatches. Excusing dynamic DDL in a transaction that wrote nothing cured it later.
 - Sequelize's first call of `findOrCreate`'s temporary function taints every table. The change gave 2 or 3 mismatches in two captures, and none in two others.
 - The trigger that the bulk application hides writes only the audit table, which a `bulk_update` had tainted in both builds.
 - With their first migration inside the capture, bulk Django had 14% undecidable and pg-boss 28%, in both builds, and no mismatch.
 
 The guide's way to accept statements was tried on ActiveRecord. The first capture's list had five statements. With it a second capture was `consistent`, and with a changed function `regressions`.
 Hibernate's, Sequelize's and pg-boss's statements also kept their names between captures. Statements that raced come and go, so a list from one short capture of sysbench missed one.
+
+## Job queues and find-or-create, with row changes
+
+Mending was meant to let a job queue pass, and did so for a queue written in the tests. The real pg-boss 10.4, graphile-worker 0.17 and Sequelize 6.37 could not reach
+`consistent`, even with every undecidable statement accepted. Each has an idiom that changes no row, and that one blunt rule took for a change to anything.
+
+A model wrote a small application on each. It starts the library inside the capture and runs for 10 s on a busy machine. The planted change is to a function that the
+application's own `UPDATE` calls. Each figure is from one capture. The first column was replayed on 15, and the second on 18.
+
+| Library | Undecidable at 4776682 | Accepted | Changed | At 76cd94c | Accepted | Changed |
+|---|---|---|---|---|---|---|
+| pg-boss | 920 of 3,377, in 8 statements | `inconclusive` | `inconclusive` | 798 of 3,538, in 3 | `consistent` | 356 mismatches |
+| graphile-worker | 84 of 8,962, in 2 | `inconclusive` | 387 mismatches | 97 of 9,468, in 3 | `consistent` | 407 mismatches |
+| Sequelize | 2,693 of 4,925, in 8 | `inconclusive` | 66 mismatches | 1 of 5,810 | `consistent` | 624 mismatches |
+
+| The idiom | What it did | The rule now | Options not taken |
+|---|---|---|---|
+| An advisory lock's key from `current_database()` | Its transaction was in doubt, so nothing in it was mended. | The name is no doubt inside a key, since the same sessions still share the key. That was wrong where a client also passes the key as a value, so once both kinds of key have been seen, an unlock, a try or a failed lock is in doubt. A query in doubt that only uses advisory locks runs under a savepoint, and its transaction stays exact: the graph keeps the order that the lock kept. Writes that take such locks are mended. | A stand-in that gives production's name would break `WHERE datname = current_database()`, which drivers send. |
+| `random()` in a notification's payload | Every payload was missing, and no list could accept that. | Chance in a payload's own expression is no doubt on the statement. On channels that chance or a statement in doubt can reach, any payload makes up for a missing one, and the verdict says so. Too few are excused only by a sender that is undecidable in that run. | Making each sender undecidable would have listed all of graphile-worker's 844 notifying calls. |
+| A temporary function for each row | The 65th version tainted every table. Before it, each call was mended, since no probe knew its sequence. | A call of `pg_temp.f` is read with its own session's version. After a rollback it may be any version. The gateway remembers the function's sequences. Its definition no longer locks every table. | Merging versions that differ in constants would give one name the effects of every model's insert, and lose the keys. |
+| Code that may create tables, called at each start | It tainted every table, though it returned early. | A schema change needs a transaction ID. Without one, the statement is read without those commands, if it then has no doubt. | The same for dynamic writes is wrong: a write of no rows in production may find some in a replay. |
+| `CREATE` or `DROP INDEX CONCURRENTLY` | Everything after it was in doubt. | Only the writes that the index can reject are, and commands that may name it. | Replaying it would wait for transactions that the graph holds back. |
+
+Two guesses were wrong:
+
+- The advisory lock looked like pg-boss's whole problem. With that fixed, the real library still had 1,036 undecidable requests of 3,777, because of `create_queue`.
+- With temporary functions followed, Sequelize was `consistent`, and the planted change was `inconclusive` with 704 undecidable requests. An insert that catches its duplicate
+  first waits for any writer of the existing row. Only failed inserts and a statement's own `ON CONFLICT` had that lock in their stamps. So one or two calls in a run timed out, the
+  race counted as lost, and 4,624 of 6,141 requests depended on it. Such an insert now has the lock. If the row changes show that it wrote nothing, it is tried at each place where it may have run.
+  That left 9 and 12 undecidable calls in two captures, since the server counts the aborted row as written. A raced call that gives production's result now matches.
+
+A second planted change was a `BEFORE INSERT` trigger that alters one column of the library's own table. At a71b8a1 it gave 1,887 mismatches under Sequelize, and `inconclusive`
+under both queues, whose inserts are mended. graphile-worker's `add_jobs` inserts from a join, so the order of its rows is open. At 1d22661, where a statement after a race is also compared by column,
+pg-boss gave 593 mismatches, and graphile-worker was still `inconclusive`. The other stacks of the earlier rounds were not run again,
+apart from new applications on Django and SQLAlchemy.

@@ -38,6 +38,13 @@ before it freed its locks, which is what the timeline needs.
 - **Generated values came from the rows at the capture's end,** on the proof that no captured statement had altered them. A stray breaks that proof. They
   now come from the stream, and a probe's log position says which statement inserted which rows.
 - **A stray's locks are invisible** until its commit. That matters only to a `SKIP LOCKED` that was thought to be alone on its table, which gives a doubt.
+  One that only locks, or rolls back, has no row changes, and gave a false mismatch. Its lock does take an ID, so any ID that no gateway saw, and that may have been open
+  during such a statement, now gives the capture a doubt. The statement's snapshot is not enough, since it omits IDs from `xmax` on: the next recorded ID bounds them.
+  That is known only after the request has been written, which is why the doubt is the capture's and not the request's. One clean replay clears it.
+  Two false mismatches were left, and both were reproduced. A locker that outlasts the capture can lie beyond the last snapshot's `xmax` too, so the stop
+  asks for that ID's `age`, which counts the later ones without taking one. And a routine that catches its own `NOWAIT` error answers by other sessions' locks. It is
+  always in doubt, even for a lone client, because most table locks take no ID.
+  `WHEN OTHERS` under a session's own `lock_timeout` gave a third. Doubting all such code would cost every application with a default timeout, so only a call that lasted as long as the session's shortest timeout is in doubt.
 
 `status` cannot wait for the ordering pass. So gateways keep a bit for each ID that they recorded, and whoever reads the log or the stream asks them about
 the commits that would be gaps. Reading the whole trail in `status` would have been simpler, and would take minutes late in a large capture.

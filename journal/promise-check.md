@@ -419,3 +419,81 @@ Not covered:
 - first causes of sliced runs, since no run got to a second one with a bug. Whole runs were compared once, on seed 3;
 - how fast a failover is, a cache that is full, and rows of over 8 KiB;
 - power losses, partitions and several machines. A kill loses only the asynchronous commits that had not left the sequencer's process.
+
+## The rounds from 776fc70 to 39e3e29
+
+These figures are from a wave on commit 776fc70. It ran with seeds from 9101, on virtual machines of 3 to 8 AMD EPYC cores. No answer was wrong. One staged case failed, as the table says.
+
+| | |
+|---|---|
+| Runs | 16 of `lists`, `sql` and `scenes`: 4 on the store, and 12 from PostgreSQL 15 or 18 to 18. Three used five or six machines, and the others one. |
+| Faults | 949 kills, 1,564 pauses, 182 old, empty or damaged disks, 664 jumps of a clock and 106 full disks. Six runs had a power loss and slow disks, and three of those had partitions. |
+| Production | 431,033 confirmed commits in `lists` and `scenes`, and none lost |
+| Captures | 71 complete. In `lists` and `scenes`, 894,388 requests were matched to what clients sent. 25 gaps, each from a fault that may cause one. |
+| Clean replays | 98, of 1,473,707 requests, with no mismatch. 4 were inconclusive, for undecidable requests. |
+| Lost test gateways | 2 more PostgreSQL replays ended as inconclusive after one. |
+| Planted bugs | 4,992 expected mismatches, each reported once and with a path |
+| A lost agent's longest stall | 0.35 s, in 6 replays |
+| `jumps` | All 42 captures held. |
+| `cases` | 51 of 52 held, on the two back ends. Ten of them ran apart from the wave. All 45 runs that were killed at their start were resumed. The case that failed expects `capture delete` to be refused during a replay, but the replay had ended before the capture was deleted. With a slower replay it held on both back ends, in one run each. |
+| `check plant` | All 186 caught, and all 24 of the wave's `cases` and `jumps`. Five more found nothing to spoil, in a run with only one complete capture. |
+
+Later runs, on commits from 5742caf to d31ea7b, used 8 cores of one busy machine. They had no power loss, full disk or jump of the clock.
+
+| Job | Result |
+|---|---|
+| `lists`, on both back ends | 188 kills, 267 pauses and 27 spoilt disks. None of 127,532 confirmed commits was lost, and 5 clean replays had no mismatch. |
+| `memory` | 10 cases with 146,279 updates, in which no promise was broken. A sequencer that was cut off held clients for 3.8 s. |
+| `locks` | 68,263 statements beside paused and killed commands. None failed, and the longest took 0.53 s. |
+| `outages` | Each of the four outages stopped its run, which then resumed. |
+
+They found two faults that are fixed: a run did not stop for a frozen test server, and an index build that outlasted a capture made a false gap.
+
+On commit 39e3e29, the store ran `lists` twice and `modes` three times, on 6 cores of one busy machine. No promise was broken.
+
+| | |
+|---|---|
+| Faults | 403 kills, 367 pauses and 89 spoilt disks. No power loss or partition. |
+| Production | 74,701 confirmed commits, and none lost |
+| Clean replays | 14, all `consistent`: 7 whole, 4 sliced and 3 stretches. 8 of them had `--async-commit`. |
+| Planted bugs | 11 runs with 30,342 mismatches, each reported once and with a path |
+
+## Power loss under slices and asynchronous commits
+
+The store's row cache, replay loops and commit decision were rewritten, and a sequencer could now hand its place over. No run of `modes` had met a power loss.
+A model that wrote none of the product ran the check again. [The guarantees](../docs/guarantees.md#from-outside) have the counted round, on 25eefce.
+
+It first read the judge for trust in the product. Lost commits, isolation, order, final rows and the reads that must mismatch come from what clients and a reader saw.
+The export and the graph are the product's, and are held to the clients' record. Two things rest on the product's word: a sliced run's final rows, and which mismatches a
+planted run has beyond the reads of insert-only rows.
+
+Four virtual machines of 4 cores ran two clusters at once. One had the gateways and the clients. Each of the others had one voter of every store, a recorder and an agent.
+Those three lost their power one at a time and all together, twice on disks slowed to 150 operations a second, and once while another was cut off. In the counted round, clients of `lists`
+were committing at six of the seven losses, and one capture was recorded across a loss. The script for this layout is not in the repository.
+
+| Commit | Runs | Confirmed commits, none lost | Result |
+|---|---|---|---|
+| 0362eed | `modes`, with 6 power losses and 3 partitions | 10,352 | All kept. 5 of 5 plants were caught. |
+| 0362eed | `lists` beside it | Not judged | **It ran out of its 300 s of patience.** Its first replay ended as `consistent`, just too late, after a longest stall of 74 s. Recorders or test voters were failing nearly all that time. |
+| 0362eed | PostgreSQL `lists`, with 3 power losses of recorders and agents, and 2 partitions | 73,075 | One false alarm, below. All else was kept, and 18 of 18 plants were caught. |
+| 0362eed | A control beside it, whose voters and recorders never sync | | Broken, as it should be. The capture was gone, and the voters stopped themselves, since a gateway had seen later commits. |
+| 6264619 | `lists` and `modes`, with 6 power losses and 2 partitions | 26,784 | All kept |
+| 7bfcc7d | `modes` for 200 s, on one machine | 5,417 | All kept |
+| 25eefce | `lists` (seed 405) and `modes` (405) on the four machines, and PostgreSQL `lists` (409) on one | 101,295 | All kept. `modes` caught 5 of 5 plants, and the store's `lists` 17 of 19. |
+
+A first try with three clusters at once overloaded the clients' machine, and was stopped in its first capture. After the run that lost its patience, the runs on four machines were made lighter, so that replays
+end: a node fails every 5 s, where it was 2, a disk fills less often, a capture has 24 clients and three plans, and the staged gap comes later than these runs got. No rule or limit changed.
+So the two plants that need a gap had nothing to spoil, and the plant of a later value was let pick a read 9 commits behind, where it takes 16.
+
+| Mistake of the check | Cause | Correction |
+|---|---|---|
+| 13 snapshots had no path from a commit that they saw | A session's prepared statements are auxiliary reads, and were taken for the step that takes the snapshot. The transaction's first statement had the edges in the two cases that were traced. | Only a step that names rows counts. The same record then held, and dropped edges are still caught. Nobody else has read this. |
+| `check plant` crashed | It planted a stall in a replay that had been killed. | It leaves that plant out there. It still crashes on a record in which another plant finds nothing to spoil. |
+
+Not covered:
+
+- PostgreSQL's slices, row changes, mending and control server, and the jobs `sql`, `scenes` and the staged ones;
+- a power loss of a gateway or of PostgreSQL, and on 25eefce any power loss in a PostgreSQL cluster;
+- a torn block, since these machines write 4 KiB whole. A sync that is only a little late may pass too: the control had none at all;
+- large rows, checkpoints and a hand-over, none of which was staged;
+- commits after 25eefce, among them a change to elections after a hand-over (7590299).

@@ -67,3 +67,32 @@ Each loop now runs by itself ([simulator.md](simulator.md)), and seeds draw the 
 | `local-lease` | 36 |
 | The cache ignores that a table was emptied | None of 150. It was not kept. `RowCacheTest` catches it, in four of its five cases. |
 | A mark is confirmed before the queued snapshots are logged | None of 150. It was not kept. Any commit that such a snapshot must not see logs it first, so losing it may be harmless. |
+
+## Where the stall goes
+
+The target became 1 s, and **it is missed**. `bench/replay-faults` now prints when the election ended, and when the new sequencer had run so many requests. These are kills in
+`1500000 … --rows 2000`, on one idle virtual machine of 8 cores. `--warm` first lets every voter run a part of a replay. Three runs each, cold after warm and not alternating.
+
+| ms after the kill | Cold | Warm |
+|---|---|---|
+| Elected | 370, 380, 397 | 394, 389, 388 |
+| First request | 722, 658, 630 | 550, 532, 554 |
+| 1,000 requests | 960, 863, 879 | 719, 710, 607 |
+| 10,000 | 1,088, 1,012, 969 | 821, 810, 717 |
+| **Longest stall** | **1,225, 1,124, 1,241** | **820, 1,113, 879** |
+
+The election is the promise of 300 ms and a few ticks. Cold code costs about 0.3 s here, most of it before the thousandth request, and 10,000 to 30,000 requests are repeated.
+Two slower machines had 1.4 to 2.3 s, and later runs on this one 1.4 to 1.5 s. With 4 million requests on the full 10 million rows, kills took 1.6 to 2.1 s. A paused sequencer adds 0.6 s
+[by choice](sequencer-failover.md#not-for-the-test-store), and took 2.3 s. No run had the full 180 million requests.
+
+| Tried | Longest stall, ms | Kept |
+|---|---|---|
+| A replay rehearsed for the class cache (e882341), on a slower machine | 2,289, 1,895, 1,425 against 1,991, 1,662, 1,976 | It gains nothing here that shows. |
+| Agents polled every 25 ms and not 100, so that less is repeated (3196ee6); alternating | 1,280, 1,511, 1,405 against 1,408, 1,436, 1,546 | No |
+| The same on two slower machines, whose hosts took some time | 1,801, 1,491, 1,710 against 1,515, 2,058, 1,918; and 1,631, 1,647, 1,766 against 2,174, 1,960 | |
+
+Quicker polls gain 0.1 to 0.3 s. But with them, one seed of the simulation, with heaps of 2 MiB, lost a snapshot in every try, and it passed without them. The cause was
+[in production's cache](gateway-cache.md#reads-that-no-replay-could-repeat), and the polls only exposed it.
+
+So a warm-up in the followers would bring a kill to about 0.9 s, and no further. It is still not built: it needs a whole small cluster inside a node, and cores that a running replay may want.
+Below that, the promise itself would have to shrink.

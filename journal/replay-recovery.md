@@ -30,8 +30,10 @@ mechanism, a new *attempt*, and costs repeating about a second of work.
   that is 500 synced writes a second, and a woken agent can write behind its successor. Now an agent's answer to a poll carries
   new marks with their counts and findings, an answer that is late is dropped whole, and the lanes start again from the old marks.
 - **Two coordinators.** The vault has no compare-and-set, so each coordinator writes under its own term, and checkpoints name their
-  parent. A successor fences the gateways first and reads the checkpoints second. The old one lets the store forget only what every
-  gateway accepted from it, so the successor has always seen that checkpoint.
+  parent. A successor claims the run and fences the gateways first, and reads the checkpoints second. The old one lets the store forget only
+  what it had saved while it still held the claim, so the successor has always seen that checkpoint. At first it was enough that every gateway
+  had accepted the checkpoint. But a fence misses a gateway that is starting again, and in one simulated run the successor then
+  lost over 1,200 attempts on a request that the store had forgotten. The check costs one listing for each checkpoint.
 - **Timings are not exact across a coordinator's death.** Thousands of histograms are too large to save twice a second, so they
   are saved every 30 s. Counts and findings are exact.
 

@@ -13,3 +13,66 @@ Each figure is one run. The host's speed changed by up to twice, and other work 
 
 Running every command from the jar failed: the fault tests' nodes load an agent from the test classes. Those tests start their commands as before. The price is in
 [changed-checks.md](changed-checks.md): most commands under test no longer run fully optimised code.
+
+## From 26 minutes
+
+With more tests, `.ci/run` took 26 minutes on 32 cores. We ran each class in a JVM of its own on machines of 8 cores, under a parent that
+counted the processor time of everything that it started. Each figure is one run. Two or three classes shared a machine before, and four to
+six after, which inflates the later figures. The machines' speed also varied.
+
+A class used about two cores, so eight forks left half of 32 cores idle. On PostgreSQL, commands and nodes took nine tenths of the processor time:
+
+| Step | Wall time, s | Processor time, s |
+|---|---|---|
+| `up`, with 11 nodes and two servers | 4.4 | 20 |
+| `capture start`, `capture stop` or `replay` of one insert | 1.6 to 2.4 | 2.0 to 3.2 in the command, and about 1 in all else |
+| `--version`, with the class cache | 0.3 | 0.6 |
+| An idle cluster, for 10 s | | 0.7 |
+
+The guess that `initdb` and shared clusters were the place to save was wrong: a class's set-up costs as much as two captures with their replays.
+
+| Option | Result |
+|---|---|
+| A cluster's commands run one after another in one JVM | Chosen for the tests of what commands answer. `BypassIT`'s commands took 48 s in place of 304. |
+| Only the quick compiler for nodes | Chosen, but not for the fault tests or the demo. `ComparisonIT`'s nodes took 34 to 43 s in place of 85. `LimitsIT`'s, which are under load, took 152 s in place of 161. |
+| One pool for all scripts, in place of five classes | Chosen. With the two above, 203 scripts and their share of variants took 165 s on 8 cores, and 1,009 s of processor time. Before, 57 scripts took about 260 s there. |
+| Unpacking the archive once for `DemoIT` | Kept, but no gain was shown: 670 s on a fuller machine, against 593. |
+| Lint, unit tests, fault tests, scripts and the other tests side by side, with 14 forks for the last | Chosen. `mvn verify` still runs them in turn. |
+| Commands inside the test's own JVM | Not tried. Standard output and the environment belong to a process, and scripts run side by side. |
+| Changing how the fault tests start their processes | Not tried, since their timing is part of what they test. They now take about a third of all processor time. `ReplayFaultsIT` is the longest class: 323 s beside one other class, and 603 s beside two. |
+
+| Processor time, s | Before | After |
+|---|---|---|
+| `BypassIT` | 495 | 158 |
+| `ComparisonIT` | 187 | 84 |
+| `GivingWayIT` | 206 | 142 |
+| `ReportsIT` | 156 | 90 |
+| `NodesIT`, whose commands are still processes | 554 | 494 |
+
+A reused JVM must not change what a command leaves behind, so it is ended if a command leaves a TCP connection or a child. The first check
+counted every socket, and the JDK keeps one of its own. The second looked at once, and `capture stop` has a connection for a moment after it returns: 205 JVMs
+were ended in 220 scripts. It now waits up to 200 ms, and none was ended in the next run.
+
+What failed on the way:
+
+- `wait` on a background pipeline lost the failure of its first command, even with `pipefail`. Each lane is now a subshell.
+- Failsafe ignores `-DskipTests`. The build step also gives `-DskipITs`.
+- Asking twice for a process's `onExit` hung a run, once its ID had been used again.
+- A fuller machine found two faults. The checker did not know that a transaction which is open at the start gets a session of its own.
+  And a cold JVM could take longer to lift `idle_session_timeout` than the 200 ms that a test sets, which failed `capture start`.
+
+The price: outside the fault tests and the demo, nodes no longer run fully optimised code, so a race that needs it shows less often. And most
+commands on PostgreSQL no longer start cold. The tests in `reprise.cli`, and every command that a test signals or kills, still do.
+
+## What repeated runs found
+
+We ran the whole suite on seven successive commits, split over eight machines of 8 cores. One more run had four such machines, which is about as crowded as `.ci/run`.
+
+| Failure | Seen in | Cause |
+|---|---|---|
+| A simulated replay hung | the first run | A replaced coordinator [made the store forget](replay-recovery.md). |
+| `status` showed no recording | the crowded run | It left out a section after 2 s, which a cold command can need on a busy machine. We inferred that from the code. It now waits 15 s if every node has answered. |
+| The `hot-table` workload on PostgreSQL had one undecidable request | the sixth run | A lookup by key saw its key twice, and the restore had the rows in the other order. "One row at most" had counted as a fixed order. `doubled-key-order.sql` repeats it. |
+| The lint failed | the sixth run | A comment linked to a method that had moved. Linting only the changed files misses that. |
+
+The first whole run of the new `.ci/run`, in a fresh clone of bf52d63 on 32 cores, took 13 minutes 11 seconds for 2,124 tests. Other work used a few cores for part of it. The fault tests end last.

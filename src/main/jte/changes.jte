@@ -3,6 +3,7 @@
 @param String title
 @param List<Comparison.Change> changes
 @param String order = "by total time"
+@param String style = "plain"
 @if(!changes.isEmpty())
   <h2>${title} <span>${order}, A → B</span></h2>
   <table class="figures">
@@ -11,7 +12,7 @@
       <tr>
         <td class="text"><code>${Words.label(change.statement(), 200)}</code></td>
         @template.latencies(change.a(), change.b())
-        <td class="${change.ratio() > change.noiseRatio() ? "bad" : change.ratio() * change.noiseRatio() < 1 ? "good" : "plain"}">${Words.change(change.ratio())}</td>
+        <td class="${style}">${Words.change(change.ratio())} ${Words.lower(change.measure())}</td>
         <td>${Words.change(change.noiseRatio())}</td>
       </tr>
     @endfor

@@ -22,10 +22,10 @@
     </tr>
   @endfor
 </table>
-@template.changes(title = "Slower", changes = comparison.slower())
-@template.changes(title = "Faster", changes = comparison.faster())
+@template.changes(title = "Slower", changes = comparison.slower(), style = "bad")
+@template.changes(title = "Faster", changes = comparison.faster(), style = "good")
 @template.changes(title = "Maybe slower, but within noise", changes = comparison.maybeSlower())
-@template.changes(title = "Too noisy to judge", changes = comparison.unjudged(), order = "the most frequent first")
+@template.changes(title = "Only a change of over 20% would show", changes = comparison.unjudged(), order = "the most frequent first")
 <h2>Over time</h2>
 @template.charts(List.of(new HtmlPage.Series("A ", comparison.a().timeline()), new HtmlPage.Series("B ", comparison.b().timeline())))
 `)

@@ -14,4 +14,7 @@
       </tr>
     @endfor
   </table>
+  @if(result.mended() != null && !result.mended().isEmpty())
+    <p class="note">Before it was mended, ${Words.visible(result.mended())}.</p>
+  @endif
 </div>

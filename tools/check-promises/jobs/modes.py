@@ -66,6 +66,8 @@ class Modes(Lists):
 
     def strike_sequencer(self, databases, done):
         """Kills or pauses one test database's sequencer in mid-run, since that is where a replay runs."""
+        if not any(it["role"] == "store" and it["host"] == self.host for it in self.nodes.values()):
+            return
         share, how = self.random.uniform(0, 0.5), self.random.choice([signal.SIGKILL, signal.SIGSTOP])
         while not done.wait(0.5):
             status = self.ask("status")

@@ -18,12 +18,18 @@ def commits_reached(order, neighbours, bits):
     return reached
 
 
+def reads_rows(request):
+    """A statement that is only prepared names just the schema."""
+    names_rows = request.get("touches") or any(not name.startswith("#") for name in request["objects"])
+    return request["type"] == "read" and names_rows
+
+
 def first_steps(capture):
-    """For each request, the first of the auxiliary reads just before it in its session, or else itself."""
+    """For each request, the first of the auxiliary reads of rows just before it in its session, or else itself."""
     first, pending = {}, {}
     for number, request in capture.requests.items():
         first[number] = pending.setdefault(request["session"], number)
-        if request.get("kind") != "auxiliary" or request["type"] != "read":
+        if request.get("kind") != "auxiliary" or not reads_rows(request):
             del pending[request["session"]]
     return first
 

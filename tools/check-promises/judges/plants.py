@@ -348,6 +348,8 @@ def all_are_caught(folder):
         plants.pop(trim_after_a_jump, None)
     if run.postgres:
         plants.pop(change_a_first_cause, None)
+    if stall in plants and not replays.met_only_lost_agents(run, run.having("returned", kind="clean")[0]):
+        del plants[stall]
     with multiprocessing.Pool(min(8, os.cpu_count())) as pool:
         before, *after = pool.starmap(violations, [(folder, it) for it in [None, *plants]], chunksize=1)
     caught = [found.get(promise, 0) > before.get(promise, 0) for found, promise in zip(after, plants.values())]

@@ -130,10 +130,13 @@ def check_planted(run, capture, replay, report):
                      times[number] == struck, lambda: f"{times[number]} reports of {number}, {statement}: {replay}")
 
 
+def met_only_lost_agents(run, call):
+    return call["code"] == 0 and {it["role"] for it in run.faults_between(call["invoked"], call["at"])} == {"agent"}
+
+
 def check_stall(run, call, report):
     """For the replay before the storm: its reported stall, and the longest time with no new receipt to be seen."""
-    faults = run.faults_between(call["invoked"], call["at"])
-    if call["code"] == 0 and {it["role"] for it in faults} == {"agent"}:
+    if met_only_lost_agents(run, call):
         changes = {}
         for pulse in run.having("pulse", capture=call["capture"], kind="clean"):
             if call["invoked"] < pulse["at"] < call["at"]:

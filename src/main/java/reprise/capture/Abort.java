@@ -21,7 +21,7 @@ record Abort(Catalog catalog, String name, CaptureSource source) {
                 folders.isEmpty()
                     ? failedFuture(Captures.noSuchCapture(name))
                     : Futures.all(folders.stream().map(this::discard).toList()))
-        .thenApply(discarded -> discarded.contains(true))
+        .thenApply(discarded -> requireChecked(discarded.contains(true)))
         .exceptionallyCompose(error -> ended.thenCompose(yes -> failedFuture(explain(error, yes))));
   }
 
@@ -45,6 +45,16 @@ record Abort(Catalog catalog, String name, CaptureSource source) {
                         ? source.abandon(folder.path)
                         : Catalog.discard(folder, source))
                     .thenApply(_ -> verdict.isEmpty()));
+  }
+
+  private boolean requireChecked(boolean deleted) {
+    Optional<String> why = source.unchecked();
+    if (deleted && why.isPresent()) {
+      throw Failure.failed(
+          "%s is deleted, but production could not be asked whether it is free of it: %s"
+              .formatted(name, why.get()));
+    }
+    return deleted;
   }
 
   private Throwable explain(Throwable error, boolean ended) {

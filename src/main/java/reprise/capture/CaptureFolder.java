@@ -13,6 +13,7 @@ import reprise.model.Done;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.vault.Agreement;
+import reprise.vault.Refusals;
 import reprise.vault.Vault;
 
 /**
@@ -61,13 +62,27 @@ final class CaptureFolder {
 
   /** Whether a command is still making the capture. It takes some seconds to tell. */
   CompletableFuture<Boolean> isBeating() {
-    return vault
-        .keys(path, BEATS)
+    return beats()
         .thenCompose(
             before ->
                 Futures.sleep(env, DEAD_AFTER)
-                    .thenCompose(_ -> vault.keys(path, BEATS))
-                    .thenApply(after -> after.size() > before.size()));
+                    .thenCompose(_ -> beats())
+                    .thenApply(after -> after > before));
+  }
+
+  CompletableFuture<Integer> beats() {
+    return vault.keys(path, BEATS).thenApply(List::size);
+  }
+
+  /** Gives the start up unless it has ended, and completes with how it did. */
+  CompletableFuture<Start> abandon() {
+    var abandoned = new Start(null);
+    return start()
+        .thenCompose(
+            start ->
+                start.isPresent()
+                    ? CompletableFuture.completedFuture(start.get())
+                    : Refusals.orElse(decide(abandoned), abandoned));
   }
 
   /** Whether it was begun on a production database. */

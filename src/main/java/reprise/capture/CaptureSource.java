@@ -2,6 +2,7 @@ package reprise.capture;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
@@ -22,6 +23,9 @@ public interface CaptureSource {
   /** Limits a start's wait for long transactions to end, if this source must wait for them. */
   default void waitAtMost(Duration time) {}
 
+  /** Keeps a start from using logical decoding, if this source has that. */
+  default void withoutDecoding() {}
+
   /**
    * Starts recording into a vault folder, and saves the exact starting state there as blobs {@code
    * base/0}, {@code base/1} and so on. If it fails, nothing is left recording. It may fail with
@@ -35,9 +39,14 @@ public interface CaptureSource {
   /**
    * Ends the recording into this folder, and frees all that it or its commands hold on production.
    * It needs no gateway to answer. It may be repeated, and does nothing if that start never began
-   * or another folder is being recorded.
+   * or another folder is being recorded. It fails if something is still held.
    */
   CompletableFuture<Done> abandon(String folder);
+
+  /** Why {@link #abandon} could not ask production whether it is free, if it could not. */
+  default Optional<String> unchecked() {
+    return Optional.empty();
+  }
 
   /** The gaps that it has seen so far in a recording, besides those in the streams' notes. */
   default CompletableFuture<List<Gap>> gapsSoFar(String folder) {

@@ -82,11 +82,6 @@ public final class Captures {
                     : failedFuture(error));
   }
 
-  /** False once the capture in this folder has been stopped or deleted. */
-  public CompletableFuture<Boolean> isRecording(String folder) {
-    return new CaptureFolder(env, vault, folder).isRecording();
-  }
-
   /** False once the capture in this folder has been deleted, or if it had no production. */
   public CompletableFuture<Boolean> isLive(String folder) {
     return new CaptureFolder(env, vault, folder).isLive();
@@ -292,8 +287,10 @@ public final class Captures {
                         () ->
                             failedFuture(
                                 Failure.failed(
-                                    "another command gave up on this one, and deleted capture "
-                                        + folder.name()))));
+                                    "capture "
+                                        + folder.name()
+                                        + " was given up by another command, or because this one"
+                                        + " stood still"))));
   }
 
   /** The closing comes before the opening here, so that no stop ever asks production for it. */

@@ -15,7 +15,6 @@ import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
-import reprise.vault.Refusals;
 import reprise.vault.Vault;
 
 /** Finds captures by name, hands out names, and clears away starts that were killed. */
@@ -108,14 +107,9 @@ final class Catalog {
   }
 
   private static CompletableFuture<Start> abandon(CaptureFolder folder) {
-    var abandoned = new Start(null);
     return folder
         .isBeating()
-        .thenCompose(
-            beating ->
-                beating
-                    ? failedFuture(busy(folder))
-                    : Refusals.orElse(folder.decide(abandoned), abandoned));
+        .thenCompose(beating -> beating ? failedFuture(busy(folder)) : folder.abandon());
   }
 
   private CompletableFuture<Done> requireNoneRecording(CaptureSource source) {

@@ -15,7 +15,7 @@ import reprise.model.Failure;
  * @param plainBytes its size before compression
  */
 public record ChangeBlock(String key, long lowest, long highest, int commits, int plainBytes) {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   static final Codec<ChangeBlock> CODEC =
       new Codec<>(
@@ -44,13 +44,21 @@ public record ChangeBlock(String key, long lowest, long highest, int commits, in
     return blocks.stream().mapToLong(ChangeBlock::commits).sum();
   }
 
+  /** Whether its commits' hashes cover their values. In version 1 they cover tables and keys. */
+  public static boolean hashesValues(byte[] stored) {
+    return stored[0] > 1;
+  }
+
   /** {@code room} is as for {@link Packing#unpack}. */
   public static void read(byte[] stored, IntFunction<byte[]> room, Visitor visitor) {
     var header = new ByteReader(stored);
     int version = header.int8();
-    if (version != VERSION) {
+    if (version < 1 || version > VERSION) {
       throw Failure.refused(
-          "row changes have format version " + version + ", and this release reads " + VERSION);
+          "row changes have format version "
+              + version
+              + ", and this release reads up to "
+              + VERSION);
     }
     long number = 0;
     for (ByteReader in = Packing.unpack(header, room); in.hasMore(); ) {

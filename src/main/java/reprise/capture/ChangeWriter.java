@@ -13,6 +13,7 @@ import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
+import reprise.runtime.HeapShare;
 
 /**
  * Stores commits' row changes in blocks. Use it on one loop only.
@@ -47,7 +48,7 @@ public final class ChangeWriter {
     this.env = env;
     this.put = put;
     prefix = Layout.CHANGES + stream;
-    bufferBytes = Math.min(LARGEST_BUFFER_BYTES, env.heapBytes() / 16);
+    bufferBytes = Math.min(LARGEST_BUFFER_BYTES, HeapShare.CAPTURED_CHANGES.of(env));
   }
 
   /** Copies a commit's rows in, which take about {@code bytes}. It never waits. */

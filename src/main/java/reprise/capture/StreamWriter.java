@@ -25,7 +25,7 @@ public final class StreamWriter {
    */
   public static final String DRAFT = "draft.";
 
-  private static final long BUFFER_BYTES = 64 << 20;
+  public static final long BUFFER_BYTES = 64 << 20;
   private static final Duration CUT_AFTER = Duration.ofSeconds(1);
   private static final OrderKey BEFORE_ALL = new OrderKey(Long.MIN_VALUE, Long.MIN_VALUE);
   private static final String OVERFLOW =

@@ -66,6 +66,14 @@ final class CaptureCommands {
                 + ".")
     int patience = CaptureSource.PATIENCE_SECONDS;
 
+    // Spares production a replication slot, and about 13% of the recording rate. Off, since a write
+    // past the gateways is then a gap, and chance taints its rows. Turn it on where slots are not
+    // allowed, or the server has no time to spare. See journal/postgres-slot-safety.md.
+    @Option(
+        names = "--no-row-changes",
+        description = "On PostgreSQL, use no logical decoding, and so no replication slot.")
+    boolean noRowChanges;
+
     @Override
     CompletableFuture<Reply> run(Context context) {
       if (patience < 0) {
@@ -73,6 +81,9 @@ final class CaptureCommands {
       }
       CaptureSource source = source(context);
       source.waitAtMost(Duration.ofSeconds(patience));
+      if (noRowChanges) {
+        source.withoutDecoding();
+      }
       context.progress().update("saving the base", 0, 0, "");
       return captures(context)
           .start(name, source)

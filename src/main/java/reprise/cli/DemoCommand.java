@@ -29,6 +29,8 @@ final class DemoCommand extends BaseCommand {
   private static final int WARM_UP_TRANSACTIONS = 200;
   private static final int CAPTURED_TRANSACTIONS = 5000;
 
+  // Shows the report of a regression. Off, so that a first run shows a healthy cluster. Turn it on
+  // for a second. See journal/first-causes.md.
   @Option(
       names = "--inject",
       paramLabel = "BUG",
@@ -37,6 +39,8 @@ final class DemoCommand extends BaseCommand {
               + " The tables are accounts and transfers.")
   private String fault = "";
 
+  // Shows a replay on PostgreSQL. Off, since it needs the server's programs. Turn it on if that is
+  // what you will test. See journal/switches.md.
   @Option(
       names = "--postgres",
       description =

@@ -20,11 +20,15 @@ import reprise.runtime.RpcClient;
 final class DownCommand extends BaseCommand {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
+  // Stops a cluster whose capture cannot be stopped. Off, since the capture is lost. Turn it on
+  // once you have given that capture up. See journal/switches.md.
   @Option(
       names = "--allow-gap",
       description = "Stop the nodes even if a capture cannot be stopped first, and so is lost.")
   private boolean allowGap;
 
+  // Stops a cluster without waiting for its clients to leave. Off, since that is an outage of
+  // production. Turn it on if those that are left may be cut off. See journal/switches.md.
   @Option(
       names = "--disconnect",
       description = "Stop the nodes even if production's clients are connected, and cut them off.")

@@ -6,6 +6,8 @@ import picocli.CommandLine.Option;
 
 /** The option of the commands that start nodes. */
 final class JavaOptions {
+  // This and its variable let nodes be profiled or tuned. Off, since Sizing has chosen the flags by
+  // measurement. Set it for an agent or a log of collections. See journal/node-processes.md.
   @Option(
       names = "--java-options",
       paramLabel = "FLAGS",

@@ -11,6 +11,8 @@ final class Logging {
 
   /** Bare warnings, unless the user has asked for a log. */
   static void forCommand() {
+    // A log shows a command's steps, and where an internal error arose. Off, since it buries the
+    // result. Set REPRISE_LOG to look into a failure. See journal/switches.md.
     if (Main.environment("REPRISE_LOG", "").isEmpty()) {
       System.setProperty(PREFIX + "defaultLogLevel", "warn");
       System.setProperty(PREFIX + "warnLevelString", "reprise:");

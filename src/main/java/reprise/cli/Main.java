@@ -30,6 +30,8 @@ public final class Main {
       description = "The folder of cluster.toml. Default: REPRISE_CLUSTER, or else .reprise.")
   Path cluster = Path.of(environment("REPRISE_CLUSTER", ".reprise"));
 
+  // Gives programs a stable form to read. Off, since text is easier for people. Turn it on in
+  // scripts. See journal/switches.md.
   @Option(names = "--json", scope = ScopeType.INHERIT, description = "Print one JSON value.")
   boolean json;
 
@@ -53,12 +55,16 @@ public final class Main {
         .setUncaughtExceptionHandler(
             (_, error) ->
                 Interrupts.exit(Output.print(Output.replyTo(error), wantsJson(arguments))));
+    Interrupts.exit(execute(arguments));
+  }
+
+  /** Returns the exit code. */
+  static int execute(String[] arguments) {
     CommandLine commands = commands();
     commands.setParameterExceptionHandler(Main::misused);
     commands.setExecutionExceptionHandler(
         (error, _, _) -> Output.print(Output.replyTo(error), commands.<Main>getCommand().json));
-    int exitCode = commands.execute(arguments);
-    Interrupts.exit(exitCode);
+    return commands.execute(Stream.of(arguments).map(Main::unhide).toArray(String[]::new));
   }
 
   static CommandLine commands() {
@@ -88,6 +94,13 @@ public final class Main {
   static String environment(String name, String ifUnset) {
     String value = System.getenv(name);
     return value == null || value.isEmpty() ? ifUnset : value;
+  }
+
+  /** The launcher moves an argument that has a password to the environment. */
+  private static String unhide(String argument) {
+    return argument.matches("REPRISE_ARGUMENT_\\d+_PASSWORD")
+        ? environment(argument, argument)
+        : argument;
   }
 
   private static int misused(ParameterException error, String[] arguments) {

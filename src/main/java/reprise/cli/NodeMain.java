@@ -100,7 +100,7 @@ public final class NodeMain {
         new RpcServer(env)
             .answer(NodeStatus.METHOD, _ -> status)
             .answer(NodeStatus.SAME_BUILD, done -> done)
-            .answer(ServerInUse.METHOD, _ -> ServerInUse.of(deployment.cluster()))
+            .answer(ServerInUse.METHOD, _ -> ServerInUse.of(deployment.cluster().seenBy(node)))
             .answer(
                 NodeStatus.STOP,
                 done -> {

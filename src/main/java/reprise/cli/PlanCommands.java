@@ -35,18 +35,26 @@ final class PlanCommands {
     @Parameters(index = "0", paramLabel = "NAME", description = "The capture's name.")
     String name;
 
+    // Caps the planners' use of cores and memory. Off, since that slows planning. Set it on
+    // machines that have other work. See journal/planning-seams.md.
     @Option(
         names = "--workers",
         paramLabel = "N",
         description = "Tasks at once over all planners (default: one for each of their cores).")
     @Nullable Integer workers;
 
+    // Spreads a small capture over more cores: 5 million requests took 6.5 and 7.8 s in 12 chunks,
+    // and 8.4 and 8.9 s in 6. Off, since that little gain costs processor time and changes the
+    // digest. Set it to test the seams. See journal/planning-across-machines.md.
     @Option(
         names = "--chunks",
         paramLabel = "N",
         description = "Chunks to scan apart (default: one for every 900,000 requests).")
     @Nullable Integer chunks;
 
+    // Coarser objects give fewer edges and a stricter order. Off, since rows replayed 6 to 7 times
+    // as fast as tables, and 11 to 16 times as fast as one object. Use them to rule out a missing
+    // edge. See journal/replay-speed.md.
     @Option(
         names = "--objects",
         paramLabel = "row|table|database",

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import picocli.CommandLine;
 import reprise.host.FreePorts;
 import reprise.host.Host;
 import reprise.host.Monitor;
@@ -33,8 +34,9 @@ import reprise.workload.Workload;
 
 /**
  * Goes through what every command and node does as it starts. The launcher runs it once after a
- * build, so that the JVM can cache the classes that this loads and links. It also plans a small
- * capture. The cache then holds the profiles of that code, so that a planner compiles it at once.
+ * build, so that the JVM can cache the classes that this loads and links. It also plans and replays
+ * a small capture. The cache then holds the profiles of that code, so that nodes compile it at
+ * once.
  */
 public final class Rehearsal {
   private static final Duration PATIENCE = Duration.ofMinutes(1);
@@ -49,38 +51,42 @@ public final class Rehearsal {
       new Layout(null, null, null, null, null, ports.first(), Map.of()).applyTo(folder);
       Main.commands().execute("--cluster=" + folder.path(), "--json", "status");
       serveAndCall(folder.load());
-      plan(folder.load());
+      replay(folder.load());
     } finally {
       PrivateFiles.delete(folder.path());
     }
+    Interrupts.exit(0);
   }
 
-  private static void plan(Deployment deployment) {
+  private static void replay(Deployment deployment) {
     var hosts = new ArrayList<Host>();
     try {
       for (Node node : deployment.settings().nodes()) {
-        if (node.role() == Node.Role.RECORDER || node.role() == Node.Role.PLANNER) {
+        if (node.role() != Node.Role.GATEWAY && node.side() != Node.Side.PRODUCTION) {
           Path data = deployment.folder().path().resolve(node.name());
           hosts.add(new Host(data, deployment.credentials(node), Duration.ZERO));
           NodeMain.start(hosts.getLast().startLoop("loop"), deployment, node, new NodeStatus(0, ""))
               .join();
         }
       }
-      CommandLoop.run(deployment, Rehearsal::generateAndPlan);
+      CommandLoop.run(deployment, Rehearsal::generateAndReplay);
     } finally {
       hosts.forEach(Host::close);
     }
   }
 
-  private static CompletableFuture<Plan> generateAndPlan(ClusterCommand.Context context) {
+  private static CompletableFuture<?> generateAndReplay(ClusterCommand.Context context) {
     Vault vault = Vaults.connect(context.env(), context.cluster());
     var workload = new Workload(Mix.named("hot-row"), Workload.SESSIONS, 40, 500, Workload.RATE, 1);
     var options = new Planning.Options(0, 3, Plan.Granularity.ROW);
+    var replay = CommandLine.populateCommand(new ReplayCommand(), "small", "--speed", "max");
     return Generator.generate(context.env(), vault, "small", workload, REQUESTS, Progress.NONE)
         .thenCompose(
             capture ->
                 Planning.build(
-                    context.env(), context.cluster(), vault, capture, options, Progress.NONE));
+                    context.env(), context.cluster(), vault, capture, options, Progress.NONE))
+        .thenCompose(_ -> replay.run(context))
+        .thenAccept(reply -> Output.print(reply, true));
   }
 
   private static void serveAndCall(Deployment deployment) {

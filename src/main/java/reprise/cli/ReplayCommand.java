@@ -24,6 +24,9 @@ import reprise.plan.format.Plan;
 import reprise.plan.read.PlanRepair;
 import reprise.plan.read.Plans;
 import reprise.plan.read.Trace;
+import reprise.postgres.replay.TestServer;
+import reprise.replay.TestDatabase;
+import reprise.replay.coordinator.Control;
 import reprise.replay.coordinator.Replays;
 import reprise.replay.fleet.Fleet;
 import reprise.report.Report;
@@ -36,6 +39,7 @@ import reprise.run.RunResult.Verdict;
 import reprise.run.Runs;
 import reprise.run.Slice;
 import reprise.run.StatementName;
+import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.vault.Vault;
@@ -58,7 +62,7 @@ final class ReplayCommand extends ClusterCommand {
     Env env = context.env();
     Vault vault = Vaults.connect(env, context.cluster());
     Replays replays = ReplayCommands.replays(context, vault, options.trust);
-    var fleet = new Fleet(env, context.cluster(), vault, Roles::testDatabase, context.progress());
+    var fleet = new Fleet(env, context.cluster(), vault, this::testDatabase, context.progress());
     if (options.acceptFile != null) {
       List<StatementName> accepted = AcceptFile.read(options.acceptFile);
       replays.accept(accepted);
@@ -84,6 +88,14 @@ final class ReplayCommand extends ClusterCommand {
                             ReplaySummary.refused(Failure.describe(error)),
                             "Refused: " + Failure.describe(error)))
                     : failedFuture(error));
+  }
+
+  private TestDatabase testDatabase(Env env, Cluster cluster) {
+    TestDatabase database = Roles.testDatabase(env, cluster);
+    if (database instanceof TestServer server) {
+      server.trust(options.trust.names);
+    }
+    return database;
   }
 
   private record Session(
@@ -119,7 +131,16 @@ final class ReplayCommand extends ClusterCommand {
             context.progress())
         .thenApply(
             draft -> {
-              planStored = draft.stored().exceptionally(_ -> draft.plan());
+              planStored =
+                  draft
+                      .stored()
+                      .exceptionally(
+                          error -> {
+                            LOG.warn(
+                                "the plan is not wholly stored: {}",
+                                Failure.expect(error).getMessage());
+                            return draft.plan();
+                          });
               return draft.plan();
             });
   }
@@ -166,7 +187,8 @@ final class ReplayCommand extends ClusterCommand {
     return new PlanRepair(in.context.env(), in.context.cluster(), in.vault)
         .plans()
         .trace(whole.plan(), in.capture, new long[] {options.from}, traces::add)
-        .thenApply(_ -> whole.withSlice(new Slice(traces.getFirst().transaction(), last)));
+        .thenCompose(_ -> in.replays.cutBefore(in.capture, traces.getFirst().transaction()))
+        .thenApply(cut -> whole.withSlice(new Slice(cut, last)));
   }
 
   private static void nameCaveats(Manifest capture) {
@@ -191,7 +213,11 @@ final class ReplayCommand extends ClusterCommand {
               in.context.onInterrupt(control::interrupt);
               return control.check(in.capture, run, result, in.replays);
             })
-        .orElseGet(() -> completedFuture(result))
+        .orElseGet(
+            () ->
+                in.context.cluster().usesPostgres()
+                    ? Control.noteAbsence(new Runs(in.context.env(), in.vault), run, result)
+                    : completedFuture(result))
         .thenCompose(checked -> report(in, run, checked));
   }
 

@@ -44,7 +44,8 @@ final class ReplayCommands {
           Pause.class,
           Unpause.class,
           Cancel.class,
-          ListRuns.class);
+          ListRuns.class,
+          CleanCommand.class);
 
   private ReplayCommands() {}
 
@@ -99,6 +100,9 @@ final class ReplayCommands {
 
   /** An option of the commands that restore. */
   static final class Trust {
+    // Lets statements that use such code be tested. Off, since it could reach production or another
+    // live system. Turn it on for code that you know stays within the test server. See
+    // journal/postgres-restore.md.
     @Option(
         names = "--trust",
         paramLabel = "CODE",

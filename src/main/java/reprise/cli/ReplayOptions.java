@@ -19,25 +19,38 @@ import reprise.store.kv.PlantedFault;
 
 /** The options of {@code replay}, and which of them go together. */
 final class ReplayOptions {
+  // Flat out gives the verdict soonest: hot-row ran at 400,000 requests a second, where production
+  // had 25,000. Off, since latencies are then not those of production's load. Use max when only the
+  // results matter. See journal/beside-the-sequencer.md.
   @Option(
       names = "--speed",
       paramLabel = "X|max",
       description = "Times production's pace, or flat out. The default is 1.")
   @Nullable String speed;
 
+  // Saves the time of a capture's pauses. Off, since a database also works in them, and latencies
+  // may show that. Turn it on for a paced run of a sparse capture. See journal/switches.md.
   @Option(names = "--skip-idle", description = "Cut short the pauses in which no request ran.")
   boolean skipIdle;
 
+  // Saves the restore, and keeps what was changed by hand after one. Off, since a used database has
+  // other rows than the base. Turn it on after `reprise restore` and a migration. See
+  // journal/postgres-restore.md.
   @Option(
       names = "--no-restore",
       description = "Use the test database as it is. Its rows must be the capture's base.")
   boolean noRestore;
 
+  // Shows what the graph costs: hot-row took 1.9 times its unordered time. Off, since results then
+  // differ by chance. Turn it on only to measure. See journal/replay-speed.md.
   @Option(
       names = "--unordered",
       description = "Ignore the graph, as a speed baseline. The verdict is inconclusive.")
   boolean unordered;
 
+  // Takes syncs off the critical path: hot-row went from about 410,000 to 720,000 requests a second
+  // on one machine. Off, since the run then does not test durable commits. Turn it on when the
+  // change under test is far from the log and the disks. See journal/beside-the-sequencer.md.
   @Option(
       names = "--async-commit",
       description =
@@ -45,6 +58,9 @@ final class ReplayOptions {
               + " not test the disks.")
   boolean asyncCommit;
 
+  // Shows that a bug is caught, and how it is reported. Off, since it makes the test store wrong.
+  // Turn it on to try Reprise, or a pipeline's handling of its verdicts. See
+  // journal/first-causes.md.
   @Option(
       names = "--inject",
       paramLabel = "BUG",
@@ -52,6 +68,9 @@ final class ReplayOptions {
           "Plant a fault in the test store: stale-read, lost-write, phantom or slow:TABLE:PERCENT.")
   String fault = "";
 
+  // Lets a run with undecidable requests be consistent. Off, since only a person can say that a
+  // statement does not matter. Turn it on once you have reviewed a run's list. See
+  // journal/accepting-statements.md.
   @Option(
       names = "--accept",
       paramLabel = "FILE",
@@ -60,6 +79,8 @@ final class ReplayOptions {
               + " to review.")
   @Nullable Path acceptFile;
 
+  // As --accept, with no list to review. Off, since a regression can hide in any share. Turn it on
+  // only where statements vary too much to be listed. See journal/accepting-statements.md.
   @Option(
       names = "--allow-undecidable",
       paramLabel = "PERCENT",
@@ -68,6 +89,9 @@ final class ReplayOptions {
               + " statements. Prefer --accept.")
   double allowUndecidable;
 
+  // Divides the critical path: hot-row's 180 million requests took 117 s from seal to report on 16
+  // machines. Off, since it needs more test databases, and none of them sees the whole history.
+  // Turn it on when a whole run takes too long. See journal/many-test-databases.md.
   @Option(
       names = "--slices",
       paramLabel = "N",
@@ -75,12 +99,17 @@ final class ReplayOptions {
           "Cut the capture into N slices, and replay them on all the test databases at once.")
   @Nullable Integer slices;
 
+  // Replays one stretch: the last 100,000 of 1.6 million requests took 2.5 s, and all took 18 s.
+  // Off, since it judges nothing else. Turn it on to try a fix for a mismatch in a long capture.
+  // See journal/slices.md.
   @Option(
       names = "--from",
       paramLabel = "REQUEST",
       description = "Start with this request's transaction, on the rows that production had then.")
   @Nullable Long from;
 
+  // Leaves the test database as it was at a request. Off, since the rest is not judged. Turn it on
+  // to look at the rows around a mismatch. See journal/replay-recovery.md.
   @Option(
       names = "--until",
       paramLabel = "REQUEST",
@@ -88,6 +117,8 @@ final class ReplayOptions {
           "Stop after this request. The run can be resumed. With --from, it ends the stretch.")
   long until = Long.MAX_VALUE;
 
+  // Keeps the work of a run that stopped. Off, since the build under test may have changed since.
+  // Turn it on after an outage, an interrupt or --until. See journal/replay-recovery.md.
   @Option(
       names = "--resume",
       description = "Finish the capture's last run, with the options that it began with.")

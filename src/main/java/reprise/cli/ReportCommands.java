@@ -23,6 +23,8 @@ final class ReportCommands {
   private ReportCommands() {}
 
   abstract static class ReadsRuns extends ClusterCommand {
+    // Makes a report fit for readers who may not see production's data. Off, since values are what
+    // explains a mismatch. Turn it on before you share one. See journal/switches.md.
     @Option(
         names = "--no-values",
         description = "Leave out parameters, literals, rows and error messages.")
@@ -100,12 +102,14 @@ final class ReportCommands {
     @Parameters(index = "1", paramLabel = "RUN_B", description = "One run, or several likewise.")
     String runB;
 
+    // Makes a slowdown fail a pipeline. Off, since no limit fits every application and machine. Set
+    // it where both runs had the same quiet machines. See journal/comparing-runs.md.
     @Option(
         names = "--threshold",
         paramLabel = "PERCENT",
         description =
-            "Exit with 1 if a statement is slower in B by more than this, and with 4 if all of B"
-                + " is, or noise may hide that.")
+            "Exit with 1 if a statement's typical latency, p99 or total time is higher in B by more"
+                + " than this, and with 4 if all of B is slower, or noise may hide that.")
     @Nullable Double threshold;
 
     @Option(

@@ -31,6 +31,9 @@ import reprise.runtime.RpcClient;
 final class StatusCommand extends BaseCommand {
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
+  /** If every node has answered, a slow section is one of a busy machine, and worth the wait. */
+  private static final Duration BUSY_PATIENCE = Duration.ofSeconds(15);
+
   /** What else is shown, by its JSON field. One that fails or is slow is left out. */
   private static final List<Map.Entry<String, Function<Context, CompletableFuture<Reply>>>>
       SECTIONS =
@@ -139,6 +142,8 @@ final class StatusCommand extends BaseCommand {
     Map<String, Object> json = json(deployment, lines);
     var text = new StringBuilder(table(lines)).append("\n").append(connecting(deployment, lines));
     boolean anyRuns = lines.stream().anyMatch(line -> line.state == State.RUNNING);
+    Duration patience =
+        lines.stream().anyMatch(line -> line.state != State.RUNNING) ? PATIENCE : BUSY_PATIENCE;
     return Futures.forEach(
             anyRuns ? SECTIONS : List.of(),
             1,
@@ -153,7 +158,7 @@ final class StatusCommand extends BaseCommand {
                         })
                     .exceptionally(_ -> null)
                     .acceptEither(
-                        Futures.sleep(context.env(), PATIENCE).thenRun(() -> {}), _ -> {}))
+                        Futures.sleep(context.env(), patience).thenRun(() -> {}), _ -> {}))
         .thenApply(_ -> new Reply(0, new LinkedHashMap<>(json), text.toString()));
   }
 

@@ -26,7 +26,7 @@ final class TestServerChange {
 
   static void requireNoReplay(Deployment deployment) {
     CommandLoop.run(
-            deployment, context -> new TestGateways(context.env(), context.cluster()).running())
+            deployment, context -> TestGateways.ofAll(context.env(), context.cluster()).running())
         .ifPresent(
             status -> {
               throw Failure.refused(
@@ -38,7 +38,8 @@ final class TestServerChange {
   static void stopOutdatedGateways(Deployment deployment) {
     var processes = new NodeProcesses(deployment.folder(), deployment.settings());
     List<Node> running =
-        deployment.cluster().nodes(Node.Role.GATEWAY, Node.Side.TEST).stream()
+        deployment.cluster().nodes(Node.Role.GATEWAY).stream()
+            .filter(gateway -> gateway.side() == Node.Side.TEST)
             .filter(gateway -> !processes.isStopped(gateway))
             .toList();
     if (running.isEmpty() || !deployment.cluster().usesPostgres()) {
@@ -66,7 +67,7 @@ final class TestServerChange {
   }
 
   private static CompletableFuture<Optional<Node>> ifOutdated(Context context, Node gateway) {
-    String current = ServerInUse.of(context.cluster());
+    String current = ServerInUse.of(context.cluster().seenBy(gateway));
     return new RpcClient(context.env(), gateway.control())
         .call(ServerInUse.METHOD, Done.DONE, PATIENCE)
         .handle(

@@ -1,10 +1,12 @@
 package reprise.cli;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -13,6 +15,7 @@ import reprise.host.PidLock;
 import reprise.host.deploy.ClusterFolder;
 import reprise.host.deploy.Deployment;
 import reprise.host.deploy.Layout;
+import reprise.host.deploy.NodeProcesses;
 import reprise.host.deploy.PostgresUrl;
 import reprise.model.Failure;
 import reprise.postgres.replay.ControlServer;
@@ -41,7 +44,8 @@ final class UpCommand extends BaseCommand {
       names = "--gateways",
       paramLabel = "N",
       description =
-          "On each side. Default: 2, or up to 6 for a store on a machine with many cores.")
+          "On each side. Default: 2 for PostgreSQL. A production store gets 2 to 6, by the"
+              + " machine's cores, and a test store 1.")
   private @Nullable Integer gateways;
 
   @Option(
@@ -50,10 +54,14 @@ final class UpCommand extends BaseCommand {
       description = "Store nodes on each side: 3 or more. Default: 3.")
   private @Nullable Integer shards;
 
+  // Lets slices run side by side. One by default, since each takes four more nodes, and two on a
+  // machine of 8 cores gained nothing. Raise it for --slices where cores are spare. See
+  // journal/many-test-databases.md.
   @Option(
       names = "--test-databases",
       paramLabel = "N",
-      description = "Test stores, for `replay --slices`. Default: 1. Can be raised later.")
+      description =
+          "For `replay --slices`. Default: 1, or one for each --test. Can be raised later.")
   private @Nullable Integer testDatabases;
 
   @Option(
@@ -76,9 +84,12 @@ final class UpCommand extends BaseCommand {
       paramLabel = "URL",
       description =
           "The same for the test store, with REPRISE_TEST_PASSWORD. Another URL later restarts only"
-              + " the test gateways.")
-  private @Nullable String test;
+              + " the test gateways. Repeat it to give further test databases their own servers.")
+  private List<String> tests = new ArrayList<>();
 
+  // A control tells regressions from limits of Reprise, and decides some requests in doubt. It is
+  // off by default because it needs a third server, which Reprise cannot make. Give one whenever a
+  // verdict matters. See journal/postgres-control.md.
   @Option(
       names = "--control",
       paramLabel = "URL",
@@ -92,8 +103,9 @@ final class UpCommand extends BaseCommand {
 
   @Override
   Reply reply() {
-    var layout = new Layout(gateways, shards, planners, agents, testDatabases, basePort, servers());
     ClusterFolder folder = clusterFolder();
+    var layout =
+        new Layout(gateways, shards, planners, agents, testDatabases(folder), basePort, servers());
     if (layout.servers().size() == 1 && !folder.hasSettings()) {
       throw Failure.badInput("give both --production and --test, or neither");
     }
@@ -109,17 +121,25 @@ final class UpCommand extends BaseCommand {
               }
             });
     PostgresUrl newControl = newControl(folder, layout);
+    Map<Integer, PostgresUrl> newTests = newOtherTests(folder);
     try (var _ =
         PidLock.acquire(folder.changeLock(), LOCK_PATIENCE, "another `reprise up` is under way")) {
-      if (moves || (newControl != null && folder.hasSettings())) {
+      boolean grows = folder.hasSettings() && layout.addsTestDatabases(folder.settings());
+      if (moves || ((newControl != null || !newTests.isEmpty()) && folder.hasSettings())) {
         TestServerChange.requireNoReplay(folder.load());
       }
       layout.applyTo(folder);
+      newTests.forEach(folder::setOtherTestServer);
       if (newControl != null) {
         folder.setControlServer(newControl);
       }
       Deployment deployment = folder.load();
       TestServerChange.stopOutdatedGateways(deployment);
+      if (grows) {
+        // An agent knows only the test databases that there were when it started.
+        new NodeProcesses(folder, deployment.settings())
+            .stop(deployment.cluster().nodes(Node.Role.AGENT));
+      }
       deployment.writePasswordFile();
       var startup = new Startup(deployment, java.flags());
       return CommandLoop.run(
@@ -131,6 +151,31 @@ final class UpCommand extends BaseCommand {
                   .thenCompose(_ -> StatusCommand.survey(context.env(), deployment))
                   .thenApply(lines -> summary(deployment, lines)));
     }
+  }
+
+  private @Nullable Integer testDatabases(ClusterFolder folder) {
+    if (testDatabases != null && testDatabases > 0 && testDatabases < tests.size()) {
+      throw Failure.badInput("--test-databases is less than the number of --test URLs");
+    }
+    int present = tests.size() > 1 && folder.hasSettings() ? folder.settings().testDatabases() : 1;
+    return testDatabases == null && tests.size() > present
+        ? Integer.valueOf(tests.size())
+        : testDatabases;
+  }
+
+  /** The URLs after the first that change the cluster, by their test databases' numbers. */
+  private Map<Integer, PostgresUrl> newOtherTests(ClusterFolder folder) {
+    var changed = new TreeMap<Integer, PostgresUrl>();
+    for (int number = 2; number <= tests.size(); number++) {
+      PostgresUrl url = server("TEST", tests.get(number - 1));
+      PostgresUrl present =
+          folder.hasSettings() ? folder.settings().otherTests().get(number) : null;
+      if (!url.reveal().equals(String.valueOf(present))) {
+        requireLogin("TEST", url);
+        changed.put(number, url);
+      }
+    }
+    return changed;
   }
 
   /** Null unless the flag changes the cluster's control, for one that is fit. */
@@ -203,8 +248,8 @@ final class UpCommand extends BaseCommand {
     if (production != null) {
       servers.put(Node.Side.PRODUCTION, server("PRODUCTION", production));
     }
-    if (test != null) {
-      servers.put(Node.Side.TEST, server("TEST", test));
+    if (!tests.isEmpty()) {
+      servers.put(Node.Side.TEST, server("TEST", tests.getFirst()));
     }
     return servers;
   }

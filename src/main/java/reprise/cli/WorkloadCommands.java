@@ -106,9 +106,14 @@ final class WorkloadCommands {
     @Option(names = "--seconds", paramLabel = "N", required = true, description = "How long.")
     int seconds;
 
+    // Makes the tables that the load needs. Off, since they are made only once, and filling them is
+    // no part of a measured load. Turn it on for an empty database. See
+    // journal/generating-workloads.md.
     @Option(names = "--init", description = "First create and fill the tables.")
     boolean init;
 
+    // Shows when the slow requests came. Off, since it writes a file that grows with the load. Set
+    // it to time a fault or a capture's start. See journal/capture-cost.md.
     @Option(
         names = "--latencies",
         paramLabel = "FILE",

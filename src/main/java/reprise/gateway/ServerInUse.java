@@ -20,9 +20,7 @@ public final class ServerInUse {
 
   /** A hash of the URLs and passwords of the test server and the control. */
   public static String of(Cluster cluster) {
-    String url =
-        cluster.postgresUrls().getOrDefault(Node.Side.TEST, "")
-            + Objects.toString(cluster.controlUrl(), "");
+    String url = cluster.postgresUrl(Node.Side.TEST) + Objects.toString(cluster.controlUrl(), "");
     return UUID.nameUUIDFromBytes((cluster.password() + url).getBytes(UTF_8)).toString();
   }
 }

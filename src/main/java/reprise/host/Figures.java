@@ -6,8 +6,10 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 import reprise.runtime.Metrics;
 
@@ -31,10 +33,22 @@ final class Figures implements Metrics {
   }
 
   private final Map<String, Figure> figures = new ConcurrentSkipListMap<>();
+  private final Map<String, LongAdder> events = new ConcurrentHashMap<>();
 
   @Override
   public void counter(String name, String help, LongSupplier value) {
     add(name, help, true, value);
+  }
+
+  @Override
+  public LongAdder events(String name, String help) {
+    return events.computeIfAbsent(
+        name,
+        _ -> {
+          var count = new LongAdder();
+          counter(name, help, count::sum);
+          return count;
+        });
   }
 
   @Override

@@ -177,6 +177,11 @@ final class Loop implements Env {
   }
 
   @Override
+  public Duration stolenTime() {
+    return StolenTime.perCore();
+  }
+
+  @Override
   public RandomGenerator random() {
     return random;
   }

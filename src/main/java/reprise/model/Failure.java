@@ -53,6 +53,14 @@ public final class Failure extends RuntimeException {
     return unwrap(error) instanceof Failure failure && failure.kind == kind;
   }
 
+  /** For an error that work may meet and go on from. Any other is a bug, which this throws. */
+  public static Failure expect(Throwable error) {
+    if (unwrap(error) instanceof Failure failure) {
+      return failure;
+    }
+    throw new IllegalStateException("unexpected error", unwrap(error));
+  }
+
   /** Whether the work was turned down, so that trying it again cannot help. */
   public static boolean isRejection(Throwable error) {
     return is(Kind.REFUSED, error) || is(Kind.BAD_INPUT, error);

@@ -14,6 +14,9 @@ package reprise.model;
 public record Outcome(String sqlState, long rowCount, long digest, byte[] sample, long micros) {
   private static final String UNDECIDED = "?";
 
+  /** In the place of an error's code, which has five characters. */
+  private static final String MENDED = "mended";
+
   /** What a slice answers for a request that another slice judges. */
   public static final Outcome ELSEWHERE = new Outcome("-", 0, 0, new byte[0], 0);
 
@@ -54,6 +57,19 @@ public record Outcome(String sqlState, long rowCount, long digest, byte[] sample
 
   public boolean isUndecided() {
     return sqlState.startsWith(UNDECIDED);
+  }
+
+  /**
+   * This success, where its writes differed from production's and were replaced. The sample then
+   * begins with {@code how}, as a string.
+   */
+  public Outcome mended(String how) {
+    byte[] both = new ByteWriter(0).string(how).raw(sample, 0, sample.length).toArray();
+    return new Outcome(MENDED, rowCount, digest, both, micros);
+  }
+
+  public boolean isMended() {
+    return sqlState.equals(MENDED);
   }
 
   public boolean isElsewhere() {

@@ -6,6 +6,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 public final class OutcomeBuilder {
   public static final int SAMPLE_BYTES = 2048;
 
+  private static final byte[] NO_SAMPLE = {};
+
   private final ByteWriter sample = new ByteWriter(0);
   private boolean sampleFull;
   private long rowSum;
@@ -38,6 +40,12 @@ public final class OutcomeBuilder {
 
   public Outcome succeeded(long rowCount, long micros) {
     return new Outcome("", rowCount, rowSum + order, sample.toArray(), micros);
+  }
+
+  /** Without the sample, which nobody looks at, if the result is the {@code expected} one. */
+  public Outcome succeeded(long rowCount, long micros, Outcome expected) {
+    var bare = new Outcome("", rowCount, rowSum + order, NO_SAMPLE, micros);
+    return bare.sameResultAs(expected) ? bare : succeeded(rowCount, micros);
   }
 
   public static Outcome failed(String sqlState, String message, long micros) {

@@ -1,5 +1,6 @@
 package reprise.pgtypes;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
@@ -86,6 +87,10 @@ public enum PgType {
 
   /** The zone is asked for only if it matters. */
   public Object fromText(byte[] text, Supplier<ZoneId> zone) {
+    long plain = isInteger() ? plainDigits(text) : -1;
+    if (plain >= 0) {
+      return checkRange(plain);
+    }
     Utf8.check(text);
     return switch (this) {
       case BOOL -> parseBoolean(trimmed(text));
@@ -116,7 +121,7 @@ public enum PgType {
   public byte[] toText(Object value, Supplier<ZoneId> zone) {
     return switch (this) {
       case BOOL -> new byte[] {(byte) ((Boolean) value ? 't' : 'f')};
-      case INT2, INT4, INT8 -> value.toString().getBytes(UTF_8);
+      case INT2, INT4, INT8 -> decimal((Long) value);
       case NUMERIC -> ((BigDecimal) value).toPlainString().getBytes(UTF_8);
       case BPCHAR, VARCHAR, TEXT, UNKNOWN -> (byte[]) value;
       case BYTEA -> Byteas.format((byte[]) value).getBytes(UTF_8);
@@ -146,6 +151,25 @@ public enum PgType {
     return new SqlError(
         cutShort ? SqlError.PROTOCOL_VIOLATION : SqlError.INVALID_BINARY,
         "incorrect binary data format for type " + sqlName);
+  }
+
+  /** The value of up to 18 digits, or -1 if the text is anything else. */
+  private static long plainDigits(byte[] text) {
+    if (text.length == 0 || text.length > 18) {
+      return -1;
+    }
+    long value = 0;
+    for (byte digit : text) {
+      if (digit < '0' || digit > '9') {
+        return -1;
+      }
+      value = value * 10 + digit - '0';
+    }
+    return value;
+  }
+
+  private static byte[] decimal(long value) {
+    return Long.toString(value).getBytes(ISO_8859_1);
   }
 
   private long parseInteger(String text) {

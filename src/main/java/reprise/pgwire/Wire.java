@@ -218,6 +218,11 @@ public final class Wire {
     return link.writable();
   }
 
+  /** As {@link Link#limitUnsent}. */
+  public void limitUnsent(int bytes) {
+    link.limitUnsent(bytes);
+  }
+
   public boolean isLoopback() {
     return link.isLoopback();
   }

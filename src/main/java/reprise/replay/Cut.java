@@ -11,8 +11,18 @@ import reprise.model.TableDigests;
  * @param digests of each table's rows, and under {@link #SCHEMA} of the tables' definitions
  * @param emptied for each table that was emptied or dropped before the cut, the number of the last
  *     commit that did so
+ * @param comparedAt the position at which a slice that ends here has its rows compared
  */
 public record Cut(
-    long position, long lastCommit, TableDigests digests, SortedMap<String, Long> emptied) {
+    long position,
+    long lastCommit,
+    TableDigests digests,
+    SortedMap<String, Long> emptied,
+    long comparedAt) {
   public static final String SCHEMA = "(the schema)";
+
+  public Cut(
+      long position, long lastCommit, TableDigests digests, SortedMap<String, Long> emptied) {
+    this(position, lastCommit, digests, emptied, position);
+  }
 }

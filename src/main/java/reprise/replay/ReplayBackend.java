@@ -2,6 +2,7 @@ package reprise.replay;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import reprise.capture.ChangeWriter;
 import reprise.model.Failure;
 import reprise.model.Outcome;
@@ -30,6 +31,12 @@ public interface ReplayBackend {
   /** The sessions of one attempt. */
   interface Sessions {
     Session open(long session);
+
+    /**
+     * Comes before the first step. No step before the position that {@code frontier} gives is
+     * unfinished, so a database that is short of memory may hold back all that are after it.
+     */
+    default void follow(LongSupplier frontier) {}
 
     /** Hints at a step that will soon run. */
     default void prefetch(Step.Work work) {}

@@ -67,11 +67,13 @@ public final class RowChanges {
 
   /** The positions that bound slices of equal length, from 1 to one past the last request. */
   public CompletableFuture<List<Long>> evenCuts(Manifest capture, int slices) {
-    return open(capture)
+    return captures
+        .blocks(capture)
+        .thenApply(Ranks::new)
         .thenApply(
-            it ->
+            ranks ->
                 LongStream.rangeClosed(0, slices)
-                    .map(cut -> 1 + cut * it.ranks.requests() / slices)
+                    .map(cut -> 1 + cut * ranks.requests() / slices)
                     .distinct()
                     .boxed()
                     .toList());

@@ -1,6 +1,5 @@
 package reprise.replay;
 
-import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -25,49 +24,7 @@ public interface TestDatabase {
     return stillWanted.get().thenCompose(_ -> restore(capture, progress));
   }
 
-  /**
-   * Production's state before each of these requests, in the same order. It reads all of the
-   * capture's rows once, however many are asked for, and leaves the database as it is.
-   *
-   * <p>It is refused if the capture has no {@link RowChanges}. It fails if they do not agree with
-   * production's count of commits, write-set hashes and final digests.
-   */
-  default CompletableFuture<List<Cut>> cuts(
-      Manifest capture, List<Long> positions, Progress progress) {
-    return CompletableFuture.failedFuture(noCuts());
-  }
-
-  /**
-   * This database with a cut in the place of the base, for restores, {@link #checkReady} and the
-   * first attempt. Another state than the cut's then fails, and is not refused.
-   *
-   * @param known cuts that the database may hold. From an earlier one it moves on by net changes.
-   */
-  default TestDatabase startingAt(Cut cut, List<Cut> known) {
-    throw noCuts();
-  }
-
-  /** What the database holds now, in the form of {@link Cut#digests}. */
-  default CompletableFuture<TableDigests> digests() {
-    return CompletableFuture.failedFuture(noCuts());
-  }
-
-  /** As {@link #finish}, with no digests. */
-  default CompletableFuture<FinalState> finishSlice(Manifest capture, String run, String attempt) {
-    return CompletableFuture.failedFuture(noCuts());
-  }
-
-  /**
-   * After a slice has finished, tries to put the rows that these commits wrote back as they were at
-   * the last {@link #digests}. It may miss some, so the next restore must check.
-   */
-  default CompletableFuture<Done> rewind(String run, Collection<byte[]> commits) {
-    return Futures.done();
-  }
-
-  private static Failure noCuts() {
-    return Failure.refused("only a capture of the built-in store can be cut");
-  }
+  Slicer slicer();
 
   /** Refused unless the rows are the capture's base and the capture can be replayed here. */
   CompletableFuture<Done> checkReady(Manifest capture);
@@ -110,6 +67,11 @@ public interface TestDatabase {
    */
   default CompletableFuture<Boolean> vouchesForMismatches(Manifest capture, String attempt) {
     return CompletableFuture.completedFuture(false);
+  }
+
+  /** For a control's check, which only PostgreSQL has. */
+  default CompletableFuture<Repeatability> repeatabilityOf(Manifest capture) {
+    return CompletableFuture.failedFuture(Failure.refused("only PostgreSQL has a control"));
   }
 
   /** Ends the run. It may be repeated. */

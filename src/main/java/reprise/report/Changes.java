@@ -1,260 +1,234 @@
 package reprise.report;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.function.IntToDoubleFunction;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import reprise.report.Comparison.Change;
-import reprise.run.Course;
+import reprise.report.Comparison.Measure;
+import reprise.report.Latencies.Band;
 import reprise.run.Timings;
 
 /**
- * Finds the statements whose latency differs between two runs by more than noise. Noise has four
- * parts: a drift that statements share, their scatter around it, each one's wobble during the runs,
- * and its sampling error. All arithmetic is on logarithms of latency.
- *
- * @param noiseRatio the least change that would stand out in the best measured statement
- * @param maybeSlower slower by more than chance, but not by more than the machine's noise
- * @param unjudged the rest of those in which noise would hide a slowdown of 20%
+ * Finds the statements whose typical latency, slower half, tail or total time differs between two
+ * runs by more than noise. A statement is slower only if it takes longer than before, whatever the
+ * others gained. Changes and noise are logarithms. journal/comparing-runs.md has the runs behind
+ * each constant.
  */
-record Changes(
-    double overallRatio,
-    double noiseRatio,
-    int compared,
-    List<Change> slower,
-    List<Change> faster,
-    List<Change> maybeSlower,
-    List<Change> unjudged) {
-  private static final int MIN_REQUESTS = 50;
+final class Changes {
+  /** How far identical runs move one statement's typical latency away from the drift. */
+  private static final double SCATTER = 0.085;
 
-  /** How far identical runs move a statement away from the drift, with no wobble to show it. */
-  private static final double SCATTER = 0.05;
-
-  /** The same for one of a few microseconds, which the compiler and the CPU's caches move more. */
-  private static final double SCATTER_OF_INSTANT = 0.1;
-
-  /** The same for one that follows the drift only in part, or not at all. */
-  private static final double SCATTER_OF_UNLIKE = 0.6;
+  /** The same for a commit, which follows the disks. */
+  private static final double SCATTER_OF_COMMIT = 0.3;
 
   /** A busier machine does not slow all statements alike: this share of the drift is in doubt. */
-  private static final double UNEVEN_DRIFT = 0.3;
+  private static final double UNEVEN_DRIFT = 0.2;
 
-  /** A change must exceed the others' median distance from the drift so many times over. */
-  private static final double SCATTER_MARGIN = 2;
+  /** What rounding to whole microseconds may leave in a mean. */
+  private static final double ROUNDING_MICROS = 0.3;
 
-  /** Beyond this the scatter is itself a change, of many statements. */
-  private static final double MOST_SCATTER = 0.3;
+  /** What warm caches and compiled code may gain in a later run. */
+  private static final double WARMING = Math.log(1.25);
 
-  /** The later run finds caches warm and code compiled, which makes some statements faster. */
-  private static final double FASTER_MARGIN = 1.5;
+  /** The slower half waited for other work, so it gets these multiples of scatter and noise. */
+  private static final double UPPER_SCATTER = 2;
 
-  /** The most that compiling the code of one kind of statement is taken to gain on the others. */
-  private static final double MOST_WARMING = Math.log(1.35);
+  private static final double UPPER_NOISE = 3;
 
-  /** A drift beyond the allowance must exceed its own wobble so many times over. */
-  private static final double DRIFT_MARGIN = 4;
+  /** Identical runs seldom leave a statement so far behind the others. */
+  private static final double LAG = 0.14;
 
-  private static final double WORTH_A_MENTION = Math.log(1.1);
+  /** A statement that lags is slower if it grew by this much, and otherwise may be. */
+  private static final double LEAST_GROWTH = 0.02;
 
-  /** Beyond this a wobble is itself a change, such as one that sets in late. */
-  private static final double MOST_WOBBLE = 0.3;
+  private static final double TAIL_NOISE = Math.log(2);
+  private static final double TOTAL_NOISE = Math.log(1.5);
 
-  /** For a statement that ran in too few stretches to show its own. */
-  private static final double ASSUMED_WOBBLE = 0.08;
+  /** How many of the run's longest pauses one statement may have met. */
+  private static final int PAUSES = 4;
 
-  private static final int ENOUGH_STRETCHES = 4;
+  /** With fewer requests, all of them may have met a pause. */
+  private static final int FEW = 8;
 
   /** The chance that sampling error alone flags any statement. */
   private static final double FALSE_ALARMS = 0.01;
+
+  /** The share of its noise beyond which a statement may be slower. */
+  private static final double SUSPECT = 0.75;
+
+  /** Ranked by total time, as are the next two. */
+  final List<Change> slower = new ArrayList<>();
+
+  final List<Change> faster = new ArrayList<>();
+  final List<Change> maybeSlower = new ArrayList<>();
+
+  /** The others in which noise would hide a slowdown of 20%, the most frequent first. */
+  final List<Change> unjudged = new ArrayList<>();
+
+  private final List<StatementPair> pairs;
+  private final Yardstick yardstick;
+  private final double mostDrift;
+  private final int runsOfA;
+  private final UnaryOperator<String> shapeText;
+  private double leastNoise;
 
   /**
    * {@code noisePercent} is the largest drift that is put down to the machine. Each side is one or
    * more runs.
    */
-  static Changes between(
+  Changes(
       List<List<Timings.Shape>> a,
       List<List<Timings.Shape>> b,
       double noisePercent,
       UnaryOperator<String> shapeText) {
-    List<StatementPair> pairs = pairs(a, b);
-    double medianLevel = medianLevel(pairs);
-    List<StatementPair> reference =
-        bestMeasured(pairs.stream().filter(it -> !it.isUnlike(medianLevel)).toList());
-    double overall = median(reference.stream().mapToDouble(StatementPair::shift));
-    List<StatementPair> steady = withoutOddest(reference, overall);
-    double allowed = Math.log1p(noisePercent / 100);
-    double sigmas = Math.sqrt(2 * Math.log(Math.max(1, pairs.size()) / FALSE_ALARMS));
-    Map<Set<String>, List<StatementPair>> kinds =
-        pairs.stream().collect(Collectors.groupingBy(StatementPair::operations));
-    double leastNoise = pairs.isEmpty() ? 0 : Double.MAX_VALUE;
-    var changes = new ArrayList<Change>();
-    var unjudged = new ArrayList<Change>();
-    var maybeSlower = new ArrayList<Change>();
-    for (StatementPair pair : pairs) {
-      List<StatementPair> others = others(pair, steady);
-      boolean unlike = pair.isUnlike(medianLevel);
-      double drift = median(others.stream().mapToDouble(StatementPair::shift));
-      double excused = Math.clamp(drift, -allowed, allowed);
-      double change =
-          pair.shift()
-              - (unlike
-                  ? Math.clamp(pair.shift(), Math.min(0, excused), Math.max(0, excused))
-                  : excused);
-      double chance = sigmas * pair.error();
-      double wobble = wobble(stretch -> pair.shiftIn(stretch) - driftIn(stretch, others));
-      // With no others, all of its change may be a drift.
-      double unexcused =
-          others.isEmpty()
-              ? Math.min(allowed, DRIFT_MARGIN * wobble)
-              : Math.min(
-                  Math.abs(drift - excused),
-                  DRIFT_MARGIN * wobble(stretch -> driftIn(stretch, others)));
-      double noise =
-          unexcused
-              + combined(
-                  unlike ? SCATTER_OF_UNLIKE : pair.isInstant() ? SCATTER_OF_INSTANT : SCATTER,
-                  UNEVEN_DRIFT * excused,
-                  scatter(others, drift),
-                  pair.before().rounding(),
-                  pair.after().rounding(),
-                  // The wobble of a rare statement is its sampling error over again.
-                  Math.max(chance, Math.min(MOST_WOBBLE, wobble)));
-      boolean wholeRunChanged = Math.abs(drift - excused) > FASTER_MARGIN * unexcused;
-      double gain = -change - noise * (wholeRunChanged ? 1 : FASTER_MARGIN);
-      leastNoise = Math.min(leastNoise, noise);
-      if (change > noise || (gain > 0 && gain > warming(pair, kinds, drift))) {
-        changes.add(pair.asChange(change, noise, shapeText));
-      } else if (change > Math.max(WORTH_A_MENTION, Math.max(chance, noise / 2))) {
-        maybeSlower.add(pair.asChange(change, noise, shapeText));
-      } else if (noise >= Math.log(Comparison.TOO_NOISY)) {
-        unjudged.add(pair.asChange(change, noise, shapeText));
-      }
+    this.shapeText = shapeText;
+    pairs = StatementPair.all(a, b);
+    yardstick = Yardstick.of(pairs);
+    mostDrift = Math.log1p(noisePercent / 100);
+    runsOfA = a.size();
+    leastNoise = pairs.isEmpty() ? 0 : Double.MAX_VALUE;
+    pairs.forEach(pair -> judge(pair, yardstick.apartFrom(pair)));
+    Stream.of(slower, faster, maybeSlower)
+        .forEach(list -> list.sort(Comparator.comparingLong(it -> -Math.abs(it.lostMicros()))));
+    unjudged.sort(Comparator.comparingLong(it -> -it.a().count()));
+  }
+
+  int compared() {
+    return pairs.size();
+  }
+
+  /** The least change that would stand out in the best measured statement. */
+  double noiseRatio() {
+    return Math.exp(leastNoise);
+  }
+
+  /** The change of the whole run. */
+  double overallRatio(Measure measure) {
+    return Math.exp(yardstick.drift(measure));
+  }
+
+  private void judge(StatementPair pair, Yardstick others) {
+    double shift = pair.shift(Measure.TYPICAL);
+    double drift = others.drift(Measure.TYPICAL);
+    double againstOthers = shift - Math.clamp(drift, -mostDrift, mostDrift);
+    double chance = chance(pair, others, Latencies::typical);
+    double noise =
+        Math.hypot(scatter(pair), measuredNoise(pair, others, Measure.TYPICAL, Latencies::typical));
+    leastNoise = Math.min(leastNoise, noise);
+    // A small gain of the others is the machine's. A large one may be their own.
+    boolean machine = drift > -WARMING;
+    boolean lags = machine && againstOthers > Math.max(noise, LAG);
+    boolean grew =
+        shift > (lags ? Math.max(LEAST_GROWTH, chance / 2) : Math.hypot(SCATTER, chance));
+    Change typical =
+        lags
+            ? change(pair, Measure.TYPICAL, againstOthers, noise)
+            : change(pair, Measure.TYPICAL, others, noise);
+    Optional<Change> worst =
+        Stream.of(
+                Optional.of(typical).filter(_ -> grew && againstOthers > noise),
+                tail(pair, others),
+                total(pair, others))
+            .flatMap(Optional::stream)
+            .max(Comparator.comparingDouble(Change::ratio))
+            .or(() -> upper(pair, others));
+    if (worst.isPresent()) {
+      slower.add(worst.get());
+    } else if (lags || (grew && againstOthers > SUSPECT * noise && typical.ratio() > 1.1)) {
+      maybeSlower.add(typical);
+    } else if (pair.requests() >= FEW && Math.log(typical.ratio()) < -Math.hypot(noise, WARMING)) {
+      faster.add(typical);
+    } else if (noise >= Math.log(Comparison.TOO_NOISY) || againstOthers > noise) {
+      unjudged.add(typical);
     }
-    Comparator<Change> byTime = Comparator.comparingLong(change -> -Math.abs(change.lostMicros()));
-    changes.sort(byTime);
-    maybeSlower.sort(byTime);
-    unjudged.sort(Comparator.comparingLong(change -> -change.a().count()));
-    return new Changes(
-        Math.exp(overall),
-        Math.exp(leastNoise),
-        pairs.size(),
-        changes.stream().filter(change -> change.ratio() > 1).toList(),
-        changes.stream().filter(change -> change.ratio() < 1).toList(),
-        maybeSlower,
-        unjudged);
   }
 
-  /** Instant statements set the level only where most requests are theirs, as on the store. */
-  private static double medianLevel(List<StatementPair> pairs) {
-    long lead =
+  private static double scatter(StatementPair pair) {
+    return pair.isCommit() ? SCATTER_OF_COMMIT : SCATTER;
+  }
+
+  /** The noise that these runs show, on top of the scatter of any runs. */
+  private double measuredNoise(
+      StatementPair pair, Yardstick others, Measure measure, Function<Latencies, Band> band) {
+    return DoubleStream.of(
+            chance(pair, others, band),
+            UNEVEN_DRIFT * others.drift(measure),
+            others.scatter(measure),
+            ROUNDING_MICROS
+                / Math.min(band.apply(pair.a()).micros(), band.apply(pair.b()).micros()))
+        .reduce(0, Math::hypot);
+  }
+
+  /** What so few requests may differ by. The margin grows with the number of statements. */
+  private double chance(StatementPair pair, Yardstick others, Function<Latencies, Band> band) {
+    double sigmas = Math.sqrt(2 * Math.log(pairs.size() / FALSE_ALARMS));
+    Band a = band.apply(pair.a());
+    return Math.max(
+        sigmas * Math.hypot(a.error(), band.apply(pair.b()).error()),
+        pair.requests() < FEW ? Math.log1p(others.usualPause() / a.micros()) : 0);
+  }
+
+  private Optional<Change> upper(StatementPair pair, Yardstick others) {
+    double noise =
+        Math.hypot(
+            UPPER_SCATTER * scatter(pair),
+            UPPER_NOISE * measuredNoise(pair, others, Measure.UPPER, Latencies::upper));
+    return beyond(noise, Math.exp(pair.shift(Measure.UPPER)), pair, Measure.UPPER, others)
+        .filter(_ -> pair.requests() >= Yardstick.FREQUENT);
+  }
+
+  private Optional<Change> tail(StatementPair pair, Yardstick others) {
+    double proved = (pair.b().tailAtLeast() - others.usualPause()) / pair.a().tailAtMost();
+    return beyond(TAIL_NOISE, proved, pair, Measure.TAIL, others)
+        .filter(_ -> pair.requests() >= FEW);
+  }
+
+  private Optional<Change> total(StatementPair pair, Yardstick others) {
+    double longest =
         pairs.stream()
-            .filter(it -> !it.isCommit())
-            .mapToLong(it -> it.isInstant() ? it.requests() : -it.requests())
-            .sum();
-    return median(
-        pairs.stream()
-            .filter(it -> it.isInstant() == (lead > 0))
-            .mapToDouble(StatementPair::level));
+            .filter(it -> !it.statement().equals(pair.statement()))
+            .mapToDouble(it -> it.b().longestPause())
+            .max()
+            .orElse(pair.b().longestPause());
+    double paused = PAUSES * longest / (double) pair.b().count();
+    double proved = (pair.b().mean() - paused) / pair.a().mean();
+    double noise = TOTAL_NOISE + (pair.isCommit() || pair.requests() < FEW ? TOTAL_NOISE : 0);
+    return beyond(noise, proved, pair, Measure.TOTAL, others);
   }
 
-  /**
-   * What the other statements of its kind gained on the drift. A rarer kind is compiled later,
-   * often runs later. Nothing is excused the other way: a whole kind that is slower is a
-   * regression.
-   */
-  private static double warming(
-      StatementPair pair, Map<Set<String>, List<StatementPair>> kinds, double drift) {
-    List<StatementPair> kin = others(pair, kinds.getOrDefault(pair.operations(), List.of()));
-    return Math.min(MOST_WARMING, median(kin.stream().mapToDouble(it -> drift - it.shift())));
+  /** {@code proved} is the ratio of B over A that neither chance nor pauses explain. */
+  private Optional<Change> beyond(
+      double noise, double proved, StatementPair pair, Measure measure, Yardstick others) {
+    return proved > Math.exp(noise + Math.clamp(others.drift(measure), 0, mostDrift))
+        ? Optional.of(change(pair, measure, others, noise))
+        : Optional.empty();
   }
 
-  private static List<StatementPair> others(StatementPair pair, List<StatementPair> among) {
-    return among.stream().filter(it -> !it.statement().equals(pair.statement())).toList();
+  /** Takes out as much of the statement's change as the drift explains. */
+  private Change change(StatementPair pair, Measure measure, Yardstick others, double noise) {
+    double shift = pair.shift(measure);
+    double drift = Math.clamp(others.drift(measure), -mostDrift, mostDrift);
+    return change(
+        pair, measure, shift - Math.clamp(shift, Math.min(0, drift), Math.max(0, drift)), noise);
   }
 
-  private static double scatter(List<StatementPair> others, double drift) {
-    double distance = median(others.stream().mapToDouble(it -> Math.abs(it.shift() - drift)));
-    return Math.min(MOST_SCATTER, SCATTER_MARGIN * distance);
-  }
-
-  private static double driftIn(int stretch, List<StatementPair> others) {
-    return median(others.stream().mapToDouble(it -> it.shiftIn(stretch)).filter(Double::isFinite));
-  }
-
-  /** The standard deviation from stretch to stretch. */
-  private static double wobble(IntToDoubleFunction byStretch) {
-    double[] changes =
-        IntStream.range(0, Course.STRETCHES)
-            .mapToDouble(byStretch)
-            .filter(Double::isFinite)
-            .toArray();
-    if (changes.length < ENOUGH_STRETCHES) {
-      return ASSUMED_WOBBLE;
-    }
-    double mean = Arrays.stream(changes).sum() / changes.length;
-    double spread = combined(Arrays.stream(changes).map(change -> change - mean).toArray());
-    return spread / Math.sqrt(changes.length - 1);
-  }
-
-  private static double combined(double... deviations) {
-    return Arrays.stream(deviations).reduce(0, Math::hypot);
-  }
-
-  private static List<StatementPair> pairs(
-      List<List<Timings.Shape>> a, List<List<Timings.Shape>> b) {
-    Map<String, List<Timings.Shape>> inB = frequentInAll(b);
-    var pairs = new ArrayList<StatementPair>();
-    frequentInAll(a)
-        .forEach(
-            (statement, before) -> {
-              List<Timings.Shape> after = inB.get(statement);
-              if (after != null) {
-                pairs.add(StatementPair.of(statement, before, after));
-              }
-            });
-    return pairs;
-  }
-
-  /** Each statement's latencies, run by run. */
-  private static Map<String, List<Timings.Shape>> frequentInAll(List<List<Timings.Shape>> runs) {
-    var found = new LinkedHashMap<String, List<Timings.Shape>>();
-    runs.stream()
-        .flatMap(List::stream)
-        .filter(shape -> shape.replay().getTotalCount() >= MIN_REQUESTS)
-        .forEach(
-            shape -> found.computeIfAbsent(shape.statement(), _ -> new ArrayList<>()).add(shape));
-    found.values().removeIf(latencies -> latencies.size() < runs.size());
-    return found;
-  }
-
-  private static List<StatementPair> bestMeasured(List<StatementPair> pairs) {
-    return pairs.stream()
-        .sorted(Comparator.comparingDouble(StatementPair::error))
-        .limit(Math.clamp(pairs.size() / 2, 10, 25))
-        .toList();
-  }
-
-  /**
-   * Among a few statements, one that has changed would make the rest seem to change the other way.
-   */
-  private static List<StatementPair> withoutOddest(List<StatementPair> reference, double overall) {
-    return reference.stream()
-        .sorted(Comparator.comparingDouble(pair -> Math.abs(pair.shift() - overall)))
-        .limit(Math.max(2, reference.size() - 1))
-        .toList();
-  }
-
-  private static double median(DoubleStream values) {
-    double[] sorted = values.sorted().toArray();
-    int size = sorted.length;
-    return size == 0 ? 0 : (sorted[(size - 1) / 2] + sorted[size / 2]) / 2;
+  private Change change(StatementPair pair, Measure measure, double change, double noise) {
+    double lostByEach =
+        measure == Measure.TYPICAL
+            ? Math.expm1(change) * pair.a().mean()
+            : pair.b().mean() - pair.a().mean();
+    return new Change(
+        shapeText.apply(pair.statement()),
+        measure,
+        Math.exp(change),
+        Math.exp(noise),
+        Math.round(lostByEach * (double) pair.a().count() / runsOfA),
+        pair.a().summary(),
+        pair.b().summary());
   }
 }

@@ -8,12 +8,15 @@ import reprise.run.RunResult.Verdict;
  *
  * @param version of this format
  * @param overallRatio that of the typical statement
+ * @param overallTailRatio that of the typical statement's 99th percentile
+ * @param overallTotalRatio that of the typical statement's total time
  * @param noiseRatio a smaller change than this could not be told from noise in any statement
  * @param tooNoisy true if noise would hide a slowdown of 20% in every statement
  * @param inDoubt true if all of B is slower by over half of what is allowed for a busy machine
- * @param compared the statement shapes that ran often enough in both runs to be judged
+ * @param finished false if a run stopped before its end
+ * @param compared the statement shapes that ran on both sides
  * @param slower ranked by total time, as are the next two lists
- * @param maybeSlower those that seem slower, but by no more than noise could make them
+ * @param maybeSlower those that seem slower, but within noise or only against the others
  * @param unjudged the other statements in which noise would hide a slowdown of 20%, the most
  *     frequent first
  */
@@ -22,9 +25,12 @@ public record Comparison(
     Side a,
     Side b,
     double overallRatio,
+    double overallTailRatio,
+    double overallTotalRatio,
     double noiseRatio,
     boolean tooNoisy,
     boolean inDoubt,
+    boolean finished,
     int compared,
     List<Change> slower,
     List<Change> faster,
@@ -33,7 +39,18 @@ public record Comparison(
   static final int VERSION = 1;
   static final double TOO_NOISY = 1.2;
 
-  /** One of the two runs, or the first of {@code runs} whose latencies are averaged. */
+  /** A busy moment can raise all tails and totals by this much. */
+  private static final double OVERALL_TAIL_NOISE = 2;
+
+  /** What is compared of a statement. */
+  public enum Measure {
+    TYPICAL,
+    UPPER,
+    TAIL,
+    TOTAL
+  }
+
+  /** One of the two runs, or the first of {@code runs} whose latencies are pooled. */
   public record Side(
       String run,
       int runs,
@@ -49,13 +66,14 @@ public record Comparison(
   /**
    * A statement whose latency changed.
    *
-   * @param ratio of its typical latency, with the part of the overall ratio that counts as noise
-   *     taken out
+   * @param measure the one that changed most, of those that changed by more than noise
+   * @param ratio of that measure, less what a change of the whole run explains
    * @param noiseRatio the largest ratio that is put down to noise in this statement
    * @param lostMicros what that ratio adds to its total time in run A
    */
   public record Change(
       String statement,
+      Measure measure,
       double ratio,
       double noiseRatio,
       long lostMicros,
@@ -64,13 +82,10 @@ public record Comparison(
 
   public String headline() {
     if (compared == 0) {
-      return "no statement ran often enough in both to be judged.";
+      return "no statement ran in both.";
     }
     String shapes = Words.count(compared, "statement", "statements");
-    String maybe =
-        maybeSlower.isEmpty()
-            ? ""
-            : " " + maybeSlower.size() + " may be slower, but noise forbids a judgement.";
+    String maybe = maybeSlower.isEmpty() ? "" : " " + maybeSlower.size() + " may be slower.";
     if (!slower.isEmpty() || !faster.isEmpty()) {
       return "of "
           + shapes
@@ -90,6 +105,10 @@ public record Comparison(
   public String overall() {
     return "The typical statement's latency changed by "
         + Words.change(overallRatio)
+        + ", its p99 by "
+        + Words.change(overallTailRatio)
+        + " and its total time by "
+        + Words.change(overallTotalRatio)
         + "."
         + (compared == 0
             ? ""
@@ -114,7 +133,7 @@ public record Comparison(
         + (inDoubt
             ? " That may be a busy machine, or real: run both again, or pass --noise 0."
             : "")
-        + (a.pace.equals(b.pace) ? "" : " The runs were paced differently, which changes latency.")
+        + (finished ? "" : " A run stopped before its end, so some statements may be missing.")
         + (a.capture.equals(b.capture) ? "" : " The runs replayed different captures.");
   }
 
@@ -124,10 +143,11 @@ public record Comparison(
     if (slower.stream().anyMatch(change -> change.ratio > limit)) {
       return Verdict.REGRESSIONS;
     }
-    boolean hidden =
-        (tooNoisy && noiseRatio > limit)
-            || maybeSlower.stream().anyMatch(change -> change.ratio > limit);
-    return compared == 0 || overallRatio > limit || hidden
+    boolean hidden = tooNoisy || maybeSlower.stream().anyMatch(change -> change.ratio > limit);
+    boolean allSlower =
+        overallRatio > limit
+            || Math.max(overallTailRatio, overallTotalRatio) > Math.max(limit, OVERALL_TAIL_NOISE);
+    return compared == 0 || !finished || allSlower || hidden
         ? Verdict.INCONCLUSIVE
         : Verdict.CONSISTENT;
   }

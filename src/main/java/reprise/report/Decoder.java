@@ -110,14 +110,17 @@ record Decoder(boolean values, @Nullable RunInfo repeatable) {
   }
 
   private static Result result(Statement statement, Outcome outcome) {
-    if (outcome.failed()) {
+    if (outcome.failed() && !outcome.isMended()) {
       return new Result(outcome.sqlState(), new String(outcome.sample(), UTF_8), 0, List.of());
     }
     var rows = new ArrayList<List<@Nullable String>>();
-    for (var in = new ByteReader(outcome.sample()); in.hasMore(); ) {
+    var in = new ByteReader(outcome.sample());
+    // A run keeps only so many samples.
+    String mended = !outcome.isMended() ? null : in.hasMore() ? in.string() : "";
+    while (in.hasMore()) {
       rows.add(texts(Fields.values(in), statement.resultFormats(), statement.columnTypes()));
     }
-    return new Result(null, null, outcome.rowCount(), rows);
+    return new Result(null, null, outcome.rowCount(), rows, mended);
   }
 
   private static List<@Nullable String> texts(

@@ -4,14 +4,19 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.stream.Stream;
 import reprise.capture.CaptureSource.Caveat;
-import reprise.model.Failure;
+import reprise.report.Comparison.Measure;
 import reprise.run.Counts;
 import reprise.run.RunInfo;
 import reprise.run.RunResult;
 import reprise.run.Timings;
 
-/** What the vault holds of a run that has ended, its findings aside. */
-record EndedRun(RunInfo info, RunResult result, Timings timings) {
+/**
+ * What the vault holds of a run that has ended, its findings aside.
+ *
+ * @param criticalPath its plan's, or 0 if that is unknown. It is 0 on the store too, whose replayer
+ *     and engine share their loops, so that a wait for one may be a wait for the other.
+ */
+record EndedRun(RunInfo info, RunResult result, Timings timings, long criticalPath) {
   Report report(List<Caveat> caveats, Tally tally, UndecidableList undecidable, Decoder decoder) {
     Counts counts = result.counts();
     return new Report(
@@ -50,33 +55,31 @@ record EndedRun(RunInfo info, RunResult result, Timings timings) {
         caveats.stream()
             .map(it -> new Report.Caveat(it.reason(), decoder.label(it.example()), it.requests()))
             .toList(),
-        Speed.of(timings, !decoder.onStore(), decoder::label));
+        Speed.of(timings, limit(), !decoder.onStore(), decoder::label));
   }
 
   /** The first run of each side stands for it, except in the latencies. */
   static Comparison compare(
       List<EndedRun> a, List<EndedRun> b, double noisePercent, Decoder decoder) {
-    if (Stream.concat(a.stream(), b.stream()).map(run -> run.info.asyncCommit()).distinct().count()
-        > 1) {
-      throw Failure.badInput(
-          "runs with and without --async-commit cannot be compared: only one kind waits for the"
-              + " disks");
-    }
-    Changes changes = Changes.between(shapes(a), shapes(b), noisePercent, decoder::label);
+    var changes = new Changes(shapes(a), shapes(b), noisePercent, decoder::label);
+    double overall = changes.overallRatio(Measure.TYPICAL);
     boolean sameRun = a.getFirst().info.equals(b.getFirst().info) && a.size() + b.size() == 2;
     return new Comparison(
         Comparison.VERSION,
         a.getFirst().side(a.size()),
         b.getFirst().side(b.size()),
-        changes.overallRatio(),
+        overall,
+        changes.overallRatio(Measure.TAIL),
+        changes.overallRatio(Measure.TOTAL),
         changes.noiseRatio(),
         changes.noiseRatio() >= Comparison.TOO_NOISY && !sameRun,
-        changes.overallRatio() > 1 + noisePercent / 200 && noisePercent > 0,
+        overall > 1 + noisePercent / 200 && noisePercent > 0,
+        Stream.concat(a.stream(), b.stream()).allMatch(run -> run.result.finished()),
         changes.compared(),
-        changes.slower(),
-        changes.faster(),
-        changes.maybeSlower(),
-        changes.unjudged());
+        changes.slower,
+        changes.faster,
+        changes.maybeSlower,
+        changes.unjudged);
   }
 
   private static List<List<Timings.Shape>> shapes(List<EndedRun> runs) {
@@ -93,8 +96,18 @@ record EndedRun(RunInfo info, RunResult result, Timings timings) {
         result.counts().requests(),
         result.counts().mismatches(),
         result.seconds(),
-        Speed.limit(timings),
+        limit(),
         Speed.thin(timings.timeline()));
+  }
+
+  Speed.Limit limit() {
+    // Each request of the path at the run's mean latency. Slices share the path among them.
+    double pathMicros =
+        (double) timings.databaseMicros()
+            * criticalPath
+            / Math.max(1, info.plan().requests())
+            / Math.max(1, info.slices());
+    return Speed.limit(timings, pathMicros / 1e6 / result.seconds());
   }
 
   private String pace() {

@@ -49,6 +49,7 @@ public final class Reports {
 
   private final Env env;
   private final Path folder;
+  private final boolean onPostgres;
   private final Runs runs;
   private final Captures captures;
   private final Plans plans;
@@ -56,6 +57,7 @@ public final class Reports {
   public Reports(Env env, Cluster cluster, Vault vault) {
     this.env = env;
     this.folder = cluster.folder().toAbsolutePath().resolve("reports");
+    this.onPostgres = cluster.usesPostgres();
     this.runs = new Runs(env, vault);
     this.captures = new Captures(env, vault);
     this.plans = new PlanRepair(env, cluster, vault).plans();
@@ -181,9 +183,12 @@ public final class Reports {
     var decoder = new Decoder(values);
     return Futures.all(List.of(ended(runsA), ended(runsB)))
         .thenCompose(
-            both ->
-                env.offload(
-                    () -> save(EndedRun.compare(both.get(0), both.get(1), noisePercent, decoder))));
+            both -> {
+              TimedAlike.require(
+                  both.stream().flatMap(List::stream).map(EndedRun::info).toList(), onPostgres);
+              return env.offload(
+                  () -> save(EndedRun.compare(both.get(0), both.get(1), noisePercent, decoder)));
+            });
   }
 
   private CompletableFuture<List<EndedRun>> ended(List<String> names) {
@@ -191,15 +196,19 @@ public final class Reports {
   }
 
   private CompletableFuture<EndedRun> ended(String run) {
-    return runs.info(run)
+    return runs.info(run).thenCompose(this::ended);
+  }
+
+  private CompletableFuture<EndedRun> ended(RunInfo info) {
+    CompletableFuture<Long> path =
+        onPostgres ? plans.criticalPath(info.plan()) : completedFuture(0L);
+    return runs.result(info.run())
+        .thenApply(result -> result.orElseThrow(() -> unfinished(info)))
         .thenCompose(
-            info ->
-                runs.result(run)
+            result ->
+                runs.timings(info.run())
                     .thenCombine(
-                        runs.timings(run),
-                        (result, timings) ->
-                            new EndedRun(
-                                info, result.orElseThrow(() -> unfinished(info)), timings)));
+                        path, (timings, steps) -> new EndedRun(info, result, timings, steps)));
   }
 
   private static Failure unfinished(RunInfo info) {

@@ -1,5 +1,6 @@
 package reprise.report;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,17 +14,28 @@ import org.jspecify.annotations.Nullable;
  * @param message the error's message, or null on success and when values are left out
  * @param rowCount rows returned, or affected by a statement that returns none
  * @param rows some or all of them; null is SQL's NULL
+ * @param mended how its writes differed from production's before they were replaced, or null if
+ *     they did not. It is empty when values are left out.
  */
 public record Result(
     @Nullable String sqlState,
     @Nullable String message,
     long rowCount,
-    List<List<@Nullable String>> rows) {
+    List<List<@Nullable String>> rows,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String mended) {
+  Result(
+      @Nullable String sqlState,
+      @Nullable String message,
+      long rowCount,
+      List<List<@Nullable String>> rows) {
+    this(sqlState, message, rowCount, rows, null);
+  }
 
   /** The row count or the error, in a few words. */
   public String summary() {
     if (sqlState == null) {
-      return rowCount == 0 ? "success, no rows" : Words.count(rowCount, "row", "rows");
+      return (rowCount == 0 ? "success, no rows" : Words.count(rowCount, "row", "rows"))
+          + (mended == null ? "" : ", and a mended write");
     }
     return Words.visible("error " + sqlState + (message == null ? "" : ": " + message));
   }
@@ -36,6 +48,9 @@ public record Result(
           + actual.withoutValues().summary()
           + " in the replay";
     }
+    if (actual.mended != null) {
+      return "it wrote other values or rows than in production, and was mended";
+    }
     for (int row = 0; row < Math.min(rows.size(), actual.rows.size()); row++) {
       int column = Arrays.mismatch(rows.get(row).toArray(), actual.rows.get(row).toArray());
       if (column >= 0) {
@@ -46,7 +61,7 @@ public record Result(
   }
 
   Result withoutValues() {
-    return new Result(sqlState, null, rowCount, List.of());
+    return new Result(sqlState, null, rowCount, List.of(), mended == null ? null : "");
   }
 
   /**
@@ -69,6 +84,10 @@ public record Result(
       kept.subList(0, alike).clear();
     }
     return new Result(
-        sqlState, message, rowCount, List.copyOf(kept.subList(0, Math.min(limit, kept.size()))));
+        sqlState,
+        message,
+        rowCount,
+        List.copyOf(kept.subList(0, Math.min(limit, kept.size()))),
+        mended);
   }
 }

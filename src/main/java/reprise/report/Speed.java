@@ -30,6 +30,11 @@ public record Speed(
   /** A paced run kept its pace if 99% of its requests were less late than this. */
   private static final long ON_TIME_MICROS = 100_000;
 
+  private static final double MOST_OF_THE_RUN = 0.5;
+
+  /** A server that is this much slower than at its best has queues, which make any chain long. */
+  private static final int QUEUED_SLOWDOWN = 10;
+
   /** A distribution of durations, in brief. */
   public record Latency(
       long count,
@@ -63,6 +68,9 @@ public record Speed(
   /** What bounded a run's rate. */
   public enum Limit {
     PACE("The run kept the pace that it was given."),
+    GRAPH(
+        "The graph was the limit: its longest chain of requests took most of the run. Lower"
+            + " latency would shorten that, and more cores would not."),
     DATABASE("The test database was the limit, with the order that the graph asks for."),
     REPLAYER(
         "The replayer was the limit: requests waited longer for it than for the test database. Do"
@@ -75,7 +83,8 @@ public record Speed(
     }
   }
 
-  static Speed of(Timings timings, boolean timedAlike, UnaryOperator<String> shapeText) {
+  static Speed of(
+      Timings timings, Limit limit, boolean timedAlike, UnaryOperator<String> shapeText) {
     return new Speed(
         timings.shapes().stream()
             .map(shape -> shape(shapeText.apply(shape.statement()), shape, timedAlike))
@@ -91,15 +100,41 @@ public record Speed(
         timings.replayerMicros(),
         Latency.of(timings.readyToSent()),
         Latency.of(timings.behindSchedule()),
-        limit(timings));
+        limit);
   }
 
-  static Limit limit(Timings timings) {
+  /**
+   * @param pathShare how much of the run the critical path took, or 0 if that is unknown
+   */
+  static Limit limit(Timings timings, double pathShare) {
     Histogram behind = timings.behindSchedule();
     if (behind.getTotalCount() > 0 && behind.getValueAtPercentile(99) < ON_TIME_MICROS) {
       return Limit.PACE;
     }
-    return timings.replayerMicros() > timings.databaseMicros() ? Limit.REPLAYER : Limit.DATABASE;
+    long database = timings.databaseMicros();
+    if (timings.replayerMicros() > database) {
+      return Limit.REPLAYER;
+    }
+    if (pathShare == 0) {
+      return Limit.DATABASE;
+    }
+    // Replies wait about as long for a busy loop as ready requests do, and pass for database time.
+    long ready = Latency.of(timings.readyToSent()).totalMicros;
+    if (ready > database - ready) {
+      return Limit.REPLAYER;
+    }
+    // Sessions that seldom wait for each other form chains too, of the database's own time.
+    boolean waited = timings.graphMicros() - ready > database;
+    boolean queued = database > QUEUED_SLOWDOWN * unqueuedMicros(timings);
+    return waited && !queued && pathShare >= MOST_OF_THE_RUN ? Limit.GRAPH : Limit.DATABASE;
+  }
+
+  /** The time in the database, if each statement had always been as fast as at its best. */
+  private static long unqueuedMicros(Timings timings) {
+    return timings.shapes().stream()
+        .map(Timings.Shape::replay)
+        .mapToLong(micros -> micros.getTotalCount() * micros.getValueAtPercentile(1))
+        .sum();
   }
 
   private static Shape shape(String statement, Timings.Shape shape, boolean timedAlike) {

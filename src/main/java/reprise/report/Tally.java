@@ -48,7 +48,7 @@ final class Tally {
     if (group.requests++ < group.wantedExamples) {
       group.examples.add(decoder.mismatch(trace, actual, cause).asExample());
     }
-    if (!expected.sqlState().equals(actual.sqlState())) {
+    if (!expected.sqlState().equals(actual.sqlState()) && !actual.isMended()) {
       var key = new ErrorKey(shape, expected.sqlState(), actual.sqlState());
       if (errors.size() >= MAX_ERROR_CHANGES && !errors.containsKey(key)) {
         key = new ErrorKey(OTHER_SHAPES, key.expected, key.actual);

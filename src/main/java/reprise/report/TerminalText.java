@@ -138,7 +138,7 @@ public final class TerminalText {
     changes(out, "Faster", comparison.faster());
     changes(out, "Maybe slower, but within noise", comparison.maybeSlower());
     if (!comparison.unjudged().isEmpty()) {
-      line(out, "%nToo noisy to judge, the most frequent first:");
+      line(out, "%nOnly a change of over 20%% would show in these, the most frequent first:");
     }
     for (Comparison.Change it : comparison.unjudged().stream().limit(SHOWN_MISMATCHES).toList()) {
       line(
@@ -157,8 +157,9 @@ public final class TerminalText {
     for (Comparison.Change change : changes.subList(0, Math.min(changes.size(), 2 * SHOWN_NAMES))) {
       line(
           out,
-          "  %6s %10s  %s",
+          "  %6s %-7s %10s  %s",
           Words.change(change.ratio()),
+          Words.lower(change.measure()),
           Words.signedDuration((double) change.lostMicros()),
           Words.label(change.statement(), WIDTH));
     }
@@ -218,6 +219,9 @@ public final class TerminalText {
         shown.isEmpty() || shown.size() == result.rowCount() ? "" : ", among them");
     for (List<@Nullable String> row : shown) {
       line(out, "            %s", row(row, width));
+    }
+    if (result.mended() != null && !result.mended().isEmpty()) {
+      line(out, "  mended:   %s", Words.visible(result.mended()));
     }
   }
 

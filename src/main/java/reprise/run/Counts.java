@@ -17,6 +17,14 @@ public record Counts(
     long interrupted) {
   public static final Counts ZERO = new Counts(0, 0, 0, 0, 0, 0, 0);
 
+  /** With more mismatches, which are taken from the matches as far as there are any. */
+  Counts withMismatches(long all) {
+    long moved = Math.min(matched, all - mismatches);
+    long added = all - mismatches - moved;
+    return new Counts(
+        requests + added, reads, readsCompared, matched - moved, all, undecidable, interrupted);
+  }
+
   public Counts plus(Counts other) {
     return new Counts(
         requests + other.requests,

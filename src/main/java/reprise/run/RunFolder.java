@@ -36,9 +36,11 @@ record RunFolder(Env env, Vault vault, String run) {
   static final String TIMINGS = "timings/";
   static final String RESULTS = "result/";
   static final String SLICES = "slices/";
+  static final String ABANDONED = "abandoned/";
+  private static final String TRIES = "try/";
 
   private static final Logger LOG = LoggerFactory.getLogger(RunFolder.class);
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
   static final Duration PATIENCE = Duration.ofMinutes(2);
 
   /** A checkpoint and the key of the one before it, which is empty for the first. */
@@ -51,7 +53,23 @@ record RunFolder(Env env, Vault vault, String run) {
 
   /** The run that this is a slice of, or else itself. */
   RunFolder whole() {
-    return new RunFolder(env, vault, run.split("/", -1)[0]);
+    return named(run.split("/", -1)[0]);
+  }
+
+  RunFolder named(String other) {
+    return new RunFolder(env, vault, other);
+  }
+
+  /** Every try at a slice that any command has begun for this run. */
+  CompletableFuture<List<RunFolder>> tries() {
+    return keys(TRIES)
+        .thenApply(
+            keys ->
+                keys.stream()
+                    .map(key -> key.split("/", -1)[1])
+                    .distinct()
+                    .map(name -> named(run + "/" + name))
+                    .toList());
   }
 
   boolean isSlice() {
@@ -63,7 +81,7 @@ record RunFolder(Env env, Vault vault, String run) {
   }
 
   private String vaultKey(String key) {
-    return isSlice() ? "try" + run.substring(run.indexOf('/')) + "/" + key : key;
+    return isSlice() ? TRIES + run.substring(run.indexOf('/') + 1) + "/" + key : key;
   }
 
   /** Sorts by term, then by sequence. */
@@ -71,12 +89,21 @@ record RunFolder(Env env, Vault vault, String run) {
     return String.format(Locale.ROOT, "%s%012x/%08x", kind, term, sequence);
   }
 
+  /** A key without its kind, so that those of different kinds can be compared. */
+  static String placeOf(String key) {
+    return key.substring(key.indexOf('/') + 1);
+  }
+
   static long termOf(String key) {
     return Long.parseLong(key.substring(key.indexOf('/') + 1, key.lastIndexOf('/')), 16);
   }
 
   <T> CompletableFuture<Done> put(String key, Codec<T> codec, T value) {
-    return putBytes(key, new ByteWriter().varint(FORMAT).value(value, codec).toArray());
+    return putBytes(key, encode(codec, value));
+  }
+
+  static <T> byte[] encode(Codec<T> codec, T value) {
+    return new ByteWriter().varint(FORMAT).value(value, codec).toArray();
   }
 
   /** Makes sure of a blob whose writer may have died before it was confirmed. */
@@ -102,7 +129,7 @@ record RunFolder(Env env, Vault vault, String run) {
         .thenApply(found -> found.map(bytes -> decode(bytes, codec)));
   }
 
-  private <T> T decode(byte[] bytes, Codec<T> codec) {
+  <T> T decode(byte[] bytes, Codec<T> codec) {
     var in = new ByteReader(bytes);
     long format = in.varint();
     if (format > FORMAT) {
@@ -132,7 +159,7 @@ record RunFolder(Env env, Vault vault, String run) {
                     : get(key.get(), codec).thenApply(Optional::of));
   }
 
-  private CompletableFuture<Done> putBytes(String key, byte[] bytes) {
+  CompletableFuture<Done> putBytes(String key, byte[] bytes) {
     return Futures.retry(env, PATIENCE, () -> vault.put(vaultFolder(), vaultKey(key), bytes));
   }
 

@@ -16,6 +16,7 @@ import reprise.plan.format.Plan;
  * @param slice the part of the capture that it replays, or null for all of it
  * @param asyncCommit whether the test database may confirm commits before they are durable
  * @param cuts in a sliced run, where each slice begins and then where the last ends; else empty
+ * @param timing rises whenever a release changes what a request's latency includes
  */
 public record RunInfo(
     String run,
@@ -30,9 +31,18 @@ public record RunInfo(
     double allowUndecidable,
     @Nullable Slice slice,
     List<Long> cuts,
-    Boolean asyncCommit) {
-  /** A run of an earlier release has neither of the last two. */
+    Boolean asyncCommit,
+    Integer timing) {
+  /** From here on, a latency on the store has no gateway's hops. */
+  public static final int TIMED_BESIDE_SEQUENCER = 2;
+
+  /** From here on, a latency on PostgreSQL leaves out the time for mending. */
+  public static final int TIMED_WITHOUT_MENDING = 3;
+
+  /** A run of an earlier release lacks some of the last three. */
   public RunInfo {
+    // Asynchronous commits came with the replay beside the sequencer.
+    timing = Objects.requireNonNullElse(timing, asyncCommit == null ? 1 : TIMED_BESIDE_SEQUENCER);
     cuts = Objects.requireNonNullElse(cuts, List.of());
     asyncCommit = Objects.requireNonNullElse(asyncCommit, false);
   }
@@ -62,7 +72,8 @@ public record RunInfo(
         allowUndecidable,
         null,
         List.of(),
-        false);
+        false,
+        TIMED_WITHOUT_MENDING);
   }
 
   /** How many slices the run is cut into, or 0 if it is not sliced. */
@@ -84,7 +95,8 @@ public record RunInfo(
         allowUndecidable,
         part,
         cuts,
-        asyncCommit);
+        asyncCommit,
+        timing);
   }
 
   public RunInfo withAsyncCommit(boolean async) {
@@ -101,7 +113,8 @@ public record RunInfo(
         allowUndecidable,
         slice,
         cuts,
-        async);
+        async,
+        timing);
   }
 
   public RunInfo withCuts(List<Long> positions) {
@@ -118,7 +131,8 @@ public record RunInfo(
         allowUndecidable,
         slice,
         positions,
-        asyncCommit);
+        asyncCommit,
+        timing);
   }
 
   /** A try at one of this run's slices. The undecidable share is judged over the whole run. */
@@ -137,7 +151,8 @@ public record RunInfo(
         100,
         part,
         List.of(),
-        asyncCommit);
+        asyncCommit,
+        timing);
   }
 
   RunInfo startedAt(Instant when) {
@@ -154,6 +169,7 @@ public record RunInfo(
         allowUndecidable,
         slice,
         cuts,
-        asyncCommit);
+        asyncCommit,
+        timing);
   }
 }

@@ -3,8 +3,12 @@ package reprise.run;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import reprise.model.Codec;
 import reprise.model.Done;
 import reprise.model.Failure;
@@ -16,12 +20,14 @@ public final class RunLog {
   private static final int RANDOM_BITS = 16;
 
   private final RunFolder folder;
+  private final Samples samples;
   private final long term;
   private String head = "";
   private long sequence;
 
   private RunLog(RunFolder folder, long term) {
     this.folder = folder;
+    samples = new Samples(folder);
     this.term = term;
   }
 
@@ -90,14 +96,49 @@ public final class RunLog {
   /** Starts a new chain, which leaves every earlier mark and finding behind. */
   public CompletableFuture<Done> startOver(Checkpoint origin) {
     head = "";
-    return save(origin);
+    return save(origin).thenCompose(_ -> save(Timings.none()));
+  }
+
+  /** Keeps the differences so far for the run's result, although a new chain will follow. */
+  public CompletableFuture<Done> abandon(long from) {
+    return Chain.allThatDiffer(folder, from).thenCompose(this::saveAbandoned);
+  }
+
+  /** Replaces the list before. */
+  CompletableFuture<Done> saveAbandoned(List<Chain> chains) {
+    return chains.isEmpty()
+        ? Futures.done()
+        : folder.put(RunFolder.key(RunFolder.ABANDONED, term, ++sequence), Chain.LIST, chains);
+  }
+
+  /** Hands over the samples that the saved timings lack, up to the recovered checkpoint. */
+  public CompletableFuture<Done> recoverSamples(Consumer<byte[]> reader) {
+    return folder
+        .lastKey(RunFolder.TIMINGS)
+        .thenCompose(
+            last ->
+                samples.read(RunFolder.placeOf(last.orElse("")), RunFolder.placeOf(head), reader));
   }
 
   /** One at a time: a checkpoint must be confirmed before its child is written. */
   public CompletableFuture<Done> save(Checkpoint checkpoint) {
-    var entry = new RunFolder.Entry(head, checkpoint);
-    head = RunFolder.key(RunFolder.CHECKPOINTS, term, ++sequence);
-    return folder.put(head, RunFolder.Entry.CODEC, entry);
+    return save(checkpoint, new byte[0], null);
+  }
+
+  /**
+   * @param batch the samples since the checkpoint before
+   * @param timings those as of this checkpoint, if they are to replace the samples so far
+   */
+  public CompletableFuture<Done> save(
+      Checkpoint checkpoint, byte[] batch, @Nullable Timings timings) {
+    byte[] entry = RunFolder.encode(RunFolder.Entry.CODEC, new RunFolder.Entry(head, checkpoint));
+    String key = RunFolder.key(RunFolder.CHECKPOINTS, term, ++sequence);
+    head = key;
+    Supplier<CompletableFuture<Done>> then = timings == null ? Futures::done : saving(timings);
+    return samples
+        .add(RunFolder.placeOf(key), batch)
+        .thenCompose(_ -> folder.putBytes(key, entry))
+        .thenCompose(_ -> then.get());
   }
 
   /** A name for a try at one of the run's slices. No other coordinator gives it. */
@@ -110,10 +151,17 @@ public final class RunLog {
     return folder.put(RunFolder.key(RunFolder.SLICES, term, ++sequence), SliceLedger.CODEC, ledger);
   }
 
-  /** Saves the timings so far. A coordinator's death loses the samples since the last call. */
+  /** Replaces the timings before, and the samples since. */
   public CompletableFuture<Done> save(Timings timings) {
-    return folder.put(
-        RunFolder.key(RunFolder.TIMINGS, term, ++sequence), TimingsCodec.CODEC, timings);
+    return saving(timings).get();
+  }
+
+  /** Encodes them at once, since their histograms go on counting. */
+  private Supplier<CompletableFuture<Done>> saving(Timings timings) {
+    String key = RunFolder.key(RunFolder.TIMINGS, term, ++sequence);
+    byte[] blob = RunFolder.encode(TimingsCodec.CODEC, timings);
+    return () ->
+        folder.putBytes(key, blob).thenCompose(_ -> samples.deleteBefore(RunFolder.placeOf(key)));
   }
 
   public CompletableFuture<Done> save(RunResult result) {

@@ -6,21 +6,17 @@ import static java.util.stream.Collectors.toMap;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
-import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
-import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import reprise.model.Codec;
 import reprise.model.Done;
 import reprise.model.Failure;
@@ -38,7 +34,7 @@ public final class Runs {
   private static final Codec<RunInfo> INFO = Codec.json(RunInfo.class);
   private static final DateTimeFormatter STAMP =
       DateTimeFormatter.ofPattern("yyyyMMdd-HHmmss", Locale.ROOT).withZone(ZoneOffset.UTC);
-  private static final int BATCH = 32_768;
+  private static final int TRIES_AT_ONCE = 32;
 
   private final Env env;
   private final Vault vault;
@@ -128,19 +124,6 @@ public final class Runs {
                     : unlessOutdated(folder, key.get()));
   }
 
-  /** Whether a run on the capture's unchanged base has matched in everything. */
-  public CompletableFuture<Boolean> anyConsistent(String captureFolder) {
-    return any(
-        captureFolder,
-        info ->
-            result(info.run())
-                .thenApply(
-                    result ->
-                        result
-                            .filter(it -> it.verdict() == RunResult.Verdict.CONSISTENT)
-                            .isPresent()));
-  }
-
   /**
    * Whether a run on the capture's unchanged base passes the test. What a run shows after a change
    * may be due to that change.
@@ -155,7 +138,10 @@ public final class Runs {
                         .filter(info -> info.plan().capture().equals(captureFolder))
                         .filter(
                             info ->
-                                info.restore() && info.fault().isEmpty() && info.slice() == null)
+                                info.restore()
+                                    && info.fault().isEmpty()
+                                    && info.slice() == null
+                                    && info.slices() == 0)
                         .map(test)
                         .toList()))
         .thenApply(passed -> passed.contains(true));
@@ -209,6 +195,14 @@ public final class Runs {
     return folder(run).lastKey(RunFolder.NOTES + name).thenApply(Optional::isPresent);
   }
 
+  /** The rest of the name of each note that starts with the prefix. */
+  public CompletableFuture<List<String>> notesAfter(String run, String prefix) {
+    String start = RunFolder.NOTES + prefix;
+    return folder(run)
+        .keys(start)
+        .thenApply(keys -> keys.stream().map(key -> key.substring(start.length())).toList());
+  }
+
   /** Saves a difference that belongs to no request, in words. */
   public CompletableFuture<Done> remark(String run, String text) {
     String key = RunFolder.REMARKS + Long.toHexString(Hashes.of(text));
@@ -236,28 +230,79 @@ public final class Runs {
         .thenApply(ledger -> ledger.orElse(SliceLedger.EMPTY));
   }
 
-  /** Where a run's findings are: in its finished slices in order, or else in its own folder. */
-  private CompletableFuture<List<Part>> parts(String run) {
+  /** The chains that count: a run's finished slices in order, or else its own. */
+  private CompletableFuture<List<Chain>> counted(String run) {
     return slices(run)
-        .thenApply(
-            ledger -> {
-              var parts = new ArrayDeque<Part>();
-              long through = Long.MAX_VALUE;
-              for (SliceLedger.Finished slice : ledger.finished().reversed()) {
-                parts.addFirst(new Part(folder(slice.run()), through));
-                through = slice.from() - 1;
-              }
-              return parts.isEmpty() ? List.of(new Part(folder(run), through)) : List.copyOf(parts);
+        .thenCompose(
+            ledger ->
+                Futures.all(
+                    ledger.finished().isEmpty()
+                        ? List.of(Chain.latest(folder(run), 1))
+                        : ledger.finished().stream()
+                            .map(slice -> Chain.latest(folder(slice.run()), slice.from()))
+                            .toList()))
+        .thenApply(found -> found.stream().flatMap(Optional::stream).toList());
+  }
+
+  private <T> CompletableFuture<List<T>> eachCounted(
+      String run, Function<Chain, CompletableFuture<T>> read) {
+    return counted(run).thenCompose(chains -> Futures.all(chains.stream().map(read).toList()));
+  }
+
+  /** Notes where each try of a sliced run stands that has a difference and does not count. */
+  public CompletableFuture<Done> abandonOtherTries(String run, RunLog log) {
+    var chains = new LinkedHashSet<Chain>();
+    return folder(run)
+        .tries()
+        .thenCompose(
+            tries ->
+                Futures.forEach(
+                    tries,
+                    TRIES_AT_ONCE,
+                    one ->
+                        infoUnlessLost(one)
+                            .thenApply(info -> info.map(RunInfo::slice).map(Slice::from).orElse(1L))
+                            .thenCompose(from -> Chain.allThatDiffer(one, from))
+                            .thenAccept(chains::addAll)))
+        .thenCompose(_ -> chains.isEmpty() ? completedFuture(List.<Chain>of()) : counted(run))
+        .thenCompose(
+            counted -> {
+              counted.forEach(chains::remove);
+              return log.saveAbandoned(List.copyOf(chains));
             });
   }
 
-  private <T> CompletableFuture<List<T>> eachPart(
-      String run, Function<Part, CompletableFuture<T>> read) {
-    return parts(run).thenCompose(parts -> Futures.all(parts.stream().map(read).toList()));
+  /** The result with the differences that only the run's abandoned work has found. */
+  public CompletableFuture<RunResult> withAbandoned(String run, RunResult result) {
+    return Chain.abandoned(folder(run))
+        .thenCompose(
+            chains ->
+                chains.isEmpty()
+                    ? completedFuture(result)
+                    : counted(run)
+                        .thenCompose(
+                            counted ->
+                                proved(run, chains)
+                                    .thenCompose(
+                                        proved ->
+                                            new Abandoned(folder(run), result)
+                                                .addTo(counted, chains, proved))));
   }
 
-  /** No later part has a finding up to {@code through}. This one may have some beyond it. */
-  private record Part(RunFolder folder, long through) {}
+  private CompletableFuture<List<Chain>> proved(String run, List<Chain> chains) {
+    var proved = new ArrayList<Chain>();
+    return Futures.forEach(
+            chains.stream().filter(chain -> !chain.run().equals(run)).toList(),
+            TRIES_AT_ONCE,
+            chain ->
+                result(chain.run())
+                    .thenAccept(
+                        result ->
+                            result
+                                .filter(it -> it.verdict() == RunResult.Verdict.REGRESSIONS)
+                                .ifPresent(_ -> proved.add(chain))))
+        .thenApply(_ -> proved);
+  }
 
   public CompletableFuture<Timings> timings(String run) {
     return folder(run)
@@ -271,59 +316,19 @@ public final class Runs {
    */
   public CompletableFuture<Done> findings(
       String run, long most, Function<List<Finding>, CompletableFuture<?>> consumer) {
-    long[] left = {most};
-    var unordered = new PriorityQueue<Finding>(Comparator.comparingLong(Finding::request));
-    var batch = new ArrayList<Finding>();
-    Function<Long, CompletableFuture<Done>> release =
-        through ->
-            Futures.repeat(
-                () -> {
-                  long wanted = Math.min(BATCH, left[0]);
-                  while (batch.size() < wanted
-                      && !unordered.isEmpty()
-                      && unordered.element().request() <= through) {
-                    batch.add(unordered.remove());
-                  }
-                  if (batch.isEmpty() || (batch.size() < wanted && through != Long.MAX_VALUE)) {
-                    return completedFuture(false);
-                  }
-                  List<Finding> full = List.copyOf(batch);
-                  left[0] -= full.size();
-                  batch.clear();
-                  return consumer.apply(full).thenApply(_ -> true);
-                });
-    BiFunction<Part, String, CompletableFuture<Done>> read =
-        (part, key) ->
-            left[0] == 0
-                ? Futures.done()
-                : part.folder
-                    .get(key, RunFolder.Entry.CODEC)
-                    .thenApply(RunFolder.Entry::checkpoint)
-                    .thenCompose(
-                        checkpoint -> {
-                          unordered.addAll(checkpoint.findings());
-                          return release.apply(Math.min(part.through, checkpoint.compared()));
-                        });
-    return eachPart(
-            run,
-            part -> checkpointsWithFindings(part.folder).thenApply(keys -> Map.entry(part, keys)))
-        .thenCompose(
-            all ->
-                Futures.forEach(
-                    all,
-                    1,
-                    one ->
-                        Futures.forEach(one.getValue(), 1, key -> read.apply(one.getKey(), key))))
-        .thenCompose(_ -> release.apply(Long.MAX_VALUE));
+    return counted(run)
+        .thenCombine(
+            Chain.abandoned(folder(run)),
+            (counted, abandoned) -> Stream.concat(counted.stream(), abandoned.stream()).toList())
+        .thenCompose(chains -> FindingsMerge.read(folder(run), chains, most, consumer));
   }
 
   /** In the order of their first requests. */
   public CompletableFuture<List<Undecidable.Group>> undecidableGroups(String run) {
-    return eachPart(run, part -> part.folder.last(RunFolder.CHECKPOINTS, RunFolder.Entry.CODEC))
+    return eachCounted(run, chain -> chain.read(folder(run), chain.head()))
         .thenApply(
             last ->
                 last.stream()
-                    .flatMap(Optional::stream)
                     .flatMap(entry -> entry.checkpoint().undecidable().groups().stream())
                     .collect(toMap(Undecidable.Group::key, group -> group, Undecidable.Group::plus))
                     .values()
@@ -337,16 +342,16 @@ public final class Runs {
    * number of those that were only counted.
    */
   public CompletableFuture<Long> undecidableResults(String run, Consumer<Finding> consumer) {
-    return eachPart(run, part -> undecidableResults(part.folder, consumer))
+    return eachCounted(run, chain -> undecidableResults(chain, consumer))
         .thenApply(onlyCounted -> onlyCounted.stream().mapToLong(Long::longValue).sum());
   }
 
-  private static CompletableFuture<Long> undecidableResults(
-      RunFolder folder, Consumer<Finding> consumer) {
+  private CompletableFuture<Long> undecidableResults(Chain chain, Consumer<Finding> consumer) {
     long[] counted = {0};
     long[] kept = {0};
-    return walkBack(
-            folder,
+    return chain
+        .walkBack(
+            folder(chain.run()),
             (_, checkpoint) -> {
               long soFar = checkpoint.standing().counts().undecidable();
               counted[0] = Math.max(counted[0], soFar);
@@ -362,45 +367,9 @@ public final class Runs {
     return folder(run)
         .lastKey(RunFolder.INFO)
         .thenApply(key -> key.orElseThrow(() -> unknown(run)))
+        .thenCompose(_ -> new Samples(folder(run)).deleteAll())
         .thenCompose(
             _ -> folder(run).isSlice() ? Futures.done() : vault.delete(RunFolder.PREFIX + run));
-  }
-
-  /** The keys come oldest first. */
-  private static CompletableFuture<Deque<String>> checkpointsWithFindings(RunFolder folder) {
-    var keys = new ArrayDeque<String>();
-    return walkBack(
-            folder,
-            (key, checkpoint) -> {
-              if (!checkpoint.findings().isEmpty()) {
-                keys.addFirst(key);
-              }
-              return checkpoint.standing().counts().mismatches() > 0;
-            })
-        .thenApply(_ -> keys);
-  }
-
-  /** Visits the chain of checkpoints from the last one, for as long as the visitor returns true. */
-  private static CompletableFuture<Done> walkBack(
-      RunFolder folder, BiPredicate<String, Checkpoint> visitor) {
-    return folder
-        .lastKey(RunFolder.CHECKPOINTS)
-        .thenCompose(
-            last -> {
-              String[] next = {last.orElse("")};
-              return Futures.repeat(
-                  () ->
-                      next[0].isEmpty()
-                          ? completedFuture(false)
-                          : folder
-                              .get(next[0], RunFolder.Entry.CODEC)
-                              .thenApply(
-                                  entry -> {
-                                    String key = next[0];
-                                    next[0] = entry.parent();
-                                    return visitor.test(key, entry.checkpoint());
-                                  }));
-            });
   }
 
   private RunFolder folder(String run) {

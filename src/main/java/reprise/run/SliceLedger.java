@@ -1,6 +1,7 @@
 package reprise.run;
 
 import java.util.List;
+import java.util.Objects;
 import reprise.model.Codec;
 
 /**
@@ -9,9 +10,16 @@ import reprise.model.Codec;
  * @param finished one for each finished slice, in the capture's order
  * @param elapsedMillis the run's time so far
  * @param repeated the tries that were lost, or overtaken by another
+ * @param longestStallMs the longest that the run, or a slice between two tries, has stood still
  */
-public record SliceLedger(List<Finished> finished, long elapsedMillis, int repeated) {
-  public static final SliceLedger EMPTY = new SliceLedger(List.of(), 0, 0);
+public record SliceLedger(
+    List<Finished> finished, long elapsedMillis, int repeated, Long longestStallMs) {
+  public static final SliceLedger EMPTY = new SliceLedger(List.of(), 0, 0, 0L);
+
+  /** Version 2 has no stall. */
+  public SliceLedger {
+    longestStallMs = Objects.requireNonNullElse(longestStallMs, 0L);
+  }
 
   static final Codec<SliceLedger> CODEC = Codec.json(SliceLedger.class);
 

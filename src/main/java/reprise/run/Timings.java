@@ -31,11 +31,7 @@ public record Timings(
   }
 
   /** One statement text's latencies, in production and in the run. */
-  public record Shape(String statement, Histogram production, Histogram replay, Course course) {
-    public Shape(String statement, Histogram production, Histogram replay) {
-      this(statement, production, replay, new Course());
-    }
-  }
+  public record Shape(String statement, Histogram production, Histogram replay) {}
 
   /** The requests that finished in one second of the run. */
   public record Second(long second, long requests, long p50Micros, long p99Micros) {}

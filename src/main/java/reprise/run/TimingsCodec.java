@@ -40,30 +40,12 @@ public final class TimingsCodec {
         .varint(timings.replayerMicros())
         .value(timings.readyToSent(), HISTOGRAM)
         .value(timings.behindSchedule(), HISTOGRAM);
-    timings.shapes().forEach(shape -> shape.course().all.write(out));
-    timings.shapes().forEach(shape -> shape.course().waited.write(out));
   }
 
-  /**
-   * Runs of release 0.1.0 end before the courses, and others of format 1 before their second part.
-   */
+  /** What follows this in a run of format 1 or 2 is no longer used. */
   private static Timings readAll(ByteReader in) {
-    var timings =
-        new Timings(
-            in.list(SHAPE),
-            in.list(SECOND),
-            in.varint(),
-            in.varint(),
-            in.varint(),
-            read(in),
-            read(in));
-    if (in.hasMore()) {
-      timings.shapes().forEach(shape -> shape.course().all.read(in));
-    }
-    if (in.hasMore()) {
-      timings.shapes().forEach(shape -> shape.course().waited.read(in));
-    }
-    return timings;
+    return new Timings(
+        in.list(SHAPE), in.list(SECOND), in.varint(), in.varint(), in.varint(), read(in), read(in));
   }
 
   private static void write(Histogram histogram, ByteWriter out) {

@@ -19,10 +19,8 @@ public final class TimingsSum {
 
   /**
    * @param firstSecond when the slice's requests began, in the run's time
-   * @param from the share of the capture that lies before the slice
-   * @param to the share that lies before its end
    */
-  public void add(Timings slice, long firstSecond, double from, double to) {
+  public void add(Timings slice, long firstSecond) {
     for (Timings.Shape shape : slice.shapes()) {
       Timings.Shape sum =
           shapes.computeIfAbsent(
@@ -30,7 +28,6 @@ public final class TimingsSum {
               text -> new Timings.Shape(text, Timings.histogram(), Timings.histogram()));
       sum.production().add(shape.production());
       sum.replay().add(shape.replay());
-      sum.course().add(shape.course(), from, to);
     }
     for (Timings.Second one : slice.timeline()) {
       long second = firstSecond + one.second();

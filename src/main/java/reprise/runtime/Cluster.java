@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param password what clients give a gateway to reach a store, as user and database {@code
  *     reprise}
  * @param postgresUrls each side's PostgreSQL server, passwords included; empty with stores
+ * @param otherTestUrls by number, those of the test databases that are not on the first's server
  * @param controlUrl the control server, with its password, if there is one
  * @param testDatabase the number of the one that is the test side
  */
@@ -22,6 +23,7 @@ public record Cluster(
     List<Node> nodes,
     String password,
     Map<Node.Side, String> postgresUrls,
+    Map<Integer, String> otherTestUrls,
     @Nullable String controlUrl,
     int testDatabase) {
   /** With no control, and the first test database as the test side. */
@@ -31,11 +33,18 @@ public record Cluster(
       List<Node> nodes,
       String password,
       Map<Node.Side, String> postgresUrls) {
-    this(id, folder, nodes, password, postgresUrls, null, 1);
+    this(id, folder, nodes, password, postgresUrls, Map.of(), null, 1);
   }
 
   public Cluster onTestDatabase(int number) {
-    return new Cluster(id, folder, nodes, password, postgresUrls, controlUrl, number);
+    return new Cluster(
+        id, folder, nodes, password, postgresUrls, otherTestUrls, controlUrl, number);
+  }
+
+  /** That of a side's PostgreSQL server, or empty with stores. */
+  public String postgresUrl(Node.Side side) {
+    String first = postgresUrls.getOrDefault(side, "");
+    return side == Node.Side.TEST ? otherTestUrls.getOrDefault(testDatabase, first) : first;
   }
 
   /** The cluster with each of its test databases as the test side, by their numbers. */

@@ -43,13 +43,16 @@ public interface Env extends Executor {
 
   /** The most that a cache of rows may take of it. */
   default long cacheBytes() {
-    return heapBytes() / 16;
+    return HeapShare.CACHE.of(this);
   }
 
   /** How many threads of the node can run at once. */
   default int cores() {
     return Runtime.getRuntime().availableProcessors();
   }
+
+  /** How long a core of the machine has been, on average, with others than this node. */
+  Duration stolenTime();
 
   /**
    * Another loop of the same node. It may be given tasks with {@link #execute}, which run in the

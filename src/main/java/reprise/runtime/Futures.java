@@ -17,10 +17,29 @@ import reprise.model.Failure;
 public final class Futures {
   private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
 
+  private static final CompletableFuture<Done> DONE = completedFuture(Done.DONE);
+
   private Futures() {}
 
   public static CompletableFuture<Done> done() {
-    return completedFuture(Done.DONE);
+    return DONE;
+  }
+
+  public static boolean succeeded(CompletableFuture<?> future) {
+    return future.isDone() && !future.isCompletedExceptionally();
+  }
+
+  /** As {@code thenCompose}, for a future that has usually succeeded. It then makes no other. */
+  public static <T, R> CompletableFuture<R> then(
+      CompletableFuture<T> future, Function<T, CompletableFuture<R>> next) {
+    if (!succeeded(future)) {
+      return future.thenCompose(next);
+    }
+    try {
+      return next.apply(future.join());
+    } catch (RuntimeException | Error thrown) {
+      return failedFuture(thrown);
+    }
   }
 
   public static CompletableFuture<Done> sleep(Env env, Duration delay) {

@@ -24,6 +24,9 @@ public interface Link {
    */
   boolean writable();
 
+  /** Sets that limit. */
+  default void limitUnsent(int bytes) {}
+
   /** Stops or restarts reading from the socket. Bytes already read may still arrive. */
   void reading(boolean on);
 

@@ -63,7 +63,7 @@ public final class Recorder {
         .thenApply(
             done -> {
               recorder.repair.start();
-
+              new Scrubber(env, recorder.store).start();
               return done;
             });
   }

@@ -175,8 +175,8 @@ final class VirtualProduction {
     }
 
     @Override
-    public void changed(long timestamp, int witness, WriteSet writes) {
-      stamped.changes.add(tape -> tape.changed(timestamp, witness, writes));
+    public void changed(long timestamp, WriteSet writes) {
+      stamped.changes.add(tape -> tape.changed(timestamp, writes));
     }
 
     @Override

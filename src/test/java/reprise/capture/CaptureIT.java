@@ -33,7 +33,8 @@ class CaptureIT {
 
   @BeforeAll
   static void up() {
-    cluster = LocalCluster.up("--gateways", "1", "--planners", "1", "--agents", "1");
+    cluster =
+        LocalCluster.up("--gateways", "1", "--planners", "1", "--agents", "1").withWarmCommands();
     cluster.psql(GATEWAY, "CREATE TABLE t (id int PRIMARY KEY, body bytea)").expect(0);
   }
 

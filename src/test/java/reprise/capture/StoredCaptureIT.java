@@ -26,7 +26,8 @@ class StoredCaptureIT {
   @ParameterizedTest
   @MethodSource("formats")
   void aStoredCaptureReplays(Path stored) throws IOException {
-    try (var cluster = LocalCluster.up("--gateways", "1", "--planners", "1", "--agents", "1")) {
+    try (var cluster =
+        LocalCluster.up("--gateways", "1", "--planners", "1", "--agents", "1").withWarmCommands()) {
       StoredCaptures.load(cluster, List.of(stored));
       cluster.json("capture", "verify", "stored");
       assertThat(cluster.run("capture", "export", "stored").expect(0).out())

@@ -42,7 +42,8 @@ public final class CutsBenchmark {
     Manifest capture = await(() -> new Captures(env, vault).get(name));
     var changes = new RowChanges(env, vault);
     List<Long> positions = await(() -> changes.evenCuts(capture, SLICES));
-    List<Cut> cuts = time("find 17 cuts", () -> database.cuts(capture, positions, Progress.NONE));
+    List<Cut> cuts =
+        time("find 17 cuts", () -> database.slicer().cuts(capture, positions, Progress.NONE));
     time("restore the last cut", () -> restore(capture, cuts, SLICES));
     time("restore the middle cut", () -> restore(capture, cuts, SLICES / 2));
     time("move on to the next cut", () -> restore(capture, cuts, SLICES / 2 + 1));
@@ -56,7 +57,7 @@ public final class CutsBenchmark {
   }
 
   private CompletableFuture<Done> restore(Manifest capture, List<Cut> cuts, int cut) {
-    return database.startingAt(cuts.get(cut), cuts).restore(capture, Progress.NONE);
+    return database.slicer().startingAt(cuts.get(cut), cuts).restore(capture, Progress.NONE);
   }
 
   private <T> T time(String what, Supplier<CompletableFuture<T>> work) {

@@ -8,7 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,16 +21,22 @@ import tools.jackson.databind.JsonNode;
 
 /** Runs the demo from the unpacked archive. */
 class DemoIT {
-  private Path folder;
-  private Path launcher;
+  private static Path shared;
 
-  @BeforeEach
-  void unpack(@TempDir Path temporary) throws IOException {
-    folder = temporary;
-    Path home = Files.createDirectory(folder.resolve("any where"));
+  @TempDir private Path folder;
+  private Path launcher = shared;
+
+  /** The launcher's first run makes its class cache, which takes longer than a demo. */
+  @BeforeAll
+  static void unpackOnce(@TempDir Path temporary) throws IOException {
+    shared = unpack(temporary);
+  }
+
+  private static Path unpack(Path into) throws IOException {
+    Path home = Files.createDirectory(into.resolve("any where"));
     var tar = List.of("tar", "xzf", System.getProperty("archive"), "--strip-components=1");
     new Running(tar, home, Map.of()).await().expect(0);
-    launcher = Files.createSymbolicLink(folder.resolve("reprise"), home.resolve("reprise"));
+    return Files.createSymbolicLink(into.resolve("reprise"), home.resolve("reprise"));
   }
 
   private Running start(String... arguments) {
@@ -59,6 +65,7 @@ class DemoIT {
 
   @Test
   void worksAfterItsFolderHasBeenMoved() throws IOException {
+    launcher = unpack(folder);
     start("--version").await().expect(0);
     launcher = Files.move(folder.resolve("any where"), folder.resolve("moved")).resolve("reprise");
     assertThat(verdict(0, "demo", "--json").get("verdict").asString()).isEqualTo("consistent");

@@ -3,6 +3,9 @@ package reprise.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -40,9 +43,25 @@ class LauncherIT {
                 .err())
         .contains("-Xtypo");
 
+    aPasswordInAUrlIsInNoProcessList();
+
     Files.writeString(checkout.resolve("src/main/java/reprise/cli/Broken.java"), "class {");
     Ran broken = version().await().expect(4);
     assertThat(broken.err()).contains("Broken.java", "the build failed");
     assertThat(broken.out()).isEmpty();
+  }
+
+  private void aPasswordInAUrlIsInNoProcessList() throws IOException {
+    try (var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      server.setSoTimeout(120_000);
+      String url = "postgresql://admin:hunter2@127.0.0.1:" + server.getLocalPort() + "/orders";
+      var command = List.of("./reprise", "up", "--production", url, "--test=" + url + "_test");
+      try (var up = new Running(command, checkout, Map.of());
+          Socket _ = server.accept()) {
+        assertThat(ProcessHandle.of(up.pid()).orElseThrow().info().commandLine().orElseThrow())
+            .contains("reprise.jar up --production")
+            .doesNotContain("hunter2");
+      }
+    }
   }
 }

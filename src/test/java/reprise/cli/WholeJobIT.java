@@ -104,7 +104,7 @@ class WholeJobIT {
     assertThat(cluster.run("report", run).expect(0).out()).contains("cut into 4 slices");
     assertThat(cluster.run("runs").expect(0).out().lines().toList().getLast())
         .contains(run, "in 4 slices");
-    hasFields(cluster.json("compare", whole, run), "slower faster");
+    assertThat(cluster.run("compare", whole, run).expect(2).err()).contains("numbers of slices");
   }
 
   private static void aCaptureStaysWhileItIsReplayed(LocalCluster cluster) {

@@ -1,6 +1,7 @@
 package reprise.faults;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import reprise.faults.check.Fact;
 import reprise.model.Done;
@@ -44,6 +45,11 @@ public record WatchedBackend(ReplayBackend real, Observer observer) implements R
   public Sessions join(String attempt, Env loop, boolean asyncCommit) {
     Sessions sessions = real.join(attempt, loop, asyncCommit);
     return new Sessions() {
+      @Override
+      public void follow(LongSupplier frontier) {
+        sessions.follow(frontier);
+      }
+
       @Override
       public void hurryCommits() {
         sessions.hurryCommits();

@@ -34,6 +34,7 @@ import tools.jackson.databind.JsonNode;
 /** A cluster of real processes, on free ports in a temporary folder, driven as a user would. */
 public final class LocalCluster implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final String NODE_OPTIONS = "REPRISE_NODE_JAVA_OPTIONS";
 
   /** A stale file may name a stranger, so a process must also have the folder in its arguments. */
   private static final String REMOVE =
@@ -49,6 +50,8 @@ public final class LocalCluster implements AutoCloseable {
   private final Cleanup cleanup;
   private final ClusterFolder folder;
   private final List<String> nodeJavaOptions = new ArrayList<>();
+  private final Map<String, String> environment = new HashMap<>();
+  private WarmCommands warm;
 
   /** Makes the folder, and starts nothing. */
   public LocalCluster() {
@@ -56,6 +59,11 @@ public final class LocalCluster implements AutoCloseable {
       folder = new ClusterFolder(Files.createTempDirectory("reprise-cluster"));
     } catch (IOException error) {
       throw new UncheckedIOException(error);
+    }
+    environment.put("REPRISE_CLUSTER", "" + folder.path());
+    environment.put("PGPASSFILE", "" + folder.passwordFile());
+    if (Running.PACKAGED != null) {
+      environment.put(NODE_OPTIONS, Running.QUICK_COMPILER);
     }
     cleanup =
         new Cleanup(
@@ -73,6 +81,18 @@ public final class LocalCluster implements AutoCloseable {
     return cluster;
   }
 
+  /** From now on {@link #run} reuses its JVMs. For tests of what commands answer. */
+  public LocalCluster withWarmCommands() {
+    return withWarmCommands(System.getenv("PATH"));
+  }
+
+  public LocalCluster withWarmCommands(String path) {
+    var withPath = new HashMap<>(environment);
+    withPath.put("PATH", path);
+    warm = new WarmCommands(folder(), withPath);
+    return this;
+  }
+
   /** The first {@code reprise up}. */
   public void create(String... flags) {
     String[] shaped =
@@ -82,9 +102,11 @@ public final class LocalCluster implements AutoCloseable {
 
   /**
    * Adds a JVM flag, which may name a class of the tests, to every node that starts from now on.
+   * Such nodes run fully optimised, where others of the integration tests do not.
    */
   public void addNodeJavaOption(String flag) {
     nodeJavaOptions.add(flag);
+    environment.put(NODE_OPTIONS, String.join(" ", nodeJavaOptions));
   }
 
   public Path folder() {
@@ -119,8 +141,11 @@ public final class LocalCluster implements AutoCloseable {
             : Running.repriseWithTestClasses(arguments));
   }
 
+  /** {@code up} always has a JVM of its own, since the nodes take its class path and stay. */
   public Ran run(String... arguments) {
-    return start(arguments).await();
+    return warm == null || List.of(arguments).contains("up")
+        ? start(arguments).await()
+        : warm.run(arguments);
   }
 
   /** Runs a command that must succeed, with {@code --json}. */
@@ -130,12 +155,6 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts any program in the cluster's folder, with REPRISE_CLUSTER and PGPASSFILE set. */
   public Running startProgram(List<String> command) {
-    var environment =
-        new HashMap<>(
-            Map.of("REPRISE_CLUSTER", "" + folder(), "PGPASSFILE", "" + folder.passwordFile()));
-    if (!nodeJavaOptions.isEmpty()) {
-      environment.put("REPRISE_NODE_JAVA_OPTIONS", String.join(" ", nodeJavaOptions));
-    }
     var program = new Running(command, folder(), environment);
     programs.add(program);
     return program;
@@ -263,6 +282,9 @@ public final class LocalCluster implements AutoCloseable {
 
   private void remove() {
     programs.forEach(Running::close);
+    if (warm != null) {
+      warm.close();
+    }
     if (Files.exists(folder.path().resolve("logs"))) {
       processes().stop(folder.settings().nodes());
     }

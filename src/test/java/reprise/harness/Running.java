@@ -15,11 +15,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import reprise.cli.CommandSeries;
 import reprise.cli.Main;
 
 /** A program that a test has started. */
 public final class Running implements AutoCloseable {
-  private static final int LIMIT_MINUTES = 10;
+  static final int LIMIT_MINUTES = 10;
+
+  /** The integration tests' build names the folder of a fresh jar and class cache. */
+  static final String PACKAGED = System.getProperty("packaged");
+
+  /** The optimising compiler costs a short-lived JVM more than it gains. */
+  static final String QUICK_COMPILER = "-XX:TieredStopAtLevel=1";
 
   private final List<String> command;
   private final Process process;
@@ -47,38 +54,46 @@ public final class Running implements AutoCloseable {
             copy(process.getInputStream(), out), copy(process.getErrorStream(), err), exited);
   }
 
-  /**
-   * The command line that runs the code under test as {@code reprise}. The integration tests' build
-   * names the folder of a fresh jar and class cache, which make for a quick start.
-   */
+  /** The command line that runs the code under test as {@code reprise}. */
   public static List<String> reprise(String... arguments) {
-    String packaged = System.getProperty("packaged");
-    if (packaged == null) {
-      return repriseWithTestClasses(arguments);
-    }
-    Path target = Path.of(packaged);
-    return java(
-        List.of(
-            "-XX:+UseCompactObjectHeaders",
-            "-XX:TieredStopAtLevel=1",
-            "-XX:AOTCache=" + target.resolve("reprise.aot"),
-            "-Xlog:aot*=off",
-            "-cp",
-            target.resolve("reprise.jar").toString()),
-        arguments);
+    return java(quickStart(""), Main.class, arguments);
   }
 
   /** The same, for a command or nodes that load classes of the tests. */
   public static List<String> repriseWithTestClasses(String... arguments) {
-    return java(List.of("-cp", System.getProperty("java.class.path")), arguments);
+    return java(ownClassPath(), Main.class, arguments);
   }
 
-  private static List<String> java(List<String> flags, String... arguments) {
+  static List<String> commandSeries() {
+    return java(
+        quickStart(File.pathSeparator + Path.of("target/test-classes").toAbsolutePath()),
+        CommandSeries.class);
+  }
+
+  private static List<String> quickStart(String moreClassPath) {
+    if (PACKAGED == null) {
+      return ownClassPath();
+    }
+    Path target = Path.of(PACKAGED);
+    return List.of(
+        "-XX:+UseCompactObjectHeaders",
+        QUICK_COMPILER,
+        "-XX:AOTCache=" + target.resolve("reprise.aot"),
+        "-Xlog:aot*=off",
+        "-cp",
+        target.resolve("reprise.jar") + moreClassPath);
+  }
+
+  private static List<String> ownClassPath() {
+    return List.of("-cp", System.getProperty("java.class.path"));
+  }
+
+  private static List<String> java(List<String> flags, Class<?> main, String... arguments) {
     var command = new ArrayList<String>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(List.of("-XX:+UseSerialGC", "--enable-native-access=ALL-UNNAMED"));
     command.addAll(flags);
-    command.add(Main.class.getName());
+    command.add(main.getName());
     command.addAll(List.of(arguments));
     return command;
   }

@@ -25,7 +25,7 @@ class PlanCommandsIT {
             {"ts": 50, "session": 3, "type": "commit", "objects": ["a"]}
             {"ts": 60, "session": 4, "type": "read", "objects": ["a", "c"]}
             """);
-    try (var cluster = LocalCluster.up("--agents", "1", "--gateways", "1")) {
+    try (var cluster = LocalCluster.up("--agents", "1", "--gateways", "1").withWarmCommands()) {
       cluster.run("capture", "import", "c", stamps.toString()).expect(0);
       String edges = "1\t2\n1\t4\n2\t5\n5\t6\n";
       assertThat(cluster.run("graph", "c").expect(0).out()).isEqualTo(edges);

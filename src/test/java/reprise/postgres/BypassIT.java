@@ -229,6 +229,21 @@ class BypassIT {
   }
 
   @Test
+  void aLockThatOutlastsTheCaptureIsADoubt() throws Exception {
+    // No later ID may end, so that the locker's lies beyond every snapshot.
+    Rig.execute(direct, "VACUUM ANALYZE");
+    String capture =
+        rig.capture(
+            () -> {
+              Rig.execute(direct, "BEGIN; SELECT FROM t WHERE id = 1 FOR UPDATE");
+              Rig.execute(client, "SELECT v FROM t WHERE id = 1 FOR UPDATE SKIP LOCKED");
+            });
+    Rig.execute(direct, "ROLLBACK");
+    assertThat(rig.replay(capture).expect(4).json().get("reason").asString())
+        .contains("may have been open during a SKIP LOCKED");
+  }
+
+  @Test
   void theEndOfATemporaryFunctionIsNoGap() throws Exception {
     String capture =
         rig.capture(

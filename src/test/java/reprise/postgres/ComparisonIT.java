@@ -115,6 +115,26 @@ class ComparisonIT {
             "its column price has another length");
   }
 
+  @Test
+  void anUnrunStatementThatLosesItsSchemaIsNamed(@TempDir Path folder) throws Exception {
+    rig.reset("CREATE TABLE unread (note text); GRANT USAGE ON SCHEMA public TO PUBLIC");
+    String capture;
+    try (var hosts = new TestHosts()) {
+      Env env = hosts.loop(folder);
+      capture =
+          rig.capture(
+              () -> {
+                var client = new FixedConversations(env, rig, rig.cluster.node(Rig.GATEWAY).data());
+                client.say(new Frontend.Query("SET ROLE pg_monitor"));
+                prepare(client, "unrun", "SELECT note FROM unread");
+                client.leave();
+              });
+    }
+    Ran run = rig.replayAfter(capture, "REVOKE USAGE ON SCHEMA public FROM PUBLIC").expect(4);
+    assertThat(run.json().get("reason").asString())
+        .contains("`SELECT note FROM unread` and did not run it, and that now fails with 42P01");
+  }
+
   private static void prepare(FixedConversations client, String name, String sql) {
     client.say(parse(name, sql), new Frontend.Describe(false, name), sync());
   }

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -24,10 +25,22 @@ class ControlIT {
       INSERT INTO marks SELECT * FROM t;
       CREATE FUNCTION price(int) RETURNS int LANGUAGE sql AS 'SELECT $1 * 2';
       CREATE FUNCTION slot(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1; END';
+      CREATE FUNCTION ask(q text, OUT n int) LANGUAGE plpgsql
+        AS $$ BEGIN EXECUTE 'SELECT ' || q INTO n; END $$;
+      CREATE FUNCTION run(q text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE q; END';
+      CREATE VIEW dice AS SELECT floor(random())::int AS roll;
+      CREATE MATERIALIZED VIEW fresh AS SELECT 1 AS n;
+      CREATE MATERIALIZED VIEW rolled AS SELECT roll FROM dice;
+      CREATE TABLE stock AS SELECT 1 AS n;
+      CREATE MATERIALIZED VIEW stale AS TABLE stock;
+      UPDATE stock SET n = 2;
       CREATE INDEX ON t (slot(id));
       CREATE INDEX ON marks (slot(id));
       """
           + slotPlus(1);
+
+  private static final String OTHER_PRICE =
+      "CREATE OR REPLACE FUNCTION price(int) RETURNS int LANGUAGE sql AS 'SELECT 9'";
 
   private static Rig rig;
   private static PostgresServer control;
@@ -85,11 +98,20 @@ class ControlIT {
 
   @Test
   void aResultThatOnlyTheTestServerGivesIsARegressionUnlessItIsByChance() {
-    Ran replay =
-        rig.replayAfter(
-            reads, "CREATE OR REPLACE FUNCTION price(int) RETURNS int LANGUAGE sql AS 'SELECT 9'");
+    Ran replay = rig.replayAfter(reads, OTHER_PRICE);
     expect(replay, 1, 1, 2, "result for 1 of");
     assertThat(rig.mismatches(replay)).contains("price(4)").doesNotContain("slot", "random");
+  }
+
+  @Test
+  void cleanLeavesNoDatabaseOnTheControl() throws SQLException {
+    String restores = "SELECT datname FROM pg_database WHERE datname ~ '^reprise_'";
+    rig.replay(write).expect(4);
+    try (Connection server = control.connect()) {
+      assertThat(Rig.run(server, restores)).hasSizeBetween(1, 2);
+      rig.cluster.run("clean").expect(0);
+      assertThat(Rig.run(server, restores)).isEmpty();
+    }
   }
 
   @Test
@@ -105,6 +127,76 @@ class ControlIT {
   @Test
   void anotherFinalStateIsARegression() {
     expect(rig.replayAfter(write, slotPlus(2) + "; REINDEX TABLE marks"), 1, 0, 0, "explains none");
+  }
+
+  @Test
+  void productionsResultConvictsARequestInDoubtUnlessChanceReachesIt() throws Exception {
+    String capture =
+        capture(
+            "SELECT price(n) AS viewed FROM fresh",
+            "SELECT price(n) AS dated, clock_timestamp() FROM fresh",
+            "SELECT ask('price(3)') AS asked",
+            "SELECT price(floor(random())::int)",
+            "SELECT ask('price(roll) FROM dice')",
+            "SELECT price(roll) FROM rolled",
+            "SELECT n, clock_timestamp() FROM fresh");
+    Ran replay = rig.replayAfter(capture, OTHER_PRICE);
+    expect(replay, 1, 2, 5, "result for 2 of the requests in doubt");
+    assertThat(rig.mismatches(replay)).contains("viewed", "dated").doesNotContain("asked");
+  }
+
+  @Test
+  void aThirdResultConvictsARequestInDoubtUnlessChanceMayHideInIt() throws Exception {
+    String capture =
+        capture(
+            "SELECT price(n) AS viewed FROM stale",
+            "SELECT n FROM stale",
+            "SELECT ask('price(n) FROM stale')");
+    expect(rig.replay(capture), 4, 0, 3, "shows no regression");
+    Ran replay = rig.replayAfter(capture, OTHER_PRICE);
+    expect(replay, 1, 1, 2, "result for 1 of the requests in doubt");
+    assertThat(rig.mismatches(replay)).contains("viewed");
+  }
+
+  @Test
+  void aColumnThatChanceReachesIsLeftOutOfAnExcuse() throws Exception {
+    String capture = capture("SELECT id, clock_timestamp() FROM t WHERE slot(id) = 5");
+    expect(rig.replay(capture), 4, 0, 1, "gave the test server's result for 1 of");
+  }
+
+  @Test
+  void productionsFinalStateConvictsATableInDoubtUnlessChanceReachesIt() throws Exception {
+    Ran replay =
+        rig.replayAfter(capture("UPDATE t SET v = (SELECT price(n) FROM fresh)"), OTHER_PRICE);
+    expect(replay, 1, 0, 0, "did not give the test server's final state of public.t");
+    for (String lucky :
+        List.of(
+            "UPDATE t SET v = price(floor(random())::int)",
+            "SELECT run('UPDATE t SET v = price(1)')")) {
+      JsonNode result = rig.replayAfter(capture(lucky), OTHER_PRICE).expect(4).json();
+      assertThat(result.get("reason").asString()).contains("public.t").doesNotContain("control");
+    }
+  }
+
+  @Test
+  void aControlWithALimitThatProductionLacksExcusesNothing() throws Exception {
+    String sort = capture("SELECT count(DISTINCT md5(g::text)) FROM generate_series(1, 300000) g");
+    alterTestAndControl("SET temp_file_limit = '1MB'");
+    try {
+      expect(rig.replay(sort), 1, 1, 0, "it differs from production in temp_file_limit");
+    } finally {
+      alterTestAndControl("RESET temp_file_limit");
+    }
+  }
+
+  private static void alterTestAndControl(String setting) throws SQLException {
+    for (PostgresServer server : List.of(rig.test, control)) {
+      try (Connection direct = server.connect()) {
+        Rig.execute(direct, "ALTER SYSTEM " + setting);
+      }
+      server.crash();
+      server.startAgain();
+    }
   }
 
   @Test

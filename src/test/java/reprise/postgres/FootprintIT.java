@@ -1,14 +1,18 @@
 package reprise.postgres;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import reprise.host.PostgresServer;
+import reprise.model.Statement;
 import reprise.model.Touch;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.objects.Doubt;
@@ -44,6 +48,26 @@ class FootprintIT {
                 AS $$ BEGIN EXECUTE format('SELECT count(*) FROM %I', name) INTO n; END $$;
               CREATE FUNCTION take(n int) RETURNS int LANGUAGE sql
                 AS 'UPDATE t SET v = v - n WHERE id = 1 RETURNING v';
+              CREATE TABLE part (sku text PRIMARY KEY, n int);
+              CREATE TABLE retyped (id int PRIMARY KEY);
+              CREATE TABLE tuned (id int PRIMARY KEY, a int, b int);
+              CREATE TABLE scan (id int PRIMARY KEY, code text);
+              CREATE TABLE heap (n int);
+              CREATE TABLE event (id int PRIMARY KEY);
+              CREATE TABLE late_event (PRIMARY KEY (id)) INHERITS (event);
+              CREATE TABLE trip (shop int REFERENCES shop, done boolean) PARTITION BY LIST (done);
+              CREATE TABLE leg (id int PRIMARY KEY) PARTITION BY RANGE (id);
+              CREATE TABLE bill (id int PRIMARY KEY, cents int, refused int, note text);
+              CREATE FUNCTION empty() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN DELETE FROM amounts; RETURN NEW; END';
+              CREATE TRIGGER empty AFTER INSERT ON leg FOR EACH ROW EXECUTE FUNCTION empty();
+              CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql
+                AS 'BEGIN OLD.refused := 1; RETURN OLD; END';
+              CREATE TABLE slip (LIKE bill INCLUDING ALL);
+              CREATE FUNCTION sign() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN sign.new.note := 1; RETURN NEW; END';
+              CREATE TRIGGER sign BEFORE UPDATE ON slip FOR EACH ROW EXECUTE FUNCTION public.sign();
+              CREATE TRIGGER refuse BEFORE UPDATE ON bill FOR EACH ROW EXECUTE FUNCTION refuse();
+              CREATE FUNCTION shadowed(id int) RETURNS void LANGUAGE plpgsql AS 'BEGIN PERFORM FROM t WHERE id = 1; END';
+              CREATE FUNCTION qualified(id int) RETURNS void LANGUAGE plpgsql AS 'BEGIN PERFORM FROM t WHERE t.id = 1; END';
               CREATE FUNCTION total() RETURNS bigint STABLE RETURN (SELECT sum(v) FROM t);
               """);
       Catalog catalog = Catalog.read(database);
@@ -54,7 +78,17 @@ class FootprintIT {
               Stream.of(
                   "UPDATE shop SET takings = 1",
                   "UPDATE item SET stock = 1",
-                  "SELECT name FROM shop"));
+                  "SELECT name FROM shop",
+                  "UPDATE bill SET cents = 1",
+                  "SELECT id FROM bill",
+                  "UPDATE slip SET cents = 1",
+                  "SELECT id FROM slip",
+                  "ALTER TABLE retyped ALTER id TYPE numeric",
+                  "ALTER TABLE ONLY public.tuned ALTER a SET NOT NULL, ADD CHECK (a > 0)",
+                  "CREATE INDEX ON tuned (b)",
+                  "CREATE TABLE IF NOT EXISTS tuned (id int PRIMARY KEY, a int UNIQUE, b int)",
+                  "CREATE UNIQUE INDEX once ON public.scan (lower(code))",
+                  "DO $$ BEGIN EXECUTE 'ALTER TABLE heap ADD PRIMARY KEY (n)'; END $$"));
     }
   }
 
@@ -92,6 +126,24 @@ class FootprintIT {
           DELETE FROM ONLY (t) WHERE id = 5                     | t/5 | t/5
           UPDATE t * SET v = 1 WHERE id = 5                     | t/5 | t/5
           TRUNCATE index                                        | * index | * index
+          SELECT n FROM part WHERE sku = N'a'                   | part |
+          SELECT n FROM part WHERE sku = U&'a'                  | part |
+          SELECT n FROM part WHERE sku = X'61'::text            | part |
+          SELECT (SELECT 1 FROM (t x CROSS JOIN amounts) j WHERE x.id = 1) FROM priced x | amounts priced t |
+          SELECT 1 FROM (t x CROSS JOIN amounts) j WHERE j.id = 1 | amounts t/1 |
+          SELECT (SELECT 1 FROM tuned x, amounts JOIN t ON t.id = x.id WHERE x.id = 1) FROM priced x | amounts priced t tuned/1 |
+          SELECT (SELECT 1 FROM public.t WHERE other.t.id = 1) FROM other.t WHERE id = 2 | t t/2 |
+          SELECT v FROM public.t WHERE public.t.id = 1          | t/1 |
+          SELECT shadowed(1)                                    | t |
+          SELECT qualified(1)                                   | t/1 |
+          DO 'DECLARE id int; BEGIN PERFORM FROM t WHERE id = 1; END' | t |
+          DO '<<t>> DECLARE id int; BEGIN PERFORM FROM t WHERE t.id = 1; END' | t |
+          DO 'BEGIN FOR id IN 1..2 LOOP PERFORM FROM t WHERE id = 1; END LOOP; END' | t |
+          DO 'DECLARE v int; BEGIN PERFORM FROM t WHERE id = 1; END' | t/1 |
+          SELECT FROM retyped WHERE id = 1                      | retyped |
+          SELECT FROM tuned WHERE id = 1                        | tuned/1 |
+          INSERT INTO t OVERRIDING USER VALUE VALUES (1)        | t | t
+          UPDATE leg SET id = 2 WHERE id = 1                    | amounts leg | amounts leg
           SELECT size('t')                                      | * |
           SELECT dynamic('x')                                   | * | *
           """)
@@ -239,6 +291,16 @@ class FootprintIT {
           INSERT INTO tag VALUES (1, 1, 'a')               | INSERT INTO tag VALUES (2, 1, 'a') | true
           DELETE FROM tag WHERE id = 1                     | INSERT INTO tag VALUES (2, 1, 'a') | true
           SELECT FROM shop WHERE id = 1 FOR UPDATE         | UPDATE tag SET n = 1 WHERE id = 1 | false
+          SELECT FROM shop WHERE id = 1 FOR UPDATE         | UPDATE trip SET done = true | true
+          DELETE FROM late_event WHERE id = 1              | INSERT INTO late_event VALUES (1) | true
+          INSERT INTO event VALUES (1)                     | INSERT INTO event VALUES (1) | true
+          INSERT INTO scan VALUES (1, 'a')                 | INSERT INTO scan VALUES (2, 'A') | true
+          INSERT INTO heap VALUES (1)                      | INSERT INTO heap VALUES (1) | true
+          INSERT INTO amounts VALUES (1)                   | INSERT INTO amounts VALUES (1) | false
+          INSERT INTO tuned VALUES (1, 1, 1)               | INSERT INTO tuned VALUES (2, 1, 1) | false
+          UPDATE bill SET cents = 1 WHERE id = 1           | SELECT refused FROM bill WHERE id = 1 | true
+          UPDATE slip SET cents = 1 WHERE id = 1           | SELECT note FROM slip WHERE id = 1 | true
+          UPDATE bill SET cents = 1 WHERE id = 1           | SELECT note FROM bill WHERE id = 1 | false
           SELECT FROM shop WHERE id = 1 FOR UPDATE         | UPDATE tag SET n = 1; UPDATE tag SET n = 2 WHERE id = 1 | true
           """)
   void keepsItsOrderAgainstTheCommitOf(String committed, String statements, boolean keeps) {
@@ -250,6 +312,44 @@ class FootprintIT {
     List<Touch> releases = footprint(committed).releases;
     assertThat(reads.stream().anyMatch(it -> releases.stream().anyMatch(it::conflictsWith)))
         .isEqualTo(keeps);
+  }
+
+  @Test
+  void aParameterThatAnotherUseMayTypeIsNoTextKey() {
+    var call = new Exchange(Exchange.Type.STATEMENT, 1);
+    call.arguments = List.of("007".getBytes(UTF_8));
+    var writer = new Writer(Survivors.none(schema), 0, false, List.of());
+    Function<String, Touch> read =
+        sql -> {
+          call.statement = Statement.plain(sql);
+          return new Footprint(schema, schema.effects(sql), call, writer).reads.getFirst();
+        };
+    assertThat(read.apply("SELECT FROM part WHERE sku = $1::text").isRow()).isTrue();
+    assertThat(read.apply("SELECT FROM part WHERE n = $1 AND sku = $1::text").isRow()).isFalse();
+  }
+
+  @Test
+  void aDatabasesOwnEqualityNamesNoRows() {
+    Catalog plain = schema.catalog();
+    var equals = new Catalog.Routine("=", "sql", "i", true, "SELECT true", List.of());
+    var own =
+        new Schema(
+            new Catalog(
+                plain.user(),
+                plain.relations(),
+                List.of(equals),
+                plain.sequences(),
+                plain.types(),
+                plain.eventTriggers(),
+                plain.settings(),
+                plain.volatileBuiltins(),
+                plain.majorVersion(),
+                List.of()));
+    var call = new Exchange(Exchange.Type.STATEMENT, 1);
+    call.statement = Statement.plain("SELECT FROM part WHERE sku = 'a'");
+    var writer = new Writer(Survivors.none(own), 0, false, List.of());
+    assertThat(names(new Footprint(own, own.effects(call.statement.text()), call, writer).reads))
+        .isEqualTo("part");
   }
 
   private static Footprint footprint(String sql) {

@@ -82,20 +82,22 @@ class ManagedServiceIT {
       expectNeedsSuperuser(
           rig,
           url,
+          "SET ROLE shop",
           client ->
               assertThatThrownBy(() -> Rig.execute(client, "SET ROLE shop"))
                   .hasMessageContaining("permission denied"));
       expectNeedsSuperuser(
           rig,
           url,
+          "SET SESSION AUTHORIZATION clerk",
           client ->
               assertThatNoException()
                   .isThrownBy(() -> Rig.execute(client, "SET SESSION AUTHORIZATION clerk")));
     }
   }
 
-  private static void expectNeedsSuperuser(Rig rig, String url, Consumer<Connection> change)
-      throws Exception {
+  private static void expectNeedsSuperuser(
+      Rig rig, String url, String statement, Consumer<Connection> change) throws Exception {
     String capture =
         rig.capture(
             () -> {
@@ -105,7 +107,11 @@ class ManagedServiceIT {
               }
             });
     JsonNode run = rig.replay(capture).expect(4).json();
-    assertThat(run.get("reason").asString()).contains("Only a superuser can replay it");
+    JsonNode report = rig.cluster.json("report", run.get("run").asString());
+    assertThat(report.get("undecidable_statements"))
+        .extracting(it -> it.get("statement").asString())
+        .containsExactly(statement);
+    assertThat(run.get("final_state").asString()).isEqualTo("equal");
     assertThat(run.get("mismatches").asLong()).isZero();
   }
 

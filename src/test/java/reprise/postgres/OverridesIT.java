@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.StringReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -119,6 +121,38 @@ class OverridesIT {
     } finally {
       execute(rig.test, "ALTER SYSTEM RESET default_transaction_isolation");
       execute(rig.test, "SELECT pg_reload_conf()");
+    }
+  }
+
+  @Test
+  void authenticationThatOnlyAClientWouldMeet() throws Exception {
+    execute(rig.production, "CREATE ROLE clerk LOGIN PASSWORD '" + rig.production.password() + "'");
+    execute(rig.test, "CREATE ROLE clerk LOGIN");
+    String url = "jdbc:" + rig.cluster.url(Rig.GATEWAY).replaceFirst("//.*@", "//");
+    String capture =
+        rig.capture(
+            () -> {
+              try (var client =
+                  DriverManager.getConnection(url, "clerk", rig.production.password())) {
+                Rig.execute(client, "SELECT 1");
+              }
+            });
+    Path file;
+    try (Connection direct = rig.test.connect()) {
+      file = Path.of((String) Rig.run(direct, "SHOW hba_file").getFirst());
+    }
+    String rules = Files.readString(file);
+    try {
+      Files.writeString(file, "host all other all reject\nhost all clerk all trust\n" + rules);
+      rig.expectConsistent(capture);
+      Files.writeString(file, "host all clerk all reject\n" + rules);
+      execute(rig.test, "ALTER ROLE clerk PASSWORD 'another'");
+      assertThat(reasonOfInconclusive(rig.replay(capture, "--no-restore")))
+          .contains(
+              "changes: pg_hba.conf, the password of clerk, the methods that pg_hba.conf has for"
+                  + " clerk");
+    } finally {
+      Files.writeString(file, rules);
     }
   }
 

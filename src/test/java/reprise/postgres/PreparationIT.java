@@ -66,7 +66,7 @@ class PreparationIT {
     assertThat(rig.replay(capture, "--no-restore").expect(3).toString())
         .contains("in public.a, public.b, public.c:", "may add tables and columns");
 
-    onTest("DROP TABLE reprise.restored_settings");
+    onTest("DROP TABLE reprise.restored_definitions");
     assertThat(rig.replay(capture, "--no-restore").expect(3).toString())
         .contains("restored by an earlier release");
   }

@@ -1,6 +1,7 @@
 package reprise.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -131,6 +132,18 @@ class RestoreIT {
     assertThat(rig.withOwnPrograms("restore", capture("SELECT 1")).expect(4).toString())
         .contains("INDEX public by_v", "test server's log")
         .doesNotContain("Secret");
+  }
+
+  @Test
+  void aSchemaWhoseNameTheTestServerReservesIsRefusedWithTheCause() throws Exception {
+    assumeFalse(Rig.newerBin().equals(Rig.olderBin()));
+    rig.reset("CREATE SCHEMA \"system_user\"");
+    try {
+      assertThat(rig.cluster.run("capture", "start", rig.newName()).expect(3).err())
+          .contains("reserves the name system_user", "that server's pg_restore");
+    } finally {
+      rig.reset("DROP SCHEMA \"system_user\"");
+    }
   }
 
   @Test

@@ -15,7 +15,6 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import reprise.harness.LocalCluster;
 import reprise.harness.Ran;
-import reprise.harness.Running;
 import reprise.host.PostgresServer;
 import tools.jackson.databind.JsonNode;
 
@@ -28,7 +27,7 @@ final class Rig implements AutoCloseable {
   /** The most sessions that a test opens at once. {@code -Dsessions=6000} is production's size. */
   static final int SESSIONS = Integer.getInteger("sessions", 80);
 
-  private static final String[] SETTINGS = {
+  static final String[] SETTINGS = {
     "fsync = off", "deadlock_timeout = 50ms", "max_connections = " + (SESSIONS + 20)
   };
 
@@ -68,11 +67,23 @@ final class Rig implements AutoCloseable {
 
   /** {@code login} gives the URL under which Reprise knows production, which gets {@code more}. */
   Rig(Path productionBin, Path testBin, Function<PostgresServer, String> login, String... more) {
+    this(productionBin, testBin, login, PostgresServer::url, more);
+  }
+
+  /** {@code testLogin} does the same for the test server. */
+  Rig(
+      Path productionBin,
+      Path testBin,
+      Function<PostgresServer, String> login,
+      Function<PostgresServer, String> testLogin,
+      String... more) {
     production =
         PostgresServer.start(
             productionBin, Stream.of(SETTINGS, more).flatMap(Stream::of).toArray(String[]::new));
     test = PostgresServer.start(testBin, SETTINGS);
-    cluster = LocalCluster.up("--production", login.apply(production), "--test", test.url());
+    cluster =
+        LocalCluster.up("--production", login.apply(production), "--test", testLogin.apply(test))
+            .withWarmCommands(productionBin + ":" + System.getenv("PATH"));
   }
 
   /** The newer version's programs, or the installed ones if there is none. */
@@ -82,10 +93,7 @@ final class Rig implements AutoCloseable {
 
   /** Runs a command with a pg_dump and a pg_restore that are new enough for production. */
   Ran withOwnPrograms(String... arguments) {
-    var command =
-        new ArrayList<>(List.of("env", "PATH=" + production.bin() + ":" + System.getenv("PATH")));
-    command.addAll(Running.reprise(arguments));
-    return cluster.startProgram(command).await();
+    return cluster.run(arguments);
   }
 
   /** Empties production, and runs a script there. */
@@ -95,8 +103,12 @@ final class Rig implements AutoCloseable {
     }
   }
 
+  String newName() {
+    return "c" + ++captures;
+  }
+
   String start() {
-    String name = "c" + ++captures;
+    String name = newName();
     withOwnPrograms("capture", "start", name).expect(0);
     return name;
   }

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import reprise.harness.Ran;
+import reprise.harness.Running;
 import reprise.host.PostgresServer;
 import tools.jackson.databind.JsonNode;
 
@@ -52,16 +53,71 @@ class RowChangesIT {
   }
 
   @Test
-  void anAbortDropsTheSlotOfAPausedGateway() {
+  void anAbortDropsTheSlotOfAPausedGateway() throws SQLException {
     String capture = rig.start();
     assertThat(slots()).isOne();
     rig.cluster.pause(Rig.GATEWAY);
     try {
+      Rig.execute(
+          direct,
+          "INSERT INTO rate SELECT i, 0, repeat('x', 100000) FROM generate_series(6, 500) i");
+      awaitActivity("wait_event = 'WalSenderWriteData'");
+      // Each commit wakes the sender, which then fills what room the kernel has left.
+      for (int i = 0; i < 20; i++) {
+        Rig.execute(direct, "UPDATE rate SET note = pg_sleep(0.1)::text WHERE id = 1");
+      }
       rig.cluster.run("capture", "abort", capture).expect(0);
-      awaitUntil("the slot is gone", () -> slots() == 0);
+      assertThat(slots()).isZero();
     } finally {
       rig.cluster.resume(Rig.GATEWAY);
     }
+  }
+
+  @Test
+  void anAbortFailsWhileTheSlotIsThere() throws SQLException {
+    String capture = rig.start();
+    int sender = (int) Rig.run(direct, "SELECT active_pid FROM pg_replication_slots").getFirst();
+    Running.signal(sender, "STOP");
+    try {
+      assertThat(rig.cluster.run("capture", "abort", capture).expect(4).err())
+          .contains("server process " + sender + " with the replication slot reprise_");
+    } finally {
+      Running.signal(sender, "CONT");
+    }
+    rig.cluster.run("capture", "abort", capture).expect(0);
+    assertThat(slots()).isZero();
+  }
+
+  @Test
+  void aKilledStartLeavesNoSlotAndNoGatewayRecording() throws SQLException {
+    try (Connection report = rig.connect()) {
+      // This keeps the start waiting, with its slot made and the gateways recording early.
+      Rig.execute(report, "BEGIN; TABLE rate");
+      try (Running _ = rig.cluster.start("capture", "start", "killed")) {
+        awaitUntil("the gateway records", RowChangesIT::isRecording);
+        assertThat(slots()).isOne();
+      }
+      awaitUntil("production is free", () -> slots() == 0 && !isRecording());
+    }
+    assertThat(rig.cluster.run("capture", "list").expect(0).out()).contains("killed");
+    rig.cluster.run("capture", "delete", "killed").expect(0);
+  }
+
+  @Test
+  void aCaptureCanDoWithoutLogicalDecoding() {
+    rig.withOwnPrograms("capture", "start", "plain", "--no-row-changes").expect(0);
+    assertThat(slots()).isZero();
+    client("UPDATE rate SET cents = 2 WHERE id = 2; TABLE rate");
+    rig.cluster.run("capture", "stop", "plain").expect(0);
+    rig.expectConsistent("plain");
+  }
+
+  private static boolean isRecording() {
+    return rig.cluster.metric(Rig.GATEWAY, "reprise_gateway_recording").orElseThrow() == 1;
+  }
+
+  private static void awaitActivity(String condition) {
+    awaitUntil(condition, () -> count("pg_stat_activity WHERE " + condition) > 0);
   }
 
   @Test
@@ -292,8 +348,33 @@ class RowChangesIT {
     assertThat(rig.mismatches(rig.replayAfter(capture, price(3)).expect(1)))
         .contains("it wrote cents = 15 for production's 10");
     String fee = "CREATE OR REPLACE FUNCTION fee() RETURNS int LANGUAGE sql AS 'SELECT 2'";
-    assertThat(rig.replayAfter(capture, fee, accepting).expect(4).json().get("reason").asString())
+    assertThat(rig.mismatches(rig.replayAfter(capture, fee, accepting).expect(1)))
+        .contains("it wrote cents = 2 for production's 1");
+    String same = "CREATE OR REPLACE FUNCTION fee() RETURNS int LANGUAGE sql AS 'SELECT 2 - 1'";
+    assertThat(rig.replayAfter(capture, same, accepting).expect(4).json().get("reason").asString())
         .contains("what the change would make of 1 of the mended statements");
+  }
+
+  @Test
+  void aLatencyLeavesOutTheMending() throws Exception {
+    // Only the functions that mend turn row security off.
+    Rig.execute(
+        direct,
+        """
+        CREATE FUNCTION slow_when_mended() RETURNS boolean LANGUAGE sql IMMUTABLE AS $$
+          SELECT pg_sleep(CASE current_setting('row_security') WHEN 'off' THEN 5 ELSE 0 END) IS NOT NULL
+        $$;
+        CREATE TABLE stamp (id int PRIMARY KEY, at timestamptz CHECK (at IS NULL OR slow_when_mended()))
+        """);
+    String capture =
+        rig.capture(
+            () -> client("INSERT INTO stamp VALUES (1, clock_timestamp()); DELETE FROM stamp"));
+    JsonNode run = expectMended(capture);
+    assertThat(run.get("seconds").asDouble()).isGreaterThanOrEqualTo(5);
+    assertThat(rig.cluster.json("report", run.get("run").asString()).at("/speed/statements"))
+        .filteredOn(it -> it.get("statement").asString().startsWith("INSERT"))
+        .singleElement()
+        .satisfies(it -> assertThat(it.at("/replay/max_micros").asLong()).isLessThan(4_900_000));
   }
 
   @Test
@@ -369,8 +450,12 @@ class RowChangesIT {
   }
 
   private static long slots() {
+    return count("pg_replication_slots");
+  }
+
+  private static long count(String rows) {
     try {
-      return Rig.run(direct, "TABLE pg_replication_slots").size();
+      return Rig.run(direct, "SELECT 1 FROM " + rows).size();
     } catch (SQLException error) {
       throw new AssertionError(error);
     }

@@ -1,121 +1,154 @@
 package reprise.postgres;
 
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.SQLException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Properties;
-import java.util.Random;
-import java.util.concurrent.ConcurrentSkipListMap;
-import reprise.harness.Ran;
-import reprise.host.PostgresServer;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
- * A small application as text. Each line that starts with a backslash begins a section.
+ * A small application as text. Each line that starts with a backslash begins a section. These make
+ * the capture:
  *
  * <ul>
- *   <li>{@code \schema} runs on production before the capture, and {@code \servers} on both servers
- *       before that, and {@code \test} on the restore.
+ *   <li>{@code \with OPTION ...} chooses the servers, by {@link Option}s such as {@code
+ *       row-changes}.
+ *   <li>{@code \servers} runs on every server as its superuser, and then {@code \schema} on
+ *       production.
  *   <li>{@code \clients N ROUNDS [driver=option ...]} runs through the gateways, a statement a
- *       line, with {@code :client}, {@code :round} and {@code :any} (1 to 20) filled in.
+ *       line, with {@code :client}, {@code :round} and {@code :any} (1 to 20) filled in. A line
+ *       that starts with {@code @NAME} runs in another session of that client, which goes past the
+ *       gateways if the name starts with {@code direct}. A line that ends with {@code &} is waited
+ *       for only when its session is next used.
+ * </ul>
+ *
+ * <p>These describe a replay, and {@code \again} begins another of the same capture:
+ *
+ * <ul>
+ *   <li>{@code \test} runs on the restore, and {@code \test-server} on the test server as its
+ *       superuser.
+ *   <li>{@code \accept} accepts all that was undecidable in the first replay with no change. If
+ *       there was none, one is made, and must be quiet.
  *   <li>{@code \expect VERDICTS [SQLSTATE ...]} gives a pattern for the verdict, and the errors
- *       that clients may get.
+ *       that clients may get. {@code quiet} is a run that reaches its end with no mismatch.
  *   <li>{@code \counts FIELD=N ...} gives counts of the replay's result.
  *   <li>{@code \says} gives texts, one a line, that the verdict's reason has.
  *   <li>{@code \shows} gives texts, one a line, that the run's report has.
  * </ul>
  */
-final class Script {
-  private record Section(List<String> head, List<String> lines) {}
+record Script(String name, List<Section> sections) {
+  private static final Path FOLDER = Path.of("src/test/resources/reprise/postgres/scripts");
 
-  private final List<Section> sections = new ArrayList<>();
+  private static final Set<String> KINDS =
+      Set.of(
+          "with",
+          "servers",
+          "schema",
+          "clients",
+          "again",
+          "test",
+          "test-server",
+          "accept",
+          "expect",
+          "counts",
+          "says",
+          "shows");
 
-  /** The errors that clients got, by SQLSTATE. */
-  final Map<String, String> errors = new ConcurrentSkipListMap<>();
+  enum Option {
+    /** Production allows logical decoding. */
+    ROW_CHANGES,
+    /**
+     * Reprise logs in as {@code admin}, a member of {@code shop}, which owns the database. Clients
+     * log in as {@code shop}, and {@code \schema} and {@code \test} begin by taking that role.
+     */
+    NO_SUPERUSER,
+    /** The test server has production's version, where it would have the newer one. */
+    SAME_VERSION,
+    /** There is a control server. */
+    CONTROL
+  }
 
-  Script(String text) {
+  record Section(String kind, List<String> words, List<String> lines) {}
+
+  /** The scripts whose names begin as the pattern {@code -Dscripts} says, or else all. */
+  static List<Script> chosen() throws IOException {
+    var scripts = new ArrayList<Script>();
+    try (Stream<Path> files = Files.list(FOLDER)) {
+      for (Path file : files.sorted().toList()) {
+        String name = file.getFileName().toString();
+        if (name.matches("(" + System.getProperty("scripts", "") + ").*")) {
+          scripts.add(parse(name, Files.readString(file)));
+        }
+      }
+    }
+    return scripts;
+  }
+
+  static Script parse(String name, String text) {
+    var sections = new ArrayList<Section>();
     for (String line : text.lines().filter(it -> !it.isBlank() && !it.startsWith("--")).toList()) {
       if (line.startsWith("\\")) {
-        sections.add(new Section(List.of(line.substring(1).split(" ", -1)), new ArrayList<>()));
+        List<String> head = List.of(line.substring(1).split(" ", -1));
+        if (!KINDS.contains(head.getFirst())) {
+          throw new IllegalArgumentException(name + " has an unknown section: " + line);
+        }
+        sections.add(new Section(head.getFirst(), head.subList(1, head.size()), new ArrayList<>()));
       } else {
         sections.getLast().lines.add(line);
       }
     }
+    return new Script(name, sections);
+  }
+
+  Set<Option> options() {
+    Set<Option> options = EnumSet.noneOf(Option.class);
+    for (String word : words("with")) {
+      options.add(Option.valueOf(word.toUpperCase(Locale.ROOT).replace('-', '_')));
+    }
+    return options;
+  }
+
+  /** The sections of each replay. */
+  List<Script> replays() {
+    var replays = new ArrayList<>(List.of(new Script(name, new ArrayList<>())));
+    for (Section section : sections) {
+      if (section.kind.equals("again")) {
+        replays.add(new Script(name + ", replay " + (replays.size() + 1), new ArrayList<>()));
+      }
+      replays.getLast().sections.add(section);
+    }
+    return replays;
   }
 
   String verdicts() {
-    return all("expect").getFirst().head.get(1);
+    return words("expect").getFirst();
   }
 
   List<String> allowedErrors() {
-    return all("expect").getFirst().head.stream().skip(2).toList();
+    return all("expect").stream().flatMap(section -> section.words.stream().skip(1)).toList();
   }
 
-  List<String> counts() {
-    return all("counts").stream().flatMap(section -> section.head.stream().skip(1)).toList();
+  boolean has(String kind) {
+    return !all(kind).isEmpty();
   }
 
-  List<String> reasons() {
-    return text("says").lines().toList();
+  List<Section> all(String kind) {
+    return sections.stream().filter(section -> section.kind.equals(kind)).toList();
   }
 
-  List<String> shown() {
-    return text("shows").lines().toList();
+  List<String> words(String kind) {
+    return all(kind).stream().flatMap(section -> section.words.stream()).toList();
   }
 
-  Ran captureAndReplay(Rig rig) throws Exception {
-    for (PostgresServer server : List.of(rig.production, rig.test)) {
-      try (Connection direct = server.connect()) {
-        Rig.execute(direct, text("servers"));
-      }
-    }
-    rig.reset(text("schema"));
-    String capture =
-        rig.capture(
-            () -> {
-              for (Section section : all("clients")) {
-                int count = Integer.parseInt(section.head.get(1));
-                rig.clients(count, (_, number) -> client(rig, section, number));
-              }
-            });
-    if (all("test").isEmpty()) {
-      return rig.replay(capture);
-    }
-    return rig.replayAfter(capture, text("test"));
+  List<String> lines(String kind) {
+    return all(kind).stream().flatMap(section -> section.lines.stream()).toList();
   }
 
-  private void client(Rig rig, Section section, int number) throws SQLException {
-    var options = new Properties();
-    options.put("user", "postgres");
-    options.put("password", rig.production.password());
-    section.head.stream().skip(3).map(it -> it.split("=", 2)).forEach(o -> options.put(o[0], o[1]));
-    String url = rig.cluster.url(number % 2 == 0 ? Rig.GATEWAY : Rig.OTHER_GATEWAY);
-    var random = new Random(number);
-    try (Connection connection =
-        DriverManager.getConnection("jdbc:" + url.replaceFirst("//.*@", "//"), options)) {
-      for (int round = 0; round < Integer.parseInt(section.head.get(2)); round++) {
-        for (String line : section.lines) {
-          String sql = line.replace(":client", "" + number).replace(":round", "" + round);
-          while (sql.contains(":any")) {
-            sql = sql.replaceFirst(":any", "" + (1 + random.nextInt(20)));
-          }
-          try (var statement = connection.prepareStatement(sql)) {
-            statement.execute();
-          } catch (SQLException error) {
-            errors.putIfAbsent(error.getSQLState(), sql + ": " + error.getMessage());
-          }
-        }
-      }
-    }
-  }
-
-  private List<Section> all(String kind) {
-    return sections.stream().filter(section -> section.head.getFirst().equals(kind)).toList();
-  }
-
-  private String text(String kind) {
-    return String.join("\n", all(kind).stream().flatMap(it -> it.lines.stream()).toList());
+  String text(String kind) {
+    return String.join("\n", lines(kind));
   }
 }

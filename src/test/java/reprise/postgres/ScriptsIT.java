@@ -9,6 +9,7 @@ import java.sql.Connection;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -20,11 +21,8 @@ import reprise.postgres.server.ServerUrl;
 import tools.jackson.databind.JsonNode;
 
 /** What applications commonly do: no regression on an unchanged server, and none missed. */
-class ScriptsIT extends ScriptRuns {
-  @Override
-  int share() {
-    return 0;
-  }
+class ScriptsIT {
+  @AutoClose private static final Rig rig = new Rig(false);
 
   @Test
   void parametersOfTheDatabasesOwnTypes() throws Exception {
@@ -44,6 +42,31 @@ class ScriptsIT extends ScriptRuns {
       insert.run();
       rig.expectConsistent(rig.capture(insert));
     }
+  }
+
+  @Test
+  void commitsAreAsynchronousOnlyIfAsked() throws Exception {
+    rig.reset("CREATE TABLE t (v int)");
+    String capture =
+        rig.capture(
+            () -> {
+              try (Connection client = rig.connect()) {
+                Rig.execute(client, "INSERT INTO t VALUES (1)");
+                Rig.execute(client, "RESET ALL");
+                Rig.execute(client, "INSERT INTO t VALUES (2)");
+              }
+            });
+    String refusesSyncs =
+        """
+        CREATE FUNCTION no_sync() RETURNS trigger LANGUAGE plpgsql AS
+          'BEGIN ASSERT current_setting(''synchronous_commit'') = ''off''; RETURN NEW; END';
+        CREATE TRIGGER no_sync BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION no_sync()
+        """;
+    JsonNode run = rig.expectConsistent(rig.replayAfter(capture, refusesSyncs, "--async-commit"));
+    JsonNode report = rig.cluster.json("report", run.get("run").asString());
+    assertThat(report.get("async_commit").asBoolean()).isTrue();
+    JsonNode plain = rig.replayAfter(capture, refusesSyncs).expect(1).json();
+    assertThat(plain.get("mismatches").asLong()).isEqualTo(2);
   }
 
   @Test

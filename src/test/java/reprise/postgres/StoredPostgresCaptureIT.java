@@ -29,6 +29,14 @@ class StoredPostgresCaptureIT {
     return Stream.of(folder.list((_, name) -> name.startsWith("postgres-"))).sorted().toList();
   }
 
+  static List<String> formatsWithRowChanges() {
+    return formats().stream().filter(format -> versionOf(format) >= 5).toList();
+  }
+
+  private static int versionOf(String format) {
+    return Integer.parseInt(format.substring("postgres-".length()));
+  }
+
   @BeforeAll
   static void start() throws IOException {
     rig = new Rig(true);
@@ -46,12 +54,41 @@ class StoredPostgresCaptureIT {
     rig.cluster.json("capture", "verify", capture);
     assertThat(rig.cluster.run("capture", "export", capture).expect(0).out())
         .isEqualTo(Files.readString(CAPTURES.resolve(capture).resolve("export.jsonl")));
-    JsonNode result = rig.expectConsistent(capture);
+    JsonNode result =
+        capture.equals("postgres-3") ? judgeChanges(capture) : rig.expectConsistent(capture);
     assertThat(result.get("reads_compared").asLong()).isGreaterThanOrEqualTo(30);
-    int version = Integer.parseInt(capture.substring("postgres-".length()));
+    int version = versionOf(capture);
     String reason = result.get("reason").asString();
     assertThat(reason.contains("results' columns")).as(reason).isEqualTo(version < 2);
     assertThat(reason.contains("raised messages")).as(reason).isEqualTo(version < 4);
+  }
+
+  /** Returns an unchanged run, before which an early format's mismatch proves nothing. */
+  private static JsonNode judgeChanges(String capture) {
+    String breaking = "ALTER TABLE stock ADD CHECK (id < 5)";
+    assertThat(rig.replayAfter(capture, breaking).expect(4).json().get("reason").asString())
+        .contains("order of requests may be why the replay differs");
+    JsonNode unchanged = rig.expectConsistent(capture);
+    rig.replayAfter(capture, breaking).expect(1);
+    String unseen = "ALTER TABLE stock ALTER name TYPE text COLLATE \"C\"";
+    assertThat(rig.replayAfter(capture, unseen).expect(4).json().get("reason").asString())
+        .contains("too old to vouch for these changes: the column public.stock.name");
+    return unchanged;
+  }
+
+  @ParameterizedTest
+  @MethodSource("formatsWithRowChanges")
+  void rowChangesAreAppliedMendAWriteAndGiveACut(String format) {
+    rig.cluster.json("capture", "verify", format + "-rows");
+    JsonNode result = rig.replay(format + "-rows").json();
+    assertThat(result.get("mismatches").asLong()).as("%s", result).isZero();
+    assertThat(result.get("reads_compared").asLong()).as("%s", result).isOne();
+    assertThat(result.get("final_state").asString()).as("%s", result).isEqualTo("equal");
+    assertThat(rig.cluster.psql(Rig.TEST_GATEWAY, "SELECT note FROM t ORDER BY id").out().lines())
+        .containsExactly("past the gateways", "mended");
+    JsonNode stretch = rig.expectConsistent(rig.replay(format + "-rows", "--from", "8"));
+    assertThat(stretch.get("requests").asLong()).isOne();
+    assertThat(stretch.get("reads_compared").asLong()).isOne();
   }
 
   @ParameterizedTest

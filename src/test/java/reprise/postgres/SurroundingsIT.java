@@ -16,6 +16,8 @@ import reprise.harness.LocalCluster;
 import reprise.harness.Ran;
 import reprise.harness.Running;
 import reprise.host.PostgresServer;
+import reprise.postgres.server.Database;
+import reprise.postgres.server.ServerUrl;
 import tools.jackson.databind.JsonNode;
 
 /** What lies around a database's tables: settings, sequences, materialized views, large objects. */
@@ -143,6 +145,64 @@ class SurroundingsIT {
       other.run("restore", "other").expect(0);
     }
     assertThat(onTest("SELECT current_database()")).isEqualTo(ours);
+  }
+
+  @Test
+  void replaysDropTheirOldDatabasesAndCleanDropsTheUsersToo() throws Exception {
+    rig.reset("");
+    String capture = rig.capture(() -> psql("postgres", "SELECT"));
+    execute(rig.test, "CREATE DATABASE reprise_%s_20000101_000000_000".formatted(capture));
+    List<String> foreign = restores(capture);
+    rig.withOwnPrograms("restore", capture).expect(0);
+    String byHand = onTest("SELECT current_database()");
+    var replayed = new ArrayList<String>();
+    try (Connection _ = rig.test.connect(byHand)) {
+      for (int i = 0; i < 3; i++) {
+        rig.expectConsistent(capture);
+        replayed.add(onTest("SELECT current_database()"));
+      }
+      assertThat(restores(capture))
+          .containsExactly(foreign.getFirst(), byHand, replayed.get(1), replayed.get(2));
+      assertThat(rig.cluster.run("clean").expect(4).out())
+          .contains(replayed.get(1), byHand + " is in use");
+    }
+    assertThat(rig.cluster.json("clean").get("dropped").toString()).contains(byHand);
+    assertThat(restores(capture)).containsExactly(foreign.getFirst(), replayed.get(2));
+  }
+
+  @Test
+  void aRestoresDatabaseIsDroppedOnceItsCommandIsKilled() throws Exception {
+    rig.reset(
+        "CREATE MATERIALIZED VIEW endless AS"
+            + " SELECT pg_sleep(600 * (current_database() ~ '^reprise_')::int)::text");
+    String capture = rig.capture(() -> psql("postgres", "SELECT"));
+    rig.reset("");
+    String sessions = "FROM pg_stat_activity WHERE datname ~ '^reprise_%s_'".formatted(capture);
+    try (Running _ = rig.cluster.start("restore", capture)) {
+      LocalCluster.awaitUntil(
+          "it refreshes",
+          () -> !onServer("SELECT 1 " + sessions + " AND query ~ 'REFRESH'").isEmpty());
+      assertThat(rig.cluster.run("clean").expect(0).out())
+          .doesNotContain("reprise_" + capture + "_");
+    }
+    LocalCluster.awaitUntil(
+        "its sessions are gone",
+        () -> onServer("SELECT pg_terminate_backend(pid) " + sessions).isEmpty());
+    assertThat(restores(capture)).hasSize(1);
+    rig.cluster.run("clean").expect(0);
+    assertThat(restores(capture)).isEmpty();
+  }
+
+  private static List<String> restores(String capture) {
+    return onServer(
+        "SELECT datname FROM pg_database WHERE datname ~ '^reprise_%s_' ORDER BY 1"
+            .formatted(capture));
+  }
+
+  private static List<String> onServer(String query) {
+    try (var server = new Database(ServerUrl.parse(rig.test.url()))) {
+      return server.column(query);
+    }
   }
 
   @Test

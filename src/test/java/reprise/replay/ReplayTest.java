@@ -27,6 +27,7 @@ import reprise.sim.Simulation;
 class ReplayTest {
   private static final long ALL = Long.MAX_VALUE;
   private static final double FLAT_OUT = 0;
+  private static final double SLOWLY = 0.02;
 
   static LongStream seeds() {
     return LongStream.range(0, Long.getLong("seeds", 40));
@@ -52,6 +53,33 @@ class ReplayTest {
     replay.runUntilStarted(1);
     torment(replay, replay.agents);
     assertThat(replay.awaitExactVerdict().attempts()).isEqualTo(1);
+    replay.checkEachRequestIsTimedOnce();
+  }
+
+  @Test
+  void aCommandThatIsKilledAgainAndAgainLosesNoTiming() {
+    var replay = new SimulatedReplay(3, 3000, false);
+    replay.start(SLOWLY, false, ALL);
+    for (int started = 900; started < 3000; started += 900) {
+      replay.runUntilStarted(started);
+      replay.coordinator.kill();
+      replay.resume();
+    }
+    assertThat(replay.awaitExactVerdict().seconds())
+        .as("past a few saved timings")
+        .isGreaterThan(90);
+    replay.checkEachRequestIsTimedOnce();
+  }
+
+  @Test
+  void aCoordinatorThatNoFenceReachedLetsNothingBeForgottenThatItsSuccessorMayRepeat() {
+    var replay = new SimulatedReplay(2, 6000, true);
+    replay.start(0.2, false, ALL);
+    replay.runUntilStarted(1000);
+    replay.claimRun();
+    int startedAtClaim = replay.database.starts.size();
+    replay.runUntilStarted(5900);
+    assertThat(replay.database.forgottenBelow).isBetween(1L, startedAtClaim + 1L);
   }
 
   @Test
@@ -254,6 +282,23 @@ class ReplayTest {
     replay.database.overwrite();
     replay.resume();
     replay.awaitExactVerdict();
+  }
+
+  @Test
+  void startingOverForgetsNoMismatch() {
+    var replay = new SimulatedReplay(10, 3000, true);
+    replay.start(FLAT_OUT, false, 1000);
+    long found = replay.await().counts().mismatches();
+    replay.sim.await(replay.steering.cancel());
+    replay.database.overwrite();
+    replay.database.mended = true;
+    replay.resume();
+
+    RunResult result = replay.await();
+    assertThat(result.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(result.reason()).startsWith(found + " mismatches were found only in a try");
+    assertThat(result.counts().mismatches()).isPositive().isEqualTo(found);
+    assertThat(result.counts().requests()).isEqualTo(replay.history.size());
   }
 
   @Test

@@ -58,6 +58,7 @@ final class SimulatedReplay {
   CompletableFuture<RunResult> outcome;
 
   private final Cluster cluster;
+  private final Vault vault;
   private final Runs runs;
   private final Manifest capture;
   private final Plan plan;
@@ -90,7 +91,7 @@ final class SimulatedReplay {
               }));
     }
     Env user = sim.client("user");
-    Vault vault = Vaults.connect(user, cluster);
+    vault = Vaults.connect(user, cluster);
     runs = new Runs(user, vault);
     steering = new TestGateways(user, cluster);
     capture =
@@ -117,6 +118,11 @@ final class SimulatedReplay {
         resuming
             .resumable(capture)
             .thenCompose(info -> resuming.resume(capture, info, Long.MAX_VALUE));
+  }
+
+  /** As a successor does first. Its fence may then miss a gateway that is starting again. */
+  void claimRun() {
+    sim.await(runs.claim("run"));
   }
 
   void runUntilAttemptHasBegun() {
@@ -157,6 +163,17 @@ final class SimulatedReplay {
     assertThat(sim.await(runs.result("run"))).contains(result);
     checkUndecidable(result);
     return result;
+  }
+
+  void checkEachRequestIsTimedOnce() {
+    assertThat(
+            sim.await(runs.timings("run")).shapes().stream()
+                .mapToLong(shape -> shape.replay().getTotalCount())
+                .sum())
+        .isEqualTo(history.size());
+    // An earlier coordinator may only now wake, and learn that the run is over.
+    sim.runFor(Duration.ofSeconds(10));
+    assertThat(sim.await(vault.folders("samples/"))).isEmpty();
   }
 
   private void checkUndecidable(RunResult result) {

@@ -43,9 +43,13 @@ final class StrictDatabase implements TestDatabase {
 
   int attempt;
   boolean joined;
-  private long forgottenBelow;
+  long forgottenBelow;
   private boolean overwritten;
   boolean overwriteAtFinish;
+
+  /** Once set, it gives no more wrong answers. */
+  boolean mended;
+
   long foreignWrites;
   CompletableFuture<Done> durable = Futures.done();
   CompletableFuture<Done> reachable = Futures.done();
@@ -117,7 +121,7 @@ final class StrictDatabase implements TestDatabase {
           .thenApply(
               _ -> {
                 finished.set((int) id);
-                Outcome outcome = RandomHistory.outcome(answersWrongly(id) ? -id : id);
+                Outcome outcome = RandomHistory.outcome(answersWrongly(id) && !mended ? -id : id);
                 return leavesUndecided(id) ? outcome.undecided() : outcome;
               });
     }
@@ -199,6 +203,11 @@ final class StrictDatabase implements TestDatabase {
     overwritten = false;
     startedInAttempt.clear();
     return completedFuture(String.valueOf(++attempt));
+  }
+
+  @Override
+  public Slicer slicer() {
+    throw new UnsupportedOperationException("it has no rows to cut");
   }
 
   @Override

@@ -2,6 +2,8 @@ package reprise.report;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import java.io.ByteArrayInputStream;
@@ -10,11 +12,15 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import javax.xml.parsers.DocumentBuilderFactory;
 import org.HdrHistogram.Histogram;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.w3c.dom.Element;
 import reprise.model.ByteWriter;
 import reprise.model.Call;
@@ -34,6 +40,7 @@ import reprise.run.RunResult;
 import reprise.run.Timings;
 import reprise.run.Undecidable;
 import reprise.sqltext.Template;
+import tools.jackson.databind.node.ObjectNode;
 
 class OutputsTest {
   private static final String HOSTILE =
@@ -128,7 +135,7 @@ class OutputsTest {
             1,
             false);
     Report report =
-        new EndedRun(run.info(), result, run.timings())
+        new EndedRun(run.info(), result, run.timings(), 0)
             .report(List.of(), new Tally(decoder), list, decoder);
     assertThat(report.undecidableStatements())
         .extracting(
@@ -208,13 +215,47 @@ class OutputsTest {
   void aReplayerThatWasTheLimitIsNamed() {
     var decoder = new Decoder(true);
     EndedRun run = run(0, "SELECT", "t");
-    assertThat(Speed.limit(run.timings())).isEqualTo(Speed.Limit.DATABASE);
+    assertThat(run.limit()).isEqualTo(Speed.Limit.DATABASE);
     var starved = new Timings(List.of(), List.of(), 10, 10, 50, micros(5), Timings.histogram());
     Report report =
-        new EndedRun(run.info(), run.result(), starved)
+        new EndedRun(run.info(), run.result(), starved, 0)
             .report(List.of(), new Tally(decoder), list(decoder), decoder);
     assertThat(TerminalText.of(report, true)).contains("The replayer was the limit");
     assertThat(HtmlPage.render("report.jte", report)).contains("The replayer was the limit");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0.08, 11, 3, 48, 0, GRAPH",
+    "0.02, 84, 5, 7, 0, DATABASE",
+    "0.005, 50, 5, 505, 20, DATABASE",
+    "0.009, 71, 22, 505, 20, DATABASE",
+    "0.005, 34, 13, 500, 300, REPLAYER",
+    "0.016, 50, 9, 48, 48, REPLAYER",
+    "0, 11, 3, 48, 300, DATABASE"
+  })
+  void theLimitFollowsThePathAndWhereSessionsWaited(
+      double onPath, long inDatabase, long slowdown, long onGraph, long ready, Speed.Limit limit) {
+    EndedRun run = run(0, "SELECT", "t");
+    long whole = (long) (run.result().seconds() * 1e6);
+    var timings =
+        new Timings(
+            List.of(
+                new Timings.Shape(
+                    "SELECT", micros(1), micros(inDatabase * whole / slowdown / 100))),
+            List.of(),
+            inDatabase * whole,
+            onGraph * whole,
+            0,
+            micros(ready * whole / 100),
+            Timings.histogram());
+    long path = (long) (onPath * run.info().plan().requests());
+    var decoder = new Decoder(true);
+    Report report =
+        new EndedRun(run.info(), run.result(), timings, path)
+            .report(List.of(), new Tally(decoder), list(decoder), decoder);
+    assertThat(report.speed().limit()).isEqualTo(limit);
+    assertThat(HtmlPage.render("report.jte", report)).contains(limit.sentence.substring(0, 30));
   }
 
   @Test
@@ -255,12 +296,52 @@ class OutputsTest {
     Comparison noisy =
         EndedRun.compare(
             List.of(timed(20, 400, 8000)), List.of(timed(21, 410, 8100)), 100, new Decoder(true));
-    assertThat(noisy.verdict(10)).isEqualTo(RunResult.Verdict.INCONCLUSIVE);
+    assertThat(List.of(noisy.verdict(10), noisy.verdict(100_000)))
+        .containsOnly(RunResult.Verdict.INCONCLUSIVE);
     assertThat(List.of(TerminalText.of(noisy), HtmlPage.render("comparison.jte", noisy)))
         .allSatisfy(
             output -> assertThat(output).contains("too noisy to judge", "20% in 3 statements"));
     assertThat(Json.MAPPER.writeValueAsString(noisy))
         .contains("\"too_noisy\":true", "\"unjudged\":[{");
+  }
+
+  @Test
+  void higherTailsInEveryStatementNeverPassAThreshold() {
+    long[] steady = LongStream.generate(() -> 100).limit(50).toArray();
+    long[] stalling = steady.clone();
+    stalling[0] = 3000;
+    Comparison stalls =
+        EndedRun.compare(List.of(timed(steady)), List.of(timed(stalling)), 100, new Decoder(true));
+    assertThat(stalls.verdict(100)).isEqualTo(RunResult.Verdict.INCONCLUSIVE);
+    assertThat(TerminalText.of(stalls)).contains("its p99 by +29");
+  }
+
+  @Test
+  void runsThatWereTimedInDifferentWaysAreNotCompared() {
+    RunInfo info = timed(100).info();
+    Map<String, Consumer<ObjectNode>> ways =
+        Map.of(
+            "--async-commit", it -> it.put("async_commit", true),
+            "--unordered", it -> it.put("unordered", true),
+            "speeds", it -> it.put("speed", 1),
+            "slices", it -> it.putArray("cuts").add(1).add(5).add(9),
+            "stretches", it -> it.putObject("slice").put("from", 1).put("until", 5),
+            "--objects", it -> it.withObject("plan").put("objects", "database"),
+            "releases", it -> it.remove(List.of("async_commit", "timing")));
+    ways.forEach(
+        (words, way) ->
+            assertThatThrownBy(() -> TimedAlike.require(List.of(info, stored(info, way)), false))
+                .hasMessageContaining(words + " "));
+    List<RunInfo> acrossRelease = List.of(info, stored(info, it -> it.remove("timing")));
+    assertThatNoException().isThrownBy(() -> TimedAlike.require(acrossRelease, false));
+    assertThatThrownBy(() -> TimedAlike.require(acrossRelease, true))
+        .hasMessageContaining("releases");
+  }
+
+  private static RunInfo stored(RunInfo info, Consumer<ObjectNode> change) {
+    ObjectNode json = Json.MAPPER.valueToTree(info);
+    change.accept(json);
+    return Json.MAPPER.treeToValue(json, RunInfo.class);
   }
 
   private static EndedRun timed(long... latencies) {
@@ -282,7 +363,8 @@ class OutputsTest {
             "",
             0),
         run.result(),
-        new Timings(shapes, List.of(), 1, 0, 0, micros(1), Timings.histogram()));
+        new Timings(shapes, List.of(), 1, 0, 0, micros(1), Timings.histogram()),
+        0);
   }
 
   private static UndecidableList list(Decoder decoder) {
@@ -362,6 +444,7 @@ class OutputsTest {
             50,
             10,
             micros(5),
-            Timings.histogram()));
+            Timings.histogram()),
+        0);
   }
 }

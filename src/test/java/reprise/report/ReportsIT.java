@@ -21,7 +21,7 @@ class ReportsIT {
 
   @BeforeAll
   static void generateAndReplay() {
-    cluster = LocalCluster.up();
+    cluster = LocalCluster.up().withWarmCommands();
     JsonNode capture =
         cluster.json(
             words(

@@ -18,6 +18,7 @@ public final class Machine {
   long heapBytes = 8L << 30;
   long mostCacheBytes = Long.MAX_VALUE;
   int cores = 6;
+  private Duration stolen = Duration.ZERO;
   int preemptedOneIn;
   private boolean ready;
 
@@ -145,6 +146,17 @@ public final class Machine {
   public void setCores(int count, int preemptedOneIn) {
     cores = count;
     this.preemptedOneIn = preemptedOneIn;
+  }
+
+  /** For that many seconds it says that half of its processor time goes to other work. */
+  public void crowdFor(int seconds) {
+    for (int tenth = 1; tenth <= 10 * seconds; tenth++) {
+      sim.after(Duration.ofMillis(100L * tenth), () -> stolen = stolen.plusMillis(50));
+    }
+  }
+
+  Duration stolenTime() {
+    return stolen;
   }
 
   /** Makes its caches of rows smaller than its heap would. */

@@ -196,6 +196,11 @@ final class SimLoop implements Env, Network {
   }
 
   @Override
+  public Duration stolenTime() {
+    return process.machine.stolenTime();
+  }
+
+  @Override
   public Env fork(String name) {
     var fork = new SimLoop(sim, process);
     process.loops.add(fork);

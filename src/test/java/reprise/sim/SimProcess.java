@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import reprise.runtime.Link;
@@ -29,6 +30,7 @@ final class SimProcess implements Metrics {
   SimLoop running;
 
   private final Map<String, List<LongSupplier>> metrics = new HashMap<>();
+  private final Map<String, LongAdder> events = new HashMap<>();
 
   record Listener(SimLoop loop, Consumer<Link> accepted) {}
 
@@ -62,6 +64,17 @@ final class SimProcess implements Metrics {
   @Override
   public void counter(String name, String help, LongSupplier value) {
     gauge(name, help, value);
+  }
+
+  @Override
+  public LongAdder events(String name, String help) {
+    return events.computeIfAbsent(
+        name,
+        _ -> {
+          var count = new LongAdder();
+          counter(name, help, count::sum);
+          return count;
+        });
   }
 
   @Override

@@ -262,6 +262,21 @@ class VaultTest {
   }
 
   @Test
+  void damageThatNobodyReadsIsRepairedBeforeTheNextCopyRots() {
+    sim.await(client.put("gone", "blob", blob(1, 100)));
+    sim.await(client.delete("gone"));
+    sim.await(client.put("f", "blob", BLOB));
+    vault.settle();
+    for (int recorder = 0; recorder < 3; recorder++) {
+      vault.damage(recorder, BLOB);
+      vault.recorder(recorder).restart();
+      sim.runFor(Duration.ofMinutes(11));
+      assertThat(vault.recorder(recorder).metric("recorder_scrubs")).isOne();
+    }
+    assertThat(sim.await(client.get("f", "blob"))).hasValue(BLOB);
+  }
+
+  @Test
   void aDamagedIndexRecordCostsOnlyItsOwnBlob() {
     var out = new ByteWriter();
     IntStream.range(0, 3).forEach(number -> Records.write(out, body -> body.int32(number)));

@@ -63,11 +63,16 @@ public final class CallFormat {
     return new Outcome(sqlState, in.signed(), digest, sample, in.signed());
   }
 
-  static void skipBody(ByteReader in) {
+  /** Passes over the first half of a body. */
+  public static void skipCall(ByteReader in) {
     for (int arguments = in.count(); arguments > 0; arguments--) {
       in.skip(Math.max(0, in.smallVarint() - 1));
     }
     in.skip(in.smallVarint());
+  }
+
+  static void skipBody(ByteReader in) {
+    skipCall(in);
     in.skip(in.smallVarint());
     in.varint();
     in.varint();

@@ -98,6 +98,13 @@ public record ClusterFolder(Path path) {
     setServer(Settings.CONTROL, url);
   }
 
+  /** Gives a test database after the first a server of its own, with the URL's password. */
+  public void setOtherTestServer(int number, PostgresUrl url) {
+    PrivateFiles.write(
+        secretsFile(), load().secrets().withOtherTestPassword(number, url.password()).toToml());
+    setServer("test" + number, url);
+  }
+
   /** A new key goes to the top, where it is in no node's table. */
   private void setServer(String key, PostgresUrl url) {
     String line = TomlTable.line(key, url.toString());

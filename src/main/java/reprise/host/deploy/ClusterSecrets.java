@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.TreeMap;
 import reprise.host.Secrets;
 import reprise.model.Failure;
 import reprise.runtime.Node;
@@ -18,6 +19,7 @@ import reprise.runtime.Node;
  * @param secret what nodes and commands prove to each other that they know
  * @param password the stores' password
  * @param serverPasswords those of the PostgreSQL servers that have one
+ * @param otherTestPasswords those of further test servers, by their test databases' numbers
  * @param controlPassword the control server's, or empty
  */
 public record ClusterSecrets(
@@ -25,12 +27,14 @@ public record ClusterSecrets(
     String secret,
     String password,
     Map<Node.Side, String> serverPasswords,
+    Map<Integer, String> otherTestPasswords,
     String controlPassword) {
   private static final String CONTROL_KEY = "control_password";
   private static final int LEAST_SECRET_LENGTH = 32;
 
   static ClusterSecrets generate() {
-    return new ClusterSecrets(Secrets.token(), Secrets.token(), Secrets.token(), Map.of(), "");
+    return new ClusterSecrets(
+        Secrets.token(), Secrets.token(), Secrets.token(), Map.of(), Map.of(), "");
   }
 
   static ClusterSecrets read(Path file) {
@@ -43,6 +47,7 @@ public record ClusterSecrets(
                 "password",
                 "production_password",
                 "test_password",
+                "testN_password",
                 CONTROL_KEY);
     var serverPasswords = new EnumMap<Node.Side, String>(Node.Side.class);
     for (Node.Side side : Node.Side.values()) {
@@ -57,6 +62,7 @@ public record ClusterSecrets(
         secret,
         required(table, "password"),
         serverPasswords,
+        table.numbered("testN_password"),
         table.text(CONTROL_KEY).orElse(""));
   }
 
@@ -70,18 +76,28 @@ public record ClusterSecrets(
             passwords.put(side, url.password());
           }
         });
-    return new ClusterSecrets(clusterId, secret, password, passwords, controlPassword);
+    return new ClusterSecrets(
+        clusterId, secret, password, passwords, otherTestPasswords, controlPassword);
   }
 
   ClusterSecrets withoutPasswordOf(Node.Side side) {
     var passwords = new EnumMap<Node.Side, String>(Node.Side.class);
     passwords.putAll(serverPasswords);
     passwords.remove(side);
-    return new ClusterSecrets(clusterId, secret, password, passwords, controlPassword);
+    return new ClusterSecrets(
+        clusterId, secret, password, passwords, otherTestPasswords, controlPassword);
   }
 
   ClusterSecrets withControlPassword(String value) {
-    return new ClusterSecrets(clusterId, secret, password, serverPasswords, value);
+    return new ClusterSecrets(
+        clusterId, secret, password, serverPasswords, otherTestPasswords, value);
+  }
+
+  ClusterSecrets withOtherTestPassword(int number, String value) {
+    var passwords = new TreeMap<>(otherTestPasswords);
+    passwords.put(number, value);
+    return new ClusterSecrets(
+        clusterId, secret, password, serverPasswords, passwords, controlPassword);
   }
 
   String toToml() {
@@ -91,6 +107,8 @@ public record ClusterSecrets(
     text.append(TomlTable.line("secret", secret));
     text.append(TomlTable.line("password", password));
     serverPasswords.forEach((side, value) -> text.append(TomlTable.line(key(side), value)));
+    otherTestPasswords.forEach(
+        (number, value) -> text.append(TomlTable.line("test" + number + "_password", value)));
     if (!controlPassword.isEmpty()) {
       text.append(TomlTable.line(CONTROL_KEY, controlPassword));
     }

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.util.EnumMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import reprise.host.Credentials;
 import reprise.host.PrivateFiles;
@@ -16,7 +17,12 @@ public record Deployment(ClusterFolder folder, Settings settings, ClusterSecrets
 
   public Cluster cluster() {
     var urls = new EnumMap<Node.Side, String>(Node.Side.class);
-    settings.servers().keySet().forEach(side -> urls.put(side, login(side).reveal()));
+    settings.servers().keySet().forEach(side -> urls.put(side, login(side, 1).reveal()));
+    var others = new TreeMap<Integer, String>();
+    settings
+        .otherTests()
+        .keySet()
+        .forEach(number -> others.put(number, login(Node.Side.TEST, number).reveal()));
     PostgresUrl control = settings.control();
     return new Cluster(
         secrets.clusterId(),
@@ -24,6 +30,7 @@ public record Deployment(ClusterFolder folder, Settings settings, ClusterSecrets
         settings.nodes(),
         secrets.password(),
         urls,
+        others,
         control == null ? null : control.withPassword(secrets.controlPassword()).reveal(),
         1);
   }
@@ -35,7 +42,8 @@ public record Deployment(ClusterFolder folder, Settings settings, ClusterSecrets
 
   /** What clients of a gateway connect to. */
   public PostgresUrl url(Node gateway) {
-    return login(Objects.requireNonNull(gateway.side())).through(gateway.data());
+    return login(Objects.requireNonNull(gateway.side()), gateway.testDatabase())
+        .through(gateway.data());
   }
 
   /** Writes a line for each gateway, in the format of PGPASSFILE. */
@@ -52,7 +60,11 @@ public record Deployment(ClusterFolder folder, Settings settings, ClusterSecrets
         .formatted(escape(gateway.host()), gateway.data().port(), user, escape(url.password()));
   }
 
-  private PostgresUrl login(Node.Side side) {
+  private PostgresUrl login(Node.Side side, int testDatabase) {
+    PostgresUrl other = settings.otherTests().get(testDatabase);
+    if (other != null) {
+      return other.withPassword(secrets.otherTestPasswords().getOrDefault(testDatabase, ""));
+    }
     PostgresUrl server = settings.servers().get(side);
     return server == null
         ? new PostgresUrl(STORE_USER, secrets.password(), "", STORE_USER, "")

@@ -74,6 +74,10 @@ public record Layout(
     return asked != null && present != null && !asked.toString().equals(present.toString());
   }
 
+  public boolean addsTestDatabases(Settings settings) {
+    return testDatabases != null && testDatabases > settings.testDatabases();
+  }
+
   private List<Node> newNodes() {
     var shape =
         new Shape(
@@ -82,7 +86,7 @@ public record Layout(
             servers.isEmpty() ? requireNonNullElse(shards, Shape.DEFAULT.shards()) : 0,
             requireNonNullElse(planners, Shape.DEFAULT.planners()),
             requireNonNullElse(agents, Shape.DEFAULT.agents()),
-            testStores(servers, 1));
+            requireNonNullElse(testDatabases, 1));
     int ports = shape.nodes(_ -> LOOPBACK, 0).size() * Node.PORTS;
     var outgoing = OutgoingPorts.ofThisMachine();
     int first =
@@ -103,7 +107,13 @@ public record Layout(
               first,
               first + ports - 1);
     }
-    return shape.nodes(_ -> LOOPBACK, first);
+    List<Node> nodes = shape.nodes(_ -> LOOPBACK, first);
+    return gateways == null && servers.isEmpty() ? withOneTestGateway(nodes) : nodes;
+  }
+
+  /** A store's test gateways take no part in a replay, and one is enough for SQL clients. */
+  private static List<Node> withOneTestGateway(List<Node> nodes) {
+    return nodes.stream().filter(it -> !it.name().matches("test-gateway-(?!1$).*")).toList();
   }
 
   private List<Node> additions(Settings settings) {
@@ -111,7 +121,7 @@ public record Layout(
     grow(nodes, Node.Role.PLANNER, planners);
     grow(nodes, Node.Role.AGENT, agents);
     int present = settings.testDatabases();
-    int wanted = testStores(settings.servers(), present);
+    int wanted = requireNonNullElse(testDatabases, present);
     requireGrowable(nodes, "test database", present, wanted);
     int storeNodes = settings.count(Node.Role.STORE, Node.Side.TEST);
     for (int number = present + 1; number <= wanted; number++) {
@@ -119,15 +129,6 @@ public record Layout(
       nodes.addAll(Shape.testDatabase(number, storeNodes, _ -> nodes.getFirst().host(), port));
     }
     return nodes.subList(settings.nodes().size(), nodes.size());
-  }
-
-  private int testStores(Map<Node.Side, PostgresUrl> postgres, int otherwise) {
-    int wanted = requireNonNullElse(testDatabases, otherwise);
-    if (wanted > 1 && !postgres.isEmpty()) {
-      throw Failure.badInput(
-          "--test-databases counts test stores, and this cluster tests PostgreSQL");
-    }
-    return wanted;
   }
 
   private static void requireGrowable(List<Node> nodes, String name, long present, int wanted) {
@@ -162,7 +163,9 @@ public record Layout(
 
   private void requireUnchanged(ClusterFolder folder, Settings settings) {
     for (Node.Side side : Node.Side.values()) {
-      requireSame(folder, "--gateways", gateways, settings.count(Node.Role.GATEWAY, side));
+      if (side == Node.Side.PRODUCTION || !settings.servers().isEmpty()) {
+        requireSame(folder, "--gateways", gateways, settings.count(Node.Role.GATEWAY, side));
+      }
       requireSame(folder, "--shards", shards, settings.count(Node.Role.STORE, side));
       PostgresUrl present = settings.servers().get(side);
       String flag = "--" + TomlTable.spelling(side);

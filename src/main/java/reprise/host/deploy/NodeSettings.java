@@ -36,6 +36,8 @@ public record NodeSettings(
           ? table.missing("side")
           : table.problem("only gateways and store nodes have a \"side\"");
     }
+    // Puts the node in a further test database, for slices. Unset, since a whole run uses only the
+    // first. Set it on machines that you add for --slices. See journal/many-test-databases.md.
     Optional<Integer> database = table.number("test_database", 1, Shape.MOST_TEST_DATABASES);
     boolean tests = side.orElse(null) == Node.Side.TEST;
     if (database.isPresent() && !tests) {
@@ -54,7 +56,11 @@ public record NodeSettings(
     return new NodeSettings(
         new Node(name, role, side.orElse(null), database.orElse(tests ? 1 : 0), host, port),
         dir,
+        // Holds more rows and history. Unset, since Sizing shares the machine among its nodes. Set
+        // it when a store is full, or the machine has other work. See journal/memory-budget.md.
         table.number("heap_mib", 32, 16 << 20),
+        // Overrides Sizing.pollMicros, which says when polling pays. See
+        // journal/waking-the-loop.md.
         table.number("poll_micros", 0, 1_000_000));
   }
 

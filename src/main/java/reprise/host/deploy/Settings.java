@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Failure;
 import reprise.runtime.Address;
@@ -18,23 +19,25 @@ import reprise.runtime.Shape;
  * What cluster.toml says. It holds no secret.
  *
  * @param servers each side's PostgreSQL server; empty with stores
+ * @param otherTests by number, those of the test databases that are not on the first's server
  * @param control the unchanged server on which differences are checked, if there is one
  */
 public record Settings(
     List<NodeSettings> entries,
     Map<Node.Side, PostgresUrl> servers,
+    Map<Integer, PostgresUrl> otherTests,
     @Nullable PostgresUrl control) {
   static final String CONTROL = "control";
 
   private static final int FORMAT = 1;
 
   public Settings(List<NodeSettings> entries, Map<Node.Side, PostgresUrl> servers) {
-    this(entries, servers, null);
+    this(entries, servers, Map.of(), null);
   }
 
   static Settings read(Path file) {
     TomlTable table =
-        TomlTable.read(file).allowOnly("format", "production", "test", CONTROL, "node");
+        TomlTable.read(file).allowOnly("format", "production", "test", "testN", CONTROL, "node");
     if (table.number("format", 1, Integer.MAX_VALUE).orElse(FORMAT) != FORMAT) {
       throw table.problem("its format is newer than this version of Reprise");
     }
@@ -45,11 +48,22 @@ public record Settings(
           .text(key)
           .ifPresent(url -> servers.put(side, PostgresUrl.parse(url, file + ": \"" + key + "\"")));
     }
+    // Tells regressions from limits of Reprise. Unset, since it needs a third server. Set it, or
+    // use `up --control`, whenever a verdict matters. See journal/postgres-control.md.
+    var otherTests = new TreeMap<Integer, PostgresUrl>();
+    table
+        .numbered("testN")
+        .forEach(
+            (number, url) ->
+                otherTests.put(number, PostgresUrl.parse(url, file + ": \"test" + number + "\"")));
     PostgresUrl control =
         table.text(CONTROL).map(url -> PostgresUrl.parse(url, file + ": \"control\"")).orElse(null);
     var settings =
         new Settings(
-            table.tables("node").stream().map(NodeSettings::read).toList(), servers, control);
+            table.tables("node").stream().map(NodeSettings::read).toList(),
+            servers,
+            otherTests,
+            control);
     settings.checkServers(table);
     settings.checkClashes(table);
     settings.checkCounts(table);
@@ -100,6 +114,18 @@ public record Settings(
     if (control != null && !control.password().isEmpty()) {
       throw table.problem("a URL holds a password: move it to control_password in secrets.toml");
     }
+    otherTests.forEach(
+        (number, url) -> {
+          if (servers.isEmpty() || number > testDatabases()) {
+            throw table.problem(
+                "\"test%d\" needs \"test\", and a gateway with test_database = %d"
+                    .formatted(number, number));
+          }
+          if (!url.password().isEmpty()) {
+            throw table.problem(
+                "a URL holds a password: move it to test" + number + "_password in secrets.toml");
+          }
+        });
     if (servers.size() == 1) {
       throw table.problem("give both \"production\" and \"test\", or neither");
     }
@@ -138,9 +164,6 @@ public record Settings(
     }
     if (count(Node.Role.PLANNER, null) == 0 || count(Node.Role.AGENT, null) == 0) {
       throw table.problem("there must be at least one planner and one agent");
-    }
-    if (testDatabases() > 1 && !servers.isEmpty()) {
-      throw table.problem("only a cluster of stores can have more than one test database");
     }
     checkDatabase(table, "the production side", Node.Side.PRODUCTION, 0);
     checkDatabase(table, "the test side", Node.Side.TEST, 1);

@@ -61,7 +61,7 @@ public record Sizing(List<Node> neighbours, int cores, long memoryMib, boolean p
         !settings.servers().isEmpty());
   }
 
-  /** How many gateways a side gets in front of a store on this machine, unless it is told. */
+  /** How many gateways production's store gets on this machine, unless it is told. */
   static int defaultGateways() {
     int cores = Runtime.getRuntime().availableProcessors();
     return Math.clamp(cores / CORES_PER_GATEWAY, Shape.DEFAULT.gateways(), MOST_GATEWAYS);
@@ -87,7 +87,12 @@ public record Sizing(List<Node> neighbours, int cores, long memoryMib, boolean p
     return flags;
   }
 
-  /** Polling pays only on a replay's critical path, and only with cores to spare. */
+  /**
+   * Polling cuts a round trip between loops from 37 to 78 µs to 16, for a core each while they are
+   * busy. That serves a replay's commits and the store's clients. It is off on a crowded machine,
+   * and in front of production's PostgreSQL, whose cores it might take. Set {@code poll_micros}
+   * there if the node has cores of its own. See journal/waking-the-loop.md.
+   */
   public int pollMicros(NodeSettings entry) {
     Node.Role role = entry.node().role();
     boolean proxies = postgres && entry.node().side() == Node.Side.PRODUCTION;

@@ -9,6 +9,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import reprise.model.Failure;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.io.JsonStringEncoder;
@@ -19,6 +21,10 @@ import tools.jackson.dataformat.toml.TomlMapper;
 record TomlTable(String place, JsonNode values) {
   private static final TomlMapper MAPPER = new TomlMapper();
   private static final String BYTE_ORDER_MARK = "^\uFEFF";
+
+  /** What N stands for in the name of a key: a number from 2. */
+  private static final String NUMBER = "[1-9]\\d{1,2}|[2-9]";
+
   private static final String SYNTAX =
       "Each line is `key = value` or a header such as [[node]], with text in straight quotes,"
           + " backslashes doubled, plain spaces, and LF or CRLF at its end.";
@@ -51,7 +57,7 @@ record TomlTable(String place, JsonNode values) {
 
   TomlTable allowOnly(String... keys) {
     for (String key : values.propertyNames()) {
-      if (!List.of(keys).contains(key)) {
+      if (!List.of(keys).contains(key.replaceFirst(NUMBER, "N"))) {
         throw problem("unknown key \"" + key + "\"; the keys are " + String.join(", ", keys));
       }
     }
@@ -64,6 +70,20 @@ record TomlTable(String place, JsonNode values) {
       throw problem("\"" + key + "\" must be a string in quotes");
     }
     return Optional.ofNullable(value).map(JsonNode::stringValue);
+  }
+
+  /** The texts under a key with an N in its name, by their numbers. */
+  SortedMap<Integer, String> numbered(String key) {
+    var texts = new TreeMap<Integer, String>();
+    if (values.has(key)) {
+      throw problem("in \"" + key + "\", N stands for a number from 2");
+    }
+    for (String name : values.propertyNames()) {
+      if (name.replaceFirst(NUMBER, "N").equals(key)) {
+        texts.put(Integer.valueOf(name.replaceAll("\\D", "")), text(name).orElseThrow());
+      }
+    }
+    return texts;
   }
 
   Optional<Integer> number(String key, int least, int most) {

@@ -18,7 +18,10 @@ public final class PageBuilder {
   /** A page ends with the step that takes it past this size, before compression. */
   private static final int FULL_BYTES = 256 << 10;
 
-  private static final int USUAL_STEP_BYTES = 36;
+  /** A gate holds a page of each lane, so large arguments end a page sooner. */
+  private static final int FULL_STEP_BYTES = 48 << 10;
+
+  static final int USUAL_STEP_BYTES = 36;
 
   private final StatementTable statements;
   private final ByteWriter steps;
@@ -78,7 +81,9 @@ public final class PageBuilder {
   }
 
   public boolean isFull() {
-    return count >= Page.MAX_STEPS || statementBytes + steps.size() >= FULL_BYTES;
+    return count >= Page.MAX_STEPS
+        || steps.size() >= FULL_STEP_BYTES
+        || statementBytes + steps.size() >= FULL_BYTES;
   }
 
   /** Returns the page, and starts an empty one. {@code out} is scratch space. */

@@ -15,10 +15,7 @@ import reprise.model.Failure;
  * in the low.
  */
 public final class PlanIndex {
-  private static final int VERSION = 2;
-
-  /** That of a plan with no snapshot node, which is all that version 2 adds. */
-  private static final int FIRST_VERSION = 1;
+  private static final int VERSION = 3;
 
   private final long[] joinsBefore;
   private final long[] snapshotsBefore;
@@ -36,18 +33,14 @@ public final class PlanIndex {
       counts.varint(chunk.joins());
       Arrays.stream(chunk.pages()).forEach(counts::varint);
     }
-    int version = FIRST_VERSION;
-    if (chunks.stream().anyMatch(chunk -> chunk.snapshots() > 0)) {
-      version = VERSION;
-      chunks.forEach(chunk -> counts.varint(chunk.snapshots()));
-    }
-    return new ByteWriter().int8(version).raw(Packing.of(counts)).toArray();
+    chunks.forEach(chunk -> counts.varint(chunk.snapshots()));
+    return new ByteWriter().int8(VERSION).raw(Packing.of(counts)).toArray();
   }
 
   public static PlanIndex decode(byte[] blob) {
     var in = new ByteReader(blob);
     int version = in.int8();
-    if (version < FIRST_VERSION || version > VERSION) {
+    if (version < 1 || version > VERSION) {
       throw Failure.refused("the plan has format version " + version + ": plan the capture again");
     }
     ByteReader counts = Packing.unpack(in);

@@ -15,9 +15,18 @@ public final class StatementCache {
   /** Two entries to a set, the newer first. */
   private final @Nullable Entry[] entries = new Entry[2 * SETS];
 
+  private final long maxBytes;
   private long bytes;
 
   private record Entry(byte[] encoded, Statement statement) {}
+
+  public StatementCache() {
+    this(MAX_BYTES);
+  }
+
+  public StatementCache(long maxBytes) {
+    this.maxBytes = Math.min(maxBytes, MAX_BYTES);
+  }
 
   Statement get(byte[] page, int offset, int length) {
     int set = 2 * (int) (Hashes.of(page, offset, length) & (SETS - 1));
@@ -29,7 +38,7 @@ public final class StatementCache {
       }
     }
     Statement statement = CallFormat.readStatement(new ByteReader(page, offset, length));
-    if (bytes + length > MAX_BYTES) {
+    if (bytes + length > maxBytes) {
       Arrays.fill(entries, null);
       bytes = 0;
     }

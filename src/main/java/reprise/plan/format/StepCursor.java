@@ -28,11 +28,25 @@ public final class StepCursor implements Iterator<Step> {
   public StepCursor(byte[] pageBytes, StatementCache cache) {
     this.page = new ByteReader(pageBytes);
     this.cache = cache;
+    remaining = readCount(page);
+  }
+
+  /** Reads a page's header. */
+  static int readCount(ByteReader page) {
     int version = page.int8();
     if (version != PageBuilder.VERSION) {
       throw Failure.refused("a page has format version " + version + ": plan the capture again");
     }
-    remaining = page.smallVarint();
+    return page.smallVarint();
+  }
+
+  /** By how much a page's steps, once inflated, are larger than as many usual ones. */
+  public static long unusualBytes(byte[] pageBytes) {
+    var page = new ByteReader(pageBytes);
+    page.int8();
+    long usual = (long) page.smallVarint() * PageBuilder.USUAL_STEP_BYTES;
+    Packing.skip(page);
+    return Math.max(0, page.varint() - usual);
   }
 
   @Override

@@ -54,6 +54,15 @@ public final class Plans {
     return new PlanFolders(vault, capture.folder()).latest(_ -> true);
   }
 
+  /** That of a plan, or of a draft's finished plan. It is 0 if there is none. */
+  public CompletableFuture<Long> criticalPath(Plan plan) {
+    return plan.criticalPath() != 0
+        ? completedFuture(plan.criticalPath())
+        : new PlanFolders(vault, plan.capture())
+            .finished(plan.folder())
+            .thenApply(finished -> finished.map(Plan::criticalPath).orElse(0L));
+  }
+
   public CompletableFuture<PlanIndex> index(Plan plan) {
     return blobsOf(plan).index();
   }

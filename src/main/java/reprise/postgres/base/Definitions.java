@@ -1,8 +1,10 @@
 package reprise.postgres.base;
 
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.MatchResult;
@@ -40,20 +42,26 @@ public record Definitions(List<Definition> all) {
 
     /** Names in strings count too, since dynamic SQL may run those. */
     public boolean mayUse(Set<String> names) {
+      return firstOf(names).isPresent();
+    }
+
+    /** One of the names that it may use. */
+    public Optional<String> firstOf(Set<String> names) {
       if (names.isEmpty()) {
-        return false;
+        return Optional.empty();
       }
       String lower = text.toLowerCase(Locale.ROOT);
       Set<String> words =
           WORD.matcher(lower).results().map(MatchResult::group).collect(Collectors.toSet());
-      return (kind.equals("routine") && names.contains(CAST))
-          || names.stream()
-              .map(it -> it.toLowerCase(Locale.ROOT))
-              .anyMatch(
-                  it ->
-                      WORD.matcher(it).matches()
-                          ? words.contains(it)
-                          : !it.equals(CAST) && lower.contains(it));
+      return names.stream()
+          .filter(
+              name -> {
+                String it = name.toLowerCase(Locale.ROOT);
+                return it.equals(CAST)
+                    ? kind.equals("routine")
+                    : WORD.matcher(it).matches() ? words.contains(it) : lower.contains(it);
+              })
+          .min(Comparator.naturalOrder());
     }
   }
 

@@ -77,6 +77,15 @@ public final class Dump {
   }
 
   public static void requireEveryRow(Database source) {
+    hiddenRows(source, "production's URL")
+        .ifPresent(
+            why -> {
+              throw Failure.badInput(why);
+            });
+  }
+
+  /** Why the user of that URL cannot see every row, with the remedy. */
+  public static Optional<String> hiddenRows(Database source, String url) {
     List<String> filtered =
         source.column(
             """
@@ -86,11 +95,11 @@ public final class Dump {
                 WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')
             ORDER BY 1
             """);
-    if (!filtered.isEmpty()) {
-      throw Failure.badInput(
-          "row-level security hides rows of %s from the user of production's URL: ALTER ROLE %s BYPASSRLS"
-              .formatted(String.join(", ", filtered), Database.quote(source.url().user())));
-    }
+    return filtered.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "row-level security hides rows of %s from the user of %s: ALTER ROLE %s BYPASSRLS"
+                .formatted(String.join(", ", filtered), url, Database.quote(source.url().user())));
   }
 
   /** Lets go of the locks that this takes on the tables under views. */

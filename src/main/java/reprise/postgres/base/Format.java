@@ -4,7 +4,7 @@ import java.util.List;
 
 /** A version of a PostgreSQL capture's stored form, and what a replay cannot check in it. */
 public record Format(int version) {
-  /** What each version added to the one before, from the second on. */
+  /** What each version added to the one before, from the second to the fourth. */
   private static final List<String> ADDED =
       List.of(
           "the names and types of results' columns",
@@ -13,8 +13,9 @@ public record Format(int version) {
               + " lengths, parameters' types, statements that were only prepared, transactions'"
               + " access modes, clients' timeouts, and the causes of doubts");
 
-  public boolean isCurrent() {
-    return version == Beginning.VERSION;
+  /** Whether its steps lack what a replay needs to run them safely. */
+  public boolean needsMigration() {
+    return version < 4;
   }
 
   /** Whether its stop kept an {@link End}. */
@@ -24,12 +25,12 @@ public record Format(int version) {
 
   /** A sentence for a verdict, or none. */
   public List<String> caveat() {
-    if (isCurrent()) {
+    if (!needsMigration()) {
       return List.of();
     }
     return List.of(
         ("The capture is from an earlier release, and lacks these, so they were not checked: %s."
                 + " It keeps that release's order of requests, and its choice of those in doubt.")
-            .formatted(String.join("; ", ADDED.subList(version - 1, Beginning.VERSION - 1))));
+            .formatted(String.join("; ", ADDED.subList(version - 1, ADDED.size()))));
   }
 }

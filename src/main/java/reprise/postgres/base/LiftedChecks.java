@@ -26,7 +26,7 @@ public final class LiftedChecks {
       """;
   private static final String CHANGEABLE =
       """
-        AND convalidated AND (conbin::text ~ 'SQLVALUEFUNCTION|COERCEVIAIO' OR EXISTS (
+      (conbin::text ~ 'SQLVALUEFUNCTION|COERCEVIAIO' OR EXISTS (
           SELECT FROM regexp_matches(conbin::text, 'funcid (\\d+)', 'g') AS called (id)
             JOIN pg_proc p ON p.oid = id[1]::oid
           WHERE provolatile <> 'i' OR p.oid >= 16384))
@@ -58,12 +58,25 @@ public final class LiftedChecks {
    * setting or the database's own code.
    */
   static LiftedChecks changeable(Database database) {
-    return new LiftedChecks(database, CHECKS + CHANGEABLE, _ -> true);
+    return new LiftedChecks(database, CHECKS + " AND convalidated AND " + CHANGEABLE, _ -> true);
   }
 
   /** Gives checks other definitions, which apply to new rows. */
   public static void rewrite(Database database, UnaryOperator<String> rewrite) {
     new LiftedChecks(database, CHECKS, it -> !rewrite.apply(it).equals(it)).putBack(rewrite);
+  }
+
+  /** Makes those that a stored row may fail pass any row while the condition holds. */
+  public static void waiveWhere(Database database, String condition) {
+    new LiftedChecks(
+            database,
+            CHECKS + " AND (NOT convalidated OR %s)".formatted(CHANGEABLE),
+            it -> !it.contains(condition))
+        .putBack(
+            it ->
+                it.replaceFirst(
+                    "(?s)^CHECK (\\(.*\\))",
+                    "CHECK (CASE WHEN %s THEN true ELSE $1 END)".formatted(condition)));
   }
 
   /** They are NOT VALID, which treats new rows the same. */

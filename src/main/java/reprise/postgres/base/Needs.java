@@ -1,8 +1,11 @@
 package reprise.postgres.base;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import reprise.model.Codec;
+import reprise.model.Touch;
 import reprise.postgres.server.OffLoop;
 import reprise.vault.Vault;
 
@@ -16,6 +19,8 @@ import reprise.vault.Vault;
  * @param racesFollowPlans whether a query's plan may decide such a write, so that no run speaks for
  *     another
  * @param hasRaces whether any statement raced, even one that locks no table
+ * @param chanceChannels those whose payloads may differ by chance, each with the texts of the
+ *     statements in doubt that notify on it. An empty name may be any.
  */
 public record Needs(
     int connections,
@@ -24,17 +29,29 @@ public record Needs(
     List<String> racedTables,
     Boolean racesFollowPlans,
     Usage usage,
-    Boolean hasRaces) {
+    Boolean hasRaces,
+    Map<String, Set<String>> chanceChannels,
+    ChanceSummary chance) {
   public static final String KEY = "postgres/needs";
   public static final Codec<Needs> CODEC = Codec.json(Needs.class);
 
-  /** Captures from earlier releases lack the last five. */
+  /**
+   * @param tables those in which a source of chance may have left other rows
+   * @param sparesRequests whether some request is in doubt for another reason
+   */
+  public record ChanceSummary(List<String> tables, boolean sparesRequests) {
+    static final ChanceSummary UNKNOWN = new ChanceSummary(List.of(Touch.EVERY_TABLE), false);
+  }
+
+  /** Captures from earlier releases lack some of these. */
   public Needs {
     asItself = Objects.requireNonNullElse(asItself, false);
     racedTables = Objects.requireNonNullElse(racedTables, List.of());
     racesFollowPlans = Objects.requireNonNullElse(racesFollowPlans, false);
     usage = Objects.requireNonNullElse(usage, Usage.UNKNOWN);
     hasRaces = Objects.requireNonNullElse(hasRaces, !racedTables.isEmpty());
+    chanceChannels = Objects.requireNonNullElse(chanceChannels, Map.of());
+    chance = Objects.requireNonNullElse(chance, ChanceSummary.UNKNOWN);
   }
 
   public static Needs read(OffLoop loop, Vault vault, String folder) {

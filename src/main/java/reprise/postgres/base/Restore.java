@@ -21,6 +21,9 @@ import reprise.postgres.server.ServerUrl;
 
 /** Makes a new database from a capture's base. */
 public final class Restore {
+  /** What comes before a setting's name among the things left out. */
+  public static final String SETTING = "the setting ";
+
   private static final Logger LOG = LoggerFactory.getLogger(Restore.class);
   private static final String REFRESH = "MATERIALIZED VIEW DATA";
   private static final String EVENT_TRIGGER = "(COMMENT - )?EVENT TRIGGER";
@@ -47,7 +50,13 @@ public final class Restore {
   /** The server reads the bounds of all earlier partitions as it attaches each. */
   private static final int MOST_REHEARSED_PARTITIONS = 100;
 
+  private static final String UNFINISHED = "Being restored by Reprise, in server process ";
+
   private static final Pattern ADD_KEY = Pattern.compile("(?ms)^(ALTER TABLE .*?);$");
+
+  /** The settings that only a superuser may give, and that decide what statements do. */
+  private static final Set<String> DECIDING =
+      Set.of("plpgsql.variable_conflict", "session_replication_role", "lo_compat_privileges");
 
   private final Database server;
   private final ServerUrl url;
@@ -82,6 +91,7 @@ public final class Restore {
   public List<String> run(Set<String> trusted) {
     create();
     try (var database = open()) {
+      requireDecidingSettings();
       Archive.Listing listing = archive.list(url);
       List<Entry> entries = listing.entries();
       var remotes = new Remotes(database, trusted);
@@ -105,6 +115,7 @@ public final class Restore {
       paths.takeBack();
       restore(only(entries, EVENT_TRIGGER), List.of(), _ -> false);
       applySettings(name -> !name.contains("."));
+      requireDecidingSettings();
       return leftOut;
     } catch (RuntimeException failure) {
       drop();
@@ -138,6 +149,26 @@ public final class Restore {
     server.execute(
         "CREATE DATABASE %s TEMPLATE template0 %s"
             .formatted(Database.quote(url.database()), shell.options()));
+    comment(server, url.database(), UNFINISHED + server.text("SELECT pg_backend_pid()"));
+  }
+
+  public static void comment(Database server, String database, String text) {
+    server.execute(
+        "COMMENT ON DATABASE %s IS %s".formatted(Database.quote(database), Database.literal(text)));
+  }
+
+  /**
+   * The databases of restores that were killed. One that ends replaces the comment, or drops it.
+   */
+  public static List<String> abandoned(Database server) {
+    return server.column(
+        """
+        SELECT datname FROM pg_database, shobj_description(oid, 'pg_database') AS comment
+        WHERE starts_with(comment, ?) AND pg_has_role(datdba, 'USAGE')
+          AND comment NOT IN (SELECT ? || pid FROM pg_stat_activity)
+        """,
+        UNFINISHED,
+        UNFINISHED);
   }
 
   private void drop() {
@@ -303,8 +334,19 @@ public final class Restore {
         LOG.warn("the test server does not take the database's setting {}", name);
         if (!server.rows("SELECT FROM pg_settings WHERE name = ?", name).isEmpty()
             || name.contains(".")) {
-          leftOut.add("the setting " + name);
+          leftOut.add(SETTING + name);
         }
+      }
+    }
+  }
+
+  private void requireDecidingSettings() {
+    for (String name : DECIDING) {
+      if (leftOut.contains(SETTING + name)) {
+        throw Failure.refused(
+            ("the test URL's user may not give a database production's %s: GRANT SET ON PARAMETER"
+                    + " %1$s TO %s, or before version 15 use a superuser")
+                .formatted(name, Database.quote(url.user())));
       }
     }
   }

@@ -1,5 +1,7 @@
 package reprise.postgres.base;
 
+import static java.util.stream.Collectors.joining;
+
 import java.io.OutputStream;
 import java.util.List;
 import java.util.function.Consumer;
@@ -8,6 +10,7 @@ import reprise.model.ByteWriter;
 import reprise.model.Failure;
 import reprise.postgres.raw.CopyData;
 import reprise.postgres.server.Database;
+import reprise.postgres.text.Tokens;
 
 /** Copies tables' rows and sequences' values out of production, and into a restore. */
 public final class Rows {
@@ -38,7 +41,8 @@ public final class Rows {
     database.execute(LOADING);
     try {
       database.copyIn(
-          "COPY %s FROM STDIN (ENCODING %s)".formatted(load.target(), Database.literal(encoding)),
+          "COPY %s FROM STDIN (ENCODING %s)"
+              .formatted(quoted(load.target()), Database.literal(encoding)),
           base.select(load.parts()).stream().map(CopyData::unpack));
     } catch (Failure failure) {
       if (failure.kind != Failure.Kind.FAILED) {
@@ -48,6 +52,13 @@ public final class Rows {
           "the rows of %s did not load: %s"
               .formatted(load.target(), RestoreErrors.withoutValues(Failure.describe(failure))));
     }
+  }
+
+  /** Production quoted only its own version's keywords. */
+  private static String quoted(String names) {
+    return Tokens.of(names).list().stream()
+        .map(token -> token.isName() ? Database.quote(token.name()) : token.text())
+        .collect(joining(" "));
   }
 
   public static String encodingOf(Database database) {

@@ -18,8 +18,9 @@ public final class ServerSettings {
   /** Only a superuser learns those that its own session overrides. */
   public static Map<String, String> of(ServerUrl url) {
     try (var database = new Database(url)) {
-      database.execute("RESET ALL");
       boolean superuser = database.isSuperuser();
+      // This brings the server's timeouts back, so only one statement follows it.
+      database.execute("RESET ALL");
       var settings = new TreeMap<String, String>();
       database
           .rows(

@@ -19,6 +19,7 @@ import reprise.postgres.server.Database;
  * @param rights null in a capture that did not record them
  * @param accounts the server's roles
  * @param omissions what no restore has as it was, in words
+ * @param loginRules null if the capture did not record them
  */
 public record Shell(
     String options,
@@ -28,7 +29,8 @@ public record Shell(
     Map<String, String> server,
     @Nullable Rights rights,
     List<Role> accounts,
-    List<String> omissions) {
+    List<String> omissions,
+    @Nullable List<LoginRule> loginRules) {
   /** Settings that the catalog holds as lists of SQL names. */
   private static final Pattern LISTS =
       Pattern.compile("search_path|temp_tablespaces|.*_preload_libraries");
@@ -76,7 +78,8 @@ public record Shell(
         ServerSettings.of(database.url()),
         Rights.of(database),
         Role.all(database),
-        Omissions.of(database));
+        Omissions.of(database),
+        LoginRule.all(database).orElse(null));
   }
 
   /** The command that gives a database one of the settings. */

@@ -22,6 +22,8 @@ final class Analysis {
   private static final Pattern NOTIFIES = Pattern.compile("(?i)\\b(pg_)?notify\\b");
   private static final Pattern LOOKS_UP_SERVER_OBJECT =
       Pattern.compile("(?i)tablespace|pg_get_object_address");
+  private static final Pattern TESTS_LOCKS =
+      Pattern.compile("(?i)\\b(nowait|lock_timeout|lock_not_available|55P03)\\b");
 
   final Schema schema;
   final Effects effects = new Effects();
@@ -41,13 +43,18 @@ final class Analysis {
   /** Whether it reaches code that calls itself. */
   boolean recurses;
 
+  /** False for an execution in which code is known to have changed no definition. */
+  boolean followsDefinitions = true;
+
   /** The statement whose rows and row count the client gets. */
   private @Nullable Command own;
 
   private Trace trace = new Trace();
   private boolean unreadQueries;
   private boolean looksUpServerObject;
+  private boolean testsLocks;
   private int numbers;
+  private Set<Integer> repeatedParameters = Set.of();
 
   Analysis(Schema schema) {
     this(schema, new HashSet<>());
@@ -68,7 +75,10 @@ final class Analysis {
     Tokens sql = Tokens.of(text);
     effects.verb = Verb.of(sql);
     effects.command = sql;
-    effects.withoutAfterTriggers = () -> schema.effectsWithoutAfterTriggers(text, foreign);
+    repeatedParameters = sql.repeatedParameters();
+    effects.withoutAfterTriggers =
+        () -> schema.effectsWithoutAfterTriggers(text, foreign, followsDefinitions);
+    effects.withoutDefinitions = () -> schema.effectsWithoutDefinitions(text, foreign);
     if (foreign && sql.list().stream().anyMatch(it -> it.isName() && !isAscii(it.text()))) {
       unreadable(false);
     }
@@ -86,6 +96,9 @@ final class Analysis {
     }
     if (looksUpServerObject && effects.maySubcommit) {
       effects.doubts.add(Doubt.CAUGHT_LOOKUP);
+    }
+    if (testsLocks && effects.maySubcommit) {
+      effects.doubts.add(Doubt.SKIPS_LOCKED);
     }
     effects.opaqueByQueries = unreadQueries && !effects.opaque;
     effects.opaque |= unreadQueries;
@@ -117,6 +130,7 @@ final class Analysis {
       // Only a plain EXECUTE is read together with the statement that it runs.
       case Command.Execute _ -> unreadable(true);
       case Command.Block block -> routines.block(block);
+      case Command.Definition _ when scope.context.nested() && skipsDefinition() -> {}
       case Command.Definition definition -> new Definitions(this).of(definition, scope);
       case Command.Utility(Tokens words) -> new Definitions(this).utility(words, scope);
       case Command.Unknown(Tokens words) -> new Definitions(this).unknown(words);
@@ -129,6 +143,16 @@ final class Analysis {
   void noteWords(String text) {
     effects.notifies |= NOTIFIES.matcher(text).find();
     looksUpServerObject |= LOOKS_UP_SERVER_OBJECT.matcher(text).find();
+    testsLocks |= TESTS_LOCKS.matcher(text).find();
+  }
+
+  /** Notes a schema change in code, and tells whether to leave it out. */
+  boolean skipsDefinition() {
+    effects.definesInCode = true;
+    if (!followsDefinitions) {
+      new Definitions(this).dependOnSchema(Table.ALL);
+    }
+    return !followsDefinitions;
   }
 
   /** Notes code that may touch anything. {@code queries} is true if it looks like plain queries. */
@@ -190,6 +214,11 @@ final class Analysis {
     return ended;
   }
 
+  /** Whether the client's statement has this parameter more than once. */
+  boolean isRepeated(int parameter) {
+    return repeatedParameters.contains(parameter);
+  }
+
   int nextNumber() {
     return numbers++;
   }
@@ -206,6 +235,7 @@ final class Analysis {
       Result rows = run(own, scope, Locking.NONE);
       effects.totallyOrdered = rows.order() == Result.Order.FIXED;
       effects.orderOpen = rows.order() == Result.Order.OPEN;
+      effects.oneRow = rows.isOneRow();
     }
     if (effects.command.is(0, "explain")) {
       effects.doubts.add(Doubt.SERVER_STATE);

@@ -81,6 +81,10 @@ final class Builtins {
     }
   }
 
+  static boolean isAdvisory(String function) {
+    return function.startsWith("pg_") && function.contains("advisory");
+  }
+
   static boolean returnsRows(String function) {
     return RETURN_ROWS.matcher(function).matches();
   }
@@ -128,8 +132,9 @@ final class Builtins {
       askFor(name.equals("lastval") ? CurrentValues.LAST : sequenceIn(arguments));
     } else if (name.startsWith("pg_advisory_unlock")) {
       effects.advisoryUnlocks = true;
-    } else if (name.startsWith("pg_") && name.contains("advisory")) {
+    } else if (isAdvisory(name)) {
       effects.advisoryLocks = true;
+      effects.keepsAdvisoryLocks |= !name.contains("_xact_");
       if (name.startsWith("pg_try")) {
         effects.loose = true;
         effects.doubts.add(Doubt.SKIPS_LOCKED);

@@ -12,7 +12,14 @@ record Calls(Analysis analysis) {
 
   Term of(Expr.Call call, Scope scope) {
     String name = call.name();
-    List<Term> arguments = analysis.terms.all(call.arguments(), scope);
+    List<Expr> followed = new HarmlessChance(analysis.schema).arguments(call);
+    if (name.equals("pg_notify") && !followed.isEmpty()) {
+      analysis.effects.channels.add(followed.getFirst(), scope);
+      analysis.effects.channels.hasChanceInPayload |= !followed.equals(call.arguments());
+    } else if (Builtins.isAdvisory(name) && !followed.isEmpty()) {
+      analysis.effects.advisoryKeys.add(name, !followed.equals(call.arguments()));
+    }
+    List<Term> arguments = analysis.terms.all(followed, scope);
     List<Term> order = analysis.terms.all(call.order(), scope);
     List<Term> filter = analysis.terms.all(call.filter(), scope);
     Result returned = run(name, scope);

@@ -20,6 +20,7 @@ import reprise.postgres.text.Tokens;
  *
  * @param user who read it
  * @param majorVersion the server's, or null in a capture before format 4
+ * @param indexes none in a capture before format 5
  */
 public record Catalog(
     String user,
@@ -30,9 +31,14 @@ public record Catalog(
     List<String> eventTriggers,
     List<Setting> settings,
     List<String> volatileBuiltins,
-    @Nullable Integer majorVersion) {
+    @Nullable Integer majorVersion,
+    List<Index> indexes) {
   /** Lower OIDs are the same on every server. */
   public static final int FIRST_USER_OID = 16_384;
+
+  public Catalog {
+    indexes = Objects.requireNonNullElse(indexes, List.of());
+  }
 
   /**
    * A table or a view.
@@ -66,6 +72,9 @@ public record Catalog(
     /** The kind of such a one that is temporary. */
     static final String TEMPORARY = "temporary";
 
+    /** The kind of such a one that may give the table's keys another meaning. */
+    static final String REKEYED = "rekeyed";
+
     public Relation {
       onAccess = Credentials.maskIfOutgoing(onAccess);
       checks = Credentials.maskIfOutgoing(checks);
@@ -73,15 +82,20 @@ public record Catalog(
 
     /** One that the capture made a partition or an heir. */
     static Relation heir(String name, String parent) {
+      return bare(name, "", List.of(parent), List.of());
+    }
+
+    /** One that the capture defined, with no columns and no code. */
+    static Relation bare(String name, String kind, List<String> ancestors, List<String> uniques) {
       return new Relation(
           DEFINED_IN_WINDOW,
           name,
           name,
-          "",
-          List.of(parent),
+          kind,
+          ancestors,
           List.of(),
           List.of(),
-          List.of(),
+          uniques,
           List.of(),
           List.of(),
           "",
@@ -171,11 +185,11 @@ public record Catalog(
       return Tokens.of(definition).has("referencing");
     }
 
-    /** The strings that its routine is given. */
+    /** The strings that its routine is given. A client may write them as names. */
     List<String> arguments() {
       Tokens sql = Tokens.of(definition);
       Tokens call = sql.from(sql.find(0, Set.of("execute")));
-      return IntStream.range(0, call.size()).mapToObj(call::string).toList();
+      return IntStream.range(0, call.size()).mapToObj(i -> call.string(i) + call.name(i)).toList();
     }
   }
 
@@ -184,13 +198,20 @@ public record Catalog(
    * and checks, under the name {@code ::type}.
    *
    * @param firstRow true for a SQL function that returns no set
+   * @param parameters their names. Captures before format 5 have none.
    */
   public record Routine(
-      String name, String language, String volatility, boolean firstRow, String body) {
+      String name,
+      String language,
+      String volatility,
+      boolean firstRow,
+      String body,
+      List<String> parameters) {
     private static final Pattern RETURNS_ROWS = Pattern.compile("(?i)return\\s+(query|next)");
 
     public Routine {
       body = isCutOff(language) ? Credentials.mask(body) : Credentials.maskIfOutgoing(body);
+      parameters = Objects.requireNonNullElse(parameters, List.of());
     }
 
     boolean isReadable() {
@@ -198,7 +219,7 @@ public record Catalog(
     }
 
     Code parse(Parser parser) {
-      return language.equals("plpgsql") ? parser.plPgSql(body) : parser.sql(body);
+      return language.equals("plpgsql") ? parser.plPgSql(body, name, parameters) : parser.sql(body);
     }
 
     boolean mayReturnRows() {
@@ -221,6 +242,9 @@ public record Catalog(
 
   /** {@code cached} is true if each session takes its values in batches. */
   public record Sequence(long oid, String name, String qualified, long increment, boolean cached) {}
+
+  /** {@code rejects} is true if a row can fail it: by a key, an expression or a value's size. */
+  public record Index(String name, String table, boolean rejects) {}
 
   /** One of the database's own types. {@code scalar} is false if its binary form holds OIDs. */
   public record Type(long oid, String qualified, boolean scalar) {}
@@ -257,7 +281,8 @@ public record Catalog(
         union(eventTriggers, later.eventTriggers),
         settings,
         volatileBuiltins,
-        majorVersion);
+        majorVersion,
+        union(indexes, later.indexes));
   }
 
   /** With more definitions. */
@@ -272,7 +297,8 @@ public record Catalog(
             List.of(),
             settings,
             volatileBuiltins,
-            majorVersion));
+            majorVersion,
+            List.of()));
   }
 
   /**

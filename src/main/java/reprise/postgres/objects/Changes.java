@@ -74,7 +74,7 @@ final class Changes {
     analysis.terms.all(insert.conditions(), scope);
     Result returned = returning(insert.returning(), target, order);
 
-    Rows rows = writes.insert(insertion, new Keys(target, scope), target.used, own);
+    Rows rows = writes.insert(insertion, new Keys(target, scope, analysis), target.used, own);
     if (insert.onConflict() == OnConflict.UPDATE) {
       analysis.noteUpdate(commutes(target, insert.returning()));
       writes.updateOnConflict(table, rows, changed(table), columns(Changes::isDefault));
@@ -102,7 +102,7 @@ final class Changes {
       analysis.repeats.manyRows(table, own);
       collides(writes.mayCollide(table, columns(it -> it.is(Trait.VARIES))));
     }
-    var keys = new Keys(target, scope);
+    var keys = new Keys(target, scope, analysis);
     Rows rows = keys.selected();
     Trace written = analysis.trace(() -> write(change, target, rows, keys.exposed(rows, own)));
     if (scope.callsInOrder || written.changesAnyOf(scope.readByCalls)) {

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import reprise.postgres.raw.Hints;
 import reprise.postgres.syntax.Clause;
 import reprise.postgres.syntax.Command;
+import reprise.postgres.text.TemporaryRoutine;
 import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
 
@@ -40,6 +41,13 @@ final class Definitions {
 
   void of(Command.Definition definition, Scope scope) {
     Tokens sql = definition.words();
+    if (!scope.context.nested()
+        && (TemporaryVersions.isOne(sql) || TemporaryRoutine.areDroppedBy(sql))) {
+      // No other session can see it.
+      dependOnSchema(0);
+      schema.catalog().eventTriggers().forEach(analysis.routines::call);
+      return;
+    }
     changesSchema(sql, scope);
     if (hidesCode(definition)) {
       effects.doubts.add(Doubt.SCHEMA_CHANGE);
@@ -71,6 +79,13 @@ final class Definitions {
     }
   }
 
+  /** Orders a statement against schema changes, which write every table, and nothing else. */
+  void dependOnSchema(long uses) {
+    analysis.add(
+        new Effects.Access(
+            schema.table("#schema"), Effects.Mode.READ, Rows.ANY, uses, uses, 0, false));
+  }
+
   void selectInto(String table, Scope scope) {
     changesSchema(effects.command, scope);
     replaces(table, 0);
@@ -79,6 +94,9 @@ final class Definitions {
   void utility(Tokens sql, Scope scope) {
     if (sql.is(0, "refresh")) {
       refresh(schema.table(sql.name(sql.find(0, Set.of("with")) - 1)));
+    }
+    if (sql.is(0, "notify")) {
+      effects.channels.add(sql.name(1));
     }
     if (sql.is(0, "explain") || sql.is(0, "show")) {
       effects.doubts.add(Doubt.SERVER_STATE);

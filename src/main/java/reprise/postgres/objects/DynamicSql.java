@@ -15,6 +15,7 @@ import reprise.postgres.text.Tokens;
 record DynamicSql(@Nullable Table triggeredBy) {
   private static final String ANY_VALUE = "$1";
   private static final Pattern SPECIFIER = Pattern.compile("%(?:([1-9])\\$)?(.?)");
+  private static final Set<String> DEFINING = Tokens.words("create alter drop truncate");
   private static final Set<String> NOT_IN_QUERIES =
       Tokens.words(
           "insert update delete merge create alter drop truncate refresh set set_config lock share"
@@ -28,6 +29,12 @@ record DynamicSql(@Nullable Table triggeredBy) {
             .toList();
     return parts.stream().anyMatch(part -> part.is(0, "select"))
         && parts.stream().noneMatch(part -> part.hasAny(NOT_IN_QUERIES));
+  }
+
+  /** Whether an expression gives one command, which changes the schema. */
+  static boolean defines(Expr text) {
+    Tokens first = Tokens.of(start(text));
+    return first.isAny(0, DEFINING) && first.find(0, Set.of(";")) >= first.size() - 1;
   }
 
   /** The command that an expression gives. What a SET names does not matter. */

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import reprise.postgres.raw.Exchange;
 import reprise.postgres.text.OrderBy;
 import reprise.postgres.text.Outside;
 import reprise.postgres.text.Tokens;
@@ -78,6 +79,7 @@ public final class Effects {
   /** The indexes of the parameters that become dates or times. */
   final Set<Integer> timeParameters = new HashSet<>(0);
 
+  public final Channels channels = new Channels();
   public final BadRows badRows = new BadRows();
   Verb verb = Verb.QUERY;
   Tokens command = new Tokens(List.of());
@@ -104,6 +106,11 @@ public final class Effects {
 
   boolean advisoryLocks;
   boolean advisoryUnlocks;
+
+  /** It takes advisory locks that outlast its transaction. */
+  boolean keepsAdvisoryLocks;
+
+  final AdvisoryKeys advisoryKeys = new AdvisoryKeys();
 
   /** It may read or set a sequence without drawing from it. */
   boolean peeksAtSequences;
@@ -156,6 +163,14 @@ public final class Effects {
 
   private volatile @Nullable Effects early;
 
+  /** It reaches code that may change the schema. */
+  boolean definesInCode;
+
+  /** Gives its effects without those changes. */
+  Supplier<Effects> withoutDefinitions = () -> this;
+
+  private volatile @Nullable Effects undefining;
+
   /** Whether its result is one row, or has one order only. */
   boolean totallyOrdered;
 
@@ -165,6 +180,7 @@ public final class Effects {
   boolean leavesNoChoice;
 
   boolean orderOpen;
+  boolean oneRow;
 
   /** Null unless it is a query whose columns have no say in which rows it has. */
   @Nullable ResultParts parts;
@@ -198,6 +214,22 @@ public final class Effects {
     return known;
   }
 
+  /**
+   * Those of one execution. A schema change gives its transaction an ID, so without one the code
+   * made none. It makes none in a replay either, unless a doubt can lead it another way.
+   */
+  public Effects in(Exchange call) {
+    if (!definesInCode || call.xid != 0 || call.outcome.failed()) {
+      return this;
+    }
+    Effects known = undefining;
+    if (known == null) {
+      known = withoutDefinitions.get();
+      undefining = known;
+    }
+    return known.doubts.isEmpty() ? known : this;
+  }
+
   long count(Table table, Mode mode) {
     return accesses.stream().filter(it -> it.table == table && it.mode == mode).count();
   }
@@ -207,6 +239,30 @@ public final class Effects {
     return accesses.stream()
         .filter(it -> it.mode == Mode.UPDATE || it.mode == Mode.DELETE)
         .map(it -> it.table.name);
+  }
+
+  /** Whether it may meet a duplicate in the table and go on: it skips the row or catches errors. */
+  boolean survivesDuplicates(Table table) {
+    return skipsConflicts || (loose && (maySubcommit || mayDropRows.contains(table)));
+  }
+
+  /** Whether it may give up an insert unseen, and leaves nothing behind but rows that it writes. */
+  boolean onlyTriesToInsert() {
+    return loose
+        && !(opaque || exclusive || changesSession || usesAdvisoryLocks())
+        && accesses.stream().noneMatch(it -> it.mode == Mode.LOCK)
+        && accesses.stream().anyMatch(it -> it.mode == Mode.INSERT && survivesDuplicates(it.table));
+  }
+
+  /** Whether it may insert or update rows of a table. */
+  public boolean stores(Table table) {
+    return count(table, Mode.INSERT) + count(table, Mode.UPDATE) > 0;
+  }
+
+  /** Whether a conflict in a unique index of the table may make it do something else than fail. */
+  public boolean handlesConflicts(Table table) {
+    return mayDropRows.contains(table)
+        || (count(table, Mode.INSERT) > 0 && count(table, Mode.UPDATE) > 0);
   }
 
   public boolean mayWrite() {
@@ -272,6 +328,11 @@ public final class Effects {
   /** Whether it is proved that the statement, and all that it calls, promises no order of rows. */
   public boolean leavesOrderOpen() {
     return orderOpen;
+  }
+
+  /** Whether it gives one row at most, as long as no key is seen twice. */
+  public boolean givesOneRow() {
+    return oneRow && !opaque;
   }
 
   /** Whether its snapshot alone decides its rows and their order, whenever they are fetched. */

@@ -67,7 +67,7 @@ public final class Footprint {
   public final Values values;
 
   private final Exchange call;
-  private final boolean argumentsInDoubt;
+  final boolean argumentsInDoubt;
 
   /** Whether it has a doubt that its text alone does not give. */
   private final boolean executionInDoubt;
@@ -221,7 +221,7 @@ public final class Footprint {
    * The columns of its result to which its own doubts, and the taints that it meets, are confined.
    * None if they may reach further.
    */
-  public List<Integer> doubtedColumns(Predicate<List<Cells>> isTainted) {
+  public List<Integer> doubtedColumns(Predicate<List<Cells>> isTainted, Set<Doubt> ignored) {
     ResultParts parts = effects.parts;
     if (parts == null
         || effects.verb != Verb.QUERY
@@ -234,6 +234,7 @@ public final class Footprint {
       return List.of();
     }
     return parts.doubtedColumns(
+        ignored,
         read ->
             isTainted.test(
                 values.rows(read.table(), read.rows()).stream()
@@ -266,6 +267,11 @@ public final class Footprint {
         && (effects.verb == Verb.QUERY ? !changesNothing() : changes.isEmpty());
   }
 
+  /** Whether a sequence or a default makes up values for it. */
+  public boolean makesValues() {
+    return !effects.generated.isEmpty();
+  }
+
   /** Whether it did no more than read and lock rows. */
   public boolean changesNothing() {
     return changes.isEmpty()
@@ -273,6 +279,20 @@ public final class Footprint {
         && !effects.changesSession
         && !effects.usesAdvisoryLocks()
         && effects.generated.isEmpty();
+  }
+
+  /** Whether it is a query whose only effect is on advisory locks, which no row depends on. */
+  public boolean onlyUsesAdvisoryLocks() {
+    return effects.verb == Verb.QUERY
+        && effects.usesAdvisoryLocks()
+        && releases.stream().allMatch(ADVISORY::equals)
+        && !effects.mayWrite()
+        && effects.generated.isEmpty();
+  }
+
+  /** Those on which it may have notified. */
+  public Set<String> channels() {
+    return effects.channels.of(call);
   }
 
   /** Whether it may have freed a lock, or waited for one that it did not keep. */

@@ -55,7 +55,7 @@ final class Insertion {
 
   /** The values that it gives some of its columns, as keys of the given types. */
   Rows keys(List<String> names, List<Catalog.Column> types, Keys keys) {
-    if (names.isEmpty() || rows.isEmpty() || columns.isEmpty()) {
+    if (names.isEmpty() || rows.isEmpty() || columns.isEmpty() || insert.overridesUser()) {
       return Rows.ANY;
     }
     List<Integer> places = names.stream().map(columns::indexOf).toList();
@@ -65,7 +65,8 @@ final class Insertion {
       var values = new ArrayList<Rows.Value>();
       for (int i = 0; i < names.size(); i++) {
         int place = places.get(i);
-        values.add(gives(row, place) ? keys.value(row.get(place), types.get(i)) : defaults.get(i));
+        values.add(
+            gives(row, place) ? keys.converted(row.get(place), types.get(i)) : defaults.get(i));
       }
       all.add(values);
     }

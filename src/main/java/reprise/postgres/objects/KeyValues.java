@@ -86,8 +86,9 @@ final class KeyValues {
         : OptionalLong.of(new BigInteger(value).longValue());
   }
 
+  /** Only a plain string or integer has a number. What a backslash means depends on a setting. */
   static OptionalLong ofLiteral(Family family, String source) {
-    if (source.endsWith("'") && source.indexOf('\\') < 0) {
+    if (source.startsWith("'") && source.indexOf('\\') < 0) {
       return ofText(family, Tokens.of(source).string(0));
     }
     return family == Family.INTEGER ? ofText(family, source) : OptionalLong.empty();

@@ -8,13 +8,13 @@ import java.util.stream.Stream;
 import reprise.postgres.syntax.Expr;
 
 /** Finds the rows of a table that a statement names by their primary keys. */
-record Keys(Source source, Scope scope) {
+record Keys(Source source, Scope scope, Analysis analysis) {
   private static final int MAX_KEYS = 1000;
 
   /** The rows that its conditions confine it to. */
   Rows selected() {
     List<Catalog.Column> key = source.rowKey();
-    if (key.isEmpty()) {
+    if (key.isEmpty() || analysis.schema.hasOwnComparisons()) {
       return Rows.ANY;
     }
     List<List<Rows.Value>> keys = List.of(List.of());
@@ -33,12 +33,23 @@ record Keys(Source source, Scope scope) {
     return new Rows.Keys(keys);
   }
 
-  /** An expression, as a value of a key column. */
-  Rows.Value value(Expr expr, Catalog.Column column) {
+  /**
+   * An expression that is cast to a key column's type, or stored in the column. Any type converts
+   * to text, so a parameter is known to be text only if no other use gives it a type.
+   */
+  Rows.Value converted(Expr expr, Catalog.Column column) {
+    return expr instanceof Expr.Parameter(int number)
+            && KeyValues.Family.TEXT.has(column.type())
+            && analysis.isRepeated(number)
+        ? Rows.Value.UNKNOWN
+        : value(expr, column);
+  }
+
+  private Rows.Value value(Expr expr, Catalog.Column column) {
     Set<String> casts = KeyValues.Family.of(column).map(KeyValues.Family::casts).orElse(Set.of());
     return switch (expr) {
       case Expr.Cast cast when cast.isPlain() && casts.contains(cast.type()) ->
-          value(cast.operand(), column);
+          converted(cast.operand(), column);
       case Expr.Parameter(int number) when !scope.context.nested() ->
           new Rows.Parameter(number - 1);
       case Expr.Constant(String text) -> new Rows.Literal(text);

@@ -64,7 +64,7 @@ record Locks(Footprint footprint, boolean failed) {
   private void take(Access access, Touch read) {
     Table table = access.table();
     boolean inserts = access.mode() == Mode.INSERT;
-    if (!inserts || table.hasPrimaryKey() || table.parts.isEmpty()) {
+    if (!inserts || !table.surelyHasNoPrimaryKey()) {
       footprint.need(read);
     }
     release(read, inserts);
@@ -103,10 +103,10 @@ record Locks(Footprint footprint, boolean failed) {
             .forEach(values -> lock(Footprint.written(values)));
       }
     }
-    if (table.parts.stream().anyMatch(Catalog.Relation::defers)) {
+    if (table.definitions.stream().anyMatch(Catalog.Relation::defers)) {
       footprint.deferred.add(Touch.wholeTable(Touch.Mode.READ, table.name));
     }
-    if (failed || footprint.effects.skipsConflicts) {
+    if (failed || footprint.effects.survivesDuplicates(table)) {
       // A duplicate is reported only after any writer of its row has ended.
       lock(Touch.wholeTable(Touch.Mode.AMEND, table.name));
     }

@@ -36,7 +36,7 @@ record Names(Analysis analysis) {
             ? column(column, _ -> true, scope)
             : column(column, it -> it.aliases.contains(parts.get(parts.size() - 2)), scope);
     if (found != null && found.field() != null) {
-      return scope.context.prefersVariables() ? found.over(0) : found;
+      return isSurely(found.field().source(), parts, scope) ? found : found.over(0);
     }
     // The name of a whole row, or a function of one that is called as if it were a column.
     var row = new Expr.Name(parts.subList(0, Math.max(1, parts.size() - 1)), true);
@@ -45,6 +45,14 @@ record Names(Analysis analysis) {
       return parts.size() == 1 ? whole : analysis.calls.field(name, column, whole, scope);
     }
     return found != null ? found : variable(name);
+  }
+
+  /** A variable may have the name too, and a table of another schema may have its table's. */
+  private static boolean isSurely(Source source, List<String> parts, Scope scope) {
+    Set<String> variables = scope.context.variables();
+    return !variables.contains(parts.getFirst())
+        && (parts.size() < 2 || !variables.contains(parts.getFirst() + "." + parts.get(1)))
+        && (parts.size() < 3 || parts.get(parts.size() - 3).equals(source.schema));
   }
 
   /** The sources that a star stands for. Those of an outer level count as read whole. */

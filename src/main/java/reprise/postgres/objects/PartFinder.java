@@ -65,7 +65,7 @@ final class PartFinder {
     var reads = new ArrayList<>(trace.accesses);
     for (Source source : scope.sources) {
       if (source.table != null && source.used != 0) {
-        Rows keys = new Keys(source, scope).selected();
+        Rows keys = new Keys(source, scope, analysis).selected();
         reads.add(
             new Effects.Access(source.table, Effects.Mode.READ, keys, source.used, 0, 0, false));
       }

@@ -61,7 +61,7 @@ record Queries(Analysis analysis) {
     if (table == null) {
       return;
     }
-    var keys = new Keys(source, scope);
+    var keys = new Keys(source, scope, analysis);
     Rows rows = keys.selected();
     if (locking.locks()) {
       boolean own = alone && outermost;

@@ -13,17 +13,17 @@ import java.util.stream.IntStream;
  */
 record ResultParts(List<Part> rows, List<Part> columns) {
   record Part(Set<Doubt> doubts, List<Effects.Access> reads) {
-    boolean isInDoubt(Predicate<Effects.Access> isTainted) {
-      return !doubts.isEmpty() || reads.stream().anyMatch(isTainted);
+    boolean isInDoubt(Set<Doubt> ignored, Predicate<Effects.Access> isTainted) {
+      return !ignored.containsAll(doubts) || reads.stream().anyMatch(isTainted);
     }
   }
 
   /** None if its rows are in doubt too. */
-  List<Integer> doubtedColumns(Predicate<Effects.Access> isTainted) {
-    return rows.stream().anyMatch(part -> part.isInDoubt(isTainted))
+  List<Integer> doubtedColumns(Set<Doubt> ignored, Predicate<Effects.Access> isTainted) {
+    return rows.stream().anyMatch(part -> part.isInDoubt(ignored, isTainted))
         ? List.of()
         : IntStream.range(0, columns.size())
-            .filter(i -> columns.get(i).isInDoubt(isTainted))
+            .filter(i -> columns.get(i).isInDoubt(ignored, isTainted))
             .boxed()
             .toList();
   }

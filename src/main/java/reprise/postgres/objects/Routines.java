@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.objects.Result.Order;
@@ -94,7 +95,7 @@ final class Routines {
 
   /** A view's query comes first in its code. The rest are conditions on the table's rows. */
   private Result followAccess(Table table, Locking locking) {
-    var scope = new Scope(new Scope.Context(true, null, false));
+    var scope = new Scope(new Scope.Context(true, null, Set.of()));
     var rows = new Source(analysis.nextNumber(), table.name, table, table.rows(), true);
     scope.sources.add(rows);
     scope.mayStop = !table.withCode().isEmpty();
@@ -176,7 +177,7 @@ final class Routines {
     noteText(text);
     effects.maySubcommit |= code.catches();
     effects.loose |= code.catches();
-    var context = new Scope.Context(true, triggeredBy, code.prefersVariables());
+    var context = new Scope.Context(true, triggeredBy, code.variables());
     var results = new ArrayList<Order>();
     for (Code.Step step : code.steps()) {
       Order order =
@@ -216,6 +217,9 @@ final class Routines {
   private Order execute(Command.Dynamic dynamic, Code code, Scope scope) {
     analysis.terms.of(dynamic.text(), scope);
     analysis.terms.all(dynamic.arguments(), scope);
+    if (DynamicSql.defines(dynamic.text()) && analysis.skipsDefinition()) {
+      return Order.FIXED;
+    }
     String command =
         new DynamicSql(scope.context.triggeredBy()).commandOf(dynamic.text()).orElse(null);
     if (command == null) {

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.rows.RowChange;
@@ -65,6 +66,15 @@ public final class RowObjects {
     effects.verb = Verb.DATA;
     groups.forEach((group, rows) -> effects.accesses.add(access(group, rows)));
     return new Footprint(schema, effects, call, noWriter);
+  }
+
+  /** The tables in which the writer of such changes locked rows, also for its foreign keys. */
+  public static Stream<String> lockedBy(Effects effects) {
+    return Stream.concat(
+        effects.rewrittenTables(),
+        effects.accesses.stream()
+            .flatMap(it -> it.table().all(Catalog.Relation::foreignKeys).stream())
+            .map(Catalog.ForeignKey::parent));
   }
 
   public Table table(RowChange change) {

@@ -24,13 +24,20 @@ public final class Schema {
 
   final Set<String> volatileBuiltins;
   private final Catalog catalog;
-  final Map<String, Table> tables = new LinkedHashMap<>();
+  final Map<String, Table> tables;
   final Map<String, List<Catalog.Routine>> routines;
+
+  /** Every version of the {@link TemporaryVersions}, which the catalog lacks. */
+  final Map<String, List<Catalog.Routine>> temporaryRoutines;
+
+  /** The versions of some of those that one session has. */
+  private final Map<String, List<Catalog.Routine>> sessionRoutines;
+
   final Map<String, List<Catalog.Sequence>> sequences;
   private final Map<String, Effects> cache = new ConcurrentHashMap<>();
 
   /** The trees of the catalog's code. */
-  private final Map<Object, Code> parsed = new ConcurrentHashMap<>();
+  private final Map<Object, Code> parsed;
 
   /** The texts of the capture's definitions whose effects the catalog shows. */
   private final Set<String> learned;
@@ -38,10 +45,28 @@ public final class Schema {
   final Parser parser;
 
   public Schema(Catalog catalog) {
-    this(catalog, Set.of());
+    this(catalog, Set.of(), Map.of());
   }
 
-  private Schema(Catalog catalog, Set<String> learned) {
+  private Schema(Schema shared, Map<String, List<Catalog.Routine>> sessionRoutines) {
+    this.sessionRoutines = sessionRoutines;
+    catalog = shared.catalog;
+    learned = shared.learned;
+    parser = shared.parser;
+    volatileBuiltins = shared.volatileBuiltins;
+    tables = shared.tables;
+    routines = shared.routines;
+    temporaryRoutines = shared.temporaryRoutines;
+    sequences = shared.sequences;
+    parsed = shared.parsed;
+  }
+
+  private Schema(
+      Catalog catalog, Set<String> learned, Map<String, List<Catalog.Routine>> temporaryRoutines) {
+    this.temporaryRoutines = temporaryRoutines;
+    sessionRoutines = Map.of();
+    tables = new LinkedHashMap<>();
+    parsed = new ConcurrentHashMap<>();
     this.catalog = catalog;
     this.learned = learned;
     parser = catalog.parser();
@@ -78,11 +103,17 @@ public final class Schema {
   /** That of a capture, from its catalogs at both ends and the texts of its statements. */
   public static Schema during(Catalog start, Catalog end, Stream<String> statements) {
     var busy = new BusyColumns();
-    WindowCatalog window =
-        DeepStack.call(() -> new WindowCatalog(start, end, statements.map(busy::count)));
-    var schema = new Schema(window.catalog(), window.learned);
+    var temporary = new TemporaryVersions(start.parser());
+    Stream<String> others = statements.filter(it -> !temporary.take(it)).map(busy::count);
+    WindowCatalog window = DeepStack.call(() -> new WindowCatalog(start, end, others));
+    var schema = new Schema(window.catalog(), window.learned, temporary.byName());
     busy.mark(schema);
     return schema;
+  }
+
+  /** For one statement of a session that has these temporary routines. */
+  Schema inSession(Map<String, List<Catalog.Routine>> own) {
+    return new Schema(this, own);
   }
 
   public Catalog catalog() {
@@ -137,18 +168,32 @@ public final class Schema {
             && catalog.types().stream().noneMatch(own -> own.oid() == oid && own.scalar()));
   }
 
+  /** Whether a comparison may be the database's own, which can call any values equal. */
+  boolean hasOwnComparisons() {
+    return Stream.of("=", "<", "<=", ">", ">=").anyMatch(routines::containsKey);
+  }
+
   boolean hasTable(String name) {
     return tables.containsKey(name);
   }
 
-  Effects effectsWithoutAfterTriggers(String text, boolean foreign) {
+  Effects effectsWithoutDefinitions(String text, boolean foreign) {
     var analysis = new Analysis(this);
+    analysis.followsDefinitions = false;
+    return DeepStack.call(() -> analysis.of(text, foreign));
+  }
+
+  Effects effectsWithoutAfterTriggers(String text, boolean foreign, boolean followsDefinitions) {
+    var analysis = new Analysis(this);
+    analysis.followsDefinitions = followsDefinitions;
     analysis.writes.followsAfterTriggers = false;
     return DeepStack.call(() -> analysis.of(text, foreign));
   }
 
   Code code(Catalog.Routine routine) {
-    return parsed.computeIfAbsent(routine, _ -> routine.parse(parser));
+    return sessionRoutines.containsKey(routine.name())
+        ? routine.parse(parser)
+        : parsed.computeIfAbsent(routine, _ -> routine.parse(parser));
   }
 
   /** The tree of a view's query, or of policies, checks or conditions. */
@@ -166,7 +211,12 @@ public final class Schema {
   }
 
   List<Catalog.Routine> routines(String name) {
-    return routines.getOrDefault(name, List.of());
+    List<Catalog.Routine> lasting = routines.getOrDefault(name, List.of());
+    List<Catalog.Routine> temporary =
+        sessionRoutines.getOrDefault(name, temporaryRoutines.getOrDefault(name, List.of()));
+    return temporary.isEmpty()
+        ? lasting
+        : Stream.concat(lasting.stream(), temporary.stream()).toList();
   }
 
   List<Catalog.Sequence> sequences(String name) {

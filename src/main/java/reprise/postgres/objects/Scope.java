@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.syntax.Expr;
 
@@ -14,9 +15,10 @@ final class Scope {
    *
    * @param nested true for code in the catalog or in a DO block
    * @param triggeredBy the table whose trigger it is in
+   * @param variables as in {@link reprise.postgres.syntax.Code}
    */
-  record Context(boolean nested, @Nullable Table triggeredBy, boolean prefersVariables) {
-    static final Context CLIENT = new Context(false, null, false);
+  record Context(boolean nested, @Nullable Table triggeredBy, Set<String> variables) {
+    static final Context CLIENT = new Context(false, null, Set.of());
   }
 
   final @Nullable Scope outer;

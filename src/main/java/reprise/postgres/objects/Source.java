@@ -8,6 +8,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Hashes;
 import reprise.postgres.syntax.Expr;
+import reprise.postgres.syntax.From;
 
 /** One item of a FROM clause, or a write's target, and what its statement does with it. */
 final class Source {
@@ -25,8 +26,14 @@ final class Source {
   /** The table's columns that the statement reads. */
   long used = Table.EXISTENCE;
 
-  /** Those of them that decide which rows it takes. */
+  /** The names of the columns that it reads, if it is no table. */
+  final Set<String> usedNames = new HashSet<>(0);
+
+  /** Those of the table's that decide which rows it takes. */
   long tested;
+
+  /** The schema that its table was named with, if it has no alias. Otherwise empty. */
+  String schema = "";
 
   private final int number;
 
@@ -42,9 +49,12 @@ final class Source {
     aliases.add(alias);
   }
 
-  /** Its columns may now go by any names. */
-  void obscure() {
-    plain = false;
+  /** Gives it the name of a join that it is in, which hides its own and may rename its columns. */
+  void hideBehind(From.Alias join) {
+    aliases.clear();
+    aliases.add(join.name());
+    schema = "";
+    plain &= join.columns().isEmpty();
   }
 
   boolean has(String column) {
@@ -59,6 +69,9 @@ final class Source {
   void use(String column, boolean testing) {
     long mask = table != null && plain ? table.maskOrAll(List.of(column)) : Table.ALL;
     used |= mask;
+    if (table == null) {
+      usedNames.add(column);
+    }
     tested |= testing ? mask : 0;
   }
 

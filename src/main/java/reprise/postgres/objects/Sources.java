@@ -30,6 +30,7 @@ record Sources(Analysis analysis) {
     Routines.Access code = analysis.routines.onAccess(table, locking);
     boolean plain = item.alias().columns().isEmpty();
     Source source = add(item.name(), item.alias(), table, code.rows(), plain, scope);
+    source.schema = item.alias().name().isEmpty() ? item.schema() : "";
     source.used |= code.usedByPolicies();
     source.tested |= code.usedByPolicies();
     return source;
@@ -131,18 +132,20 @@ record Sources(Analysis analysis) {
           case FULL -> List.of();
         };
     if (join.on() != null) {
-      constrain(analysis.terms.test(join.on(), scope), constrained);
+      Term condition = analysis.terms.test(join.on(), scope);
+      // It cannot see this level's other sources, so a name that seems to be theirs is not.
+      if (scope.sources.stream()
+          .allMatch(it -> both.contains(it) || (condition.sources() & it.bit) == 0)) {
+        constrain(condition, constrained);
+      }
     }
     join.using().forEach(column -> using(column, left, right, constrained, scope));
     if (join.natural()) {
       analysis.calls.operator("=", scope);
       both.forEach(source -> source.use("*", true));
     }
-    for (Source source : join.alias().name().isEmpty() ? List.<Source>of() : both) {
-      source.aliases.add(join.alias().name());
-      if (!join.alias().columns().isEmpty()) {
-        source.obscure();
-      }
+    if (!join.alias().name().isEmpty()) {
+      both.forEach(source -> source.hideBehind(join.alias()));
     }
     return both;
   }

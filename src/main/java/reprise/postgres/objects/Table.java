@@ -66,6 +66,9 @@ public final class Table {
   /** Whether at some time it had other columns or keys than the catalogs show. */
   private boolean reshaped;
 
+  /** Whether at some time its keys may have been others, or have compared otherwise. */
+  private boolean rekeyed;
+
   /** The columns that got their defaults during the capture. */
   private final Set<String> refilled = new HashSet<>();
 
@@ -82,6 +85,7 @@ public final class Table {
       parts.add(relation);
     } else {
       reshaped |= relation.kind().equals(Catalog.Relation.TEMPORARY);
+      rekeyed |= relation.kind().equals(Catalog.Relation.REKEYED);
       for (Catalog.Column column : relation.columns()) {
         reshaped |= !bits.containsKey(column.name());
         if (!column.fill().isEmpty()) {
@@ -108,6 +112,7 @@ public final class Table {
             .toList();
     boolean placed =
         !key.isEmpty()
+            && !rekeyed
             && KeyValues.canPlace(key.getFirst())
             && key.stream().allMatch(column -> hasStandIn(column.name()));
     layout = new KeyLayout(placed ? key : List.of());
@@ -225,6 +230,18 @@ public final class Table {
 
   boolean hasPrimaryKey() {
     return parts.stream().anyMatch(part -> !part.key().isEmpty());
+  }
+
+  /** Whether no insert can meet another row in a key that {@link #contestedKeys} lacks. */
+  boolean surelyHasNoPrimaryKey() {
+    return !parts.isEmpty() && !reshaped && !rekeyed && !hasPrimaryKey();
+  }
+
+  /** Whether an update surely leaves each row under its key and in its partition. */
+  boolean keepsRowsInPlace(long changes) {
+    // Only a partitioned table's primary key is known to hold the columns that it is divided by.
+    return (changes & keyMask) == 0
+        && parts.stream().noneMatch(part -> part.kind().equals("p") && part.key().isEmpty());
   }
 
   /** Whether it is at either end of a foreign key. */

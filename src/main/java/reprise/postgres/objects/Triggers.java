@@ -7,12 +7,20 @@ import java.util.stream.Stream;
 import reprise.postgres.syntax.Code;
 import reprise.postgres.syntax.Command;
 import reprise.postgres.syntax.Expr;
+import reprise.postgres.text.Tokens;
 
 /** What a table's triggers do with the row that fires them. */
 record Triggers(Schema schema, Table table) {
   private static final Expr NULL = new Expr.Constant("null");
   private static final Set<Expr> ROWS =
       Set.of(new Expr.Name(List.of("new"), false), new Expr.Name(List.of("old"), false));
+
+  /** The compiled triggers that set no columns but those which their arguments name. */
+  private static final Set<String> SET_THEIR_ARGUMENTS =
+      Tokens.words(
+          "autoinc insert_username lo_manage moddatetime suppress_redundant_updates_trigger"
+              + " triggered_change_notification tsvector_update_trigger"
+              + " tsvector_update_trigger_column");
 
   /** The columns that they read. */
   long used() {
@@ -26,25 +34,28 @@ record Triggers(Schema schema, Table table) {
         var read = new ArrayList<>(code.leaves());
         returned(code).forEach(read::remove);
         for (Expr leaf : read) {
-          used |= leaf instanceof Expr.Name name ? columnsOf(name, "new|old") : 0;
+          used |= leaf instanceof Expr.Name name ? columnsOf(name) : 0;
         }
       }
     }
     return used;
   }
 
-  /** The columns that they may set. A compiled trigger's arguments name those that it fills. */
+  /** The columns that they may set, in either of the rows that they can return. */
   long assigned(int event) {
     long assigned = 0;
     for (Catalog.Trigger trigger : of(event | Catalog.Trigger.BEFORE | Catalog.Trigger.ROW)) {
-      assigned |= isCompiled(trigger) ? table.mask(trigger.arguments()) : 0;
+      if (isCompiled(trigger)) {
+        boolean known = SET_THEIR_ARGUMENTS.contains(trigger.routine());
+        assigned |= known ? table.mask(trigger.arguments()) : Table.ALL;
+      }
       for (Code code : code(trigger).toList()) {
-        if (returned(code).anyMatch(value -> !value.equals(NULL) && !ROWS.contains(value))) {
+        if (returned(code).anyMatch(value -> !value.equals(NULL) && !isRow(value))) {
           return Table.ALL;
         }
         for (Code.Step step : code.steps()) {
           for (Expr.Name target : step.targets()) {
-            assigned |= columnsOf(target, "new");
+            assigned |= columnsOf(target);
           }
         }
       }
@@ -56,7 +67,15 @@ record Triggers(Schema schema, Table table) {
   boolean maySkipRow(Catalog.Trigger trigger) {
     return trigger.is(Catalog.Trigger.BEFORE)
         && (isCompiled(trigger)
-            || code(trigger).flatMap(Triggers::returned).anyMatch(NULL::equals));
+            || code(trigger).flatMap(Triggers::returned).anyMatch(it -> !isRow(it)));
+  }
+
+  /** NEW, OLD, or the first of them that there is. */
+  private static boolean isRow(Expr value) {
+    return ROWS.contains(value)
+        || (value instanceof Expr.Call call
+            && call.name().equals("coalesce")
+            && ROWS.containsAll(call.arguments()));
   }
 
   private List<Catalog.Trigger> of(int type) {
@@ -86,9 +105,10 @@ record Triggers(Schema schema, Table table) {
                     : Stream.of(Expr.DEFAULT));
   }
 
-  private long columnsOf(Expr.Name name, String rows) {
-    List<String> parts = name.parts();
-    if (parts.isEmpty() || !parts.getFirst().matches(rows)) {
+  /** The routine's name may come before that of the row. */
+  private long columnsOf(Expr.Name name) {
+    List<String> parts = name.parts().stream().dropWhile(it -> !it.matches("new|old")).toList();
+    if (parts.isEmpty()) {
       return 0;
     }
     return parts.size() == 1 ? Table.ALL : table.maskOrAll(parts.subList(1, 2));

@@ -82,6 +82,13 @@ public final class Values {
     return writer.changes(call);
   }
 
+  /** Whether it gave up its insert, which its result does not show and its row changes do. */
+  public boolean insertedNothing() {
+    return effects.onlyTriesToInsert()
+        && !call.outcome.failed()
+        && writer.wroteNoRow(call, effects);
+  }
+
   boolean hasUnknown(Touch rows, long columns) {
     return !unknown.isEmpty()
         && unknown.stream().anyMatch(new Footprint.Cells(rows, columns)::isChangedBy);
@@ -155,6 +162,9 @@ public final class Values {
     } else if (wroteRows()) {
       sparesMayFail |= !value.sequence().isEmpty() && table.mayReject(value.column());
       long columns = table.mask(List.of(value.column())) | table.maskWhere(Catalog.Column::derived);
+      // A trigger that reads the value may copy it to any column that it sets.
+      var triggers = new Triggers(schema, table);
+      columns |= (triggers.used() & columns) == 0 ? 0 : triggers.assigned(Catalog.Trigger.INSERT);
       unknown.add(new Footprint.Cells(Touch.wholeTable(Touch.Mode.AMEND, table.name), columns));
       if (table.parts.stream().anyMatch(part -> part.kind().equals("v"))) {
         // A view's default ends up in some column of the tables behind it.

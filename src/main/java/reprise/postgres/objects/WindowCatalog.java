@@ -47,18 +47,20 @@ final class WindowCatalog {
   private final List<Catalog.Relation> relations = new ArrayList<>();
   private final List<Catalog.Routine> routines = new ArrayList<>();
   private final Map<String, Integer> versions = new HashMap<>();
+  private final KeyChanges keyChanges;
 
   WindowCatalog(Catalog start, Catalog end, Stream<String> statements) {
     ends = start.union(end);
     parser = ends.parser();
     Map<String, Set<Long>> before = oidsByName(start);
+    keyChanges = new KeyChanges(before.keySet(), oidsByName(end).keySet());
     oidsByName(end)
         .forEach(
             (name, oids) ->
                 lasting.addAll(oids.equals(before.get(name)) ? Set.of(name) : Set.of()));
     ends.routines().forEach(this::readBody);
     statements
-        .filter(text -> MAY_DEFINE.matcher(text).find())
+        .filter(WindowCatalog::mayDefine)
         .distinct()
         .limit(MAX_STATEMENTS)
         .forEach(text -> read(parser.statements(text)));
@@ -66,6 +68,21 @@ final class WindowCatalog {
 
   Catalog catalog() {
     return ends.with(relations, routines);
+  }
+
+  static boolean mayDefine(String code) {
+    return MAY_DEFINE.matcher(code).find();
+  }
+
+  static Catalog.Routine routine(Clause.Routine routine) {
+    boolean firstRow = routine.language().equals("sql") && !routine.returnsSet();
+    return new Catalog.Routine(
+        routine.name(),
+        routine.language(),
+        routine.volatility(),
+        firstRow,
+        routine.body(),
+        routine.parameters());
   }
 
   private static Map<String, Set<Long>> oidsByName(Catalog catalog) {
@@ -77,7 +94,7 @@ final class WindowCatalog {
   }
 
   private void readBody(Catalog.Routine routine) {
-    if (routine.isReadable() && MAY_DEFINE.matcher(routine.body()).find()) {
+    if (routine.isReadable() && mayDefine(routine.body())) {
       read(routine.parse(parser));
     }
   }
@@ -87,7 +104,17 @@ final class WindowCatalog {
       switch (step.command()) {
         case Command.Block block -> read(parser.plPgSql(block.body()));
         case Command.Definition definition -> learn(definition);
+        case Command.Dynamic dynamic ->
+            new DynamicSql(null).commandOf(dynamic.text()).ifPresent(this::learnKeys);
         default -> {}
+      }
+    }
+  }
+
+  private void learnKeys(String command) {
+    for (Code.Step step : parser.statements(command).steps()) {
+      if (step.command() instanceof Command.Definition definition) {
+        keyChanges.of(definition).ifPresent(relations::add);
       }
     }
   }
@@ -98,12 +125,10 @@ final class WindowCatalog {
       if (versions.merge(routine.name(), 1, Integer::sum) > MAX_VERSIONS) {
         return;
       }
-      boolean firstRow = routine.language().equals("sql") && !routine.returnsSet();
-      routines.add(
-          new Catalog.Routine(
-              routine.name(), routine.language(), routine.volatility(), firstRow, routine.body()));
+      routines.add(routine(routine));
       readBody(routines.getLast());
     }
+    keyChanges.of(definition).ifPresent(relations::add);
     if (!learned.add(sql.text()) || definition.tables().isEmpty()) {
       return;
     }

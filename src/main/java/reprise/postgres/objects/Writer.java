@@ -10,6 +10,7 @@ import reprise.model.Touch;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.rows.RowChange;
 import reprise.postgres.rows.RowIndex;
+import reprise.postgres.text.Verb;
 
 /** A transaction, and the generated values that its surviving rows show. */
 public final class Writer {
@@ -57,6 +58,16 @@ public final class Writer {
       commit = index.find(xid).orElse(null);
     }
     return Optional.ofNullable(commit).map(it -> it.between(call.loggedFrom, call.loggedTo));
+  }
+
+  /** Whether the row changes would show any row that a statement wrote, and show none. */
+  boolean wroteNoRow(Exchange call, Effects effects) {
+    RowIndex index = survivors.rowChanges;
+    return index != null
+        && statements.stream().noneMatch(it -> it.verb == Verb.ROLLBACK_TO)
+        && effects.accesses.stream()
+            .allMatch(it -> it.changes() == 0 || Mends.isDecoded(it.table(), index.keys))
+        && changes(call).filter(List::isEmpty).isPresent();
   }
 
   /** All that a statement made for a column, if its row changes show each. Otherwise none. */

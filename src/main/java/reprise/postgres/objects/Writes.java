@@ -103,7 +103,7 @@ final class Writes {
         assigned
             | triggers.assigned(Catalog.Trigger.UPDATE)
             | table.maskWhere(Catalog.Column::derived);
-    boolean moves = (changes & table.keyMask()) != 0;
+    boolean moves = !table.keepsRowsInPlace(changes);
     add(
         table,
         Effects.Mode.UPDATE,
@@ -116,14 +116,21 @@ final class Writes {
       boolean stays = own && !moves && (changes & table.maskOrAll(key.columns())) == 0;
       share(schema.table(key.parent()), Rows.ANY, stays);
     }
+    // A row goes to another partition as a delete and an insert.
+    boolean migrates = moves && table.hasKind("p");
     for (Table.Child child : table.children) {
       List<String> referenced = child.key().parentColumns();
-      if (referenced.isEmpty() || (changes & table.maskOrAll(referenced)) != 0) {
+      if (migrates || referenced.isEmpty() || (changes & table.maskOrAll(referenced)) != 0) {
         cascade(child);
       }
     }
     table.filled().stream().filter(Catalog.Column::derived).forEach(it -> fill(table, it));
     follow(table, Catalog.Trigger.UPDATE);
+    if (migrates) {
+      table.all(Catalog.Relation::triggers).stream()
+          .filter(it -> it.is(Catalog.Trigger.ROW) && !it.is(Catalog.Trigger.UPDATE))
+          .forEach(it -> fire(table, it));
+    }
   }
 
   void delete(Table table, Rows rows, long uses, long exposed, boolean own) {

@@ -52,6 +52,9 @@ final class Action {
   final boolean loose;
   private final boolean failed;
 
+  /** Whether it had no effect, though a replay may have one and give the same result. */
+  final boolean insertedNothing;
+
   /** Whether its transaction had failed before it, so that it could do nothing. */
   boolean tooLate;
 
@@ -102,7 +105,8 @@ final class Action {
     this.call = call;
     this.footprint = footprint;
     this.verb = verb;
-    hadNoEffect = footprint.hadNoEffect();
+    insertedNothing = footprint.values.insertedNothing();
+    hadNoEffect = insertedNothing || footprint.hadNoEffect();
     loose = footprint.isLoose();
     failed = call.outcome.failed();
   }
@@ -195,7 +199,13 @@ final class Action {
             || verb == Verb.COPY
             || !footprint.effects.sortsItself()
             || call.outcome.rowCount() > RowOrder.MAX_LISTED
-        : call.orderHash != 0 && !footprint.effects.leavesOrderOpen();
+        : call.orderHash != 0 && !leavesOrderOpen();
+  }
+
+  /** Nothing promises an order for two rows that have one key. */
+  private boolean leavesOrderOpen() {
+    return footprint.effects.leavesOrderOpen()
+        || (queriedDoubledKey && footprint.effects.givesOneRow());
   }
 
   /** Why what it read may be otherwise in a replay, given that it raced or met a doubled key. */
@@ -231,6 +241,12 @@ final class Action {
   /** Whether it can be run in each state that it may have seen, and undone. */
   boolean mayBeTried() {
     return hadNoEffect && !isForced() && !tooLate && !isSkipped();
+  }
+
+  /** Whether later statements find the same rows, whatever comes of it in a replay. */
+  boolean leavesRowsAlone() {
+    return (mayBeTried() && !insertedNothing)
+        || (footprint.onlyUsesAdvisoryLocks() && !failed && !isSkipped());
   }
 
   /** Whether it is a failure that a replay repeats, which needs the right state. */
@@ -289,6 +305,9 @@ final class Action {
     if (call.is(Exchange.Flag.NEWLY_PREPARED)) {
       directions.flags.add(Directions.Flag.NEWLY_PREPARED);
     }
+    if (call.is(Exchange.Flag.EXTENDED)) {
+      directions.flags.add(Directions.Flag.EXTENDED);
+    }
     directions.now = footprint.effects.readsClock() ? call.now : 0;
     directions.portals = UnnamedPortals.returnedBy(call.statement, call.outcome);
     directions.rowLimit = call.is(Exchange.Flag.SUSPENDED) ? (int) call.outcome.rowCount() : 0;
@@ -296,7 +315,7 @@ final class Action {
     directions.sortColumns = call.sortColumns;
     directions.copyData = call.copyData;
     directions.rowOrder = call.rowOrder;
-    directions.orderHash = footprint.effects.leavesOrderOpen() ? 0 : call.orderHash;
+    directions.orderHash = leavesOrderOpen() ? 0 : call.orderHash;
     directions.chosenRows = step.check == Request.Check.ROW_COUNT ? call.chosenRows : RowOrder.NONE;
     directions.notices = call.notices;
     if (call.notices != Raised.NONE || Raised.isByCode(call.outcome)) {

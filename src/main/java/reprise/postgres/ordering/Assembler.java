@@ -27,7 +27,6 @@ import reprise.postgres.text.Verb;
 final class Assembler {
   private static final Statement READ_ONLY = Statement.plain("SET TRANSACTION READ ONLY");
 
-  private final Schema schema;
   private final Client client;
   private final Transaction transaction;
   private final Writer writer;
@@ -36,8 +35,7 @@ final class Assembler {
   private final Touches deferred = new Touches();
   private boolean aborted;
 
-  private Assembler(Schema schema, Transaction transaction, Writer writer) {
-    this.schema = schema;
+  private Assembler(Transaction transaction, Writer writer) {
     this.transaction = transaction;
     this.writer = writer;
     client = transaction.client;
@@ -61,18 +59,22 @@ final class Assembler {
     transaction.commitNotices = last.commitNotices;
     transaction.block = records.size() > 1;
     var statements = new ArrayList<Effects>(records.size());
+    var schemas = new ArrayList<Schema>(records.size());
     for (Exchange record : records) {
       transaction.xid = Math.max(transaction.xid, record.xid);
       transaction.oneSnapshot |= record.is(Exchange.Flag.ONE_SNAPSHOT);
-      statements.add(schema.effects(record.statement.text()));
+      schemas.add(client.routines.follow(schema, record));
+      statements.add(schemas.getLast().effects(record.statement.text()).in(record));
     }
+    client.routines.endTransaction(schema, transaction.committed);
     var writer = new Writer(survivors, transaction.xid, transaction.committed, statements);
     transaction.nests = writer.nests();
-    var assembler = new Assembler(schema, transaction, writer);
+    var assembler = new Assembler(transaction, writer);
     Set<Exchange> fetchedLater = takeMoreRows(records);
-    for (Exchange record : records) {
+    for (int i = 0; i < records.size(); i++) {
+      Exchange record = records.get(i);
       if (record.type == Exchange.Type.STATEMENT) {
-        assembler.add(record, fetchedLater.contains(record));
+        assembler.add(schemas.get(i), record, fetchedLater.contains(record));
       }
     }
     records.clear();
@@ -109,7 +111,7 @@ final class Assembler {
     first.set(Exchange.Flag.SUSPENDED, later.is(Exchange.Flag.SUSPENDED));
   }
 
-  private void add(Exchange call, boolean fetchedLater) {
+  private void add(Schema schema, Exchange call, boolean fetchedLater) {
     Effects effects =
         schema.effects(
             call.is(Exchange.Flag.UNREPLAYED) ? "" : call.statement.text(),
@@ -141,7 +143,7 @@ final class Assembler {
     if (transaction.doubtful && transaction.oneSnapshot) {
       call.before = null;
     }
-    var footprint = new Footprint(schema, effects, subject, writer);
+    var footprint = new Footprint(schema, effects.in(call), subject, writer);
     if (sql.is(0, "set", "constraints") && sql.has("immediate")) {
       deferred.toList().forEach(footprint::need);
     }

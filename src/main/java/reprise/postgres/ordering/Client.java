@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import reprise.postgres.objects.CurrentValues;
+import reprise.postgres.objects.SessionRoutines;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.text.AccessMode;
@@ -19,6 +20,7 @@ final class Client {
 
   final UsageMeter meter = new UsageMeter();
   final PreparedTexts prepared;
+  final SessionRoutines routines = new SessionRoutines();
   final CurrentValues currentValues = new CurrentValues();
 
   /** The records of the transaction that has not ended yet. */
@@ -45,6 +47,9 @@ final class Client {
 
   /** Whether a lost race may have left it other settings or sequence values. */
   boolean afterRace;
+
+  /** The shortest {@code lock_timeout} that its statements have set, in milliseconds. */
+  long shortestLockTimeout = Long.MAX_VALUE;
 
   /** Which of the replay's connections it has, once it has connected. */
   int connection;

@@ -12,6 +12,7 @@ import reprise.capture.CaptureSource;
 import reprise.model.Request;
 import reprise.model.Statement;
 import reprise.model.Touch;
+import reprise.postgres.objects.AdvisoryKeys;
 import reprise.postgres.objects.Doubt;
 import reprise.postgres.objects.Effects;
 import reprise.postgres.objects.Footprint;
@@ -51,9 +52,13 @@ final class Doubts {
   }
 
   final Aftermath aftermath;
-  final Lockers lockers = new Lockers();
+  final Lockers lockers;
+  final ChanceChannels channels = new ChanceChannels();
+  final ChanceTracker chance;
+  private final AdvisoryKeys advisoryKeys = new AdvisoryKeys();
+  private final LockTimeouts lockTimeouts;
   private final Taints taints;
-  private final UnreplayedCommands unreplayed = new UnreplayedCommands();
+  private final UnreplayedCommands unreplayed;
   private final Map<Doubt, Tally> tallies = new EnumMap<>(Doubt.class);
 
   /** Whether a replay's sessions may hold other advisory locks than production's did. */
@@ -62,8 +67,12 @@ final class Doubts {
   /** Which objects a replay may lack. They widen what the doubts of later requests excuse. */
   private final Set<Doubt> aboutObjects = EnumSet.noneOf(Doubt.class);
 
-  Doubts(Schema schema) {
+  Doubts(Schema schema, UnseenLockers unseen, LockTimeouts lockTimeouts) {
+    this.lockTimeouts = lockTimeouts;
+    lockers = new Lockers(unseen);
     taints = new Taints(schema);
+    chance = new ChanceTracker(schema);
+    unreplayed = new UnreplayedCommands(schema);
     aftermath = new Aftermath(schema);
   }
 
@@ -75,10 +84,16 @@ final class Doubts {
     if (doubts.contains(Doubt.SKIPS_LOCKED) && lockers.isAlone(action)) {
       doubts.remove(Doubt.SKIPS_LOCKED);
     }
+    if (lockTimeouts.follow(action)) {
+      doubts.add(Doubt.SKIPS_LOCKED);
+    }
+    if (advisoryKeys.follow(footprint.effects, action.failed())) {
+      doubts.add(Doubt.SERVER_STATE);
+    }
     if (action.verb == Verb.UNREPLAYED) {
       doubts.add(Doubt.UNREPLAYED);
     }
-    if (unreplayed.mayNameTheirObjects(action)) {
+    if (unreplayed.mayMeetTheirObjects(action)) {
       doubts.add(Doubt.AFTER_UNREPLAYED);
     }
     if (footprint.values.isUnknownInCode()) {
@@ -120,9 +135,16 @@ final class Doubts {
     if (doubts.isEmpty() || !aboutObjects.isEmpty() || inheritsFromSession(action)) {
       return;
     }
+    chance.describe(step.directions, action, doubts);
     List<Integer> doubted = List.of();
     if (OF_COLUMNS.containsAll(doubts)) {
-      doubted = action.footprint.doubtedColumns(taints::reach);
+      doubted = action.footprint.doubtedColumns(taints::reach, Set.of());
+      if (doubts.contains(Doubt.MATERIALIZED)) {
+        chance.describeColumns(
+            step.directions,
+            action,
+            action.footprint.doubtedColumns(taints::reach, Set.of(Doubt.MATERIALIZED)));
+      }
     } else if (doubts.equals(Set.of(Doubt.CURSOR))
         && action.transaction.cursors.isSureFetch(action)) {
       doubted = SteadyColumns.ALL_STEADY;
@@ -138,6 +160,7 @@ final class Doubts {
     if (!doubts.isEmpty()) {
       tally(doubts.iterator().next(), statement).requests++;
       step.check = Request.Check.UNDECIDABLE;
+      step.directions.chance = Directions.ChanceReach.ANYWHERE;
       Stream.concat(doubts.stream(), aboutObjects.stream())
           .forEach(doubt -> step.directions.excuses.addAll(doubt.causes()));
     }
@@ -158,6 +181,10 @@ final class Doubts {
       step.directions.race = raced ? own : Directions.Race.AFTER;
       Doubt cause = action.metDoubledKey ? Doubt.DOUBLED_KEY : Doubt.RACED_WRITE;
       tally(raced ? cause : Doubt.AFTER_RACE, action.call.statement).requests++;
+      chance.describe(step.directions, action, Set.of());
+    }
+    if (follows) {
+      ChanceTracker.followRace(step.directions, aftermath.followsPlans);
     }
   }
 
@@ -168,10 +195,18 @@ final class Doubts {
     tally(Doubt.RACED_WRITE, commit.statement).requests++;
   }
 
+  /** Follows what neither undoing nor mending puts right: advisory locks and notifications. */
+  void followBeyondRows(Action action, Set<Doubt> doubts) {
+    advisoryLocksInDoubt |= !doubts.isEmpty() && action.footprint.effects.usesAdvisoryLocks();
+    channels.note(action, !doubts.isEmpty());
+  }
+
   /** Follows the consequences of a statement that replay runs for real. */
   void spread(Action action, Set<Doubt> doubts) {
     Footprint footprint = action.footprint;
     Statement statement = action.call.statement;
+    boolean byChance =
+        !doubts.isEmpty() && (inheritsFromSession(action) || chance.reaches(action, doubts));
     if (doubts.isEmpty() && footprint.takesAnyRows()) {
       tally(Doubt.ARBITRARY, statement).requests++;
     } else if (doubts.isEmpty() && action.hidesTies()) {
@@ -183,7 +218,6 @@ final class Doubts {
     }
     action.transaction.client.settingsInDoubt |=
         !doubts.isEmpty() && footprint.effects.changesSession();
-    advisoryLocksInDoubt |= !doubts.isEmpty() && footprint.effects.usesAdvisoryLocks();
     if (!doubts.isEmpty() && !action.failed()) {
       noteLostObjects(action, doubts);
       if (unreplayed.upsetsAll(action)) {
@@ -197,7 +231,7 @@ final class Doubts {
       return;
     }
     for (Footprint.Cells cells : footprint.values.unknown) {
-      taint(cells.rows(), cells.columns(), Doubt.GENERATED, statement);
+      taint(cells.rows(), cells.columns(), Doubt.GENERATED, statement, true);
       tally(Doubt.GENERATED, statement).requests++;
     }
     if (doubts.isEmpty() || action.failed()) {
@@ -209,12 +243,12 @@ final class Doubts {
     }
     boolean upsets = upsets(action, doubts);
     for (Footprint.Cells cells : upsets ? footprint.changes : footprint.reachedByValues()) {
-      taint(cells.rows(), cells.columns(), cause, statement);
+      taint(cells.rows(), cells.columns(), cause, statement, byChance);
     }
     if (upsets && !footprint.releases.isEmpty()) {
       action.transaction.doubtful = true;
       for (Touch locked : action.transaction.held()) {
-        taint(locked, Table.ALL, cause, statement);
+        taint(locked, Table.ALL, cause, statement, byChance);
       }
     }
   }
@@ -223,7 +257,7 @@ final class Doubts {
   void followStray(Action write) {
     if (taints.reach(write.footprint.uses)) {
       write.footprint.changes.forEach(
-          it -> taint(it.rows(), Table.ALL, Doubt.INHERITED, write.call.statement));
+          it -> taint(it.rows(), Table.ALL, Doubt.INHERITED, write.call.statement, true));
     }
     aftermath.follow(write, false);
   }
@@ -271,10 +305,13 @@ final class Doubts {
   }
 
   private void taintAll(Doubt cause, Statement statement) {
-    taint(Touch.wholeTable(Touch.Mode.WRITE, Touch.EVERY_TABLE), Table.ALL, cause, statement);
+    taint(Touch.wholeTable(Touch.Mode.WRITE, Touch.EVERY_TABLE), Table.ALL, cause, statement, true);
   }
 
-  private void taint(Touch rows, long columns, Doubt cause, Statement statement) {
+  private void taint(Touch rows, long columns, Doubt cause, Statement statement, boolean byChance) {
+    if (byChance) {
+      chance.taint(rows, columns);
+    }
     List<String> tables = taints.add(rows, columns);
     if (!tables.isEmpty()) {
       tally(cause, statement).tables.addAll(tables);

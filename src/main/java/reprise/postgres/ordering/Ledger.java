@@ -33,6 +33,8 @@ public final class Ledger {
   /** The strays whose row changes cannot be applied, each with its name and why, in words. */
   public final Map<Long, String> unapplied = new LinkedHashMap<>();
 
+  final UnseenLockers lockers;
+
   private final Snapshot first;
   private final long base;
   private final BitSet recorded = new BitSet();
@@ -51,6 +53,7 @@ public final class Ledger {
   Ledger(Snapshot first) {
     this.first = first;
     latest = first;
+    lockers = new UnseenLockers(first);
     base = first.lowestUnseen();
     lowestNext.put(Long.MIN_VALUE, first.xmax());
     for (Unseen work : Unseen.values()) {
@@ -79,7 +82,7 @@ public final class Ledger {
   }
 
   /** Whether a client may have skipped an applied stray's locks, and is not in doubt for that. */
-  public boolean lockedUnseen() {
+  boolean lockedUnseen() {
     return lockedUnseen;
   }
 
@@ -90,6 +93,15 @@ public final class Ledger {
 
   public LongStream strays() {
     return LongStream.range(base, latest.xmax()).filter(this::isStray);
+  }
+
+  /**
+   * The IDs of no recorded transaction whose row locks a lone client may have skipped.
+   *
+   * @param unlisted how many IDs from the last snapshot's {@code xmax} on had been given out
+   */
+  public LongStream unseenLockers(long unlisted) {
+    return lockers.ids(latest.xmax() + unlisted);
   }
 
   public boolean mayBe(Unseen work, long stray) {
@@ -106,6 +118,7 @@ public final class Ledger {
     if (transaction.stray) {
       return;
     }
+    lockers.account(transaction);
     if (transaction.committed && transaction.xid != 0) {
       recorded.set(bit(transaction.xid));
       drops |= transaction.mayDrop;
@@ -134,6 +147,7 @@ public final class Ledger {
 
   /** Takes a transaction that had not ended at the last snapshot. */
   void accountForOpen(Transaction transaction) {
+    lockers.account(transaction);
     claimUnseenWork(transaction);
     observe(latest);
   }

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import reprise.model.Touch;
+import reprise.postgres.objects.RowObjects;
 
 /** Which tables have had their rows locked by one session only, which then had none to skip. */
 final class Lockers {
@@ -12,6 +13,11 @@ final class Lockers {
 
   private final Map<String, Long> byTable = new HashMap<>();
   private final Set<String> searchedAlone = new HashSet<>();
+  private final UnseenLockers unseen;
+
+  Lockers(UnseenLockers unseen) {
+    this.unseen = unseen;
+  }
 
   /** Takes a statement as it begins. */
   void note(Action action) {
@@ -21,15 +27,20 @@ final class Lockers {
     }
   }
 
-  /** An advisory lock may be held by a session that no gateway has seen take it. */
+  /**
+   * An advisory lock may be held by a session that no gateway has seen take it. So may a table's
+   * lock, which code can test by catching an error.
+   */
   boolean isAlone(Action action) {
     Long own = action.transaction.client.id;
     boolean alone =
         !action.footprint.effects.usesAdvisoryLocks()
+            && !action.footprint.effects.maySubcommit()
             && own.equals(byTable.getOrDefault(Touch.EVERY_TABLE, own))
             && action.footprint.needs.stream()
                 .allMatch(it -> own.equals(byTable.getOrDefault(it.table(), own)));
     if (alone) {
+      unseen.searchedAlone(action);
       action.footprint.needs.forEach(it -> searchedAlone.add(it.table()));
     }
     return alone;
@@ -37,6 +48,6 @@ final class Lockers {
 
   /** A stray shows only at its commit, and may have held its rows long before. */
   boolean mayHaveBeenSkipped(Action stray) {
-    return stray.footprint.effects.rewrittenTables().anyMatch(searchedAlone::contains);
+    return RowObjects.lockedBy(stray.footprint.effects).anyMatch(searchedAlone::contains);
   }
 }

@@ -1,10 +1,12 @@
 package reprise.postgres.ordering;
 
-import java.util.ArrayList;
 import java.util.EnumSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import reprise.postgres.objects.Chance;
+import reprise.postgres.objects.Difference;
 import reprise.postgres.objects.Doubt;
 import reprise.postgres.objects.Footprint;
 import reprise.postgres.objects.Mends;
@@ -19,18 +21,10 @@ import reprise.postgres.text.Verb;
 final class Mender {
   /** The doubts that are only about values and the choice of rows. */
   private static final Set<Doubt> MENDABLE =
-      EnumSet.of(
-          Doubt.VOLATILE,
-          Doubt.SERVER_STATE,
-          Doubt.MATERIALIZED,
-          Doubt.ARBITRARY,
-          Doubt.SKIPS_LOCKED,
-          Doubt.GENERATED,
-          Doubt.CURRENT_VALUE,
-          Doubt.RACED,
-          Doubt.RACED_WRITE,
-          Doubt.BEFORE_BASE,
-          Doubt.INHERITED);
+      Stream.concat(
+              Chance.TRACEABLE.stream(),
+              Stream.of(Doubt.RACED, Doubt.RACED_WRITE, Doubt.BEFORE_BASE, Doubt.INHERITED))
+          .collect(Collectors.toUnmodifiableSet());
 
   private static final Set<Verb> VERBS = EnumSet.of(Verb.QUERY, Verb.DATA, Verb.COPY);
 
@@ -52,7 +46,13 @@ final class Mender {
       return false;
     }
     boolean upsets = !reasons.isEmpty() && Doubts.upsets(action, reasons);
-    boolean writes = !action.hadNoEffect && !footprint.changes.isEmpty();
+    boolean writes =
+        action.insertedNothing || (!action.hadNoEffect && !footprint.changes.isEmpty());
+    Mends.Open open = mends.open(footprint, reasons);
+    boolean afterRace = action.transaction.afterRace;
+    if (open.isSteady() && !afterRace && footprint.effects.command().isAny(0, Verb.CHANGES)) {
+      step.directions.excuses.remove(Difference.ROW_COUNT);
+    }
     if (!writes || !action.transaction.committed) {
       // Only its locks can outlast it or its transaction.
       if (upsets) {
@@ -60,13 +60,22 @@ final class Mender {
       }
       return upsets && !writes;
     }
-    Optional<Mends.Mend> mend = plan(action, reasons, upsets);
+    Optional<Mends.Mend> mend = plan(action, open);
     mend.ifPresent(
         it -> {
           tryOut(step, action, upsets);
           hasEdits = true;
           step.directions.edits = Edit.encode(it.edits());
           step.directions.writtenTables = it.tables();
+          if (open.isSteady() && !footprint.effects.maySubcommit()) {
+            step.directions.flags.add(Directions.Flag.COUNTS_WRITES);
+          }
+          if (action.insertedNothing && reasons.equals(Set.of(Doubt.RACED))) {
+            step.directions.flags.add(Directions.Flag.GAVE_UP_INSERT);
+          }
+          if (afterRace && step.directions.race == Directions.Race.NONE) {
+            step.directions.flags.add(Directions.Flag.MENDED_AFTER_RACE);
+          }
           if (reasons.isEmpty()) {
             doubts.count(Doubt.GENERATED, action.call.statement);
           }
@@ -82,23 +91,18 @@ final class Mender {
         && Mends.canUndo(action.footprint.effects);
   }
 
-  /** The cells in doubt are those that it would otherwise taint. */
-  private Optional<Mends.Mend> plan(Action action, Set<Doubt> reasons, boolean upsets) {
+  private Optional<Mends.Mend> plan(Action action, Mends.Open open) {
     Footprint footprint = action.footprint;
     Transaction transaction = action.transaction;
     if (transaction.doubtful || transaction.defersCode || doubts.isTainted(footprint.changes)) {
       return Optional.empty();
-    }
-    List<Footprint.Cells> doubted = new ArrayList<>(footprint.values.unknown);
-    if (!reasons.isEmpty()) {
-      doubted.addAll(upsets ? footprint.changes : footprint.reachedByValues());
     }
     return footprint
         .values
         .rowChanges()
         // The stream has nothing of a statement that was rolled back to a savepoint.
         .filter(changes -> !changes.isEmpty() || !transaction.rollsBackTo)
-        .flatMap(changes -> mends.of(footprint, changes, doubted));
+        .flatMap(changes -> mends.of(footprint, changes, open));
   }
 
   private static void tryOut(Step step, Action action, boolean choosesRows) {

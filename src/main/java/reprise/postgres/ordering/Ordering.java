@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -20,6 +21,7 @@ import reprise.model.Statement;
 import reprise.model.Touch;
 import reprise.postgres.base.Needs;
 import reprise.postgres.base.Usage;
+import reprise.postgres.cuts.CutIndexWriter;
 import reprise.postgres.objects.Footprint;
 import reprise.postgres.objects.Mends;
 import reprise.postgres.objects.Schema;
@@ -50,9 +52,10 @@ public final class Ordering {
    * A capture's row changes.
    *
    * @param authors learns which request made which
+   * @param cuts learns what slices need to know
    * @param mends whether statements in doubt are to be mended with them
    */
-  public record Rows(RowIndex index, Authors authors, boolean mends) {}
+  public record Rows(RowIndex index, Authors authors, CutIndexWriter cuts, boolean mends) {}
 
   private final Schema schema;
   private final Snapshot first;
@@ -82,6 +85,7 @@ public final class Ordering {
    */
   public Ordering(
       Schema schema,
+      Map<String, String> serverDefaults,
       Snapshot first,
       Snapshot last,
       List<String> jumps,
@@ -93,8 +97,11 @@ public final class Ordering {
     ledger = new Ledger(first);
     output =
         new Output(
-            new ClockJumps(first.clock(), jumps), rows == null ? null : rows.authors, batches);
-    doubts = new Doubts(schema);
+            new ClockJumps(first.clock(), jumps),
+            rows == null ? null : rows.authors,
+            rows == null ? null : new CutSurvey(schema, rows.index, rows.cuts),
+            batches);
+    doubts = new Doubts(schema, ledger.lockers, new LockTimeouts(schema.catalog(), serverDefaults));
     mender =
         rows != null && rows.mends ? new Mender(new Mends(schema, rows.index.keys), doubts) : null;
     stamper = new Stamper(output, doubts, ledger, mender);
@@ -147,7 +154,9 @@ public final class Ordering {
             List.copyOf(doubts.aftermath.tables),
             doubts.aftermath.followsPlans,
             usage,
-            doubts.aftermath.hasRaces);
+            doubts.aftermath.hasRaces,
+            doubts.channels.statements,
+            doubts.chance.summary());
     return new Summary(
         doubts.caveats(),
         needs,

@@ -46,24 +46,34 @@ final class Output {
       if (step != null) {
         step.settle(number);
         noteAuthor(step, number);
+        if (cuts != null) {
+          cuts.take(step, number);
+        }
         batch.add(step);
         if (batch.size() == BATCH) {
           flush();
         }
-      } else if (authors != null) {
+      } else if (authors != null && cuts != null) {
         authors.noteEmpty(number);
+        cuts.noteEmpty(number);
       }
     }
   }
 
   private final ClockJumps times;
   private final @Nullable Authors authors;
+  private final @Nullable CutSurvey cuts;
   private final Consumer<Supplier<List<Request>>> batches;
   private List<Step> batch = new ArrayList<>(BATCH);
   private long count;
 
-  /** {@code authors} is null without row changes. */
-  Output(ClockJumps times, @Nullable Authors authors, Consumer<Supplier<List<Request>>> batches) {
+  /** {@code authors} and {@code cuts} are null without row changes. */
+  Output(
+      ClockJumps times,
+      @Nullable Authors authors,
+      @Nullable CutSurvey cuts,
+      Consumer<Supplier<List<Request>>> batches) {
+    this.cuts = cuts;
     this.authors = authors;
     this.times = times;
     this.batches = batches;

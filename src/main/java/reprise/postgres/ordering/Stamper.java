@@ -281,7 +281,10 @@ final class Stamper {
     }
     doubts.judge(last, reasons, action.call.statement);
     doubts.relateToRaces(last, action, Directions.Race.NONE);
-    mend(last, action, reasons);
+    doubts.followBeyondRows(action, reasons);
+    if (!mend(last, action, reasons) && !action.leavesRowsAlone()) {
+      doubts.spread(action, reasons);
+    }
     opening(action, first);
     onceJudged(action, last, () -> start.fill(first));
     output.add(last);
@@ -323,7 +326,7 @@ final class Stamper {
     if (runsDeferredCode && deferredCodeRaced(action.transaction)) {
       race = Directions.Race.UNSEEN;
     }
-    boolean undone = !reasons.isEmpty() && action.mayBeTried() && action.transaction.block;
+    boolean undone = !reasons.isEmpty() && action.leavesRowsAlone() && action.transaction.block;
     // No probe may follow a LOCK, so the time of its grant is unknown. The graph keeps the order.
     boolean omitted = action.verb == Verb.LOCK && !action.failed();
     Directions.Action how =
@@ -342,6 +345,7 @@ final class Stamper {
       step.directions.excuses.addAll(Difference.OF_MESSAGES);
     }
     doubts.relateToRaces(step, action, race);
+    doubts.followBeyondRows(action, reasons);
     action.transaction.cursors.follow(
         action, !reasons.isEmpty() || step.directions.race != Directions.Race.NONE);
     if (!mend(step, action, reasons) && !undone) {
@@ -353,6 +357,9 @@ final class Stamper {
         && !action.failed()) {
       step.directions.flags.add(
           action.transaction.block ? Directions.Flag.UNDONE : Directions.Flag.LONE_READ);
+    }
+    if (!reasons.isEmpty() && footprint.mayMeetBadRow() && !Doubts.upsets(action, reasons)) {
+      step.directions.flags.add(Directions.Flag.ALONE_IN_DOUBT);
     }
     boolean ownStamp = action.loose || footprint.effects.isExclusive();
     boolean covered = action.transaction.oneSnapshot && footprint.needs.isEmpty();

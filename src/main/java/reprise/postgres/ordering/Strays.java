@@ -1,6 +1,5 @@
 package reprise.postgres.ordering;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -10,9 +9,9 @@ import reprise.postgres.objects.Schema;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.rows.Edit;
-import reprise.postgres.rows.RowChange;
 import reprise.postgres.rows.RowIndex;
 import reprise.postgres.rows.RowUse;
+import reprise.postgres.text.AccessMode;
 import reprise.postgres.text.Verb;
 
 /**
@@ -20,8 +19,6 @@ import reprise.postgres.text.Verb;
  * their rows. Each takes all its locks where it committed.
  */
 final class Strays {
-  private static final int STEP_CHARACTERS = 256 << 10;
-
   /** {@code steps} holds the {@link Edit}s of each. */
   record Stray(Transaction transaction, List<byte[]> steps) {}
 
@@ -57,14 +54,15 @@ final class Strays {
       ledger.unapplied.put(xid, commit.describe() + " " + obstacle + ",");
       return Optional.empty();
     }
-    var stray = new Stray(transaction(commit), steps(commit.changes()));
+    var stray = new Stray(transaction(commit), Edit.inSteps(commit.changes(), index.keys));
     first = transactions++ == 0 ? commit.describe() : first;
     commit.changes().forEach(change -> tables.add(change.table()));
     return Optional.of(stray);
   }
 
   RowUse use(boolean mends) {
-    return new RowUse(transactions, List.copyOf(tables), first, mends, ledger.drops());
+    return new RowUse(
+        transactions, List.copyOf(tables), first, mends, ledger.drops(), ledger.lockedUnseen());
   }
 
   private Transaction transaction(RowIndex.Commit commit) {
@@ -75,27 +73,11 @@ final class Strays {
     transaction.closing = commit.micros();
     transaction.committed = true;
     transaction.block = true;
+    transaction.accessMode = AccessMode.READ_WRITE;
     transaction.stray = true;
     transaction.actions.add(
         new Action(transaction, call, objects.footprint(commit.changes(), call), Verb.DATA));
     transaction.complete();
     return transaction;
-  }
-
-  private List<byte[]> steps(List<RowChange> changes) {
-    var encoded = new ArrayList<byte[]>();
-    var edits = new ArrayList<Edit>();
-    long size = 0;
-    for (RowChange change : changes) {
-      if (size >= STEP_CHARACTERS) {
-        encoded.add(Edit.encode(edits));
-        edits.clear();
-        size = 0;
-      }
-      edits.add(Edit.of(change, index.keys));
-      size += change.size();
-    }
-    encoded.add(Edit.encode(edits));
-    return encoded;
   }
 }

@@ -4,6 +4,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import reprise.postgres.objects.Effects;
 import reprise.postgres.objects.Footprint;
+import reprise.postgres.objects.Schema;
 import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
 
@@ -35,11 +36,19 @@ final class UnreplayedCommands {
           "grant revoke owner owned policy role authorization server tablespace default_tablespace"
               + " temp_tablespaces session_authorization");
 
+  private final UnreplayedIndexes indexes;
   private boolean objectsDiffer;
 
-  /** Whether a statement may name a role, a tablespace or a server that a replay has otherwise. */
-  boolean mayNameTheirObjects(Action action) {
+  UnreplayedCommands(Schema schema) {
+    indexes = new UnreplayedIndexes(schema);
+  }
+
+  /** Whether a statement may meet a role, tablespace, server or index that a replay lacks. */
+  boolean mayMeetTheirObjects(Action action) {
     Footprint footprint = action.footprint;
+    if (indexes.mayActOnOne(action) || indexes.mayReject(action)) {
+      return true;
+    }
     return objectsDiffer
         && (mayActOnOne(action)
             || footprint.dependsOnUser()
@@ -54,7 +63,7 @@ final class UnreplayedCommands {
     }
     if (action.verb == Verb.UNREPLAYED) {
       String words = action.call.statement.text();
-      boolean harmless = HARMLESS.matcher(words).matches();
+      boolean harmless = HARMLESS.matcher(words).matches() || indexes.take(Tokens.of(words));
       objectsDiffer |= !harmless;
       return !harmless && !MAKES_OR_DROPS.matcher(words).matches();
     }
@@ -62,7 +71,7 @@ final class UnreplayedCommands {
       objectsDiffer |= effects.commandsServer();
       return action.verb == Verb.SCHEMA || effects.commandsServer();
     }
-    return objectsDiffer && mayActOnOne(action);
+    return (objectsDiffer && mayActOnOne(action)) || indexes.mayActOnOne(action);
   }
 
   /** Whether it failed, and may have left an invalid index or a half-detached partition. */

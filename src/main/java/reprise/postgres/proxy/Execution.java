@@ -181,7 +181,10 @@ final class Execution {
     }
     executed = true;
     probeIfFirstToTakeASnapshot(piece);
-    draws = rules.isProbed() && !rules.mustComeFirst() ? new Draws(shape.sequences()) : Draws.NONE;
+    draws =
+        rules.isProbed() && !rules.mustComeFirst()
+            ? new Draws(tap.temporaryDraws.around(shape, tap.recording.shapes))
+            : Draws.NONE;
     draws.probeBefore(tap.probes, failed(piece));
     if (rules.isProbed() && rules.mustComeFirst()) {
       tap.probes.markTransaction(failed(piece));

@@ -16,7 +16,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import reprise.capture.Captures;
+import reprise.capture.Lease;
 import reprise.gateway.FrontDoor;
 import reprise.gateway.Incarnation;
 import reprise.gateway.Seat;
@@ -281,7 +281,7 @@ public final class Proxy implements FrontDoor.Service {
       LOG.info("recording into {}", start.folder());
       recording = new RawWriter(env, vault, start, stream(start.folder()));
       shareOut(new Recording.Shared(survey, recording.clock), recording, Worker::record);
-      watchForMissedStop(recording);
+      watchForMissedStop(recording, new Lease(env, vault, start.folder()));
     }
     return Done.DONE;
   }
@@ -300,20 +300,20 @@ public final class Proxy implements FrontDoor.Service {
     return Done.DONE;
   }
 
-  /** A gateway that was away at the stop would otherwise record for ever, and refuse any start. */
-  private void watchForMissedStop(RawWriter mine) {
+  /** After a missed stop or a killed start, it would otherwise record for ever. */
+  private void watchForMissedStop(RawWriter mine, Lease lease) {
     env.schedule(
         ASK_IF_STOPPED,
         () -> {
           if (mine.equals(recording)) {
-            new Captures(env, vault)
-                .isRecording(mine.folder)
+            lease
+                .holds()
                 .whenComplete(
                     (goesOn, error) -> {
                       if (error == null && !goesOn) {
                         abandon(mine.folder);
                       }
-                      watchForMissedStop(mine);
+                      watchForMissedStop(mine, lease);
                     });
           }
         });

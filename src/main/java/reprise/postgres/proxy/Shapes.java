@@ -148,7 +148,7 @@ final class Shapes {
     if (shape == null) {
       Tokens tokens = Tokens.of(text);
       Verb verb = Verb.of(tokens);
-      boolean draws = verb.isProbed() && verb != Verb.SCHEMA && !peeks(tokens);
+      boolean draws = verb.isProbed() && verb != Verb.SCHEMA;
       boolean mayCommit =
           tokens.isAny(0, Set.of("call", "do")) && Hints.mayCommit(tokens, hints.atomic());
       boolean secret = Outside.mayHoldPassword(tokens, hints.outgoing());
@@ -156,7 +156,7 @@ final class Shapes {
           new Shape(
               tokens,
               verb,
-              draws ? sequences(tokens) : List.of(),
+              draws ? drawsIn(tokens) : List.of(),
               mayCommit,
               Hints.mayDeallocate(text, hints.deallocating())
                   || (tokens.is(0, "execute") && !hints.deallocating().isEmpty()),
@@ -184,7 +184,12 @@ final class Shapes {
             .anyMatch(i -> sql.isAny(i, WRITES) && sql.isAny(i - 1, AROUND_A_CTE));
   }
 
-  private boolean peeks(Tokens sql) {
+  /** The sequences that may be probed around code. */
+  List<Long> drawsIn(Tokens code) {
+    return peeks(code) ? List.of() : sequences(code);
+  }
+
+  boolean peeks(Tokens sql) {
     return IntStream.range(0, sql.size())
         .anyMatch(
             i ->

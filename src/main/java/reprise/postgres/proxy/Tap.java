@@ -40,6 +40,7 @@ final class Tap {
   final Diary diary;
   final Secrets secrets;
   final Batch batch = new Batch(this);
+  final TemporaryDraws temporaryDraws = new TemporaryDraws();
   final ReportedSettings reported;
 
   /** The query whose snapshot is being pinned. */

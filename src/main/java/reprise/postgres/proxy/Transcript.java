@@ -22,6 +22,7 @@ import reprise.sqltext.Template;
 
 /** What a record keeps of a statement's text, its data and its result. */
 final class Transcript {
+  private static final Set<String> AFTER_NAME = Tokens.words("( using restrict ;");
   private static final Set<String> OF_PASSWORDS =
       Tokens.words("with encrypted password null valid until");
 
@@ -105,6 +106,9 @@ final class Transcript {
     exchange.set(Exchange.Flag.FOREIGN_TEXT, prepared.sql.foreign());
     exchange.set(Exchange.Flag.PREPARED, prepared.named);
     exchange.set(Exchange.Flag.NEWLY_PREPARED, prepared.named && !prepared.recorded);
+    exchange.set(
+        Exchange.Flag.EXTENDED,
+        template == null && !prepared.named && exchange.arguments.isEmpty());
     prepared.recorded = true;
     // The server holds a named statement to its first columns, except for an EXECUTE.
     exchange.set(
@@ -137,8 +141,14 @@ final class Transcript {
     copied = null;
   }
 
-  /** They tell if later requests may depend on the command, which none does on a new password. */
+  /**
+   * They tell if later requests may depend on the command, which none does on a new password. Those
+   * of a command on an index go on to the name of its table, or to its own.
+   */
   private static String firstWords(Tokens sql) {
+    if (sql.slice(1, 4).has("index", "concurrently")) {
+      return sql.slice(0, sql.find(0, AFTER_NAME)).canonical();
+    }
     boolean setsOnlyPassword =
         (sql.is(0, "alter", "role") || sql.is(0, "alter", "user"))
             && IntStream.range(3, sql.size())

@@ -93,7 +93,9 @@ public final class Exchange {
     /** Its strings and arguments were left out, and it is never replayed. */
     BLANKED,
     /** Its record has the names of its columns, which those of release 0.1.0 lack. */
-    DESCRIBED
+    DESCRIBED,
+    /** It came in the extended protocol, with no name or parameter to show that. */
+    EXTENDED
   }
 
   /**

@@ -30,19 +30,19 @@ final class AsRestored {
   /** As the restore left them. */
   final Definitions original;
 
-  private final Database database;
+  final Database database;
 
   /** By kind and ID, those that have been made, altered or dropped since the restore. */
   private final Map<List<String>, Definition> changed = new HashMap<>();
 
   AsRestored(Database database) {
     this.database = database;
-    if (database.text("SELECT to_regclass('reprise.restored_settings')").isEmpty()) {
+    if (database.text("SELECT to_regclass('reprise.restored_definitions')").isEmpty()) {
       throw Failure.refused(
           database.url() + " was restored by an earlier release: restore it again");
     }
     var restored = new HashSet<Definition>();
-    for (List<String> row : database.rows("TABLE reprise.restored_code")) {
+    for (List<String> row : database.rows("TABLE reprise.restored_definitions")) {
       restored.add(new Definition(row.get(0), row.get(1), row.get(2), row.get(3)));
     }
     restored.forEach(it -> changed.put(key(it), it));
@@ -60,7 +60,7 @@ final class AsRestored {
         """
         BEGIN READ WRITE;
         CREATE TABLE reprise.restored_logins AS %s;
-        CREATE TABLE reprise.restored_code (kind text, id text, name text, definition text);
+        CREATE TABLE reprise.restored_definitions (kind text, id text, name text, definition text);
         CREATE TABLE reprise.restored_settings AS SELECT setrole, split_part(setting, '=', 1) AS name
           FROM pg_db_role_setting, unnest(setconfig) AS setting WHERE setdatabase = 0;
         CREATE TABLE reprise.left_out (what text)
@@ -70,6 +70,7 @@ final class AsRestored {
     leftOut.forEach(
         what -> database.rows("INSERT INTO reprise.left_out VALUES (?) RETURNING 1", what));
     Positions.keep(database);
+    Authentication.keep(database);
     database.execute("COMMIT");
   }
 
@@ -79,6 +80,15 @@ final class AsRestored {
         .rows("SELECT rolname, name FROM reprise.restored_settings JOIN pg_roles ON oid = setrole")
         .stream()
         .collect(groupingBy(List::getFirst, mapping(List::getLast, toList())));
+  }
+
+  /** Those that a new definition may take over from the server's own. */
+  List<String> builtInNames() {
+    return database.column(
+        """
+        SELECT proname FROM pg_proc WHERE oid < 16384 UNION SELECT oprname FROM pg_operator WHERE oid < 16384
+        UNION SELECT typname FROM pg_type WHERE oid < 16384
+        """);
   }
 
   List<String> leftOut() {
@@ -130,7 +140,7 @@ final class AsRestored {
 
   private static void note(Database database, List<Definition> definitions) {
     database.rows(
-        "INSERT INTO reprise.restored_code SELECT * FROM unnest(?, ?, ?, ?) RETURNING 1",
+        "INSERT INTO reprise.restored_definitions SELECT * FROM unnest(?, ?, ?, ?) RETURNING 1",
         definitions.stream().map(Definition::kind).toArray(String[]::new),
         definitions.stream().map(Definition::id).toArray(String[]::new),
         definitions.stream().map(Definition::name).toArray(String[]::new),

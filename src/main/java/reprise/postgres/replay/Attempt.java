@@ -10,13 +10,16 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import reprise.model.Codec;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.model.Json;
 import reprise.model.Outcome;
 import reprise.model.Statement;
+import reprise.plan.format.Step;
 import reprise.postgres.base.Beginning;
+import reprise.postgres.cuts.Crossing;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.objects.ChangedCode;
 import reprise.postgres.raw.CopyData;
@@ -28,6 +31,7 @@ import reprise.postgres.server.ServerUrl;
 import reprise.postgres.text.DatabaseName;
 import reprise.replay.ReplayBackend;
 import reprise.run.Runs;
+import reprise.run.Slice;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Method;
@@ -56,6 +60,7 @@ public final class Attempt implements ReplayBackend.Sessions {
    * @param unlike what no restore has as production had, unless a run has shown it to be harmless
    * @param unchanged whether the run restored the base itself, on production's version and settings
    * @param onControl whether the database is on the control server
+   * @param slice null in a whole replay
    */
   record Ticket(
       String database,
@@ -76,9 +81,11 @@ public final class Attempt implements ReplayBackend.Sessions {
       Untested untested,
       ChangedRules changedRules,
       DatabaseName databaseName,
+      BorrowedRoles.Terms borrowed,
       Boolean unchanged,
       Boolean unordered,
-      Boolean onControl) {
+      Boolean onControl,
+      @Nullable Slice slice) {
     /** A run that an earlier release began has only the first four. */
     Ticket {
       defaults = Objects.requireNonNullElse(defaults, Map.of());
@@ -97,6 +104,7 @@ public final class Attempt implements ReplayBackend.Sessions {
       overrides = Objects.requireNonNullElse(overrides, Overrides.NONE);
       untested = Objects.requireNonNullElse(untested, Untested.NONE);
       changedRules = Objects.requireNonNullElse(changedRules, ChangedRules.NONE);
+      borrowed = Objects.requireNonNullElse(borrowed, BorrowedRoles.Terms.NONE);
       databaseName = Objects.requireNonNullElse(databaseName, DatabaseName.UNKNOWN);
     }
 
@@ -110,10 +118,12 @@ public final class Attempt implements ReplayBackend.Sessions {
   }
 
   final Ticket ticket;
+  final Divergence divergence;
 
   /** Complete before any session has logged in. */
   private final CompletableFuture<Optional<Migration>> migration;
 
+  private final @Nullable CompletableFuture<Crossing> crossing;
   private final Env env;
   private final Vault vault;
   private final Login login;
@@ -121,6 +131,7 @@ public final class Attempt implements ReplayBackend.Sessions {
   private final Outages outages;
   private final Runs runs;
   private final Races races;
+  private final BorrowedRoles borrowedRoles;
   private final Set<String> remarks = new HashSet<>();
   private final Watchdog watchdog;
   private final Set<ReplaySession> sessions = new LinkedHashSet<>();
@@ -142,6 +153,8 @@ public final class Attempt implements ReplayBackend.Sessions {
     outages = new Outages(env);
     runs = new Runs(env, vault);
     races = new Races(runs, ticket.run);
+    divergence = new Divergence(this, outages, runs, vault);
+    borrowedRoles = new BorrowedRoles(ticket.borrowed, runs, ticket.run);
     ServerUrl restored = url.withDatabase(ticket.database);
     watchdog =
         new Watchdog(
@@ -155,6 +168,10 @@ public final class Attempt implements ReplayBackend.Sessions {
             ? outages.outlast(
                 Outages.RECORDERS, () -> env.offload(() -> Optional.of(migrationFor(restored))))
             : CompletableFuture.completedFuture(Optional.empty());
+    crossing =
+        ticket.slice == null
+            ? null
+            : outages.outlast(Outages.SERVER, () -> env.offload(() -> Crossing.read(restored)));
   }
 
   private Migration migrationFor(ServerUrl restored) {
@@ -181,6 +198,12 @@ public final class Attempt implements ReplayBackend.Sessions {
 
   @Override
   public ReplayBackend.Session open(long session) {
+    return ticket.slice == null || crossing == null
+        ? newSession()
+        : new SliceSession(this, session, ticket.slice, crossing);
+  }
+
+  ReplaySession newSession() {
     var opened = new ReplaySession(this, env);
     sessions.add(opened);
     return opened;
@@ -226,6 +249,13 @@ public final class Attempt implements ReplayBackend.Sessions {
     return race == Directions.Race.NONE || ticket.racesSettled
         ? CompletableFuture.completedFuture(outcome)
         : outages.outlast(Outages.RECORDERS, () -> races.judge(race, expected, outcome));
+  }
+
+  CompletableFuture<Outcome> judgeLogin(
+      Step.Work work, Directions.Action action, String text, Outcome outcome) {
+    return borrowedRoles.isNeeded()
+        ? outages.outlast(Outages.RECORDERS, () -> borrowedRoles.judge(work, action, text, outcome))
+        : CompletableFuture.completedFuture(outcome);
   }
 
   /** Saves a difference for the verdict's reason, unless that has enough of them. */

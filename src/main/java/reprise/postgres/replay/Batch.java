@@ -33,6 +33,9 @@ final class Batch {
   /** Whether it waits for locks only briefly. */
   final boolean brief;
 
+  /** Whether it is the replay's own work, which no client's timeout or latency covers. */
+  boolean own;
+
   /** How long the server has been on it, in the watchdog's ticks. */
   long ageMillis;
 

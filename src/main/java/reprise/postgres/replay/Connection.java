@@ -186,6 +186,14 @@ final class Connection implements Wire.Handler {
     return batch;
   }
 
+  /** Ends a batch of the replay's own work. A brief lock timeout stays in force for the next. */
+  Batch finishOwn(Pipe.Listener listener, boolean staysBrief) {
+    Batch batch = finish(listener);
+    batch.own = true;
+    brief = staysBrief;
+    return batch;
+  }
+
   /** A whole batch in the simple protocol, which costs the server less. */
   Batch query(Sql sql, Pipe.Listener listener) {
     Batch batch = expect();

@@ -1,14 +1,53 @@
 package reprise.postgres.replay;
 
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
 import reprise.model.Failure;
 import reprise.postgres.base.Beginning;
+import reprise.postgres.base.ServerSettings;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.ServerUrl;
 import reprise.runtime.Cluster;
 
 /** What a server must be to serve as the control. One that shares a change would excuse it. */
 public final class ControlServer {
+  private static final int MAX_NAMED = 10;
+
+  /**
+   * The settings that cannot alter a result: where a server is, whom it lets in, what it logs and
+   * counts, how it caches, writes and copies its data, and when it cleans up.
+   */
+  private static final Pattern HARMLESS =
+      Pattern.compile(
+          "(log|debug|trace|track|syslog|ssl|tcp|unix_socket|bonjour|krb|gss|wal|archive|recovery"
+              + "|restore|primary|synchronous|checkpoint|bgwriter|vacuum|autovacuum|hot_standby"
+              + "|max_standby|huge_page|io|pg_stat_statements|auto_explain|rds|cloudsql|azure)([_.].*)?"
+              + "|.*_(file|directory|io_concurrency|flush_after|wal_size|wal_senders|buffers"
+              + "|replication_slots|workers_per_subscription)"
+              + "|port|listen_addresses|cluster_name|application_name|event_source|logging_collector"
+              + "|max_connections|superuser_reserved_connections|authentication_timeout"
+              + "|password_encryption|fsync|full_page_writes|commit_delay|commit_siblings"
+              + "|max_slot_wal_keep_size|max_logical_replication_workers|logical_decoding_work_mem"
+              + "|client_encoding|deadlock_timeout|update_process_title|compute_query_id");
+
+  /** Those that no session can change, and that the capture therefore lacks. */
+  private static final String FIXED_SETTINGS =
+      "SELECT name, setting FROM pg_settings WHERE context IN ('postmaster', 'sighup')";
+
+  /** The versions of the code that a database uses and that a restore does not copy. */
+  private static final String LIBRARIES =
+      """
+      SELECT 'the extension ' || extname, extversion FROM pg_extension
+      UNION ALL
+      SELECT 'the collation ' || collname, coalesce(pg_collation_actual_version(oid), '')
+      FROM pg_collation WHERE oid IN (SELECT attcollation FROM pg_attribute)
+        OR translate(lower(collcollate), '-', '') = (SELECT translate(lower(datcollate), '-', '')
+          FROM pg_database WHERE datname = current_database())
+      """;
+
   private ControlServer() {}
 
   public static Optional<ServerUrl> urlOf(Cluster cluster) {
@@ -30,6 +69,45 @@ public final class ControlServer {
             "the control runs PostgreSQL %s, and production runs %s"
                 .formatted(name(version(control)), name(version(production))));
       }
+    }
+  }
+
+  /** Refused unless it has production's settings. A limit that it lacked would excuse an error. */
+  static void requireSettingsOf(Beginning capture, ServerUrl productionUrl, Database control) {
+    try (var production = new Database(productionUrl)) {
+      Map<String, String> wanted = read(production, FIXED_SETTINGS);
+      wanted.putAll(capture.shell().server());
+      // The restored database has these as its own.
+      capture.shell().settings().forEach(setting -> wanted.remove(setting.getFirst()));
+      wanted.keySet().removeIf(HARMLESS.asMatchPredicate());
+      Map<String, String> found = read(control, FIXED_SETTINGS);
+      found.putAll(ServerSettings.of(control.url()));
+      requireSame(wanted, found);
+    }
+  }
+
+  /** Refused unless its restored database has production's extensions and collations. */
+  static void requireLibrariesOf(ServerUrl productionUrl, Database restored) {
+    try (var production = new Database(productionUrl)) {
+      requireSame(read(production, LIBRARIES), read(restored, LIBRARIES));
+    }
+  }
+
+  private static Map<String, String> read(Database database, String query) {
+    var values = new TreeMap<String, String>();
+    database.rows(query).forEach(row -> values.put(row.get(0), row.get(1)));
+    return values;
+  }
+
+  /** Names only, since a value may be a secret. Some are hidden from all but superusers. */
+  private static void requireSame(Map<String, String> wanted, Map<String, String> found) {
+    List<String> differing =
+        wanted.keySet().stream()
+            .filter(name -> found.containsKey(name) && !found.get(name).equals(wanted.get(name)))
+            .limit(MAX_NAMED)
+            .toList();
+    if (!differing.isEmpty()) {
+      throw Failure.refused("it differs from production in " + String.join(", ", differing));
     }
   }
 

@@ -7,11 +7,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.base.Beginning;
 import reprise.postgres.base.Needs;
+import reprise.postgres.base.Restore;
 import reprise.postgres.base.ServerSettings;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.server.Database;
@@ -33,15 +35,18 @@ final class Defaults {
 
   private static final String RESTRICTED =
       "SELECT name FROM pg_settings WHERE context ^@ 'superuser'";
+  private static final String MEMBERSHIP =
+      "SELECT FROM pg_roles WHERE pg_has_role(?::name, oid, 'MEMBER') AND rolname = ?";
   private static final String EVERYONE = "";
 
   /** One role's value of a setting, on production and in the test database, where it is known. */
   private record Default(String whose, @Nullable String before, @Nullable String after) {}
 
-  private final Beginning beginning;
+  final Beginning beginning;
   final Catalog production;
   final Catalog test;
   private final Map<String, List<String>> restored;
+  private final List<String> leftOut;
   private final Map<String, String> testServer;
 
   /** The settings that the test URL's user may not give a session. */
@@ -50,10 +55,11 @@ final class Defaults {
   /** Whether a session can only take this user's role, and not become that user. */
   private final Predicate<String> borrows;
 
-  /** {@code restored} is as {@link AsRestored#roleSettings} gives it. */
-  Defaults(
-      Beginning beginning, Database database, Catalog test, Map<String, List<String>> restored) {
-    this.restored = restored;
+  private final BiPredicate<String, String> isMember;
+
+  Defaults(Beginning beginning, Database database, Catalog test, AsRestored asRestored) {
+    restored = asRestored.roleSettings();
+    leftOut = asRestored.leftOut();
     this.beginning = beginning;
     this.test = test;
     production = beginning.moment().catalog();
@@ -61,6 +67,7 @@ final class Defaults {
     boolean superuser = database.isSuperuser();
     restricted = superuser ? List.of() : database.column(RESTRICTED);
     borrows = role -> !superuser && !role.equals(test.user()) && database.mayActAs(role);
+    isMember = (user, role) -> !database.rows(MEMBERSHIP, user, role).isEmpty();
   }
 
   /**
@@ -76,13 +83,22 @@ final class Defaults {
         startup.put(name, Objects.requireNonNullElse(plain, ""));
       }
     }
+    // Only a superuser may give a database a custom setting, but anyone may give a session one.
+    of(production, EVERYONE).entrySet().stream()
+        .filter(it -> it.getKey().contains(".") && leftOut.contains(Restore.SETTING + it.getKey()))
+        .forEach(
+            it ->
+                startup.put(
+                    it.getKey(), of(test, EVERYONE).getOrDefault(it.getKey(), it.getValue())));
     ClientTimeouts.NAMES.stream()
         .filter(name -> plain(name) != null)
         .forEach(name -> startup.put(name, Objects.requireNonNull(plain(name))));
     startup.putAll(own(role));
     restricted.forEach(startup::remove);
     if (borrows.test(role)) {
-      startup.putIfAbsent("role", role);
+      // A login ignores a default role that its user lacks.
+      startup.compute(
+          "role", (_, given) -> given != null && isMember.test(role, given) ? given : role);
       startup.put(BORROWED, role);
     }
     return startup;
@@ -135,6 +151,19 @@ final class Defaults {
     return List.copyOf(changed);
   }
 
+  /** Each changed default that decides which of the server's messages clients get, in words. */
+  List<String> messageLevels(Needs needs) {
+    return forEachRole("client_min_messages", needs).stream()
+        .filter(
+            it -> it.before != null && it.after != null && !it.before.equalsIgnoreCase(it.after))
+        .map(
+            it ->
+                "%s is %s and was %s, and a replay compares few of the server's messages"
+                    .formatted(it.whose, it.after, it.before))
+        .distinct()
+        .toList();
+  }
+
   private List<Default> forEachRole(String name, Needs needs) {
     String common =
         of(production, EVERYONE).getOrDefault(name, beginning.shell().server().get(name));
@@ -168,7 +197,13 @@ final class Defaults {
     after.keySet().retainAll(before.keySet());
     before.putAll(of(production, EVERYONE));
     after.putAll(of(test, EVERYONE));
-    after.entrySet().removeIf(it -> it.getValue().equalsIgnoreCase(before.get(it.getKey())));
+    after
+        .entrySet()
+        .removeIf(
+            it ->
+                before.containsKey(it.getKey())
+                    && Reported.areAlike(
+                        it.getKey(), before.getOrDefault(it.getKey(), ""), it.getValue()));
     var differences = new ArrayList<String>();
     after.forEach((name, value) -> differences.add(name + isNow(name, value)));
     for (String role : roles(users)) {

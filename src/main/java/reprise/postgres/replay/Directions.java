@@ -75,7 +75,20 @@ public final class Directions {
     /** It had no effect, and is all of its transaction. */
     LONE_READ,
     /** Another result may mean that it has locked other rows, so its last try is then undone. */
-    CHOOSES_ROWS
+    CHOOSES_ROWS,
+    /** It is mended, and must write just as many rows as in production, in all its tables. */
+    COUNTS_WRITES,
+    /**
+     * It gave up an insert while others raced it. The server counts such a row as written, so the
+     * same result from any try has to do.
+     */
+    GAVE_UP_INSERT,
+    /** It may meet a bad row, and its doubts are not such as put its transaction in doubt too. */
+    ALONE_IN_DOUBT,
+    /** It is mended, and depends on a write that raced. Its result is in doubt anyway. */
+    MENDED_AFTER_RACE,
+    /** As {@link Exchange.Flag#EXTENDED}. */
+    EXTENDED
   }
 
   /** What a step has to do with writes that raced with commits in production. */
@@ -89,10 +102,24 @@ public final class Directions {
     AFTER
   }
 
+  /** What chance can do to the result of a step that is in doubt. */
+  public enum ChanceReach {
+    ANYWHERE,
+    /** No source of it is known, but code that cannot be followed may have one. */
+    MAY_HIDE,
+    /** It reaches only {@link #chanceColumns}. */
+    IN_ITS_COLUMNS
+  }
+
   /** A savepoint that lets a doomed transaction give up its locks and keep its snapshot. */
   public static final String GUARD = "reprise_guard";
 
-  private static final Set<Flag> DESCRIPTIVE = EnumSet.of(Flag.FOREIGN_TEXT, Flag.REPEATABLE);
+  private static final Set<Flag> OF_SIMPLE_QUERIES =
+      EnumSet.of(
+          Flag.FOREIGN_TEXT,
+          Flag.REPEATABLE,
+          Flag.BEGIN_READ_COMMITTED,
+          Flag.BEGIN_REPEATABLE_READ);
 
   /** The first byte, which no directions of formats 1 to 3 start with. */
   private static final byte MARK = 0x0E;
@@ -126,7 +153,9 @@ public final class Directions {
               (d, v) -> d.describedParameters = v)
           .with(Codecs.listOf(Codec.STRING), d -> d.warnings, (d, v) -> d.warnings = v)
           .with(Codec.BYTES, d -> d.edits, (d, v) -> d.edits = v)
-          .with(Codecs.listOf(Codec.STRING), d -> d.writtenTables, (d, v) -> d.writtenTables = v);
+          .with(Codecs.listOf(Codec.STRING), d -> d.writtenTables, (d, v) -> d.writtenTables = v)
+          .with(Codecs.oneOf(ChanceReach.class), d -> d.chance, (d, v) -> d.chance = v)
+          .with(Codecs.listOf(Codecs.NATURAL), d -> d.chanceColumns, (d, v) -> d.chanceColumns = v);
 
   public Action action;
   public Race race = Race.NONE;
@@ -190,6 +219,9 @@ public final class Directions {
   /** If its last try is to be mended with those, all tables that it may write. */
   public List<String> writtenTables = List.of();
 
+  public ChanceReach chance = ChanceReach.ANYWHERE;
+  public List<Integer> chanceColumns = List.of();
+
   public Directions(Action action) {
     this.action = action;
   }
@@ -232,10 +264,10 @@ public final class Directions {
     return action == Action.NOTHING && flags.isEmpty() && rollBackTo.isEmpty();
   }
 
-  /** Whether the statement runs whole and unprepared, with nothing before or after it. */
+  /** Whether the statement runs whole and unprepared, with at most a BEGIN before it. */
   boolean onlyRuns() {
     return action == Action.RUN
-        && DESCRIPTIVE.containsAll(flags)
+        && OF_SIMPLE_QUERIES.containsAll(flags)
         && rollBackTo.isEmpty()
         && now == 0
         && rowLimit == 0

@@ -5,11 +5,16 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import reprise.capture.CaptureSource;
 import reprise.capture.Manifest;
+import reprise.model.TableDigests;
 import reprise.model.Touch;
 import reprise.postgres.base.Beginning;
 import reprise.postgres.base.End;
@@ -20,8 +25,11 @@ import reprise.postgres.objects.Catalog;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.OffLoop;
 import reprise.replay.TestDatabase.FinalState;
+import reprise.run.Baselines;
 import reprise.run.Finding;
 import reprise.run.Runs;
+import reprise.run.StatementName;
+import reprise.run.Undecidable;
 import reprise.vault.Vault;
 
 /** Ends a run on the test database, off the loop. */
@@ -32,13 +40,18 @@ record Finish(
     Attempt.Ticket ticket,
     Notifications notifications) {
   FinalState finalState(Database database) {
+    return finalState(database, Objects.requireNonNull(capture.closing()).digests(), _ -> true);
+  }
+
+  /** {@code commits} tells the IDs of production's transactions that the run has. */
+  FinalState finalState(Database database, TableDigests expected, LongPredicate commits) {
     CaptureSource.Closing closing = Objects.requireNonNull(capture.closing());
     Catalog catalog = Catalog.read(database);
-    Format format = Beginning.read(loop, vault, capture.folder()).format();
+    Format format = format();
     Catalog last =
         format.hasEnd() ? End.read(loop, vault, capture.folder()).moment().catalog() : catalog;
     var layout = new Layout(last, catalog);
-    var contents = new Contents(database, closing.digests(), layout, ticket.added());
+    var contents = new Contents(database, expected, layout, ticket.added());
     contents.excuseStaleViews(capture.opening().digests());
     var notes = new ArrayList<>(format.caveat());
     var doubtful = new ArrayList<>(contents.views());
@@ -46,7 +59,7 @@ record Finish(
     if (!ticket.racesSettled() && foreignWrites == 0) {
       Needs needs = Needs.read(loop, vault, capture.folder());
       List<String> raced = needs.racedTables();
-      List<String> differing = closing.digests().differences(contents.digests());
+      List<String> differing = expected.differences(contents.digests());
       var races = new Races(new Runs(loop.env(), vault), ticket.run());
       boolean alike =
           differing.stream().noneMatch(it -> covers(raced, it) && !isInDoubt(closing, it));
@@ -62,9 +75,25 @@ record Finish(
       }
     }
     RowFindings rows = rowFindings(database, doubtful);
-    rows.compareRows(closing.digests().differences(contents.digests()));
+    rows.compareRows(expected.differences(contents.digests()), commits);
     rows.overwritten.forEach(table -> contents.addDifference(table + " before it was overwritten"));
     notes.addAll(rows.notes);
+    if (rows.diverged) {
+      doubtful.add(Touch.EVERY_TABLE);
+    }
+    List<String> unexplained =
+        expected.differences(contents.digests()).stream()
+            .filter(table -> !covers(doubtful, table) && !isInDoubt(closing, table))
+            .toList();
+    var lessons = new Lessons(loop, new Runs(loop.env(), vault), ticket);
+    if (unexplained.isEmpty()
+        && foreignWrites == 0
+        && rows.doubt.isEmpty()
+        && !rows.diverged
+        && firstMismatch().isEmpty()) {
+      lessons.noteClean();
+    }
+    lessons.addDoubts(unexplained, doubtful, notes);
     if (!ticket.added().isEmpty()) {
       notes.add(
           "Added since the restore, and not compared: "
@@ -76,6 +105,7 @@ record Finish(
     }
     var positions = new Positions(database, ticket.run());
     loop.call(() -> vault.get(capture.folder(), Sequences.KEY))
+        .filter(_ -> ticket.slice() == null)
         .map(Sequences.CODEC::decode)
         .ifPresent(
             sequences -> {
@@ -89,13 +119,15 @@ record Finish(
     if (!ticket.changes().isEmpty()) {
       notes.add("Unlike on production, " + String.join("; ", ticket.changes()) + ".");
     }
+    String untested = untested(positions, rows, last, catalog);
+    notes.addAll(notifications.notes());
     return new FinalState(
         contents.digests(),
         foreignWrites,
         doubtful,
         String.join(" ", notes),
         doubt(rows),
-        untested(positions, rows, last, catalog));
+        untested);
   }
 
   private RowFindings rowFindings(Database database, List<String> doubtful) {
@@ -131,11 +163,20 @@ record Finish(
         .orElseGet(() -> rows.doubt.isEmpty() ? doubtAboutRestore() : rows.doubt);
   }
 
+  private Format format() {
+    return Beginning.read(loop, vault, capture.folder()).format();
+  }
+
   private String doubtAboutRestore() {
+    if (format().needsMigration()
+        && !loop.call(new Baselines(new Runs(loop.env(), vault), capture.folder())::anyClean)) {
+      return "an earlier release's order of requests may be why the replay differs. "
+          + Baselines.ADVICE;
+    }
     return ticket.unlike().isEmpty()
         ? ""
-        : "a restore cannot copy %s, which may be why the replay differs. A consistent replay without --no-restore would settle that"
-            .formatted(String.join(", or ", ticket.unlike()));
+        : "a restore cannot copy %s, which may be why the replay differs. %s"
+            .formatted(String.join(", or ", ticket.unlike()), Baselines.ADVICE);
   }
 
   private String untested(Positions positions, RowFindings rows, Catalog production, Catalog test) {
@@ -145,16 +186,34 @@ record Finish(
       // It decides which triggers fire.
       test.relations().forEach(table -> changed.add(table.name()));
     }
-    untested.addAll(notifications.findings(production, test, changed));
+    Map<String, Set<String>> chance = Needs.read(loop, vault, capture.folder()).chanceChannels();
+    untested.addAll(notifications.findings(production, test, changed, chance, wasUndecidable()));
     if (!ticket.changedDefaults().isEmpty()) {
       untested.addFirst(
           "the changed defaults of %s ran, but their values were replaced by production's and not compared"
               .formatted(String.join(", ", ticket.changedDefaults())));
     }
     untested.addAll(ticket.overrides().untested());
+    untested.addAll(ticket.borrowed().untested());
     untested.addAll(rows.untested);
+    if (format().needsMigration()) {
+      ticket
+          .untested()
+          .reach()
+          .fromAnywhere()
+          .ifPresent(
+              it -> untested.add("the capture is too old to vouch for these changes: " + it));
+    }
     untested.addAll(loop.call(() -> new Runs(loop.env(), vault).remarks(ticket.run())));
     return String.join("; ", untested);
+  }
+
+  private Predicate<String> wasUndecidable() {
+    var all =
+        new Undecidable(
+            loop.call(() -> new Runs(loop.env(), vault).undecidableGroups(ticket.run())),
+            List.of());
+    return text -> all.countOf(Set.of(StatementName.of(text))) > 0;
   }
 
   private static boolean isInDoubt(CaptureSource.Closing closing, String table) {

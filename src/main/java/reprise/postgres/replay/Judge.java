@@ -119,7 +119,6 @@ final class Judge {
     if (directions.action == Directions.Action.FAIL) {
       return completedFuture(judgeInterrupted(outcome));
     }
-    BorrowedRoles.requireSameUser(attempt.ticket, position, text, work.expected(), outcome);
     boolean differs = !outcome.sameResultAs(work.expected());
     Outcome judged = differs && areCausedBy(excuses()) ? outcome.undecided() : outcome;
     if (differs && !judged.isUndecided() && ServerObjects.isMissing(answer.errorFields())) {
@@ -235,11 +234,14 @@ final class Judge {
   }
 
   private Outcome judgeBadRow(Outcome outcome) {
-    return directions.is(Directions.Flag.MAY_MEET_BAD_ROW)
-            && RowErrors.mayExplain(work, outcome, answer)
-            && !usesChangedCode()
-        ? RowErrors.excuse(position, work, directions, outcome, attempt.ticket.changedCode())
-        : outcome;
+    if (!directions.is(Directions.Flag.MAY_MEET_BAD_ROW)
+        || !RowErrors.mayExplain(work, outcome, answer)
+        || usesChangedCode()) {
+      return outcome;
+    }
+    // No other doubt may excuse it, or the failure of its transaction would be the first mismatch.
+    found.clear();
+    return RowErrors.excuse(position, work, directions, outcome, attempt.ticket.changedCode());
   }
 
   private boolean hasProductionsOrder() {

@@ -17,7 +17,10 @@ record LockWait(String lock, int holder, long request) {
   /** A gateway did not answer, so the holder may be one of its sessions. */
   static final long UNKNOWN = -1;
 
-  /** The first waiter for a row holds its tuple lock, and waits for the holder's transaction. */
+  /**
+   * The first waiter for a row holds its tuple lock, and waits for the holder's transaction. One
+   * that follows the row to a newer version holds none, so only its tables are known.
+   */
   private static final String ALL =
       """
       WITH waiters AS (
@@ -25,8 +28,10 @@ record LockWait(String lock, int holder, long request) {
       ), locks AS MATERIALIZED (
         SELECT * FROM pg_locks WHERE EXISTS (TABLE waiters) AND pid IN (TABLE waiters))
       SELECT pid, coalesce((pg_blocking_pids(pid))[1], 0), CASE
-        WHEN locktype IN ('tuple', 'transactionid') THEN concat('a row lock', ' in ' || (
-          SELECT min(relation::regclass::text) FROM locks WHERE pid = l.pid AND locktype = 'tuple'))
+        WHEN locktype IN ('tuple', 'transactionid') THEN concat('a row lock', ' in ' || coalesce(
+          (SELECT min(relation::regclass::text) FROM locks WHERE pid = l.pid AND locktype = 'tuple'),
+          (SELECT string_agg(DISTINCT relation::regclass::text, ' or ') FROM locks JOIN pg_class c ON c.oid = relation
+            WHERE pid = l.pid AND mode ^@ 'Row' AND relkind = 'r' AND relation::regclass::text !~ '^reprise[.]')))
         WHEN locktype = 'relation' THEN format('a lock on %s (%s)', relation::regclass, mode)
         WHEN locktype = 'advisory' THEN format('the advisory lock %s/%s', classid, objid)
         ELSE format('a lock of type %s', locktype) END

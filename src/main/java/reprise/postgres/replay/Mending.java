@@ -2,89 +2,144 @@ package reprise.postgres.replay;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import reprise.model.Json;
 import reprise.model.Outcome;
-import reprise.model.OutcomeBuilder;
 import reprise.pgwire.Fields;
 import reprise.pgwire.Frame;
 import reprise.postgres.server.Pipe;
 
 /**
  * Compares what a last try wrote with production's row changes. If it wrote the same rows, it stays
- * and its made-up values are replaced. Otherwise it is undone, and production's changes are made.
+ * and the values that depend on chance are replaced. Otherwise it is undone, and production's
+ * changes are made. All of that goes in batches of its own, so the statement is timed alone.
  */
 final class Mending {
   private static final String BEFORE = "SELECT reprise.before_mending($1, $2, $3)";
-  private static final String MEND = "SELECT reprise.mend($1, $2, $3, $4)";
+  private static final String MEND = "SELECT * FROM reprise.mend($1, $2, $3, $4, $5)";
+  private static final String NOTE = "SELECT reprise.note_mended($1, $2)";
 
-  /** What that function answers, unless it names a difference that no doubt explains. */
-  private static final String SAME = "same";
-
-  private static final String PATCHED = "patched";
-  private static final String OTHER_ROWS = "other rows";
+  /** What the comparison finds. */
+  private enum Found {
+    SAME,
+    /** Only values that depend on chance differed, and they have been replaced. */
+    PATCHED,
+    /** Chance explains the difference, but the statement must be undone. */
+    OTHER_ROWS,
+    /** Chance does not explain the difference. */
+    WRONG,
+    /** The comparison itself failed. */
+    UNCOMPARED
+  }
 
   private final Attempt attempt;
   private final Connection link;
   private final Directions directions;
-  private final RowFunctions.Origin origin;
+  private final String text;
   private final String edits;
   private final String tables;
-  private String found = OTHER_ROWS;
+  private String before = "";
+  private CompletableFuture<Long> compared = CompletableFuture.completedFuture(0L);
+  private Found found = Found.OTHER_ROWS;
+  private String difference = "";
+  private boolean steady;
 
   /** {@code text} is as {@link Shape#meaning} gives it. */
   Mending(Attempt attempt, Connection link, Directions directions, String text) {
     this.attempt = attempt;
     this.link = link;
     this.directions = directions;
-    origin =
-        attempt.ticket.isChangedCodeIn(text)
-            ? RowFunctions.Origin.CHANGED_CODE
-            : RowFunctions.Origin.MENDED;
+    this.text = text;
     edits = RowFunctions.bytea(directions.edits);
     tables = RowFunctions.bytea(Json.MAPPER.writeValueAsBytes(directions.writtenTables));
   }
 
-  void beforeStatement(Pipe.Listener listener) {
-    link.send(BEFORE, List.of(attempt.ticket.captureFolder(), edits, tables), listener);
-  }
-
-  void afterStatement() {
+  /** Ends the batch that has set the savepoint. The statement is sent once that is answered. */
+  CompletableFuture<Long> beforeStatement(Answer answer) {
     link.send(
-        MEND, List.of(attempt.ticket.captureFolder(), origin.name(), edits, tables), this::take);
+        BEFORE,
+        List.of(attempt.ticket.captureFolder(), edits, tables),
+        Pipe.muted(
+            frame -> {
+              answer.noteError(frame);
+              before = frame.type() == 'D' ? cell(frame, 0) : before;
+            }));
+    return link.finishOwn(answer::noteError, true).answered;
   }
 
-  boolean hasProductionsRows() {
-    return found.equals(SAME) || found.equals(PATCHED);
+  /** Follows the statement's batch. The server refuses it if that has failed. */
+  void afterStatement() {
+    String counted = Boolean.toString(directions.is(Directions.Flag.COUNTS_WRITES));
+    link.send(
+        MEND,
+        List.of(attempt.ticket.captureFolder(), edits, tables, "\\x" + before, counted),
+        this::take);
+    compared = link.finishOwn(Pipe.UNHEARD, false).answered;
   }
 
-  /** Follows the undoing of the statement. */
-  void replace() {
-    found = hasProductionsRows() ? OTHER_ROWS : found;
-    RowFunctions.apply(attempt, link, origin, directions.edits, Pipe.UNHEARD);
+  /** Whether the statement, with its patches, has left production's rows. */
+  CompletableFuture<Boolean> hasProductionsRows() {
+    return compared.thenApply(_ -> found == Found.SAME || found == Found.PATCHED);
+  }
+
+  /** Follows the keeping or the undoing of the statement. */
+  void conclude(boolean kept) {
+    if (!kept) {
+      RowFunctions.apply(attempt, link, RowFunctions.Origin.MENDED, directions.edits, Pipe.UNHEARD);
+    }
+    if (!kept || found != Found.SAME) {
+      var mended =
+          new MendFindings.Mended(
+              link.owner.position(),
+              String.join(", ", directions.writtenTables),
+              steady && (found != Found.WRONG || race() == Directions.Race.NONE),
+              attempt.ticket.untested().reach().from(text).orElse(""),
+              found == Found.UNCOMPARED ? difference : "");
+      String json = RowFunctions.bytea(Json.MAPPER.writeValueAsBytes(mended));
+      link.send(NOTE, List.of(attempt.ticket.captureFolder(), json), Pipe.UNHEARD);
+    }
+  }
+
+  CompletableFuture<Outcome> judge(Outcome judged, Outcome expected) {
+    if (found != Found.WRONG) {
+      return CompletableFuture.completedFuture(excuse(judged, expected));
+    }
+    // Its rows may show chance, and a control's answer must be comparable with this one.
+    Outcome wrong =
+        new Outcome("", judged.rowCount(), 0, new byte[0], judged.micros()).mended(difference);
+    return attempt.judgeRace(race(), expected, wrong);
+  }
+
+  private Directions.Race race() {
+    return directions.is(Directions.Flag.MENDED_AFTER_RACE)
+        ? Directions.Race.AFTER
+        : directions.race;
   }
 
   /** A statement whose writes were replaced proves nothing by its result. */
-  Outcome judge(Outcome judged, Outcome expected) {
-    if (found.equals(SAME)) {
+  private Outcome excuse(Outcome judged, Outcome expected) {
+    boolean isExcused = judged.isUndecided() || judged.sameResultAs(expected);
+    boolean isAlike =
+        found == Found.SAME
+            || (found == Found.OTHER_ROWS && directions.is(Directions.Flag.GAVE_UP_INSERT));
+    if (isAlike || !isExcused || judged.answered().failed()) {
       return judged;
     }
-    if (!found.equals(PATCHED) && !found.equals(OTHER_ROWS)) {
-      Outcome wrong = OutcomeBuilder.failed(Judge.OTHER_EFFECT, found, judged.micros());
-      return directions.race == Directions.Race.NONE ? wrong : wrong.undecided();
-    }
-    return judged.sameResultAs(expected)
-        ? OutcomeBuilder.failed(
-                Judge.OTHER_EFFECT,
-                "the result matches, but what it wrote was replaced by production's rows",
-                judged.micros())
-            .undecided()
-        : judged;
+    String words = found == Found.UNCOMPARED ? "its writes could not be compared: " : "";
+    return judged.answered().mended(words + difference).undecided();
   }
 
   private void take(Frame frame) {
     if (frame.type() == 'D') {
-      found = new String(Fields.values(frame.body()).getFirst(), UTF_8);
+      found = Found.valueOf(cell(frame, 0));
+      difference = new String(HexFormat.of().parseHex(cell(frame, 1)), UTF_8);
+      steady = cell(frame, 2).equals("t");
     }
+  }
+
+  private static String cell(Frame row, int index) {
+    return new String(Fields.values(row.body()).get(index), UTF_8);
   }
 }

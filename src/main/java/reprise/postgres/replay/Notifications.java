@@ -3,16 +3,22 @@ package reprise.postgres.replay;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Hashes;
 import reprise.postgres.base.Beginning;
 import reprise.postgres.base.End;
+import reprise.postgres.base.Needs;
 import reprise.postgres.objects.Catalog;
+import reprise.postgres.objects.Channels;
 import reprise.postgres.raw.Drift;
 import reprise.postgres.raw.Heard;
 import reprise.postgres.server.OffLoop;
@@ -22,6 +28,7 @@ import reprise.vault.Vault;
 /**
  * Compares a run's notifications with those that production's sessions got. It listens on their
  * channels throughout, whereas those sessions may not have, so only a missing one is a difference.
+ * Where payloads hold chance, any other one makes up for a missing one.
  */
 final class Notifications {
   /** Bounds the memory. Later ones are not compared. */
@@ -46,6 +53,15 @@ final class Notifications {
    * times.
    */
   private final Set<String> inexact = new HashSet<>();
+
+  /** By channel, how many the run has sent that stand for none of production's. */
+  private final Map<String, Long> others = new HashMap<>();
+
+  /** The channels whose payloads were not compared, once {@link #findings} has been asked. */
+  private final Set<String> uncompared = new TreeSet<>();
+
+  /** By channel, how many are missing that an undecidable statement may have been due to send. */
+  private final Map<String, Long> excused = new TreeMap<>();
 
   private final OffLoop loop;
   private @Nullable Listening listening;
@@ -81,14 +97,41 @@ final class Notifications {
     }
   }
 
-  /** Ends the listening, and says in words what differs or could not be compared. */
-  List<String> findings(Catalog production, Catalog test, Set<String> changedCode) {
+  /**
+   * Ends the listening, and says in words what differs or could not be compared.
+   *
+   * @param chance as in {@link Needs#chanceChannels}
+   * @param wasUndecidable whether a statement with that text was, in this run
+   */
+  List<String> findings(
+      Catalog production,
+      Catalog test,
+      Set<String> changedCode,
+      Map<String, Set<String>> chance,
+      Predicate<String> wasUndecidable) {
     boolean whole = listening != null && loop.call(listening::end);
     var findings = new ArrayList<String>();
     var alike = new HashSet<String>();
     states.forEach(
         (channel, payloads) -> {
           long missing = payloads.values().stream().filter(State.DUE::equals).count();
+          List<Set<String>> senders =
+              Stream.of(channel, Channels.ANY)
+                  .filter(chance::containsKey)
+                  .map(chance::get)
+                  .toList();
+          if (missing > 0 && whole && !senders.isEmpty()) {
+            uncompared.add(channel);
+            missing -= others.getOrDefault(channel, 0L);
+            // A statement that was undone or took another branch is in the user's list already.
+            // How many it would have sent is unknown, so it must not cover for changed code.
+            if (missing > 0
+                && changedCode.isEmpty()
+                && senders.stream().flatMap(Set::stream).anyMatch(wasUndecidable)) {
+              excused.put(channel, missing);
+              missing = 0;
+            }
+          }
           if (missing > 0) {
             findings.add(
                 (whole
@@ -97,7 +140,9 @@ final class Notifications {
                         : "%d of the %d notifications on the channel %s were not compared, since"
                             + " the run was interrupted")
                     .formatted(missing, payloads.size(), channel));
-          } else if (!inexact.contains(channel) && !payloads.containsValue(State.LATE)) {
+          } else if (!inexact.contains(channel)
+              && !uncompared.contains(channel)
+              && !payloads.containsValue(State.LATE)) {
             alike.add(channel);
           }
         });
@@ -117,11 +162,28 @@ final class Notifications {
     return findings;
   }
 
+  /** Sentences for a verdict. */
+  List<String> notes() {
+    var notes = new ArrayList<String>();
+    if (!uncompared.isEmpty()) {
+      notes.add(
+          "Payloads that hold chance were not compared, on these channels: %s."
+              .formatted(String.join(", ", uncompared)));
+    }
+    excused.forEach(
+        (channel, count) ->
+            notes.add(
+                "The channel %s lacks %d notifications, which may be an undecidable statement's."
+                    .formatted(channel, count)));
+    return notes;
+  }
+
   private void take(String channel, String payload) {
     Long2ObjectMap<State> payloads = states.get(channel);
     State before = payloads == null ? null : payloads.replace(Hashes.of(payload), State.SENT);
     if (before == null || before == State.SENT) {
       inexact.add(channel);
+      others.merge(channel, 1L, Long::sum);
     }
   }
 }

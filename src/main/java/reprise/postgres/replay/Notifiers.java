@@ -8,13 +8,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import reprise.postgres.objects.Catalog;
+import reprise.postgres.objects.Channels;
 import reprise.postgres.text.Tokens;
 
 /** Finds the routines that may send notifications, and the tables whose triggers do. */
 final class Notifiers {
-  /** Stands for a channel that the code computes. No real one has this name. */
-  static final String ANY_CHANNEL = "";
-
   private final Map<String, Set<String>> channels = new HashMap<>();
   private final Map<String, Set<String>> callers = new HashMap<>();
 
@@ -24,7 +22,7 @@ final class Notifiers {
   static Map<String, Set<String>> of(Catalog... catalogs) {
     var notifiers = new Notifiers();
     // The trigger function of the extension tcn.
-    notifiers.sends("triggered_change_notification", ANY_CHANNEL);
+    notifiers.sends("triggered_change_notification", Channels.ANY);
     for (Catalog catalog : catalogs) {
       catalog.routines().forEach(notifiers::read);
       for (Catalog.Relation table : catalog.relations()) {
@@ -52,12 +50,12 @@ final class Notifiers {
     for (int i = 0; i < code.size(); i++) {
       if (code.is(i, "pg_notify", "(")) {
         boolean constant = code.is(i + 3, ",") || code.is(i + 3, "::", "text", ",");
-        sends(routine.name(), constant ? code.string(i + 2) : ANY_CHANNEL);
+        sends(routine.name(), constant ? code.string(i + 2) : Channels.ANY);
       } else if (code.is(i, "notify") && (i == 0 || code.isAny(i - 1, Tokens.BEFORE_COMMAND))) {
         sends(routine.name(), code.name(i + 1));
       } else if (code.string(i).toLowerCase(Locale.ROOT).contains("notify")
           && code.has("execute")) {
-        sends(routine.name(), ANY_CHANNEL);
+        sends(routine.name(), Channels.ANY);
       } else if (code.is(i + 1, "(")) {
         calls(routine.name(), code.name(i));
       }

@@ -3,7 +3,9 @@ package reprise.postgres.replay;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import reprise.postgres.base.Definitions;
 import reprise.postgres.base.Needs;
@@ -33,7 +35,12 @@ record Overrides(List<String> untested, List<String> mayLock) {
           "the server reports other settings to clients as they log in: "
               + String.join(", ", reported));
     }
-    untested.addAll(loginTriggers(restored));
+    untested.addAll(defaults.messageLevels(needs));
+    untested.addAll(
+        Authentication.changes(restored.database, defaults.beginning.shell(), users.names));
+    boolean upgraded =
+        !Objects.equals(defaults.production.majorVersion(), defaults.test.majorVersion());
+    untested.addAll(loginTriggers(restored, upgraded && !users.names.isEmpty()));
     untested.addAll(Notifiers.changedRules(restored));
     untested.addAll(shadowedStandIns(defaults, needs, restored));
     var mayConflict = new ArrayList<>(mayLock);
@@ -50,15 +57,18 @@ record Overrides(List<String> untested, List<String> mayLock) {
     return new Overrides(untested, mayLock);
   }
 
-  private static List<String> loginTriggers(AsRestored restored) {
+  /** {@code any} is true if even an unchanged one may treat other users otherwise. */
+  private static List<String> loginTriggers(AsRestored restored, boolean any) {
     Set<String> changedCode = restored.changedCode();
+    Predicate<Definitions.Definition> changed =
+        it -> restored.isChanged(it.kind(), it.id()) || it.mayUse(changedCode);
     return Stream.of(restored.original, restored.definitions)
         .flatMap(it -> it.only("login trigger").all().stream())
-        .filter(it -> restored.isChanged(it.kind(), it.id()) || it.mayUse(changedCode))
+        .filter(it -> any || changed.test(it))
         .map(
             it ->
-                "the login trigger %s has changed, and a replay logs in as the test URL's user only"
-                    .formatted(it.id()))
+                "the login trigger %s %s, and a replay logs in as the test URL's user only"
+                    .formatted(it.id(), changed.test(it) ? "has changed" : "is on another version"))
         .distinct()
         .toList();
   }
@@ -90,7 +100,11 @@ record Overrides(List<String> untested, List<String> mayLock) {
           .forEach(
               key ->
                   changes.add("the foreign key from %s to %s".formatted(now.name(), key.parent())));
-      if (now.uniques().size() > before.uniques().size() || !now.key().equals(before.key())) {
+      // Captures before format 5 leave out the primary keys of tables that inherit.
+      boolean indexed =
+          changed.only("index").all().stream().anyMatch(it -> it.id().startsWith(now.name() + "."));
+      if ((indexed && now.uniques().size() > before.uniques().size())
+          || !now.key().equals(before.key())) {
         changes.add("a unique key of " + now.name());
       }
     }

@@ -9,13 +9,14 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Json;
+import reprise.postgres.rows.RowChange;
 import reprise.postgres.rows.RowLog;
 import reprise.postgres.rows.Versions;
 import reprise.postgres.server.Database;
 
 /**
- * Writing production's row over the replay's could erase a regression. So what each such update
- * found is compared with the row as production had it just before.
+ * Replacing or deleting the replay's row for production's sake could erase a regression. So what
+ * each such edit found is compared with the row as production had it just before.
  */
 final class Overwrites {
   private static final int AT_ONCE = 200_000;
@@ -70,8 +71,12 @@ final class Overwrites {
             if (!difference.isEmpty()) {
               differences.putIfAbsent(
                   update.relation,
-                  "Before transaction %d overwrote it, %s %s."
-                      .formatted(xid, update.row(), difference));
+                  "Before transaction %d %s it, %s %s."
+                      .formatted(
+                          xid,
+                          change.kind() == RowChange.Kind.DELETE ? "deleted" : "overwrote",
+                          update.row(),
+                          difference));
             }
           }
           versions.take(xid, change);

@@ -88,7 +88,6 @@ final class Preparations {
   }
 
   private boolean mayHaveLost(Statement statement) {
-    return attempt.ticket.isChangedCodeIn(statement.text())
-        || attempt.ticket.changes().stream().anyMatch(it -> it.startsWith("search_path"));
+    return attempt.ticket.untested().changeBehind(statement.text()).isPresent();
   }
 }

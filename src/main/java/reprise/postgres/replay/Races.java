@@ -2,18 +2,11 @@ package reprise.postgres.replay;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.HashMap;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import reprise.model.Done;
 import reprise.model.Outcome;
 import reprise.run.Runs;
 
-/**
- * Judges the writes that raced in production, and the requests that depend on them. Gateways tell
- * each other through notes on the run. A write's step ends only once its note is saved, so all that
- * follows it in the graph finds the note.
- */
+/** Judges the writes that raced in production, and the requests that depend on them. */
 final class Races {
   /** A write may have come out otherwise than in production. */
   private static final String LOST = "race-lost";
@@ -24,13 +17,10 @@ final class Races {
   /** A whole run showed no difference. The plan fixes each race's order, so no other run need. */
   private static final String SETTLED = "races-settled";
 
-  private final Runs runs;
-  private final String run;
-  private final Map<String, CompletableFuture<Done>> noted = new HashMap<>();
+  private final SharedNotes notes;
 
   Races(Runs runs, String run) {
-    this.runs = runs;
-    this.run = run;
+    notes = new SharedNotes(runs, run);
   }
 
   /** Whether an ordered run of the capture has shown that its races do no harm. */
@@ -43,30 +33,25 @@ final class Races {
   CompletableFuture<Outcome> judge(Directions.Race race, Outcome expected, Outcome outcome) {
     if (outcome.sameResultAs(expected)) {
       return race == Directions.Race.UNSEEN
-          ? note(LOST).thenApply(_ -> outcome)
+          ? notes.add(LOST).thenApply(_ -> outcome)
           : completedFuture(outcome);
     }
     CompletableFuture<Boolean> lost =
-        race == Directions.Race.AFTER ? isLost() : note(LOST).thenApply(_ -> true);
+        race == Directions.Race.AFTER ? isLost() : notes.add(LOST).thenApply(_ -> true);
     return lost.thenCombine(
-        note(DIFFERED), (excused, _) -> excused ? outcome.undecided() : outcome);
+        notes.add(DIFFERED), (excused, _) -> excused ? outcome.undecided() : outcome);
   }
 
   CompletableFuture<Boolean> isLost() {
-    return noted.containsKey(LOST) ? completedFuture(true) : runs.hasNote(run, LOST);
+    return notes.has(LOST);
   }
 
   /** Ends a run that left the tables of the races as production did. Tells if that settles them. */
   CompletableFuture<Boolean> settle() {
-    return runs.hasNote(run, DIFFERED)
+    return notes
+        .has(DIFFERED)
         .thenCompose(
-            differed -> differed ? completedFuture(false) : note(SETTLED).thenApply(_ -> true));
-  }
-
-  private CompletableFuture<Done> note(String note) {
-    return noted.compute(
-        note,
-        (_, saving) ->
-            saving == null || saving.isCompletedExceptionally() ? runs.note(run, note) : saving);
+            differed ->
+                differed ? completedFuture(false) : notes.add(SETTLED).thenApply(_ -> true));
   }
 }

@@ -5,12 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Failure;
 import reprise.model.Outcome;
 import reprise.plan.format.Step;
+import reprise.postgres.objects.Difference;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.server.Pipe;
@@ -117,6 +119,26 @@ final class ReplaySession implements ReplayBackend.Session {
     return sentAhead.add(send(link, position, work, directions, shape, followable));
   }
 
+  /** Runs a step that is not the capture's, while nothing else is under way. */
+  CompletableFuture<Outcome> runUnjudged(long position, Step.Work work) {
+    Directions directions = Directions.decode(work.call().context());
+    Connection link = connection;
+    if (link == null || directions.action == Directions.Action.DISCONNECT) {
+      return execute(position, work);
+    }
+    Shape shape = attempt.shapeOf(work.call().statement());
+    shape.meaning(work.call().statement(), prepared);
+    link.owner = new Batch.Owner(position, work);
+    var answer = new Answer(directions);
+    Batch batch = new Sender(attempt, link, directions).send(work, shape, answer, false);
+    return batch.answered.thenCompose(
+        micros -> {
+          link.timeouts.follow(batch, directions, shape, link.isIdle());
+          Outcome outcome = answer.outcome(work.expected(), micros);
+          return conclude(link, directions, work.expected(), outcome, answer);
+        });
+  }
+
   private static boolean sendsNothing(Directions directions, Shape shape) {
     return directions.isEmpty() && shape.lockCheck == null;
   }
@@ -149,6 +171,21 @@ final class ReplaySession implements ReplayBackend.Session {
         directions.writtenTables.isEmpty() ? null : new Mending(attempt, link, directions, text);
     answer.mending = mending;
     var sender = new Sender(attempt, link, directions);
+    if (mending == null) {
+      return sendAndJudge(sender, shape, answer, text);
+    }
+    return sender
+        .beginMended(mending, answer)
+        .thenCompose(_ -> sendAndJudge(sender, shape, answer, text));
+  }
+
+  private CompletableFuture<Outcome> sendAndJudge(
+      Sender sender, Shape shape, Answer answer, String text) {
+    Connection link = sender.link();
+    Directions directions = sender.directions();
+    long position = link.owner.position();
+    Step.Work work = link.owner.work();
+    Mending mending = answer.mending;
     Batch batch = sender.send(work, shape, answer, matched != null);
     var judge = new Judge(attempt, link, position, work, directions, answer, text);
     return batch
@@ -163,7 +200,26 @@ final class ReplaySession implements ReplayBackend.Session {
         .thenCompose(outcome -> judge.compare(outcome, batch.notices))
         .thenCompose(outcome -> conclude(link, directions, work.expected(), outcome, answer))
         .thenCompose(judge::excuse)
-        .thenApply(judged -> mending == null ? judged : mending.judge(judged, work.expected()));
+        .thenCompose(
+            judged ->
+                mending == null
+                    ? CompletableFuture.completedFuture(judged)
+                    : mending.judge(judged, work.expected()))
+        .thenCompose(judged -> attempt.judgeLogin(work, directions.action, text, judged))
+        .thenCompose(judged -> remarkOnDoubt(directions, text, judged))
+        .thenCompose(judged -> attempt.divergence.judge(position, work.expected(), judged));
+  }
+
+  /** A mended statement's changes are judged by its rows. */
+  private CompletableFuture<Outcome> remarkOnDoubt(
+      Directions directions, String text, Outcome judged) {
+    boolean inDoubt =
+        judged.isUndecided()
+            && directions.excuses.contains(Difference.VALUES)
+            && directions.writtenTables.isEmpty();
+    return (inDoubt ? attempt.ticket.untested().despiteDoubt(text) : Optional.<String>empty())
+        .map(why -> attempt.remark(why).thenApply(_ -> judged))
+        .orElseGet(() -> CompletableFuture.completedFuture(judged));
   }
 
   @Override

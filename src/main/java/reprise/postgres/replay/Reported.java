@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.raw.SessionState;
@@ -40,6 +41,13 @@ public final class Reported {
           "schema", "search_path",
           "authorization", "session_authorization",
           "characteristics", "default_transaction_read_only");
+
+  /** Stands for a setting whose name is computed, and so may be any. */
+  static final String COMPUTED = "?";
+
+  /** Dynamic SQL that breaks off before the end of the setting's name. */
+  private static final Pattern UNFINISHED =
+      Pattern.compile("(?is)\\s*(re)?set\\s+((local|session)\\s+)?\"?\\w*(%.*)?");
 
   private static final Set<String> SETS = Tokens.words("set reset");
   private static final Set<String> SCOPES = Tokens.words("session local");
@@ -81,6 +89,9 @@ public final class Reported {
     if (sql.is(index, "set_config", "(") && has(sql.string(index + 2).toLowerCase(Locale.ROOT))) {
       return Optional.of(sql.inside(index + 1).canonical());
     }
+    if (inBody && computesName(sql, index)) {
+      return Optional.of(COMPUTED);
+    }
     if (!inBody
         || !sql.isAny(index, SETS)
         || (index > 0 && !sql.isAny(index - 1, Tokens.BEFORE_COMMAND))) {
@@ -90,6 +101,20 @@ public final class Reported {
     return name.equals("all") || has(SPELLINGS.getOrDefault(name, name))
         ? Optional.of(sql.slice(index, sql.find(index, Set.of(";"))).canonical())
         : Optional.empty();
+  }
+
+  /** A name with a dot is the application's own, and a SET after other text is an UPDATE's. */
+  private static boolean computesName(Tokens sql, int index) {
+    if (sql.is(index, "set_config", "(")) {
+      String start = sql.string(index + 2);
+      boolean whole =
+          !start.isEmpty() && (sql.is(index + 3, ",") || sql.is(index + 3, "::", "text", ","));
+      return !whole && !start.contains(".");
+    }
+    String text = sql.string(index);
+    return UNFINISHED.matcher(text).matches()
+        && !sql.is(index - 1, "||")
+        && (text.contains("%") || sql.is(index + 1, "||") || sql.is(index + 1, ","));
   }
 
   private boolean has(String name) {

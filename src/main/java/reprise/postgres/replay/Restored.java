@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.LongStream;
+import reprise.postgres.base.Restore;
 import reprise.postgres.server.Database;
 import reprise.runtime.Cluster;
 
@@ -16,27 +17,48 @@ import reprise.runtime.Cluster;
  */
 public final class Restored {
   private static final int MAX_NAME_CHARS = 30;
+  private static final String SPENT = " for one replay";
   private static final DateTimeFormatter TIME =
       DateTimeFormatter.ofPattern("yyyyMMdd_HHmmss_SSS").withZone(ZoneOffset.UTC);
 
   private final String mark;
 
+  /** Keeps the cluster's test databases apart, since they may share a server. */
+  private final String number;
+
   public Restored(Cluster cluster) {
-    mark = "Restored by Reprise cluster " + cluster.id() + " from capture ";
+    number = cluster.testDatabase() == 1 ? "" : cluster.testDatabase() + "_";
+    mark = "Restored by Reprise cluster " + number + cluster.id() + " from capture ";
   }
 
   /** The test database, if there has been a restore. */
   public Optional<String> newest(Database server) {
-    return server
-        .column(
-            """
-            SELECT datname FROM pg_database
-            WHERE starts_with(shobj_description(oid, 'pg_database'), ?)
-            ORDER BY right(datname, 19) DESC LIMIT 1
-            """,
-            mark)
-        .stream()
-        .findFirst();
+    return all(server).stream().findFirst();
+  }
+
+  /** The newest comes first. */
+  List<String> all(Database server) {
+    return withEnding(server, "");
+  }
+
+  /** All but the test database. */
+  List<String> older(Database server) {
+    return all(server).stream().skip(1).toList();
+  }
+
+  /** The older ones that a replay restored for itself. */
+  List<String> spent(Database server) {
+    return older(server).stream().filter(withEnding(server, SPENT)::contains).toList();
+  }
+
+  private List<String> withEnding(Database server, String ending) {
+    return server.column(
+        """
+        SELECT datname FROM pg_database, shobj_description(oid, 'pg_database') AS comment
+        WHERE starts_with(comment, ?) AND comment LIKE '%' || ?
+        ORDER BY right(datname, 19) DESC
+        """,
+        mark, ending);
   }
 
   /** The name ends in a time after all earlier ones, whatever the server's clock has done. */
@@ -46,7 +68,8 @@ public final class Restored {
     Optional<Instant> latest =
         newest(server).map(name -> TIME.parse(name.substring(name.length() - 19), Instant::from));
     millis = Math.max(millis, latest.map(time -> time.toEpochMilli() + 1).orElse(0L));
-    String prefix = "reprise_" + plain.substring(0, Math.min(plain.length(), MAX_NAME_CHARS)) + "_";
+    String prefix =
+        "reprise_" + number + plain.substring(0, Math.min(plain.length(), MAX_NAME_CHARS)) + "_";
     // A restore that was killed has left its name taken, and its database unmarked.
     List<String> taken = server.column("SELECT datname FROM pg_database");
     return LongStream.iterate(millis, time -> time + 1)
@@ -57,8 +80,11 @@ public final class Restored {
   }
 
   void markComplete(Database server, String database, String capture) {
-    server.execute(
-        "COMMENT ON DATABASE %s IS %s"
-            .formatted(Database.quote(database), Database.literal(mark + capture)));
+    Restore.comment(server, database, mark + capture);
+  }
+
+  /** Lets a later restore drop it. */
+  void markSpent(Database database, String capture) {
+    Restore.comment(database, database.url().database(), mark + capture + SPENT);
   }
 }

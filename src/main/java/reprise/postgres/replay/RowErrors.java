@@ -33,7 +33,8 @@ final class RowErrors {
   static Outcome excuse(
       long position, Step.Work work, Directions directions, Outcome outcome, Set<String> changed) {
     if (work.expected().failed()
-        || work.check() == Request.Check.UNDECIDABLE
+        || (work.check() == Request.Check.UNDECIDABLE
+            && !directions.is(Directions.Flag.ALONE_IN_DOUBT))
         || directions.action != Directions.Action.RUN
         || directions.is(Directions.Flag.UNDONE)
         || directions.is(Directions.Flag.LONE_READ)) {

@@ -4,10 +4,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import reprise.postgres.base.Beginning;
 import reprise.postgres.base.End;
@@ -22,11 +23,6 @@ import reprise.vault.Vault;
 
 /** What production's row changes add to a run's verdict. Without them, that is nothing. */
 final class RowFindings {
-  /**
-   * A missing row shows an earlier difference, and a rejected one would stop its real writer too.
-   */
-  private static final Pattern FROM_A_CHANGE = Pattern.compile("P0002|2[23]...");
-
   private static final int NAMED_TABLES = 3;
 
   final List<String> notes = new ArrayList<>();
@@ -37,6 +33,9 @@ final class RowFindings {
 
   /** Why a difference would prove no regression, or empty. */
   String doubt = "";
+
+  /** Whether any table may differ for a {@link Divergence}. */
+  boolean diverged;
 
   private final OffLoop loop;
   private final Vault vault;
@@ -67,7 +66,7 @@ final class RowFindings {
   }
 
   /** For a run that has reached its end. {@code differing} are names in digests. */
-  void compareRows(List<String> differing) {
+  void compareRows(List<String> differing, LongPredicate commits) {
     if (use.isEmpty()) {
       return;
     }
@@ -75,7 +74,8 @@ final class RowFindings {
     RowLog log = RowLog.open(loop, vault, folder).orElseThrow();
     Moment first = Beginning.read(loop, vault, folder).moment();
     Moment last = End.read(loop, vault, folder).moment();
-    var window = new RowLog.Window(log, first.snapshot(), last.snapshot());
+    noteUpgrade(first.catalog());
+    var window = new RowLog.Window(log, first.snapshot(), last.snapshot(), commits);
     Overwrites.differences(database, window).forEach(this::judgeOverwrite);
     List<List<String>> tables =
         differing.stream()
@@ -93,6 +93,18 @@ final class RowFindings {
               use.get().schemaChanged());
       tables.forEach(it -> notes.addAll(rows.describe(it, new Authors(loop, vault, folder))));
     }
+  }
+
+  private void noteUpgrade(Catalog production) {
+    long version = database.number("SELECT current_setting('server_version_num')::int / 10000");
+    if (version == Objects.requireNonNullElse(production.majorVersion(), 0)) {
+      return;
+    }
+    String notRun = "PostgreSQL %d, a new version, did not run %s.";
+    if (use.orElseThrow().strays() > 0) {
+      notes.add(notRun.formatted(version, "the statements that passed no gateway"));
+    }
+    new MendFindings(database).untested().ifPresent(it -> notes.add(notRun.formatted(version, it)));
   }
 
   /** The qualified names of those that hold a table's rows. */
@@ -113,25 +125,22 @@ final class RowFindings {
 
   private void judgeStrays(RowUse strays) {
     notes.addAll(strays.note());
-    List<String> changed = strays.tables().stream().filter(ticket::isChangedCodeIn).toList();
-    if (!changed.isEmpty()) {
-      notRun("the writes to %s that passed no gateway".formatted(String.join(", ", changed)));
+    diverged = strays.lockedUnseen();
+    if (strays.strays() > 0) {
+      // No capture has their statements, which may have used anything.
+      ticket
+          .untested()
+          .reach()
+          .fromAnywhere()
+          .ifPresent(it -> notRun("the writes that passed no gateway, which may use " + it));
     }
   }
 
   private void judgeMends() {
-    long changed = count(RowFunctions.Origin.CHANGED_CODE);
-    long mended = count(RowFunctions.Origin.MENDED) + changed;
-    if (mended > 0) {
-      notes.add("Statements whose writes were mended with production's rows: " + mended + ".");
-    }
-    if (changed > 0) {
-      notRun(changed + " of the mended statements");
-    }
-  }
-
-  private long count(RowFunctions.Origin origin) {
-    return database.number("SELECT count(*) FROM reprise.applied WHERE origin = ?", origin.name());
+    var mends = new MendFindings(database);
+    mends.count().ifPresent(notes::add);
+    mends.reachingChanges().ifPresent(this::notRun);
+    mends.uncompared().ifPresent(untested::add);
   }
 
   private void notRun(String writes) {
@@ -147,13 +156,10 @@ final class RowFindings {
             "SELECT relation, state, min(problem) FROM reprise.applied WHERE state IS NOT NULL"
                 + " GROUP BY 1, 2 ORDER BY 1, 2")) {
       String table = failure.get(0);
-      String words =
+      untested.add(
           "production's rows could not be applied%s: %s"
-              .formatted(table.isEmpty() ? "" : " to " + table, failure.get(2));
-      if (!inDoubt.test(table)) {
-        untested.add(words);
-        doubt = FROM_A_CHANGE.matcher(failure.get(1)).matches() ? doubt : words;
-      }
+              .formatted(table.isEmpty() ? "" : " to " + table, failure.getLast()));
+      diverged = true;
     }
   }
 
@@ -164,6 +170,8 @@ final class RowFindings {
     notes.add(difference);
     if (use.orElseThrow().schemaChanged()) {
       untested.add("a row of " + table + " differed, unless a client's schema change rewrote it");
+    } else if (diverged) {
+      untested.add("a row of " + table + " differed, which may be the replay's own doing");
     } else {
       overwritten.add(table);
     }

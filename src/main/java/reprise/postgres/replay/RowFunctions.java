@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.List;
 import reprise.model.Failure;
 import reprise.model.Outcome;
+import reprise.pgwire.Fields;
+import reprise.postgres.base.LiftedChecks;
 import reprise.postgres.base.SearchPaths;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.Pipe;
@@ -16,26 +18,31 @@ import reprise.postgres.server.Pipe;
 final class RowFunctions {
   private static final String APPLY = "SELECT reprise.apply($1, $2, $3)";
 
+  /** A row has passed its checks on production, under a clock and settings that no capture has. */
+  private static final String APPLYING =
+      "current_setting('reprise.applying'::text, true) = 'on'::text";
+
   /** Why a step writes production's rows. */
   enum Origin {
     STRAY,
-    MENDED,
-    /** It is mended, and uses changed code. */
-    CHANGED_CODE
+    MENDED
   }
 
   private RowFunctions() {}
 
   static void install(Database database, String folder) {
-    database.execute("BEGIN READ WRITE");
+    database.execute("BEGIN READ WRITE; SET LOCAL check_function_bodies = off");
     database.execute(Database.script(RowFunctions.class, "rows.sql"));
+    database.execute(Database.script(RowFunctions.class, "mend.sql"));
     database.rows(
         "INSERT INTO reprise.rows_run VALUES (sha256(convert_to(?, 'UTF8')),"
             + " pg_current_xact_id()::xid) RETURNING true",
         folder);
     var settings =
         new StringBuilder(
-            "SET row_security = off SET jit = off SET plan_cache_mode = force_generic_plan");
+            "SET row_security = off SET jit = off SET plan_cache_mode = force_generic_plan SET"
+                + " enable_tidscan = on SET enable_indexscan = on SET plpgsql.extra_errors = none"
+                + " SET plpgsql.extra_warnings = none");
     Database.PRINTING.forEach(
         (name, value) -> settings.append(" SET %s = '%s'".formatted(name, value)));
     // Operators of keys, and the functions that checks and indexes call by bare names.
@@ -43,11 +50,20 @@ final class RowFunctions {
         database.text(
             "SELECT concat_ws(', ', 'pg_catalog', %s, 'pg_temp')"
                 .formatted(SearchPaths.EVERY_SCHEMA));
-    for (String function : List.of("reprise.apply", "reprise.before_mending", "reprise.mend")) {
+    for (String function :
+        List.of("reprise.apply", "reprise.before_mending", "reprise.mend", "reprise.note_mended")) {
       database.execute(
           "ALTER FUNCTION %s %s SET search_path = %s; GRANT EXECUTE ON FUNCTION %1$s TO PUBLIC"
               .formatted(function, settings, path));
     }
+    database.execute("COMMIT");
+  }
+
+  /** For a capture with writes past the gateways. */
+  static void waiveChecks(Database database, AsRestored restored) {
+    database.execute("BEGIN READ WRITE");
+    LiftedChecks.waiveWhere(database, APPLYING);
+    restored.noteStandIns();
     database.execute("COMMIT");
   }
 
@@ -65,7 +81,15 @@ final class RowFunctions {
 
   static void apply(
       Attempt attempt, Connection link, Origin origin, byte[] edits, Pipe.Listener listener) {
+    long position = link.owner.position();
     link.send(
-        APPLY, List.of(attempt.ticket.captureFolder(), origin.name(), bytea(edits)), listener);
+        APPLY,
+        List.of(attempt.ticket.captureFolder(), origin.name(), bytea(edits)),
+        frame -> {
+          if (frame.type() == 'D' && Fields.values(frame.body()).getFirst()[0] == 'f') {
+            attempt.divergence.noteUnapplied(position);
+          }
+          listener.reply(frame);
+        });
   }
 }

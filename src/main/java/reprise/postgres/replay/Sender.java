@@ -7,12 +7,12 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import reprise.model.Call;
 import reprise.model.Outcome;
 import reprise.model.Statement;
@@ -56,9 +56,21 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
    */
   Batch send(Step.Work work, Shape shape, Answer answer, boolean matched) {
     if (isSimpleQuery(work, shape)) {
+      if (directions.is(Directions.Flag.BEGIN_READ_COMMITTED)
+          || directions.is(Directions.Flag.BEGIN_REPEATABLE_READ)) {
+        open(answer);
+        link.sync(UNHEARD);
+      }
       // Its replies do not tell planning from running.
       answer.bound = true;
       return link.query(sql(shape, work.call()), answer);
+    }
+    if (answer.mending != null) {
+      // The rest went with beginMended.
+      sendStatement(work.call(), answer);
+      Batch batch = link.finish(answer::noteError);
+      answer.mending.afterStatement();
+      return batch;
     }
     open(answer);
     act(work, shape, answer, matched);
@@ -66,6 +78,14 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
       link.send("ROLLBACK TO " + Database.quote(directions.rollBackTo), List.of(), UNHEARD);
     }
     return link.finish(answer::noteError);
+  }
+
+  /** Sends all that comes before a statement that may need mending. */
+  CompletableFuture<Long> beginMended(Mending mending, Answer answer) {
+    open(answer);
+    beginTry(answer);
+    giveValues(answer);
+    return mending.beforeStatement(answer);
   }
 
   /** Whether the step is one statement that needs nothing of the extended protocol. */
@@ -137,10 +157,7 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
           runUnlessItFails(work.call(), answer);
         } else if (mayStay(work)) {
           beginTry(answer);
-          Optional.ofNullable(answer.mending)
-              .ifPresent(it -> it.beforeStatement(answer::noteError));
           run(work.call(), answer);
-          Optional.ofNullable(answer.mending).ifPresent(Mending::afterStatement);
         } else if (!matched) {
           runAndUndo(work.call(), answer);
         }
@@ -226,20 +243,28 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
     if (!mayStay(work) || staysUnlessItFails(shape, answer)) {
       return CompletableFuture.completedFuture(outcome);
     }
+    boolean fits =
+        !outcome.failed()
+            && (outcome.sameResultAs(work.expected())
+                || !directions.is(Directions.Flag.CHOOSES_ROWS));
     Mending mending = answer.mending;
-    if (!outcome.failed()
-        && (outcome.sameResultAs(work.expected()) || !directions.is(Directions.Flag.CHOOSES_ROWS))
-        && (mending == null
-            ? outcome.rowCount() == work.expected().rowCount()
-            : mending.hasProductionsRows())) {
+    return (mending == null
+            ? CompletableFuture.completedFuture(outcome.rowCount() == work.expected().rowCount())
+            : mending.hasProductionsRows())
+        .thenCompose(sameRows -> endTry(fits && sameRows, mending))
+        .thenApply(_ -> outcome);
+  }
+
+  private CompletableFuture<Long> endTry(boolean keep, @Nullable Mending mending) {
+    if (keep) {
       keepTry();
     } else {
       undoTry();
-      if (mending != null) {
-        mending.replace();
-      }
     }
-    return link.finish(UNHEARD).answered.thenApply(_ -> outcome);
+    if (mending != null) {
+      mending.conclude(keep);
+    }
+    return link.finishOwn(UNHEARD, false).answered;
   }
 
   void runAndUndo(Call call, Answer answer) {
@@ -279,6 +304,11 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
   }
 
   void run(Call call, Answer answer) {
+    giveValues(answer);
+    sendStatement(call, answer);
+  }
+
+  private void giveValues(Answer answer) {
     if (directions.now != 0) {
       String now = Instant.EPOCH.plus(directions.now, ChronoUnit.MICROS).toString();
       link.send(SET_CLOCK, List.of(now), answer::noteError);
@@ -290,6 +320,9 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
           Stream.of(given.relation(), given.column(), values).map(SessionSetup::bytea).toList(),
           answer::noteError);
     }
+  }
+
+  private void sendStatement(Call call, Answer answer) {
     Shape shape = attempt.shapeOf(call.statement());
     link.send(sql(shape, call), attempt.typesOf(call.statement()), call, directions, answer);
     answer.resetsUser = shape.resetsUser;

@@ -20,7 +20,7 @@ import reprise.postgres.text.Tokens;
 import reprise.sqltext.Lexer;
 
 /** What makes a replay's connection look like the captured session. */
-final class SessionSetup {
+public final class SessionSetup {
   static final Duration LOCK_TIMEOUT = Duration.ofSeconds(3);
 
   /** For a try, which may meet a lock whose holder waits for it. */
@@ -84,7 +84,7 @@ final class SessionSetup {
   }
 
   /** All that the client's start-up set. */
-  static Map<String, String> askedFor(SessionState state) {
+  public static Map<String, String> askedFor(SessionState state) {
     var asked = new TreeMap<String, String>(String.CASE_INSENSITIVE_ORDER);
     asked.putAll(options(state));
     asked.putAll(state.startup());

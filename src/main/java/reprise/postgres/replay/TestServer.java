@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.capture.Captures;
@@ -23,6 +24,7 @@ import reprise.model.Failure;
 import reprise.model.Json;
 import reprise.postgres.base.Archive;
 import reprise.postgres.base.Beginning;
+import reprise.postgres.base.Dump;
 import reprise.postgres.base.Needs;
 import reprise.postgres.base.Restore;
 import reprise.postgres.objects.Catalog;
@@ -31,8 +33,13 @@ import reprise.postgres.rows.RowUse;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.OffLoop;
 import reprise.postgres.server.ServerUrl;
+import reprise.replay.Cut;
+import reprise.replay.Repeatability;
+import reprise.replay.Slicer;
 import reprise.replay.TestDatabase;
+import reprise.run.Baselines;
 import reprise.run.Runs;
+import reprise.run.Slice;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
@@ -59,6 +66,7 @@ public final class TestServer implements TestDatabase {
   private final Restored restored;
   private final List<Node> gateways;
   private final Map<String, Notifications> notificationsByRun = new ConcurrentHashMap<>();
+  private final ServerSlicer slicer;
   private Set<String> trusted = Set.of();
 
   public TestServer(Env env, Cluster cluster, Vault vault) {
@@ -80,6 +88,12 @@ public final class TestServer implements TestDatabase {
     gateways = cluster.nodes(Node.Role.GATEWAY, Node.Side.TEST);
     test = ServerUrl.of(cluster, Node.Side.TEST);
     production = ServerUrl.of(cluster, Node.Side.PRODUCTION);
+    slicer = new ServerSlicer(this, loop, vault);
+  }
+
+  @Override
+  public Slicer slicer() {
+    return slicer;
   }
 
   /** Lets a restore keep these functions, languages or extensions, which may reach outside. */
@@ -94,6 +108,7 @@ public final class TestServer implements TestDatabase {
           Accepted accepted = accept(server, capture);
           accepted.users.requireMemberships();
           Beginning beginning = accepted.beginning;
+          OldRestores.makeRoom(server, restored);
           String name = restored.newName(server, capture.name());
           var captures = new Captures(env, vault);
           int parts = capture.opening().baseParts();
@@ -123,6 +138,12 @@ public final class TestServer implements TestDatabase {
   @Override
   public CompletableFuture<String> beginAttempt(
       Manifest capture, String run, boolean first, String fault) {
+    return beginAttempt(capture, run, first, fault, null);
+  }
+
+  /** {@code start} is null for the base. */
+  CompletableFuture<String> beginAttempt(
+      Manifest capture, String run, boolean first, String fault, @Nullable Cut start) {
     if (!fault.isEmpty()) {
       return CompletableFuture.failedFuture(
           Failure.badInput("--inject plants faults in the store only, not in PostgreSQL"));
@@ -133,19 +154,37 @@ public final class TestServer implements TestDatabase {
               "a test gateway or the test server was lost, or the run was cancelled, and PostgreSQL"
                   + " cannot give sessions their snapshots back: replay again"));
     }
+    return inNewest(
+        database -> {
+          Attempt.Ticket ticket = prepare(database, capture, run, start);
+          var notifications = new Notifications(loop, vault, capture.folder());
+          notifications.listen(database.url());
+          notificationsByRun.put(run, notifications);
+          return Json.MAPPER.writeValueAsString(ticket);
+        });
+  }
+
+  <T> CompletableFuture<T> inNewest(Function<Database, T> work) {
     return onServer(
         server -> {
           try (var database = new Database(url.withDatabase(newest(server)))) {
-            Attempt.Ticket ticket = prepare(database, capture, run);
-            var notifications = new Notifications(loop, vault, capture.folder());
-            notifications.listen(database.url());
-            notificationsByRun.put(run, notifications);
-            return Json.MAPPER.writeValueAsString(ticket);
+            return work.apply(database);
           }
         });
   }
 
-  private Attempt.Ticket prepare(Database database, Manifest capture, String run) {
+  /** Lets a later restore drop the newest database. */
+  CompletableFuture<Done> markSpent(Manifest capture) {
+    return inNewest(
+        database -> {
+          database.execute("SET default_transaction_read_only = off");
+          restored.markSpent(database, capture.name());
+          return Done.DONE;
+        });
+  }
+
+  private Attempt.Ticket prepare(
+      Database database, Manifest capture, String run, @Nullable Cut start) {
     Beginning beginning = Beginning.read(loop, vault, capture.folder());
     Catalog captured = beginning.moment().catalog();
     Catalog catalog = Catalog.read(database);
@@ -154,7 +193,7 @@ public final class TestServer implements TestDatabase {
     var asRestored = new AsRestored(database);
     asRestored.requireLogins(roles.names);
     database.execute("SET default_transaction_read_only = off");
-    var defaults = new Defaults(beginning, database, catalog, asRestored.roleSettings());
+    var defaults = new Defaults(beginning, database, catalog, asRestored);
     List<String> users = needs.users();
     var production = new Schema(captured);
     var test = new Schema(catalog);
@@ -163,12 +202,19 @@ public final class TestServer implements TestDatabase {
     var replaced = new ReplacedValues(asRestored, production, test, settings);
     var columnDefaults = new ColumnDefaults(database, production, test, replaced);
     StandIns.install(database, asRestored, columnDefaults, replaced, run);
-    if (RowUse.read(loop, vault, capture.folder()).isPresent()) {
-      RowFunctions.install(database, capture.folder());
-    }
+    Optional<RowUse> rows = RowUse.read(loop, vault, capture.folder());
+    rows.ifPresent(_ -> RowFunctions.install(database, capture.folder()));
+    rows.filter(it -> it.strays() > 0)
+        .ifPresent(_ -> RowFunctions.waiveChecks(database, asRestored));
     // Without production's last catalog, the final state can only be compared by whole rows.
     var layout = new Layout(beginning.format().hasEnd() ? captured : catalog, catalog);
-    requireBase(database, capture, layout);
+    var asked = loop.call(() -> new Runs(env, vault).info(run));
+    Slice slice = asked.slice();
+    if (start == null || slice == null) {
+      requireBase(database, capture, layout);
+    } else {
+      slicer.begin(database, capture, layout, start, slice);
+    }
     new Positions(database, run).checkStart(asRestored);
     var startups = new TreeMap<>(Map.of("", defaults.startupOf("")));
     users.forEach(user -> startups.put(user, defaults.startupOf(user)));
@@ -177,7 +223,12 @@ public final class TestServer implements TestDatabase {
     if (isControl && !changes.isEmpty()) {
       throw Failure.refused("unlike on production, " + String.join("; ", changes));
     }
-    var asked = loop.call(() -> new Runs(env, vault).info(run));
+    if (isControl) {
+      ControlServer.requireLibrariesOf(this.production, database);
+    }
+    if (asked.restore()) {
+      restored.markSpent(database, capture.name());
+    }
     return new Attempt.Ticket(
         database.url().database(),
         run,
@@ -187,7 +238,7 @@ public final class TestServer implements TestDatabase {
         changes,
         capture.folder(),
         asRestored.changedCode(),
-        !beginning.format().isCurrent(),
+        beginning.format().needsMigration(),
         roles.own.orElse(""),
         !needs.hasRaces()
             || loop.call(() -> Races.areSettled(new Runs(env, vault), capture.folder())),
@@ -198,14 +249,42 @@ public final class TestServer implements TestDatabase {
         Untested.of(asRestored, changes, roles, needs.connections()),
         ChangedRules.of(asRestored),
         StandIns.nameOf(database),
+        borrowing(capture, asRestored, roles, startups),
         changes.isEmpty()
             && Objects.equals(captured.majorVersion(), catalog.majorVersion())
             && asked.restore(),
         asked.unordered(),
-        isControl);
+        isControl,
+        slice);
+  }
+
+  private BorrowedRoles.Terms borrowing(
+      Manifest capture,
+      AsRestored asRestored,
+      Users users,
+      Map<String, Map<String, String>> startups) {
+    List<String> borrowed =
+        startups.values().stream()
+            .flatMap(it -> Stream.ofNullable(it.get(Defaults.BORROWED)))
+            .toList();
+    if (borrowed.isEmpty()) {
+      return BorrowedRoles.Terms.NONE;
+    }
+    List<String> own = users.rolesOfLogin();
+    List<String> changes = users.changedRoles(borrowed);
+    return loop.call(() -> BorrowedRoles.Terms.of(baselines(capture), asRestored, own, changes));
+  }
+
+  private Baselines baselines(Manifest capture) {
+    return new Baselines(new Runs(env, vault), capture.folder());
   }
 
   private static void requireBase(Database database, Manifest capture, Layout layout) {
+    Dump.hiddenRows(database, "the test URL")
+        .ifPresent(
+            why -> {
+              throw Failure.refused(why);
+            });
     List<String> differing =
         new Contents(database, capture.opening().digests(), layout, layout.added()).differingRows();
     if (!differing.isEmpty()) {
@@ -223,9 +302,13 @@ public final class TestServer implements TestDatabase {
     unlike.addAll(asRestored.leftOut());
 
     layout.reorderedHeirs().forEach(table -> unlike.add("the order of the columns of " + table));
-    return unlike.isEmpty() || loop.call(() -> new Runs(env, vault).anyConsistent(capture.folder()))
-        ? List.of()
-        : unlike;
+    return unlike.isEmpty() || loop.call(baselines(capture)::anyClean) ? List.of() : unlike;
+  }
+
+  @Override
+  public CompletableFuture<Repeatability> repeatabilityOf(Manifest capture) {
+    return env.offload(
+        () -> CapturedRepeatability.of(capture, Needs.read(loop, vault, capture.folder())));
   }
 
   @Override
@@ -248,7 +331,7 @@ public final class TestServer implements TestDatabase {
     return atEnd(capture, attempt, Finish::finalState);
   }
 
-  private <T> CompletableFuture<T> atEnd(
+  <T> CompletableFuture<T> atEnd(
       Manifest capture, String attempt, BiFunction<Finish, Database, T> work) {
     return env.offload(
         () -> {
@@ -264,7 +347,7 @@ public final class TestServer implements TestDatabase {
         });
   }
 
-  private <T> CompletableFuture<T> onServer(Function<Database, T> work) {
+  <T> CompletableFuture<T> onServer(Function<Database, T> work) {
     return env.offload(
         () -> {
           try (var server = new Database(url)) {
@@ -304,7 +387,9 @@ public final class TestServer implements TestDatabase {
     }
     if (isControl) {
       ControlServer.requireFit(url, production, test);
-      ControlServer.requireVersionOf(Beginning.read(loop, vault, capture.folder()), server);
+      Beginning captured = Beginning.read(loop, vault, capture.folder());
+      ControlServer.requireVersionOf(captured, server);
+      ControlServer.requireSettingsOf(captured, production, server);
     }
     if (url.address().equals(production.address()) || isProduction(server, capture)) {
       throw Failure.refused("the test URL leads to production's own server: " + url);

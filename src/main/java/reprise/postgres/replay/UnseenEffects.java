@@ -141,7 +141,7 @@ final class UnseenEffects {
         lostDraws.add(name);
         otherDraws.remove(name);
       }
-      if (!old.reported.equals(now.reported)) {
+      if (!old.reported.equals(now.reported) || now.reported.contains(Reported.COMPUTED)) {
         otherReports.add(name);
       }
       // Turning a timeout off fails no client.

@@ -1,14 +1,11 @@
 package reprise.postgres.replay;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import reprise.model.Outcome;
 import reprise.model.OutcomeBuilder;
-import reprise.postgres.base.Definitions;
-import reprise.postgres.base.Definitions.Definition;
 import reprise.postgres.objects.ChangedCode;
 import reprise.postgres.text.SetCommand;
 import reprise.postgres.text.Tokens;
@@ -17,21 +14,21 @@ import reprise.postgres.text.Tokens;
  * Tells which requests vouch for nothing: a replay does not run them as their clients did, or does
  * not see what they do, and something that they depend on has changed.
  *
- * @param altered the names of all whose code, constraints, defaults or rights have changed, and of
- *     all that may use them
- * @param everywhere the changes that any statement may depend on, in words
+ * @param reach the changes that writes may run into
+ * @param ofInterrupted those that may decide how an interrupted statement ends
  * @param computing as {@link UnseenEffects#computing} gives them
  * @param actors as {@link UnseenEffects#actors} gives them
  * @param demotesUser whether one of the capture's users is no longer a superuser
  */
 record Untested(
-    Set<String> altered,
-    List<String> everywhere,
+    Reach reach,
+    Reach ofInterrupted,
     Set<String> computing,
     Set<String> actors,
     boolean concurrent,
     boolean demotesUser) {
-  static final Untested NONE = new Untested(Set.of(), List.of(), Set.of(), Set.of(), false, false);
+  static final Untested NONE =
+      new Untested(Reach.NONE, Reach.NONE, Set.of(), Set.of(), false, false);
 
   /** The changes to settings and users that decide what a name means, or who may do what. */
   private static final Pattern ALTERS_ACCESS =
@@ -44,25 +41,13 @@ record Untested(
    * @param sessions the most that the capture has at once
    */
   static Untested of(AsRestored restored, List<String> changes, Users users, int sessions) {
-    var differing = new ArrayList<>(restored.replaced().all());
-    // A right that was added turns nobody away.
-    differing.addAll(restored.changed().only("(?!right).*").all());
-    var everywhere =
-        new ArrayList<>(changes.stream().filter(ALTERS_ACCESS.asMatchPredicate()).toList());
-    restored
-        .replaced()
-        .only("right within")
-        .all()
-        .forEach(it -> everywhere.add("the rights " + it.id()));
-    var bySubject =
-        new Definitions(
-            restored.definitions.only("(?!right).*").all().stream()
-                .map(it -> new Definition(it.kind(), it.id(), it.subject(), it.text()))
-                .toList());
     Set<String> computing = UnseenEffects.computing(restored);
     return new Untested(
-        bySubject.withUsers(differing.stream().map(Definition::subject).toList()),
-        everywhere,
+        Reach.ofWrites(restored, changes),
+        Reach.of(
+            restored,
+            _ -> true,
+            changes.stream().filter(ALTERS_ACCESS.asMatchPredicate()).toList()),
         computing,
         computing.isEmpty() ? Set.of() : UnseenEffects.actors(restored, sessions > 1),
         sessions > 1,
@@ -76,7 +61,13 @@ record Untested(
 
   /** The change by which a statement that is not run might end otherwise than in production. */
   Optional<String> changeBehind(String statement) {
-    return ChangedCode.usedBy(statement, altered).or(() -> everywhere.stream().findFirst());
+    return ofInterrupted.from(statement);
+  }
+
+  /** Why a review of an undecidable statement's results does not cover this run's. */
+  Optional<String> despiteDoubt(String statement) {
+    return ChangedCode.usedBy(statement, computing)
+        .map("a result that is in doubt differs, and its statement uses the changed %s"::formatted);
   }
 
   /** Why it proves nothing that a statement has succeeded as it did in production. */

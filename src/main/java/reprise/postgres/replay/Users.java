@@ -3,6 +3,7 @@ package reprise.postgres.replay;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -96,6 +97,36 @@ final class Users {
     lostMemberships()
         .forEach(lost -> differences.add(lost.get(0) + " is no member of " + lost.get(1)));
     return differences;
+  }
+
+  /** Those that the test URL's user may take. */
+  List<String> rolesOfLogin() {
+    return Role.all(server).stream()
+        .filter(role -> role.name().equals(server.url().user()))
+        .flatMap(role -> role.settableRoles().stream().sorted())
+        .toList();
+  }
+
+  /** Each of production's roles that one of these users has gained or lost, in words. */
+  List<String> changedRoles(List<String> users) {
+    Map<String, Role> now =
+        Role.all(server).stream().collect(Collectors.toMap(Role::name, it -> it));
+    var changes = new ArrayList<String>();
+    for (Role before : shell.accounts()) {
+      Role after = now.get(before.name());
+      if (after == null || !users.contains(before.name())) {
+        continue;
+      }
+      for (Role role : shell.accounts()) {
+        boolean may = after.settableRoles().contains(role.name());
+        if (now.containsKey(role.name()) && may != before.settableRoles().contains(role.name())) {
+          changes.add(
+              "%s may %s take the role %s"
+                  .formatted(before.name(), may ? "now" : "no longer", role.name()));
+        }
+      }
+    }
+    return changes;
   }
 
   /** Whether one of them was a superuser on production, and is none on the test server. */

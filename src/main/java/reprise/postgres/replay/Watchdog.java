@@ -132,7 +132,7 @@ final class Watchdog implements AutoCloseable {
   private boolean grow(Connection link, Batch batch) {
     batch.ageMillis += TICK_MILLIS;
     batch.runningMillis += TICK_MILLIS;
-    if (link.timeouts.seemsEndless(batch)) {
+    if (!batch.own && link.timeouts.seemsEndless(batch)) {
       abandon(
           link,
           "%s had not ended after %d s, and took %d ms in production%s"
@@ -143,7 +143,7 @@ final class Watchdog implements AutoCloseable {
                   batch.lockWait == null ? "" : ". It waited for " + batch.lockWait));
       return false;
     }
-    batch.overrun = link.timeouts.overrun(batch);
+    batch.overrun = batch.own ? "" : link.timeouts.overrun(batch);
     return batch.ageMillis >= BRIEF_LOOK_MILLIS;
   }
 

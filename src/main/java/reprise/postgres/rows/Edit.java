@@ -1,6 +1,6 @@
 package reprise.postgres.rows;
 
-import java.util.Collections;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,17 +24,22 @@ public record Edit(
     boolean unique,
     Map<String, @Nullable String> row,
     @Nullable Check check) {
+  private static final int STEP_CHARACTERS = 256 << 10;
+
   /**
    * @param first whether no earlier edit of the statement is of the same row
    * @param left finds the row afterwards, or is null if a later edit is of the same row
-   * @param steady whether nothing that the statement does to this table is in doubt
-   * @param open the columns whose values are in doubt
+   * @param steady whether a replay must write the same rows of this table
+   * @param open the columns whose values depend on chance
+   * @param kept those that an update may write and left as they were, with values too large for its
+   *     record
    */
   public record Check(
       boolean first,
       @Nullable Map<String, @Nullable String> left,
       boolean steady,
-      List<String> open) {}
+      List<String> open,
+      List<String> kept) {}
 
   public static Edit of(RowChange change, RowKeys keys) {
     return of(change, keys, change.after(), null);
@@ -55,15 +60,31 @@ public record Edit(
   public Edit superseded() {
     Check own = Objects.requireNonNull(check);
     return new Edit(
-        position, table, kind, key, unique, row, new Check(own.first, null, own.steady, own.open));
+        position,
+        table,
+        kind,
+        key,
+        unique,
+        row,
+        new Check(own.first, null, own.steady, own.open, own.kept));
   }
 
-  /** Whether a replay can find the row by which to judge all in it that is in no doubt. */
-  public boolean canBeCompared() {
-    Check own = Objects.requireNonNull(check);
-    return own.left == null
-        || (!own.steady && own.open.size() == row.size())
-        || (unique && Collections.disjoint(own.open, own.left.keySet()));
+  /** Those of the changes, encoded in lists that one statement can take. */
+  public static List<byte[]> inSteps(List<RowChange> changes, RowKeys keys) {
+    var encoded = new ArrayList<byte[]>();
+    var edits = new ArrayList<Edit>();
+    long size = 0;
+    for (RowChange change : changes) {
+      if (size >= STEP_CHARACTERS) {
+        encoded.add(encode(edits));
+        edits.clear();
+        size = 0;
+      }
+      edits.add(of(change, keys));
+      size += change.size();
+    }
+    encoded.add(encode(edits));
+    return encoded;
   }
 
   public static byte[] encode(List<Edit> edits) {

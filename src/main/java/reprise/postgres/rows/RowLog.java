@@ -1,6 +1,7 @@
 package reprise.postgres.rows;
 
 import java.util.Optional;
+import java.util.function.LongPredicate;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,14 +33,14 @@ public final class RowLog {
     void visit(long xid, RowChange change);
   }
 
-  /** The changes between a capture's two ends. */
-  public record Window(RowLog log, Snapshot first, Snapshot last) {
+  /** The changes between a capture's two ends, of the transactions that a run has. */
+  public record Window(RowLog log, Snapshot first, Snapshot last, LongPredicate has) {
     public RowKeys keys() {
       return log.keys;
     }
 
     public void forEach(Visitor visitor) {
-      log.between(first, last, visitor);
+      log.between(first, last, has, visitor);
     }
   }
 
@@ -80,6 +81,10 @@ public final class RowLog {
 
   /** Visits the changes that lead from the state under one snapshot to that under a later one. */
   public void between(Snapshot from, Snapshot to, Visitor visitor) {
+    between(from, to, _ -> true, visitor);
+  }
+
+  private void between(Snapshot from, Snapshot to, LongPredicate wanted, Visitor visitor) {
     blobs()
         .forEachOrdered(
             blob ->
@@ -87,7 +92,7 @@ public final class RowLog {
                     .forEach(
                         (low, lines) -> {
                           long xid = from.widen(low);
-                          if (to.sees(xid) && !from.sees(xid)) {
+                          if (to.sees(xid) && !from.sees(xid) && wanted.test(xid)) {
                             Part.piece(lines).changes().forEach(it -> visitor.visit(xid, it));
                           }
                         }));

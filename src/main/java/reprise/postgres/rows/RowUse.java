@@ -1,7 +1,9 @@
 package reprise.postgres.rows;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import reprise.model.Codec;
 import reprise.model.Failure;
 import reprise.postgres.server.Database;
@@ -16,16 +18,36 @@ import reprise.vault.Vault;
  * @param first the ID and time of the first of them, in words
  * @param mends whether any statement may be mended
  * @param schemaChanged whether clients may have altered a table, which changes rows unrecorded
+ * @param lockedUnseen whether a client that is in no doubt may have skipped a stray's locks
  */
 public record RowUse(
-    long strays, List<String> tables, String first, boolean mends, boolean schemaChanged) {
+    long strays,
+    List<String> tables,
+    String first,
+    boolean mends,
+    boolean schemaChanged,
+    Boolean lockedUnseen) {
   private static final String KEY = "postgres/rows/use";
   private static final Codec<RowUse> CODEC = Codec.json(RowUse.class);
   private static final int NAMED_TABLES = 10;
 
+  /** Before format 5, such locks were a doubt on the whole capture. */
+  public RowUse {
+    lockedUnseen = Objects.requireNonNullElse(lockedUnseen, false);
+  }
+
   /** Empty if the capture has no row changes. */
+  public static CompletableFuture<Optional<RowUse>> read(Vault vault, String folder) {
+    return vault.get(folder, KEY).thenApply(blob -> blob.map(CODEC::decode));
+  }
+
   public static Optional<RowUse> read(OffLoop loop, Vault vault, String folder) {
-    return loop.call(() -> vault.get(folder, KEY)).map(CODEC::decode);
+    return loop.call(() -> read(vault, folder));
+  }
+
+  /** Whether a replay may write any of production's rows. */
+  public boolean isApplied() {
+    return strays > 0 || mends;
   }
 
   /** Whether a test server lets its user write rows with triggers and foreign keys off. */
@@ -39,7 +61,13 @@ public record RowUse(
   }
 
   public void requireAllowedOn(Database server) {
-    if ((strays > 0 || mends) && !isAllowedOn(server)) {
+    if (isApplied()) {
+      requireAllowed(server);
+    }
+  }
+
+  public static void requireAllowed(Database server) {
+    if (!isAllowedOn(server)) {
       throw Failure.refused(
           ("this capture needs production's rows to be applied with triggers off. On the test"
                   + " server, GRANT SET ON PARAMETER session_replication_role TO %s")

@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import reprise.capture.Captures;
+import reprise.capture.Lease;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.postgres.server.Database;
@@ -23,7 +23,8 @@ import reprise.vault.Vault;
 
 /**
  * One capture's replication slot, from its making to its end. A thread of its own gives the slot up
- * as soon as it could harm the server. If the gateway stands still, the server's timeouts do so.
+ * as soon as it could harm the server. If the gateway stands still, the {@link SlotGuard} and the
+ * server's timeouts do so.
  */
 final class Slot {
   private static final Logger LOG = LoggerFactory.getLogger(Slot.class);
@@ -45,6 +46,7 @@ final class Slot {
   private final ServerUrl url;
   private final Vault vault;
   private final String folder;
+  private final Lease lease;
   private final Lookout lookout;
   private final Thread thread;
   private volatile boolean sealing;
@@ -68,6 +70,7 @@ final class Slot {
     this.url = url.withApplication(ServerUrl.applicationOf(folder) + "rows");
     this.vault = vault;
     this.folder = folder;
+    lease = new Lease(main, vault, folder);
     thread = Thread.ofPlatform().daemon().name("slot").unstarted(() -> run(patience));
     thread.start();
   }
@@ -88,12 +91,15 @@ final class Slot {
                   new Login(own.env(), url)
                       .open(url.database(), settings)
                       .thenApply(
-                          it ->
-                              new Subscription(own.env(), it.wire(), name, lookout, this::store)));
+                          it -> new Subscription(own.env(), it, name, lookout, this::store)));
+      SlotGuard guard = null;
       try {
-        sealed.complete(record(database, stream, patience));
-      } finally {
+        guard = new SlotGuard(url.withApplication(url.application() + " guard"), stream.sender);
+        sealed.complete(record(database, stream, guard, patience));
+      } catch (RuntimeException error) {
         own.env().execute(() -> stream.lose("it was given up"));
+        String complaint = guard == null ? "" : guard.complaint();
+        throw complaint.isEmpty() ? error : Failure.failed(complaint);
       }
     } catch (RuntimeException error) {
       String why = Failure.describe(error);
@@ -103,7 +109,8 @@ final class Slot {
     }
   }
 
-  private RowLog.Seal record(Database database, Subscription stream, Duration patience) {
+  private RowLog.Seal record(
+      Database database, Subscription stream, SlotGuard guard, Duration patience) {
     if (!within(stream.streaming, patience)) {
       // A server process that waits for a lock does not notice that its client has left.
       database.rows(
@@ -116,7 +123,7 @@ final class Slot {
     lookout.keys = keys;
     begun.complete("");
     while (!sealing && !stream.ended.isDone()) {
-      requireSafety(database);
+      requireSafety(database, guard);
       requireCapture();
       LockSupport.parkNanos(LOOK.toNanos());
     }
@@ -127,13 +134,20 @@ final class Slot {
       if (System.nanoTime() - began > TO_CATCH_UP.toNanos()) {
         throw Failure.failed("the server's decoding was too far behind");
       }
-      requireSafety(database);
+      requireSafety(database, guard);
     }
     return new RowLog.Seal(OffLoop.await(stream.ended), keys.and(RowKeys.read(database)), "");
   }
 
+  private void requireSafety(Database database, SlotGuard guard) {
+    if (guard.hasEnded() && !guard.complaint().isEmpty()) {
+      throw Failure.failed(guard.complaint());
+    }
+    requireSafety(database);
+  }
+
   private void requireSafety(Database database) {
-    String why = database.text(UNSAFE, name);
+    String why = database.text(UNSAFE, name, url.application());
     if (!why.isEmpty()) {
       throw Failure.failed(why);
     }
@@ -141,9 +155,8 @@ final class Slot {
 
   /** Recorders that are away say nothing about it. */
   private void requireCapture() {
-    var captures = new Captures(main.env(), vault);
     if (!OffLoop.await(
-        main.start(() -> captures.isRecording(folder))
+        main.start(lease::holds)
             .exceptionally(error -> !Failure.is(Failure.Kind.REFUSED, error))
             .completeOnTimeout(true, LOOK.toMillis(), TimeUnit.MILLISECONDS))) {
       throw Failure.failed("the capture has ended");
@@ -160,8 +173,10 @@ final class Slot {
   private Map<String, String> settings(Database database, Duration patience) {
     var settings = new HashMap<>(Database.PRINTING);
     database.timeouts().forEach(timeout -> settings.put(timeout, "0"));
-    settings.replace("idle_session_timeout", SILENCE);
+    settings.put("idle_session_timeout", SILENCE);
     settings.put("wal_sender_timeout", SILENCE);
+    // Neither of those ends a sender that blocks on its last message.
+    settings.put("tcp_user_timeout", SILENCE);
     settings.put("lock_timeout", patience.plus(LOOK).toMillis() + "ms");
     settings.put("replication", "database");
     settings.put("application_name", url.application());

@@ -15,6 +15,7 @@ import reprise.pgwire.Backend;
 import reprise.pgwire.Frame;
 import reprise.pgwire.Frontend;
 import reprise.pgwire.Wire;
+import reprise.postgres.server.Login;
 import reprise.postgres.text.Sql;
 import reprise.runtime.Env;
 
@@ -34,11 +35,15 @@ final class Subscription implements Wire.Handler {
   /** Completes with the number of parts once all are stored, or fails if the stream is lost. */
   final CompletableFuture<Integer> ended = new CompletableFuture<>();
 
+  /** The server's process. */
+  final int sender;
+
   private final Env env;
   private final Wire wire;
   private final String slot;
   private final Lookout lookout;
   private final BiFunction<Integer, byte[], CompletableFuture<Done>> store;
+  private final CommitTimes times = new CommitTimes();
   private Part part = new Part();
   private int parts;
   private int unstored;
@@ -54,13 +59,14 @@ final class Subscription implements Wire.Handler {
   /** {@code store} takes a part's number and bytes, and may complete on any thread. */
   Subscription(
       Env env,
-      Wire wire,
+      Login.Opened connection,
       String slot,
       Lookout lookout,
       BiFunction<Integer, byte[], CompletableFuture<Done>> store) {
     this.lookout = lookout;
     this.env = env;
-    this.wire = wire;
+    wire = connection.wire();
+    sender = connection.process();
     this.slot = slot;
     this.store = store;
     wire.handTo(this);
@@ -123,8 +129,8 @@ final class Subscription implements Wire.Handler {
         confirm();
       }
     } else if (type == 'w') {
-      in.int64();
-      takeLine(position, in);
+      long sent = in.int64();
+      takeLine(position, startsWith(in, Part.COMMIT) ? times.correct(in, sent) : in);
     }
   }
 

@@ -27,7 +27,7 @@ import reprise.model.Failure;
 
 /** A blocking connection for control work, off the loop. The server's errors become failures. */
 public final class Database implements AutoCloseable {
-  /** Makes values print the same on every server. */
+  /** Makes values print and parse the same on every server. */
   public static final Map<String, String> PRINTING =
       Map.of(
           "search_path", "pg_catalog",
@@ -37,6 +37,8 @@ public final class Database implements AutoCloseable {
           "extra_float_digits", "3",
           "bytea_output", "hex",
           "lc_monetary", "C",
+          "array_nulls", "on",
+          "xmloption", "content",
           "quote_all_identifiers", "off");
 
   /** Those, and what keeps users' settings from ending the work. */
@@ -44,7 +46,8 @@ public final class Database implements AutoCloseable {
       PRINTING.entrySet().stream()
               .map(it -> "SET %s = '%s';".formatted(it.getKey(), it.getValue()))
               .collect(joining())
-          + "SET row_security = off; SET lock_timeout = '60s'; SET jit = off";
+          + "SET row_security = off; SET lock_timeout = '60s'; SET jit = off;"
+          + " SET standard_conforming_strings = on";
 
   /** The settings that end slow or idle work, each with the first version that has it. */
   private static final Map<String, Integer> TIMEOUTS =
@@ -53,6 +56,9 @@ public final class Database implements AutoCloseable {
           "idle_in_transaction_session_timeout", 0,
           "idle_session_timeout", 14,
           "transaction_timeout", 17);
+
+  private static final String IDLE_SESSION_TIMEOUT = "57P05";
+  private static final int LOGIN_TRIES = 3;
 
   private final ServerUrl url;
   private final Connection connection;
@@ -70,11 +76,29 @@ public final class Database implements AutoCloseable {
     // An error's detail may quote a row.
     properties.put("logServerErrorDetail", "false");
     try {
-      connection = DriverManager.getConnection(target, properties);
+      connection = logIn(target, properties);
     } catch (SQLException error) {
       throw failure(error);
     }
-    execute(timeouts().stream().map(name -> "SET " + name + " = 0;").collect(joining()) + SETTINGS);
+  }
+
+  /** A short idle_session_timeout can end a session before it is lifted, while classes load. */
+  private static Connection logIn(String target, Properties properties) throws SQLException {
+    for (int tries = 1; ; tries++) {
+      try {
+        Connection connection = DriverManager.getConnection(target, properties);
+        try (var statement = connection.createStatement()) {
+          statement.execute(
+              timeouts(connection).stream().map(name -> "SET " + name + " = 0;").collect(joining())
+                  + SETTINGS);
+        }
+        return connection;
+      } catch (SQLException error) {
+        if (tries == LOGIN_TRIES || !IDLE_SESSION_TIMEOUT.equals(error.getSQLState())) {
+          throw error;
+        }
+      }
+    }
   }
 
   /** A name as SQL needs it. */
@@ -102,13 +126,17 @@ public final class Database implements AutoCloseable {
   /** The names of the server's timeouts, which none of Reprise's own work is subject to. */
   public List<String> timeouts() {
     try {
-      int version = connection.getMetaData().getDatabaseMajorVersion();
-      return TIMEOUTS.keySet().stream()
-          .filter(it -> TIMEOUTS.getOrDefault(it, 0) <= version)
-          .toList();
+      return timeouts(connection);
     } catch (SQLException error) {
       throw failure(error);
     }
+  }
+
+  private static List<String> timeouts(Connection connection) throws SQLException {
+    int version = connection.getMetaData().getDatabaseMajorVersion();
+    return TIMEOUTS.keySet().stream()
+        .filter(it -> TIMEOUTS.getOrDefault(it, 0) <= version)
+        .toList();
   }
 
   public void execute(String sql) {

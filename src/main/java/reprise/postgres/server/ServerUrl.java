@@ -2,7 +2,6 @@ package reprise.postgres.server;
 
 import java.security.cert.CertificateException;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Properties;
 import java.util.Set;
 import org.postgresql.ssl.DefaultJavaSSLFactory;
@@ -42,7 +41,7 @@ public record ServerUrl(
       Set.of("disable", "require", "verify-ca", "verify-full");
 
   public static ServerUrl of(Cluster cluster, Node.Side side) {
-    return parse(Objects.requireNonNull(cluster.postgresUrls().get(side)));
+    return parse(cluster.postgresUrl(side));
   }
 
   public static ServerUrl parse(String text) {

@@ -47,6 +47,7 @@ final class Bypass {
   private final BitSet early = new BitSet();
   private final BitSet traceless = new BitSet();
   private final BitSet committed = new BitSet();
+  private final BitSet lockedNoRows = new BitSet();
   private @Nullable String gap;
   private @Nullable String doubt;
 
@@ -74,9 +75,6 @@ final class Bypass {
     gone.keySet().removeAll(fileless(ending.moment().catalog()).keySet());
     boolean dropped = !ledger.fileless.accountsFor(List.copyOf(gone.values()));
     ledger.unapplied.forEach(this::judgeUnapplied);
-    if (ledger.lockedUnseen()) {
-      doubt = "a write past the gateways may have held locks that a client skipped";
-    }
     trail.forEach(writer -> judge(writer, dropped));
     judgeAnalyses();
     String unread = ending.unread();
@@ -103,6 +101,7 @@ final class Bypass {
       search(traceless, unlogged, "writes to " + unlogged.getFirst().name() + " are not logged");
       findRow(committed, unlogged);
     }
+    judgeLockers();
     return new Finding(gap, gap == null ? doubt : null);
   }
 
@@ -118,8 +117,12 @@ final class Bypass {
       return;
     }
     committed.set(bit(xid));
+    lockedNoRows.set(bit(xid), writer.isHarmless() || writer.mayBeAnalysis());
     boolean catalog = writer.changesCatalog();
-    boolean applied = ledger.isApplied(xid);
+    // An upsert that loses a race logs a row and takes it back, which is no row change.
+    boolean applied =
+        ledger.isApplied(xid)
+            || (writer.has(Mark.ROWS) && !decoded.isEmpty() && !ledger.unapplied.containsKey(xid));
     traceless.set(bit(xid), applied || traceless.get(bit(xid)));
     if (writer.has(Mark.EARLY)) {
       early.set(bit(xid));
@@ -154,6 +157,23 @@ final class Bypass {
               + " table");
     } else if (writer.has(Mark.ACCESS)) {
       doubt("roles' memberships or default settings changed on the server");
+    }
+  }
+
+  /** Neither the log nor a row change tells what a transaction locked, or what it rolled back. */
+  private void judgeLockers() {
+    if (doubt == null) {
+      ledger
+          .unseenLockers(Objects.requireNonNullElse(ending.unlisted(), 0L))
+          .filter(xid -> !lockedNoRows.get(bit(xid)))
+          .findFirst()
+          .ifPresent(
+              xid ->
+                  doubt =
+                      "a client may have skipped the locks of a write past the gateways, as no"
+                          + " gateway saw transaction "
+                          + xid
+                          + ", which may have been open during a SKIP LOCKED");
     }
   }
 

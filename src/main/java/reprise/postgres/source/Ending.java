@@ -6,13 +6,14 @@ import reprise.model.TableDigests;
 import reprise.postgres.base.Moment;
 
 /**
- * The database as the capture left it. An earlier release saved none of the last three parts.
+ * The database as the capture left it. An earlier release saved none of the last four parts.
  *
  * @param after the server's clock just after the last snapshot
  * @param unread why the server's log could not be followed that far, or empty
  * @param misdated why that clock may not be trusted to end the window, or null
  * @param crashed whether the server went through crash recovery in the window
  * @param written by table, the rows that the capture wrote and left
+ * @param unlisted how many IDs from the snapshot's {@code xmax} on had been given out
  */
 record Ending(
     Moment moment,
@@ -23,4 +24,5 @@ record Ending(
     @Nullable String misdated,
     @Nullable Boolean crashed,
     @Nullable HeirFlags heirFlags,
-    @Nullable Map<String, WrittenRows.Saved> written) {}
+    @Nullable Map<String, WrittenRows.Saved> written,
+    @Nullable Long unlisted) {}

@@ -64,6 +64,7 @@ final class LastSnapshot {
     reader.lock(contended, tries.failures());
     long asked = loop.env().nanoTime();
     Snapshot snapshot = reader.freeze();
+    long unlisted = present.number("SELECT age('%d'::xid8::xid)".formatted(snapshot.xmax()));
     long after = Moment.clock(present);
     CompletableFuture<Optional<String>> misdated =
         CompletableFuture.supplyAsync(
@@ -97,7 +98,8 @@ final class LastSnapshot {
         OffLoop.await(misdated).orElse(null),
         outset.filter(it -> it.hasCrashedSince(present)).isPresent(),
         flags,
-        scans.saved());
+        scans.saved(),
+        unlisted);
   }
 
   private String catchUp() {

@@ -65,11 +65,6 @@ final class LockGuard implements AutoCloseable {
         () -> limitWaits(new LockWaits(database, name + " reads ", patience)));
   }
 
-  /** Ends the sessions of every command that works on the capture in this folder. */
-  static void endSessions(ServerUrl url, String folder) {
-    end(url, ServerUrl.applicationOf(folder));
-  }
-
   /** For sessions that may block others for this long before they are ended. */
   ServerUrl readerUrl(Duration grace) {
     return url.withApplication(name + " reads " + grace.toMillis());
@@ -125,7 +120,11 @@ final class LockGuard implements AutoCloseable {
 
   private void fail(String why) {
     ended.completeExceptionally(Failure.failed(why));
-    end(url, name + " reads ");
+    try {
+      Sessions.end(url, name + " reads ");
+    } catch (Failure failure) {
+      LOG.warn("could not end the command's sessions, if any are left: {}", failure.getMessage());
+    }
   }
 
   /** The last two words of the guard's name, or none if it does not run. */
@@ -137,16 +136,5 @@ final class LockGuard implements AutoCloseable {
         .stream()
         .flatMap(guard -> List.of(guard.split(" ", -1)).stream().skip(4))
         .toList();
-  }
-
-  private static void end(ServerUrl url, String prefix) {
-    try (var database = new Database(url)) {
-      database.rows(
-          "SELECT pg_terminate_backend(pid) FROM pg_stat_activity"
-              + " WHERE starts_with(application_name, ?)",
-          prefix);
-    } catch (Failure failure) {
-      LOG.warn("could not end the capture's sessions, if any are left: {}", failure.getMessage());
-    }
   }
 }

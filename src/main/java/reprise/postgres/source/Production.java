@@ -2,8 +2,11 @@ package reprise.postgres.source;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import reprise.capture.CaptureSource;
 import reprise.capture.Captures;
 import reprise.capture.Gap;
@@ -22,6 +25,7 @@ import reprise.vault.Vault;
 
 /** A production PostgreSQL database and its gateways. */
 public final class Production implements CaptureSource {
+  private static final Logger LOG = LoggerFactory.getLogger(Production.class);
   private static final int LOOKS_FOR_AN_ABORT = 20;
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
 
@@ -32,7 +36,9 @@ public final class Production implements CaptureSource {
   private final Gateways gateways;
   private final Rehearsal rehearsal;
   private Duration patience = Duration.ofSeconds(PATIENCE_SECONDS);
+  private boolean rowChanges = true;
   private @Nullable Tries starts;
+  private volatile @Nullable String unchecked;
 
   public Production(Env env, Cluster cluster, Vault vault) {
     this.env = env;
@@ -46,6 +52,11 @@ public final class Production implements CaptureSource {
   @Override
   public void waitAtMost(Duration time) {
     patience = time;
+  }
+
+  @Override
+  public void withoutDecoding() {
+    rowChanges = false;
   }
 
   @Override
@@ -72,7 +83,7 @@ public final class Production implements CaptureSource {
 
   private Opening open(String folder, Tries tries) {
     try (var reader = tries.reader(url, folder)) {
-      return new Start(loop, vault, gateways, folder, reader, tries).run(patience);
+      return new Start(loop, vault, gateways, folder, reader, tries).run(patience, rowChanges);
     }
   }
 
@@ -125,8 +136,26 @@ public final class Production implements CaptureSource {
     return env.offload(
         () -> {
           gateways.abandon(folder);
-          LockGuard.endSessions(url, folder);
+          List<String> left = List.of();
+          try {
+            left = Sessions.end(url, ServerUrl.applicationOf(folder));
+            unchecked = null;
+          } catch (Failure failure) {
+            // The gateways let go once the folder is deleted, so this must not prevent that.
+            unchecked = failure.getMessage();
+            LOG.warn("could not end the capture's sessions, if any are left: {}", unchecked);
+          }
+          if (!left.isEmpty()) {
+            throw Failure.failed(
+                "production is not free of the capture yet, since this does not end: %s. Run this again."
+                    .formatted(String.join(", ", left)));
+          }
           return Done.DONE;
         });
+  }
+
+  @Override
+  public Optional<String> unchecked() {
+    return Optional.ofNullable(unchecked);
   }
 }

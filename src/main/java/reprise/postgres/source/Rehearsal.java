@@ -7,6 +7,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.capture.CaptureSource;
@@ -28,6 +30,10 @@ import reprise.vault.Vault;
 record Rehearsal(OffLoop loop, Vault vault, ServerUrl test) {
   private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
   private static final int LOGIN_SECONDS = 5;
+
+  /** A syntax error at the name of the failing entry's own schema, object or owner. */
+  private static final Pattern RESERVED_NAME =
+      Pattern.compile("pg_restore failed: [^:]* (\\w+)[ :].*syntax error at or near \"\\1\"");
 
   /** A capture needs no test server, so one that is away or not set up only gets a warning. */
   void run(String folder, CaptureSource.Opening opening) {
@@ -81,7 +87,14 @@ record Rehearsal(OffLoop loop, Vault vault, ServerUrl test) {
   }
 
   private static String adviceOn(Failure failure) {
-    return Failure.describe(failure).contains("syntax error")
+    String message = Failure.describe(failure);
+    Matcher name = RESERVED_NAME.matcher(message);
+    if (name.find()) {
+      return (". That server reserves the name %s, which an older pg_restore does not quote: put"
+              + " that server's pg_restore first on the PATH")
+          .formatted(name.group(1));
+    }
+    return message.contains("syntax error")
         ? ". If pg_dump is newer than that server, put an older one first on the PATH"
         : "";
   }

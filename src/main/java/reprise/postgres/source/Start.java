@@ -75,12 +75,14 @@ final class Start {
   }
 
   /** Waits this long, at most, for the transactions that it cannot record. */
-  Opening run(Duration patience) {
+  Opening run(Duration patience, boolean rowChanges) {
     Database database = reader.present();
     requireFit(database);
     Dump.requireEveryRow(database);
     followLog(database);
-    gateways.rowChanges(vault, folder).begin(database, patience);
+    if (rowChanges) {
+      gateways.rowChanges(vault, folder).begin(database, patience);
+    }
     List<String> processes = Outset.processes(database);
     reader.freeze();
     Inventory earlier = reader.read(Inventory::of);

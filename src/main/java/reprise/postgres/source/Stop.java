@@ -25,6 +25,7 @@ import reprise.postgres.base.Beginning;
 import reprise.postgres.base.End;
 import reprise.postgres.base.Needs;
 import reprise.postgres.base.Sequences;
+import reprise.postgres.cuts.CutIndexWriter;
 import reprise.postgres.objects.Schema;
 import reprise.postgres.objects.Survivors;
 import reprise.postgres.ordering.Intake;
@@ -189,13 +190,24 @@ final class Stop {
     var survivors = new Survivors(schema, table -> written(table, first, ending), statements, rows);
     List<String> jumps = loop.call(() -> vault.keys(folder, ClockJumps.KEYS));
     var authors = new Authors(loop, vault, folder);
+    var cuts = new CutIndexWriter(loop, vault, folder);
     Ordering.Rows forOrdering =
         rows == null
             ? null
             : new Ordering.Rows(
-                rows, authors, once(MENDS, Codec.json(Boolean.class), rehearsal::allowsMending));
+                rows,
+                authors,
+                cuts,
+                once(MENDS, Codec.json(Boolean.class), rehearsal::allowsMending));
     var ordering =
-        new Ordering(schema, first, ending.moment().snapshot(), jumps, forOrdering, draft::append);
+        new Ordering(
+            schema,
+            beginning.shell().server(),
+            first,
+            ending.moment().snapshot(),
+            jumps,
+            forOrdering,
+            draft::append);
     long blocks = streams.stream().mapToLong(stream -> stream.keys().size()).sum();
     RawStream.merge(
         streams.stream()
@@ -219,6 +231,7 @@ final class Stop {
     RowUse use = summary.rows();
     if (use != null && gaps.isEmpty()) {
       authors.save();
+      cuts.save();
       use.save(loop, vault, folder);
       use.note().forEach(LOG::warn);
     }

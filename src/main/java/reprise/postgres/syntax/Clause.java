@@ -30,7 +30,13 @@ public sealed interface Clause {
   /** {@code timing} holds the keywords that say when it fires, such as before, insert and row. */
   record Trigger(String routine, List<String> timing) implements Clause {}
 
-  /** {@code volatility} is i, s or v. */
-  record Routine(String name, String language, String volatility, boolean returnsSet, String body)
+  /** {@code volatility} is i, s or v. {@code parameters} has their names, among other words. */
+  record Routine(
+      String name,
+      String language,
+      String volatility,
+      boolean returnsSet,
+      String body,
+      List<String> parameters)
       implements Clause {}
 }

@@ -1,16 +1,18 @@
 package reprise.postgres.syntax;
 
 import java.util.List;
+import java.util.Set;
 
 /**
  * A statement, or the statements of a routine in their written order. Any of them may run any
  * number of times, so the control flow between them is not kept.
  *
  * @param catches whether it has an exception handler
- * @param prefersVariables whether a name that is both means the variable, and not the column
+ * @param variables the names that may mean a variable even where a column has them, as a setting
+ *     can decide. Each is also there behind each label and a dot.
  * @param leaves all its names and constants
  */
-public record Code(List<Step> steps, boolean catches, boolean prefersVariables, List<Expr> leaves) {
+public record Code(List<Step> steps, boolean catches, Set<String> variables, List<Expr> leaves) {
   /** {@code targets} are the variables that it sets. A bare expression counts as a query. */
   public record Step(Command command, Use use, List<Expr.Name> targets) {
     Step(Command command, Use use) {

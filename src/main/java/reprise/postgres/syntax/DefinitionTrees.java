@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.jspecify.annotations.Nullable;
@@ -219,6 +220,13 @@ final class DefinitionTrees {
     boolean returnsSet =
         node.ret_table != null || (node.rettype_data != null && node.rettype_data.SETOF() != null);
     String name = Nodes.name(node.function_parameters().schema_qualified_name());
-    clauses.add(new Clause.Routine(name, language, volatility, returnsSet, code.toString()));
+    Tokens head =
+        Tokens.of(
+            Nodes.source(node.function_parameters())
+                + (node.ret_table == null ? "" : " " + Nodes.source(node.ret_table)));
+    List<String> parameters =
+        IntStream.range(head.find(0, Set.of("(")), head.size()).mapToObj(head::name).toList();
+    clauses.add(
+        new Clause.Routine(name, language, volatility, returnsSet, code.toString(), parameters));
   }
 }

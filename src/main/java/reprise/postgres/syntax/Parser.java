@@ -24,23 +24,29 @@ public final class Parser {
         Lexer.statements(text).stream()
             .map(it -> new Code.Step(statements.statement(Tokens.of(it)), Code.Use.RESULT))
             .toList();
-    return new Code(steps, false, false, statements.leaves());
+    return new Code(steps, false, Set.of(), statements.leaves());
   }
 
   /** SQL from the catalog: statements, expressions and CHECKs, with semicolons between them. */
   public Code sql(String text) {
     var statements = new Statements(vocabulary);
-    return new Code(pieces(text, statements), false, false, statements.leaves());
+    return new Code(pieces(text, statements), false, Set.of(), statements.leaves());
   }
 
-  /** A PL/pgSQL block, which {@link #sql} may follow. */
+  /** The block of a DO. */
   public Code plPgSql(String text) {
+    return plPgSql(text, "", List.of());
+  }
+
+  /** A routine's block, which {@link #sql} may follow. */
+  public Code plPgSql(String text, String routine, List<String> parameters) {
     var statements = new Statements(vocabulary);
     var block = new PlPgSql(Tokens.of(text), statements);
     String rest = block.read().text();
     pieces(rest, statements)
         .forEach(it -> block.steps.add(new Code.Step(it.command(), Code.Use.NONE)));
-    return new Code(block.steps, block.catches, block.prefersVariables, statements.leaves());
+    return new Code(
+        block.steps, block.catches, block.variables(routine, parameters), statements.leaves());
   }
 
   private static List<Code.Step> pieces(String text, Statements statements) {

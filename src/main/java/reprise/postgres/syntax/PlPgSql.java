@@ -1,9 +1,11 @@
 package reprise.postgres.syntax;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import reprise.postgres.syntax.Code.Step;
 import reprise.postgres.syntax.Code.Use;
 import reprise.postgres.text.Tokens;
@@ -23,8 +25,10 @@ final class PlPgSql {
 
   final List<Step> steps = new ArrayList<>();
   boolean catches;
-  boolean prefersVariables;
 
+  private final Set<String> declared = new HashSet<>(Tokens.words("found new old"));
+  private final List<String> labels = new ArrayList<>();
+  private boolean prefersColumns;
   private final Tokens code;
   private final Statements statements;
   private int at;
@@ -38,14 +42,30 @@ final class PlPgSql {
   /** Reads the outermost block, and gives what follows it. */
   Tokens read() {
     for (; code.is(at, "#"); at += 3) {
-      prefersVariables |= code.is(at + 2, "use_variable");
+      prefersColumns |= code.is(at + 2, "use_column");
     }
     statement();
     return code.from(at);
   }
 
+  /** Gives {@link Code#variables}. A routine's name is the label of its parameters. */
+  Set<String> variables(String routine, List<String> parameters) {
+    if (prefersColumns) {
+      return Set.of();
+    }
+    var names = new HashSet<>(declared);
+    names.addAll(parameters);
+    var all = new HashSet<>(names);
+    Stream.concat(Stream.of(routine), labels.stream())
+        .forEach(label -> names.forEach(name -> all.add(label + "." + name)));
+    return all;
+  }
+
   private void statement() {
-    at += code.is(at, "<<") ? 3 : 0;
+    if (code.is(at, "<<")) {
+      labels.add(code.name(at + 1));
+      at += 3;
+    }
     if (isAssignment()) {
       Tokens target = upTo(Set.of("="));
       evaluate(subscripts(target));
@@ -98,9 +118,12 @@ final class PlPgSql {
   /** A variable's type may be a domain, with checks. An alias may stand for a trigger's row. */
   private void declaration(Tokens sql) {
     int query = sql.find(1, Set.of("for", "is")) + 1;
+    declared.add(sql.name(0));
     if (sql.is(1, "alias", "for")) {
       steps.add(new Step(statements.expressions(sql.from(3)), Use.NONE, variables(sql.from(3))));
     } else if (sql.slice(1, Math.min(query, 4)).has("cursor") && query < sql.size()) {
+      Tokens parameters = sql.slice(0, query).inside(sql.find(1, Set.of("(")));
+      parameters.split(",").forEach(it -> declared.add(it.name(0)));
       steps.add(new Step(statements.statement(sql.from(query)), Use.EACH_ROW));
     } else {
       Tokens type = sql.slice(1, sql.find(1, AFTER_TYPE));
@@ -110,7 +133,10 @@ final class PlPgSql {
               .<Expr>map(name -> new Expr.Cast(new Expr.Constant("null"), name, name))
               .toList();
       steps.add(new Step(new Command.Query(Command.Select.of(casts, List.of())), Use.NONE));
-      evaluate(sql.from(sql.find(1, Set.of("=", "default")) + 1));
+      Tokens value = sql.from(sql.find(1, Set.of("=", "default")) + 1);
+      if (value.size() > 0) {
+        steps.add(new Step(statements.expressions(value), Use.NONE, variables(sql.slice(0, 1))));
+      }
     }
   }
 
@@ -139,6 +165,9 @@ final class PlPgSql {
     Tokens over = head.from(head.is(in + 1, "reverse") ? in + 2 : in + 1);
     List<Expr.Name> targets = variables(head.slice(1, in));
     int dots = dotsIn(over);
+    if (head.is(0, "for")) {
+      declared.add(head.name(1));
+    }
     if (head.is(0, "while")) {
       evaluate(head.from(1));
     } else if (head.is(0, "foreach")) {

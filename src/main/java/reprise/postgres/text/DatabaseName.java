@@ -46,6 +46,7 @@ public record DatabaseName(
     return borrowsRoles
         && sql.is(index, "session_user")
         && !sql.isAny(index - 1, BEFORE_A_ROLE)
+        && !sql.isBareLabel(index)
         && !sql.isAny(0, Set.of("grant", "revoke"));
   }
 

@@ -2,6 +2,7 @@ package reprise.postgres.text;
 
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import reprise.sqltext.Lexer;
 import reprise.sqltext.Token;
 
@@ -13,28 +14,54 @@ public final class GivenCommands {
   private static final Set<String> BEFORE_QUERY = Tokens.words("query in for");
   private static final Set<String> JOIN_TEXT = Tokens.words("format concat");
   private static final Set<String> ASSIGN_OR_END = Tokens.words("= default ;");
+  private static final Set<String> AFTER_TEXT = Tokens.words("; into using loop");
 
   private GivenCommands() {}
 
   public static boolean areRunBy(Tokens body) {
-    return IntStream.range(0, body.size())
-        .anyMatch(
-            i ->
-                body.is(i, "execute")
-                    && (body.isAny(i - 1, Tokens.BEFORE_COMMAND) || body.isAny(i - 1, BEFORE_QUERY))
-                    && !spellsCommand(body, i + 1)
-                    && !holdsOnlyOwnCommands(body, body.name(i + 1)));
+    return starts(body)
+        .anyMatch(at -> !spellsCommand(body, at) && !holdsOnlyOwnCommands(body, body.name(at)));
   }
 
   /** Looks at the code of each DO block and new routine. */
   public static boolean areRunByBodyIn(String query) {
+    return bodies(query).anyMatch(GivenCommands::areRunBy);
+  }
+
+  /** Whether such code runs dynamic SQL of which it leaves more than values to run time. */
+  public static boolean arePartlyRunByBodyIn(String query) {
+    return bodies(query).anyMatch(body -> starts(body).anyMatch(at -> !spellsAll(body, at)));
+  }
+
+  private static Stream<Tokens> bodies(String query) {
     return Lexer.statements(query).stream()
         .map(Tokens::of)
-        .anyMatch(
+        .flatMap(
             sql ->
                 IntStream.range(0, sql.size())
-                    .anyMatch(
-                        i -> Repeatable.isBody(sql, i) && areRunBy(Tokens.of(sql.string(i)))));
+                    .filter(i -> Repeatable.isBody(sql, i))
+                    .mapToObj(i -> Tokens.of(sql.string(i))));
+  }
+
+  /** Where the expression of each EXECUTE begins. */
+  private static IntStream starts(Tokens body) {
+    return IntStream.range(1, body.size() + 1)
+        .filter(
+            at ->
+                body.is(at - 1, "execute")
+                    && (body.isAny(at - 2, Tokens.BEFORE_COMMAND)
+                        || body.isAny(at - 2, BEFORE_QUERY)));
+  }
+
+  /** Whether it is one string, or a format that takes only literals. */
+  private static boolean spellsAll(Tokens body, int at) {
+    if (body.is(at, "format", "(")) {
+      return body.is(at + 2, Token.Kind.STRING)
+          && body.is(at + 3, ",")
+          && !body.string(at + 2).replaceAll("%(%|(\\d+\\$)?L)", "").contains("%")
+          && body.isAny(at + body.inside(at + 1).size() + 3, AFTER_TEXT);
+    }
+    return body.is(at, Token.Kind.STRING) && body.isAny(at + 1, AFTER_TEXT);
   }
 
   private static boolean spellsCommand(Tokens body, int at) {

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import reprise.pgwire.Backend;
+import reprise.sqltext.Token;
 
 /**
  * What a result shows of the values that its outermost ORDER BY sorts on.
@@ -152,7 +153,7 @@ public record OrderBy(List<Integer> shown, boolean hides) {
   }
 
   private static int indexOf(Tokens item, Tokens sql, List<Backend.Column> columns) {
-    String text = item.canonical();
+    String text = spelling(item);
     if (text.matches("[0-9]{1,4}")) {
       return Integer.parseInt(text) - 1;
     }
@@ -163,10 +164,10 @@ public record OrderBy(List<Integer> shown, boolean hides) {
     }
     List<String> selected =
         sql.slice(sql.is(1, "distinct") ? 2 : 1, endOfSelectList(sql)).split(",").stream()
-            .map(Tokens::canonical)
+            .map(OrderBy::spelling)
             .toList();
     boolean starred =
-        selected.contains(item.name(0) + " . *")
+        selected.contains(quoted(item.name(0)) + " . *")
             || (selected.contains("*") && !sql.has("using") && !sql.has("natural"));
     if (item.size() == 3 && item.is(1, ".") && starred) {
       return named == names.lastIndexOf(item.name(2)) ? named : -1;
@@ -176,5 +177,26 @@ public record OrderBy(List<Integer> shown, boolean hides) {
             && selected.size() == columns.size()
             && selected.stream().noneMatch(expression -> expression.endsWith("*"));
     return oneToOne ? selected.indexOf(text) : -1;
+  }
+
+  /** The same only for expressions that are. A quoted name is never a keyword or a number. */
+  private static String spelling(Tokens sql) {
+    return IntStream.range(0, sql.size())
+        .mapToObj(
+            i -> {
+              Token token = sql.get(i);
+              if (!token.isName()) {
+                return token.text();
+              }
+              boolean dotted = sql.is(i - 1, ".") || sql.is(i + 1, ".");
+              return dotted || token.kind() == Token.Kind.QUOTED_NAME
+                  ? quoted(token.name())
+                  : token.name();
+            })
+        .collect(Collectors.joining(" "));
+  }
+
+  private static String quoted(String name) {
+    return '"' + name + '"';
   }
 }

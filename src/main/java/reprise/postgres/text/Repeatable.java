@@ -28,6 +28,8 @@ public final class Repeatable {
   public static boolean readsClock(Tokens sql, int index) {
     return sql.isAny(index, KEYWORD_TYPES.keySet())
         ? !sql.isAny(index - 1, BEFORE_NAME)
+            && !sql.isBareLabel(index)
+            && !sql.is(index - 2, "(", "name")
         : CLOCKS.contains(sql.name(index)) && sql.is(index + 1, "(", ")");
   }
 
@@ -80,7 +82,7 @@ public final class Repeatable {
                     KEYWORD_TYPES.get(token.name()),
                     sql.slice(i + 1, last + 1).canonical());
       } else if (readsClock(sql, i)
-          || sql.is(i, "nextval", "(")
+          || (sql.is(i, "nextval", "(") && !sql.namesRelation(i))
           || database.mayDropRoleByName(sql, i)
           || (database.known() && sql.is(i, "has_database_privilege", "("))) {
         first -= sql.is(i - 2, "pg_catalog", ".") ? 2 : 0;

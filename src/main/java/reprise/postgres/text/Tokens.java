@@ -3,6 +3,7 @@ package reprise.postgres.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -26,6 +27,12 @@ public record Tokens(List<Token> list) {
       words(
           ", ) ; from into where group having window order limit offset fetch for union intersect"
               + " except on returning");
+
+  /** The keywords that an operand can follow at the end of an item of a select list. */
+  private static final Set<String> BEFORE_OPERAND =
+      words("select distinct all returning perform and or not from like ilike to escape");
+
+  private static final Set<String> BEFORE_RELATION = words("as into table references");
 
   /** Empty statements at the start are left out, as the server does. */
   public static Tokens of(String sql) {
@@ -139,6 +146,55 @@ public record Tokens(List<Token> list) {
         || (get(index).is("end") && endsItem(index) && !endsCase(index));
   }
 
+  /** Whether a word labels an item of a select list with no AS, as in {@code SELECT a user}. */
+  public boolean isBareLabel(int index) {
+    if (!endsItem(index) || !endsOperand(index - 1)) {
+      return false;
+    }
+    for (int i = index - 1, depth = 0; i >= 0 && depth >= 0; i--) {
+      if (depth == 0 && !isNamed(i)) {
+        if (is(i, "select") || is(i, "returning") || is(i, "perform")) {
+          return true;
+        }
+        if (is(i, "loop") || (isAny(i, AFTER_ITEM) && !is(i, ",") && !is(i, ")") && !isInItem(i))) {
+          return false;
+        }
+      }
+      depth += is(i, ")") || is(i, "]") ? 1 : is(i, "(") || is(i, "[") ? -1 : 0;
+    }
+    return false;
+  }
+
+  /** Whether a name before a bracket is a table's, an alias or a WITH query's, and is no call. */
+  public boolean namesRelation(int index) {
+    int after = index + inside(index + 1).size() + 3;
+    return isAny(index - 1, BEFORE_RELATION)
+        || (is(index - 1, ")") && endsOperand(index - 1))
+        || is(after, "as", "(")
+        || is(after, "as", "materialized", "(");
+  }
+
+  /** Whether a word that can start a clause does not. */
+  private boolean isInItem(int index) {
+    return isComparison(index)
+        || is(index - 1, "distinct", "on")
+        || is(index - 1, "within", "group")
+        || is(index - 1, "collation", "for");
+  }
+
+  private boolean endsOperand(int index) {
+    if (is(index, ")")) {
+      int open = index;
+      for (int depth = 1; depth > 0 && --open >= 0; ) {
+        depth += is(open, ")") ? 1 : is(open, "(") ? -1 : 0;
+      }
+      return !is(open - 1, "operator") && !is(open - 2, "distinct", "on");
+    }
+    return is(index, Token.Kind.SYMBOL)
+        ? is(index, "]")
+        : isNamed(index) || !(isAny(index, BEFORE_OPERAND) || is(index - 2, "at", "time", "zone"));
+  }
+
   private boolean isNamed(int index) {
     if (is(index - 1, ".")) {
       return !is(index - 2, ".");
@@ -227,6 +283,16 @@ public record Tokens(List<Token> list) {
   public String sequenceAt(int index) {
     Tokens name = of(string(index));
     return name.name(name.size() - 1);
+  }
+
+  /** The numbers of the parameters that occur more than once. */
+  public Set<Integer> repeatedParameters() {
+    var seen = new HashSet<Integer>();
+    return list.stream()
+        .filter(token -> token.kind() == Token.Kind.PARAMETER)
+        .map(Token::parameterNumber)
+        .filter(number -> !seen.add(number))
+        .collect(Collectors.toSet());
   }
 
   /** The tokens in a form that ignores case and spacing. */

@@ -3,7 +3,7 @@ package reprise.postgres.wal;
 import java.util.ArrayList;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import reprise.capture.Captures;
+import reprise.capture.Lease;
 import reprise.model.Codec;
 import reprise.model.Done;
 import reprise.model.Failure;
@@ -34,7 +34,7 @@ public final class Watch {
 
   private final OffLoop loop;
   private final ServerUrl url;
-  private final Captures captures;
+  private final Lease lease;
   private final String folder;
   private final Trail trail;
   private final Alarm alarm;
@@ -47,7 +47,7 @@ public final class Watch {
     this.url = url;
     this.folder = folder;
     loop = new OffLoop(env);
-    captures = new Captures(env, vault);
+    lease = new Lease(env, vault, folder);
     trail = new Trail(loop, vault, Control.rawFolder(folder));
   }
 
@@ -64,7 +64,7 @@ public final class Watch {
   private void run(boolean leads) {
     for (boolean first = leads; ; first = false) {
       try {
-        if (!loop.call(() -> captures.isRecording(folder))) {
+        if (!loop.call(lease::holds)) {
           return;
         }
         String newest = trail.keys().stream().reduce("", (_, later) -> later);

@@ -54,6 +54,11 @@ public record Writer(int xid, int marks, int file) {
     return has(Mark.DROPS_OBJECT) && !has(Mark.LASTING) && !has(Mark.DROPS_FILE);
   }
 
+  /** Whether it wrote only to another database, or only statistics. */
+  public boolean isHarmless() {
+    return marks == Mark.HARMLESS.bit();
+  }
+
   /** Whether it changed no more than a few rows of the catalog, under no exclusive lock. */
   public boolean mayBeAnalysis() {
     return (marks & ~Mark.HARMLESS.bit()) == Mark.CATALOG.bit();

@@ -14,9 +14,8 @@ import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.plan.format.Page;
 import reprise.plan.format.PlanIndex;
-import reprise.plan.format.StatementCache;
 import reprise.plan.read.Plans;
-import reprise.replay.protocol.PageQueue;
+import reprise.replay.protocol.LatencyCounts;
 import reprise.replay.protocol.Poll;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
@@ -39,7 +38,6 @@ public final class Agent {
   private final Vault vault;
   private final Plans plans;
   private final Map<String, GatewayFeeder> gateways = new TreeMap<>();
-  private final StatementCache statements = new StatementCache();
   private final ShapeNames shapes = new ShapeNames();
   private Map<Integer, LaneFeed> lanes = new TreeMap<>();
   private String run = "";
@@ -98,9 +96,10 @@ public final class Agent {
           lease.lane(), feed != null && feed.epoch() == lease.epoch() ? feed : take(poll, lease));
     }
     hold(leased);
+    var latencies = new LatencyCounts();
     List<Poll.LaneNews> news =
         poll.lanes().stream()
-            .map(lease -> requireNonNull(leased.get(lease.lane())).takeNews())
+            .map(lease -> requireNonNull(leased.get(lease.lane())).takeNews(latencies))
             .toList();
     judged += news.stream().mapToLong(lane -> lane.counts().requests()).sum();
     boolean recordersSilent = vault.isOutOfReach();
@@ -108,7 +107,7 @@ public final class Agent {
         leased.values().stream().anyMatch(feed -> feed.isCutOff(recordersSilent))
             || gateways.values().stream().anyMatch(GatewayFeeder::isOverdue);
     boolean planLost = leased.values().stream().anyMatch(LaneFeed::isPageLost);
-    return new Poll.Answer(news, shapes.takeUnsent(), cutOff, planLost);
+    return new Poll.Answer(news, shapes.takeUnsent(), latencies.encode(), cutOff, planLost);
   }
 
   private LaneFeed take(Poll poll, Poll.Lease lease) {
@@ -126,7 +125,7 @@ public final class Agent {
             poll.attempt(),
             lease,
             (number, needed) -> page(poll, lease.lane(), number, needed),
-            new PageQueue(statements),
+            new LanePages(shapes),
             judge,
             gateway::hurry);
     gateway.add(feed);

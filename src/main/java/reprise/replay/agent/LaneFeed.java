@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -12,9 +11,9 @@ import reprise.model.ByteReader;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.plan.format.Page;
-import reprise.plan.format.Step;
+import reprise.plan.format.StepOutline;
 import reprise.replay.protocol.Exchange;
-import reprise.replay.protocol.PageQueue;
+import reprise.replay.protocol.LatencyCounts;
 import reprise.replay.protocol.Poll;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
@@ -40,7 +39,7 @@ final class LaneFeed {
   private final Env env;
   private final Poll.Lease lease;
   private final Source source;
-  private final PageQueue pages;
+  private final LanePages pages;
   private final LaneJudge judge;
   private final Runnable onPage;
 
@@ -56,6 +55,7 @@ final class LaneFeed {
   private boolean vaultAway;
   private boolean pageLost;
   private boolean gatewayAway;
+  private boolean gatewayFull;
   private boolean closed;
 
   LaneFeed(
@@ -63,7 +63,7 @@ final class LaneFeed {
       String attempt,
       Poll.Lease lease,
       Source source,
-      PageQueue pages,
+      LanePages pages,
       LaneJudge judge,
       Runnable onPage) {
     this.env = env;
@@ -88,11 +88,11 @@ final class LaneFeed {
 
   /** False until it has a page to line results up with, and while its news wait for a poll. */
   boolean wantsExchange() {
-    return pages.peek() != null && !judge.isBackedUp();
+    return pages.head() != null && !judge.isBackedUp();
   }
 
   boolean hasUnsentPages() {
-    return gatewayHas == Long.MAX_VALUE || pages.lastNumber() > gatewayHas;
+    return gatewayHas == Long.MAX_VALUE || (pages.lastNumber() > gatewayHas && !gatewayFull);
   }
 
   /** A page that has only just been asked for may yet show that the recorders are back. */
@@ -112,8 +112,8 @@ final class LaneFeed {
   /** Offers the pages that the gateway lacks, until they pass {@code room} bytes. */
   Exchange.Offer offer(int room) {
     var unsent = new ArrayList<Page>();
-    for (Page page : pages.pages()) {
-      if (room > 0 && page.number() > gatewayHas) {
+    for (Page page : pages.all()) {
+      if (room > 0 && !gatewayFull && page.number() > gatewayHas) {
         unsent.add(page);
         room -= page.bytes().length;
       }
@@ -129,11 +129,12 @@ final class LaneFeed {
     }
     gatewayAway = false;
     gatewayHas = answer.lastPage();
+    gatewayFull = answer.full();
     int taken = 0;
     int pagesBegun = 0;
     for (Exchange.Results results : answer.results()) {
       // After a takeover the gateway can be ahead of the pages fetched so far.
-      if (pages.peek() == null) {
+      if (pages.head() == null) {
         break;
       }
       if (pages.headNumber() != results.page()) {
@@ -145,21 +146,21 @@ final class LaneFeed {
       resultByte = (results.page() == resultPage ? resultByte : 0) + results.bytes().length;
       resultPage = results.page();
       for (var in = new ByteReader(results.bytes()); in.hasMore(); taken++) {
-        judge.judge(requireNonNull(pages.peek()), Exchange.readResult(in));
+        judge.judge(requireNonNull(pages.head()), Exchange.readResult(in));
         pages.advance();
         moveOn();
       }
     }
     fetch();
-    return taken > BUSY_STEPS || pagesBegun >= MIN_PAGES_AHEAD - 1;
+    return taken > BUSY_STEPS || pagesBegun >= MIN_PAGES_AHEAD - 1 || (gatewayFull && taken > 0);
   }
 
   /** Throws if the lane cannot go on under any agent. */
-  Poll.LaneNews takeNews() {
+  Poll.LaneNews takeNews(LatencyCounts timed) {
     if (failure != null) {
       throw failure;
     }
-    return judge.takeNews();
+    return judge.takeNews(timed);
   }
 
   void close() {
@@ -167,9 +168,9 @@ final class LaneFeed {
   }
 
   private void moveOn() {
-    Step next = pages.peek();
+    StepOutline<Shape> next = pages.head();
     if (next != null) {
-      judge.arriveAt(next, pages.headNumber());
+      judge.arriveAt(next.position(), pages.headNumber());
     } else if (pages.isComplete()) {
       judge.arriveAtEnd();
     }
@@ -205,11 +206,9 @@ final class LaneFeed {
 
   private boolean isFarEnoughAhead() {
     if (pastSlice) {
-      return pages.peek() != null;
+      return pages.head() != null;
     }
-    Collection<Page> ahead = pages.pages();
-    return ahead.size() >= MAX_PAGES_AHEAD
-        || (ahead.size() >= MIN_PAGES_AHEAD
-            && ahead.stream().mapToLong(page -> page.bytes().length).sum() >= MIN_BYTES_AHEAD);
+    return pages.count() >= MAX_PAGES_AHEAD
+        || (pages.count() >= MIN_PAGES_AHEAD && pages.bytes() >= MIN_BYTES_AHEAD);
   }
 }

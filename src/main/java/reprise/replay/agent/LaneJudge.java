@@ -3,23 +3,24 @@ package reprise.replay.agent;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import reprise.model.ByteWriter;
+import reprise.capture.block.Flags;
 import reprise.model.Outcome;
 import reprise.model.Request;
-import reprise.plan.format.Step;
+import reprise.plan.format.StepOutline;
+import reprise.replay.protocol.LatencyCounts;
 import reprise.replay.protocol.Poll;
 import reprise.run.Counts;
 import reprise.run.Finding;
 import reprise.run.Mark;
-import reprise.run.StatementName;
 import reprise.run.Undecidable;
 
 /** Compares a lane's results with production's, in lane order, and keeps the lane's mark. */
 final class LaneJudge {
-  private static final int BACKLOG_BYTES = 256 << 10;
+  private static final int BACKLOG_BYTES = 512 << 10;
 
   private final ShapeNames shapes;
   private final boolean keepFindings;
@@ -27,14 +28,20 @@ final class LaneJudge {
   /** For each session with a transaction open, the place just before it began. Oldest first. */
   private final Long2ObjectLinkedOpenHashMap<Place> open = new Long2ObjectLinkedOpenHashMap<>();
 
-  private final ByteWriter latencies = new ByteWriter(0);
+  /** Three numbers a request. They stay with the lane, since its news may never be taken. */
+  private final LongArrayList latencies = new LongArrayList();
+
   private List<Finding> findings = new ArrayList<>();
   private List<Poll.Undecided> undecided = new ArrayList<>();
   private int findingBytes;
-  private Counts counts = Counts.ZERO;
+  private Counts unmatched = Counts.ZERO;
+  private long matched;
+  private long matchedReads;
 
   /** Just before the first step that has no result yet. */
-  private Place reached;
+  private long reachedPage;
+
+  private long reached;
 
   private long compared;
 
@@ -44,96 +51,103 @@ final class LaneJudge {
   LaneJudge(Mark start, ShapeNames shapes, boolean keepFindings) {
     this.shapes = shapes;
     this.keepFindings = keepFindings;
-    reached = new Place(start.page(), start.settled());
+    reachedPage = start.page();
+    reached = start.settled();
     compared = start.compared();
   }
 
-  /** Notes that every step before this one has its result. */
-  void arriveAt(Step step, long page) {
-    long before = step.position() - 1;
-    if (before > reached.position) {
-      reached = new Place(page, before);
+  /** Notes that every step before the one at this position has its result. */
+  void arriveAt(long position, long page) {
+    long before = position - 1;
+    if (before > reached) {
+      reachedPage = page;
+      reached = before;
       compared = Math.max(compared, before);
     }
   }
 
   void arriveAtEnd() {
     open.clear();
-    reached = new Place(Mark.END.page(), Mark.END.settled());
+    reachedPage = Mark.END.page();
+    reached = Mark.END.settled();
     compared = Mark.END.compared();
   }
 
   /** Takes the result of the step that it last arrived at. */
-  void judge(Step step, @Nullable Outcome actual) {
-    Step.Work work = step.work();
-    if (work == null
-        || step.position() <= reached.position
-        || (actual != null && actual.isElsewhere())) {
+  void judge(StepOutline<Shape> step, @Nullable Outcome actual) {
+    if (step.isJoin() || step.position() <= reached || (actual != null && actual.isElsewhere())) {
       return;
     }
-    if (work.closes() || work.lastOfSession()) {
+    if (Flags.closes(step.flags()) || step.isLastOfSession()) {
       open.remove(step.session());
-    } else if (work.opens()) {
-      open.putIfAbsent(step.session(), reached);
+    } else if (Flags.opens(step.flags())) {
+      open.putIfAbsent(step.session(), new Place(reachedPage, reached));
     }
     if (step.position() > compared) {
       compared = step.position();
-      if (work.kind() != Request.Kind.AUXILIARY) {
-        count(step, work, requireNonNull(actual));
+      if (Flags.kind(step.flags()) != Request.Kind.AUXILIARY) {
+        count(step, requireNonNull(actual));
       }
     }
   }
 
   /** True while so much waits for the coordinator that no more should be judged. */
   boolean isBackedUp() {
-    return findingBytes + latencies.size() > BACKLOG_BYTES;
+    return findingBytes + latencies.size() * Long.BYTES > BACKLOG_BYTES;
   }
 
-  Poll.LaneNews takeNews() {
-    Place settled = open.isEmpty() ? reached : open.get(open.firstLongKey());
+  Poll.LaneNews takeNews(LatencyCounts timed) {
+    for (int i = 0; i < latencies.size(); i += 3) {
+      timed.add(latencies.getLong(i), latencies.getLong(i + 1), latencies.getLong(i + 2));
+    }
+    Place settled =
+        open.isEmpty() ? new Place(reachedPage, reached) : open.get(open.firstLongKey());
     var news =
         new Poll.LaneNews(
             new Mark(settled.page, settled.position, compared),
-            counts,
+            unmatched.plus(new Counts(matched, matchedReads, matchedReads, matched, 0, 0, 0)),
             findings,
-            undecided,
-            latencies.toArray());
-    counts = Counts.ZERO;
+            undecided);
+    unmatched = Counts.ZERO;
+    matched = 0;
+    matchedReads = 0;
     findings = new ArrayList<>();
     undecided = new ArrayList<>();
     findingBytes = 0;
-    latencies.truncate(0);
+    latencies.clear();
     return news;
   }
 
-  private void count(Step step, Step.Work work, Outcome actual) {
-    Outcome expected = work.expected();
-    long read = work.kind() == Request.Kind.READ ? 1 : 0;
-    if (work.check() == Request.Check.INTERRUPTED && !actual.isUndecided() && !actual.isRefusal()) {
-      counts = counts.plus(new Counts(1, read, 0, 0, 0, 0, 1));
+  private void count(StepOutline<Shape> step, Outcome actual) {
+    Outcome expected = step.expected();
+    long read = Flags.kind(step.flags()) == Request.Kind.READ ? 1 : 0;
+    if (Flags.check(step.flags()) == Request.Check.INTERRUPTED
+        && !actual.isUndecided()
+        && !actual.isRefusal()) {
+      unmatched = unmatched.plus(new Counts(1, read, 0, 0, 0, 0, 1));
       return;
     }
-    long shape = shapes.hashOf(work.call().statement().text());
-    latencies.int64(shape).varint(expected.micros()).varint(actual.micros());
-    boolean matches = actual.sameResultAs(expected);
-    if (!matches && actual.isUndecided()) {
-      counts = counts.plus(new Counts(1, read, 0, 0, 0, 1, 0));
+    latencies.add(shapes.mention(step.text()));
+    latencies.add(expected.micros());
+    latencies.add(actual.micros());
+    if (actual.sameResultAs(expected)) {
+      matched++;
+      matchedReads += read;
+    } else if (actual.isUndecided()) {
+      unmatched = unmatched.plus(new Counts(1, read, 0, 0, 0, 1, 0));
       if (keepFindings) {
-        StatementName name = shapes.nameOf(work.call().statement().text());
-        long group = Undecidable.Group.keyOf(name, expected, actual.answered());
+        long group = Undecidable.Group.keyOf(step.text().name(), expected, actual.answered());
         undecided.add(new Poll.Undecided(group, finding(step, actual.answered())));
       }
-    } else if (matches) {
-      counts = counts.plus(new Counts(1, read, read, 1, 0, 0, 0));
     } else {
-      counts = counts.plus(new Counts(1, read, read, 0, 1, 0, 0));
+      unmatched = unmatched.plus(new Counts(1, read, read, 0, 1, 0, 0));
       if (keepFindings) {
         findings.add(finding(step, actual));
       }
     }
   }
 
-  private Finding finding(Step step, Outcome actual) {
+  private Finding finding(StepOutline<Shape> step, Outcome actual) {
     findingBytes += actual.sample().length;
     return new Finding(step.position(), step.session(), actual);
   }

@@ -1,41 +1,49 @@
 package reprise.replay.agent;
 
-import java.util.HashMap;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import reprise.model.Hashes;
-import reprise.run.StatementName;
 
 /** Lets latencies name a statement by its hash, and has each text sent to the coordinator once. */
 final class ShapeNames {
-  private static final int REMEMBERED = 20_000;
+  private static final int MOST_SHAPES = 20_000;
+  private static final int MOST_BYTES = 16 << 20;
 
-  private final Map<String, Long> sent = new HashMap<>();
+  private final Long2ObjectOpenHashMap<Shape> known = new Long2ObjectOpenHashMap<>();
   private final Set<String> unsent = new LinkedHashSet<>();
-  private final Map<String, StatementName> names = new HashMap<>();
+  private long knownBytes;
+  private long round;
 
-  long hashOf(String text) {
-    Long hash = sent.get(text);
-    if (hash == null) {
-      if (sent.size() == REMEMBERED) {
-        forgetSent();
+  Shape of(byte[] bytes, int offset, int length) {
+    long key = Hashes.of(bytes, offset, length);
+    Shape shape = known.get(key);
+    if (shape == null) {
+      if (known.size() == MOST_SHAPES || knownBytes > MOST_BYTES) {
+        known.clear();
+        knownBytes = 0;
       }
-      hash = Hashes.of(text);
-      sent.put(text, hash);
-      unsent.add(text);
+      shape = new Shape(key, new String(bytes, offset, length, UTF_8));
+      known.put(key, shape);
+      knownBytes += length;
     }
-    return hash;
+    return shape;
   }
 
-  StatementName nameOf(String text) {
-    return names.computeIfAbsent(text, StatementName::of);
+  /** The coordinator gets the text with the next answer, unless it has had it. */
+  long mention(Shape shape) {
+    if (shape.sentIn != round) {
+      shape.sentIn = round;
+      unsent.add(shape.text);
+    }
+    return shape.hash;
   }
 
   void forgetSent() {
-    names.clear();
-    sent.clear();
+    round++;
   }
 
   List<String> takeUnsent() {

@@ -232,6 +232,7 @@ final class AgentPool {
 
   private void record(Member member, Poll poll, Poll.Answer answer) {
     answer.shapes().forEach(ledger.tally::addShape);
+    ledger.tally.addLatencies(answer.latencies());
     for (int i = 0; i < poll.lanes().size(); i++) {
       int lane = poll.lanes().get(i).lane();
       ledger.add(lane, answer.lanes().get(i));

@@ -235,10 +235,7 @@ final class Attempt {
     return Futures.done();
   }
 
-  /**
-   * Only a checkpoint that every gateway took from this coordinator counts: a successor fences the
-   * gateways before it reads the checkpoints, so it has seen that one.
-   */
+  /** Only a checkpoint that every gateway took from this coordinator counts. */
   private CompletableFuture<Done> tellDatabase() {
     long saved = Math.max(comparedAtStart, leastTold(Checkpoint::compared));
     return forget(leastTold(Checkpoint::settled))
@@ -267,8 +264,10 @@ final class Attempt {
         || (sliceEnd != null && sliceEnd.isReached(ledger))) {
       return Futures.done();
     }
-    return job.database()
-        .forgetBelow(name, settled + 1)
+    // A successor claims the run before it reads the checkpoints, so a later one sees this one.
+    return job.log()
+        .checkCurrent()
+        .thenCompose(_ -> job.database().forgetBelow(name, settled + 1))
         .whenComplete((_, error) -> forgotten = error == null ? settled : forgotten);
   }
 

@@ -2,18 +2,23 @@ package reprise.replay.coordinator;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import reprise.capture.Manifest;
+import reprise.model.Done;
 import reprise.model.Failure;
-import reprise.model.Outcome;
+import reprise.model.Request;
 import reprise.plan.read.PlanRepair;
+import reprise.replay.Repeatability;
 import reprise.replay.TestDatabase;
 import reprise.replay.TestDatabase.FinalState;
 import reprise.run.Checkpoint;
@@ -29,8 +34,8 @@ import reprise.runtime.Progress;
 import reprise.vault.Vault;
 
 /**
- * Checks a run's regressions by replaying its capture on an unchanged server. The run's own result
- * is saved already, so whatever goes wrong here leaves them standing.
+ * Checks a run's differences by replaying its capture on an unchanged server, as {@link Evidence}
+ * says. The run's own result is saved already, so whatever goes wrong here leaves it standing.
  */
 public final class Control {
   /** A run's findings are revised in memory, and saved as one checkpoint. */
@@ -60,16 +65,36 @@ public final class Control {
   /** Saves and returns the result to report, for a run that {@code tested} has ended. */
   public CompletableFuture<RunResult> check(
       Manifest capture, String run, RunResult result, Replays tested) {
-    if (result.verdict() != RunResult.Verdict.REGRESSIONS) {
+    boolean inDoubt = result.counts().undecidable() > 0 || !result.differingTables().isEmpty();
+    if (result.verdict() != RunResult.Verdict.REGRESSIONS
+        && !(inDoubt && result.finished() && !Revision.isChecked(result))) {
       return completedFuture(result);
     }
+    return revise(
+        runs,
+        run,
+        log ->
+            runs.info(run)
+                .thenCombine(
+                    database.repeatabilityOf(capture),
+                    (info, chance) -> new Check(capture, info, result, tested, log, chance))
+                .thenCompose(Check::run)
+                .exceptionally(error -> Revision.unchecked(result, Failure.describe(error))));
+  }
+
+  /** Does the same where there could be a control, and is none. */
+  public static CompletableFuture<RunResult> noteAbsence(Runs runs, String run, RunResult result) {
+    return result.verdict() == RunResult.Verdict.REGRESSIONS
+        ? revise(runs, run, _ -> completedFuture(Revision.withoutControl(result)))
+        : completedFuture(result);
+  }
+
+  private static CompletableFuture<RunResult> revise(
+      Runs runs, String run, Function<RunLog, CompletableFuture<RunResult>> revision) {
     return runs.claim(run)
         .thenCompose(
             log ->
-                runs.info(run)
-                    .thenCompose(info -> new Check(capture, info, result, tested, log).run())
-                    .exceptionally(error -> Revision.unchecked(result, Failure.describe(error)))
-                    .thenCompose(checked -> log.save(checked).thenApply(_ -> checked)));
+                revision.apply(log).thenCompose(result -> log.save(result).thenApply(_ -> result)));
   }
 
   private final class Check {
@@ -78,46 +103,83 @@ public final class Control {
     private final RunResult result;
     private final Replays tested;
     private final RunLog log;
+    private final Repeatability chance;
     private final String controlRun;
     private final List<Finding> mismatches = new ArrayList<>();
     private final List<Finding> undecidable = new ArrayList<>();
+    private final Map<Long, Finding> findings = new HashMap<>();
 
-    Check(Manifest capture, RunInfo info, RunResult result, Replays tested, RunLog log) {
+    /** The undecidable requests whose differences no known chance explains, in their order. */
+    private final Map<Long, Request> suspects = new LinkedHashMap<>();
+
+    Check(
+        Manifest capture,
+        RunInfo info,
+        RunResult result,
+        Replays tested,
+        RunLog log,
+        Repeatability chance) {
       this.capture = capture;
       this.info = info;
       this.result = result;
       this.tested = tested;
       this.log = log;
+      this.chance = chance;
       controlRun = log.nameTry();
     }
 
     CompletableFuture<RunResult> run() {
+      if (info.slice() != null || info.slices() > 0) {
+        throw Failure.refused("it checks only a whole replay");
+      }
       if (!result.finished()) {
         throw Failure.refused("the run was cut short");
       }
-      if (result.counts().mismatches() > MOST_MISMATCHES) {
+      if (hasRegressions() && result.counts().mismatches() > MOST_MISMATCHES) {
         throw Failure.refused("there are more than " + MOST_MISMATCHES + " mismatches");
       }
       return runs.findings(
               info.run(), MOST_MISMATCHES, batch -> completedFuture(mismatches.addAll(batch)))
           .thenCompose(_ -> runs.undecidableResults(info.run(), undecidable::add))
-          .thenCompose(_ -> log.recover())
-          .thenCompose(last -> revise(last.orElseThrow()));
+          .thenCompose(_ -> findSuspects())
+          .thenCompose(
+              _ ->
+                  hasRegressions()
+                          || !mismatches.isEmpty()
+                          || !suspects.isEmpty()
+                          || result.differingTables().stream().anyMatch(chance::spares)
+                      ? log.recover().thenCompose(last -> check(last.orElseThrow()))
+                      : completedFuture(result));
     }
 
-    private CompletableFuture<RunResult> revise(Checkpoint last) {
+    private boolean hasRegressions() {
+      return result.verdict() == RunResult.Verdict.REGRESSIONS;
+    }
+
+    private CompletableFuture<Done> findSuspects() {
+      Stream.concat(undecidable.stream(), mismatches.stream())
+          .forEach(finding -> findings.put(finding.request(), finding));
+      return read(
+          undecidable.stream().filter(_ -> chance.sparesRequests()),
+          (request, finding) -> {
+            if (chance.differ(request, request.outcome(), finding.actual())) {
+              suspects.put(finding.request(), request);
+            }
+          });
+    }
+
+    /** A run that is inconclusive for another reason than its requests' doubts stays so. */
+    private CompletableFuture<RunResult> check(Checkpoint last) {
       return tested
           .finalState(capture, info.run(), last.standing().attempt())
           .thenCompose(
-              state ->
-                  replay()
-                      .thenCompose(
-                          control ->
-                              sharedMismatches()
-                                  .thenCompose(shared -> revise(last, shared, state, control))));
+              onTest ->
+                  hasRegressions() || Verdicts.isSound(capture, info, result.counts(), onTest)
+                      ? replay().thenCompose(control -> revise(last, onTest, control))
+                      : completedFuture(result));
     }
 
-    private CompletableFuture<FinalState> replay() {
+    private CompletableFuture<RunResult> replay() {
       var flatOut =
           new RunInfo(
               controlRun,
@@ -137,72 +199,66 @@ public final class Control {
           .thenCompose(
               control ->
                   control.finished()
-                      ? replays.finalState(capture, controlRun, "")
+                      ? completedFuture(control)
                       : gateways
                           .clear()
-                          .thenCompose(
-                              _ ->
-                                  CompletableFuture.<FinalState>failedFuture(
-                                      Failure.failed(control.reason()))))
-          .thenApply(
-              state -> {
-                if (state.foreignWrites() > 0) {
-                  throw Failure.failed("someone else wrote to its database during the replay");
-                }
-                return state;
-              });
-    }
-
-    /** The mismatches for which the control gave the test server's result, by their requests. */
-    private CompletableFuture<Map<Long, Finding>> sharedMismatches() {
-      var all = new HashMap<Long, Finding>();
-      mismatches.forEach(finding -> all.put(finding.request(), finding));
-      var shared = new HashMap<Long, Finding>();
-      Consumer<Finding> compare =
-          onControl -> {
-            Finding onTest = all.get(onControl.request());
-            if (onTest != null && areAlike(onTest.actual(), onControl.actual())) {
-              shared.put(onTest.request(), onTest);
-            }
-          };
-      return runs.findings(
-              controlRun,
-              Long.MAX_VALUE,
-              batch -> {
-                batch.forEach(compare);
-                return Futures.done();
-              })
-          .thenCompose(_ -> runs.undecidableResults(controlRun, compare))
-          .thenApply(_ -> shared);
+                          .thenCompose(_ -> failedFuture(Failure.failed(control.reason()))));
     }
 
     private CompletableFuture<RunResult> revise(
-        Checkpoint last, Map<Long, Finding> shared, FinalState onTest, FinalState onControl) {
-      List<String> tables = Verdicts.beyondDoubt(capture, onTest, result.differingTables());
-      long[] ids = shared.keySet().stream().mapToLong(Long::longValue).sorted().toArray();
-      return runs.accepted(info.run())
-          .thenApply(accepted -> new Revision(last, mismatches, undecidable, accepted))
+        Checkpoint last, FinalState onTest, RunResult control) {
+      return replays
+          .finalState(capture, controlRun, "")
           .thenCompose(
-              revision ->
-                  repair
-                      .plans()
-                      .trace(
-                          info.plan(),
-                          capture,
-                          ids,
-                          it -> revision.excuse(requireNonNull(shared.get(it.id())), it.request()))
-                      .thenCompose(_ -> log.checkCurrent())
-                      .thenCompose(
-                          _ ->
-                              shared.isEmpty()
-                                  ? Futures.done()
-                                  : log.startOver(revision.checkpoint()))
-                      .thenApply(_ -> revision.result(result, tables, onTest, onControl)));
+              onControl -> {
+                if (onControl.foreignWrites() > 0) {
+                  throw Failure.failed("someone else wrote to its database during the replay");
+                }
+                return runs.accepted(info.run())
+                    .thenCombine(
+                        Evidence.read(runs, controlRun, control, chance, findings),
+                        (accepted, evidence) -> {
+                          var revision = new Revision(last, mismatches, undecidable, accepted);
+                          revision.judgeTables(capture, result, onTest, onControl, evidence);
+                          return judgeRequests(revision, evidence)
+                              .thenApply(_ -> revision.result(result, onTest));
+                        })
+                    .thenCompose(Function.identity());
+              });
     }
-  }
 
-  /** Digests do not tell one error's message, notice or wrong order of rows from another. */
-  private static boolean areAlike(Outcome one, Outcome other) {
-    return one.sameResultAs(other) && Arrays.equals(one.sample(), other.sample());
+    private CompletableFuture<Done> judgeRequests(Revision revision, Evidence evidence) {
+      return read(
+              mismatches.stream().filter(it -> evidence.differsOnControl(it.request())),
+              (request, mismatch) -> {
+                if (evidence.excuses(request, mismatch)) {
+                  revision.excuse(mismatch, request);
+                }
+              })
+          .thenCompose(
+              _ -> {
+                suspects.forEach(
+                    (id, request) -> {
+                      Finding finding = requireNonNull(findings.get(id));
+                      if (evidence.convicts(request, finding)) {
+                        revision.convict(finding, request);
+                      }
+                    });
+                return log.checkCurrent();
+              })
+          .thenCompose(
+              _ -> revision.isChanged() ? log.startOver(revision.checkpoint()) : Futures.done());
+    }
+
+    /** Hands over each finding with its request, in their order. */
+    private CompletableFuture<Done> read(Stream<Finding> some, BiConsumer<Request, Finding> each) {
+      return repair
+          .plans()
+          .trace(
+              info.plan(),
+              capture,
+              some.mapToLong(Finding::request).sorted().distinct().toArray(),
+              it -> each.accept(it.request(), requireNonNull(findings.get(it.id()))));
+    }
   }
 }

@@ -19,6 +19,7 @@ import reprise.replay.protocol.GateControl.Holding;
 import reprise.replay.protocol.GateControl.Join;
 import reprise.run.Checkpoint;
 import reprise.run.RunResult;
+import reprise.run.Runs;
 import reprise.run.Timings;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
@@ -29,6 +30,7 @@ final class Coordinator {
   private static final Duration PAUSE = Duration.ofMillis(200);
 
   private final Job job;
+  private final Runs runs;
   private final Env env;
   private final Ledger ledger;
   private final Pacer pacer;
@@ -38,8 +40,9 @@ final class Coordinator {
   private long comparedAtLoss = -1;
   private long advancedNanos;
 
-  Coordinator(Job job, Checkpoint from, Timings timings) {
+  Coordinator(Job job, Runs runs, Checkpoint from, Timings timings) {
     this.job = job;
+    this.runs = runs;
     env = job.env();
 
     ledger = new Ledger(job, from, timings);
@@ -79,7 +82,13 @@ final class Coordinator {
   }
 
   private CompletableFuture<Ending> drive() {
-    return new Attempt(job, ledger, pacer, watch).run();
+    return new Attempt(job, ledger, pacer, watch)
+        .run()
+        .thenCompose(ending -> saveDifferences().thenApply(_ -> ending));
+  }
+
+  CompletableFuture<Done> saveDifferences() {
+    return ledger.saveDifferences();
   }
 
   private CompletableFuture<Ending> join(String attempt, List<String> suspects) {
@@ -165,7 +174,7 @@ final class Coordinator {
         job.info().unordered(),
         job.info().asyncCommit(),
         job.capture().name(),
-        job.info().slice(),
+        job.sliceOfGates(),
         firstReplay.folder());
   }
 
@@ -282,7 +291,7 @@ final class Coordinator {
     return job.log()
         .checkCurrent()
         .thenCompose(_ -> ledger.saveTimings())
-        .thenCompose(_ -> job.log().save(result))
-        .thenApply(_ -> result);
+        .thenCompose(_ -> runs.withAbandoned(job.info().run(), result))
+        .thenCompose(whole -> job.log().save(whole).thenApply(_ -> whole));
   }
 }

@@ -2,6 +2,7 @@ package reprise.replay.coordinator;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -10,6 +11,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import reprise.capture.Manifest;
 import reprise.model.Done;
+import reprise.model.TableDigests;
 import reprise.plan.read.PlanRepair;
 import reprise.replay.TestDatabase;
 import reprise.replay.protocol.GateControl;
@@ -58,11 +60,20 @@ record Job(
     return slice == null ? capture.requests() : slice.length();
   }
 
-  /** A slice has compared its rows already, at the cut. */
+  /** What the database should hold at the finish. */
+  TableDigests finalDigests() {
+    return end == null ? Objects.requireNonNull(capture.closing()).digests() : end.cut.digests();
+  }
+
+  /** The slice for which gates stand in for other transactions, unless the back end does so. */
+  @Nullable Slice sliceOfGates() {
+    return end != null && end.hasTail() ? info.slice() : null;
+  }
+
   CompletableFuture<TestDatabase.FinalState> finish(String attempt) {
     return (end == null
             ? database.finish(capture, info.run(), attempt)
-            : database.finishSlice(capture, info.run(), attempt))
+            : database.slicer().finishSlice(capture, info.run(), attempt, end.cut))
         .thenApply(
             state -> {
               onFinalState.accept(state);

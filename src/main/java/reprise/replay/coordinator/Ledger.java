@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +38,6 @@ final class Ledger {
   private final RunLog log;
   private final List<Mark> marks;
   private final UndecidableTally undecidable;
-  private final long requests;
   private final long originNanos;
   private List<Finding> findings = new ArrayList<>();
   private long findingBytes;
@@ -56,7 +56,6 @@ final class Ledger {
 
   Ledger(Job job, Checkpoint from, Timings timings) {
     env = job.env();
-    requests = job.requests();
     log = job.log();
     saved = from;
     marks = new ArrayList<>(from.marks());
@@ -128,7 +127,6 @@ final class Ledger {
         findingBytes += bytes(one.finding());
       }
     }
-    tally.addLatencies(news.latencies(), (double) counts.requests() / (double) requests);
   }
 
   private static long bytes(Finding finding) {
@@ -204,8 +202,16 @@ final class Ledger {
     return saving;
   }
 
+  /** The same for its mismatches and differing tables. It takes no time if there are none. */
+  CompletableFuture<Done> saveDifferences() {
+    Checkpoint.Standing last = saved.standing();
+    return counts.mismatches() > last.counts().mismatches()
+            || !Objects.equals(differingAtCut, last.differingAtCut())
+        ? save()
+        : Futures.done();
+  }
+
   CompletableFuture<Done> saveTimings() {
-    timingsSavedMillis = elapsedMillis();
     return log.save(tally.timings());
   }
 
@@ -213,13 +219,13 @@ final class Ledger {
     var checkpoint = new Checkpoint(standing(), List.copyOf(marks), findings, undecidable.take());
     findings = new ArrayList<>();
     findingBytes = 0;
-    return log.save(checkpoint)
-        .thenCompose(
+    boolean due = elapsedMillis() - timingsSavedMillis > TIMINGS_INTERVAL_MILLIS;
+    timingsSavedMillis = due ? elapsedMillis() : timingsSavedMillis;
+    return log.save(checkpoint, tally.takeSamples(), due ? tally.timings() : null)
+        .thenApply(
             _ -> {
               saved = checkpoint;
-              return elapsedMillis() - timingsSavedMillis > TIMINGS_INTERVAL_MILLIS
-                  ? saveTimings()
-                  : Futures.done();
+              return Done.DONE;
             });
   }
 }

@@ -21,6 +21,7 @@ import reprise.plan.read.PlanRepair;
 import reprise.replay.Cut;
 import reprise.replay.RowChanges;
 import reprise.replay.TestDatabase;
+import reprise.run.Baselines;
 import reprise.run.RunInfo;
 import reprise.run.RunResult;
 import reprise.run.Runs;
@@ -85,6 +86,12 @@ public final class Replays {
     interrupted.complete(Done.DONE);
   }
 
+  /** Interrupts, and completes once all that the run has found is saved. It may not have ended. */
+  public CompletableFuture<Done> abandon() {
+    interrupt();
+    return starter.saveDifferences();
+  }
+
   /** Of the last run that it finished. It is read again if another command finished that run. */
   CompletableFuture<TestDatabase.FinalState> finalState(
       Manifest capture, String run, String attempt) {
@@ -123,6 +130,11 @@ public final class Replays {
         .thenRun(starter::skipNextRestore);
   }
 
+  /** Where a stretch can begin that is to have the transaction with this first request. */
+  public CompletableFuture<Long> cutBefore(Manifest capture, long request) {
+    return database.slicer().allowedCuts(capture, List.of(request)).thenApply(List::getFirst);
+  }
+
   /** Runs a new replay, up to request {@code until}. One that is refused leaves no run behind. */
   public CompletableFuture<RunResult> start(Manifest capture, RunInfo info, long until) {
     return clearTestSide(capture)
@@ -151,7 +163,7 @@ public final class Replays {
   public CompletableFuture<Done> restoreSlice(Manifest capture, Cut start, List<Cut> known) {
     return gateways
         .clear()
-        .thenCompose(_ -> database.startingAt(start, known).restore(capture, progress));
+        .thenCompose(_ -> database.slicer().startingAt(start, known).restore(capture, progress));
   }
 
   /** It only saves the next slice a restore, and that slice checks the rows itself. */
@@ -180,7 +192,8 @@ public final class Replays {
     Slice slice = info.slice();
     return slice == null
         ? Futures.done()
-        : Futures.retry(env, Job.PATIENCE, () -> database.cuts(capture, slice.cuts(), progress))
+        : Futures.retry(
+                env, Job.PATIENCE, () -> database.slicer().cuts(capture, slice.cuts(), progress))
             .thenAccept(found -> cuts = found);
   }
 
@@ -261,20 +274,17 @@ public final class Replays {
   }
 
   /**
-   * Once a run on the unchanged base has matched in everything, no write that the capture may lack
-   * makes a difference.
+   * Once a run on the unchanged base has had no mismatch, no write that the capture may lack makes
+   * a difference.
    */
   private CompletableFuture<String> doubt(Manifest capture) {
     String doubt = Objects.requireNonNull(capture.closing()).doubt();
     if (doubt == null) {
       return CompletableFuture.completedFuture("");
     }
-    return runs.anyConsistent(capture.folder())
-        .thenApply(
-            settled ->
-                settled
-                    ? ""
-                    : doubt + ". A consistent replay without --no-restore would settle that");
+    return new Baselines(runs, capture.folder())
+        .anyClean()
+        .thenApply(settled -> settled ? "" : doubt + ". " + Baselines.ADVICE);
   }
 
   private CompletableFuture<Job> claim(Manifest capture, RunInfo info, long until) {
@@ -284,6 +294,12 @@ public final class Replays {
   private CompletableFuture<Job> claim(
       Manifest capture, RunInfo info, Set<StatementName> accepted, long until) {
     Slice slice = info.slice();
+    TestDatabase atStart =
+        slice == null ? database : database.slicer().startingAt(cutAt(slice.from()), cuts);
+    SliceEnd end =
+        slice == null
+            ? null
+            : new SliceEnd(cutAt(cutAt(slice.until() + 1).comparedAt()), atStart.slicer());
     return runs.claim(info.run())
         .thenCombine(
             doubt(capture),
@@ -292,8 +308,8 @@ public final class Replays {
                     env,
                     cluster,
                     repair,
-                    slice == null ? database : database.startingAt(cutAt(slice.from()), cuts),
-                    slice == null ? null : new SliceEnd(cutAt(slice.until() + 1)),
+                    atStart,
+                    end,
                     gateways,
                     capture,
                     doubt,

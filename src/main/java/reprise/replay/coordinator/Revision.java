@@ -3,12 +3,13 @@ package reprise.replay.coordinator;
 import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
+import reprise.capture.Manifest;
 import reprise.model.Request;
 import reprise.model.TableDigests;
 import reprise.replay.TestDatabase.FinalState;
@@ -20,15 +21,23 @@ import reprise.run.RunResult.Verdict;
 import reprise.run.StatementName;
 import reprise.run.Undecidable;
 
-/** A run's findings and verdict, as the {@link Control} changes them. It never gives consistent. */
+/**
+ * A run's findings and verdict, as the {@link Control} changes them. It excuses no run as
+ * consistent.
+ */
 final class Revision {
   private static final String NOTE = "The control server ";
 
   private final Checkpoint last;
-  private final Map<Long, Finding> mismatches = new LinkedHashMap<>();
+  private final Map<Long, Finding> mismatches = new TreeMap<>();
   private final List<Finding> kept;
   private final UndecidableTally tally;
+  private final List<String> excusedTables = new ArrayList<>();
+  private final List<String> convictedTables = new ArrayList<>();
+  private boolean tablesStand;
+  private long convicted;
   private Counts counts;
+  private boolean changed;
 
   /** The lists hold the whole run's findings. */
   Revision(
@@ -43,17 +52,45 @@ final class Revision {
   /** Turns a mismatch into an undecidable request. They come in request order. */
   void excuse(Finding finding, Request request) {
     mismatches.remove(finding.request());
-    var name = StatementName.of(request.call().statement().text());
-    if (tally.add(Undecidable.Group.keyOf(name, request.outcome(), finding.actual()), finding)) {
+    if (tally.add(groupOf(finding, request), finding)) {
       kept.add(finding);
     }
-    long read = request.kind() == Request.Kind.READ ? 1 : 0;
-    counts = counts.plus(new Counts(0, 0, -read, 0, -1, 1, 0));
+    addMismatches(-1, request);
+  }
+
+  /** Turns an undecidable request into a mismatch. */
+  void convict(Finding finding, Request request) {
+    if (mismatches.putIfAbsent(finding.request(), finding) == null) {
+      tally.remove(groupOf(finding, request));
+      convicted++;
+      addMismatches(1, request);
+    }
+  }
+
+  boolean isChanged() {
+    return changed;
+  }
+
+  private static long groupOf(Finding finding, Request request) {
+    var name = StatementName.of(request.call().statement().text());
+    return Undecidable.Group.keyOf(name, request.outcome(), finding.actual());
+  }
+
+  private void addMismatches(long change, Request request) {
+    long reads = request.kind() == Request.Kind.READ ? change : 0;
+    counts = counts.plus(new Counts(0, 0, reads, 0, change, -change, 0));
+    changed = true;
   }
 
   /** One that takes the place of the run's whole chain. */
   Checkpoint checkpoint() {
     Checkpoint.Standing old = last.standing();
+    List<Undecidable.Group> groups = tally.take().groups();
+    // A group that is left needs its first result as an example.
+    kept.removeIf(
+        it ->
+            mismatches.containsKey(it.request())
+                && groups.stream().noneMatch(group -> group.firstRequest() == it.request()));
     return new Checkpoint(
         new Checkpoint.Standing(
             old.attempt(),
@@ -66,39 +103,86 @@ final class Revision {
             old.differingAtCut()),
         last.marks(),
         List.copyOf(mismatches.values()),
-        new Undecidable(tally.take().groups(), kept));
+        new Undecidable(groups, kept));
   }
 
-  /** {@code tables} are those whose final state made the run's verdict regressions. */
-  RunResult result(RunResult first, List<String> tables, FinalState onTest, FinalState onControl) {
-    long requests = first.counts().mismatches() - counts.mismatches();
-    List<String> shared =
-        tables.stream()
-            .filter(table -> areAlike(table, onTest.digests(), onControl.digests()))
-            .toList();
-    String found =
-        Stream.of(
-                requests == 0
-                    ? ""
-                    : String.format(
-                        Locale.ROOT, "result for %,d of the differing requests", requests),
-                shared.isEmpty() ? "" : "final state of " + TableDigests.some(shared))
-            .filter(part -> !part.isEmpty())
-            .collect(joining(", and its "));
-    String note =
-        found.isEmpty()
-            ? "replayed the capture too, and explains none of these differences."
-            : "gave the test server's "
-                + found
-                + ". That is a limit of Reprise and no regression, and --accept does not excuse"
-                + " it.";
-    boolean stands = counts.mismatches() > 0 || shared.size() < tables.size();
-    return revised(first, stands ? Verdict.REGRESSIONS : Verdict.INCONCLUSIVE, counts, note);
+  void judgeTables(
+      Manifest capture,
+      RunResult first,
+      FinalState onTest,
+      FinalState onControl,
+      Evidence evidence) {
+    List<String> beyondDoubt = Verdicts.beyondDoubt(capture, onTest, first.differingTables());
+    for (String table : first.differingTables()) {
+      if (!beyondDoubt.contains(table)) {
+        if (evidence.convicts(table)) {
+          convictedTables.add(table);
+        }
+      } else if (areAlike(table, onTest.digests(), onControl.digests())) {
+        excusedTables.add(table);
+      } else {
+        tablesStand = true;
+      }
+    }
+  }
+
+  RunResult result(RunResult first, FinalState onTest) {
+    // A command that was killed may have revised the findings already.
+    long excused = Math.max(0, first.counts().mismatches() + convicted - counts.mismatches());
+    var notes = new ArrayList<String>();
+    if (convicted > 0 || !convictedTables.isEmpty()) {
+      notes.add(
+          "did not give the test server's "
+              + what(convicted, "requests in doubt", convictedTables)
+              + ". No chance explains that, so it is a regression.");
+    }
+    if (excused > 0 || !excusedTables.isEmpty()) {
+      notes.add(
+          "gave the test server's "
+              + what(excused, "differing requests", excusedTables)
+              + ". That is a limit of Reprise and no regression, and --accept does not excuse"
+              + " it.");
+    }
+    boolean stands = counts.mismatches() > 0 || tablesStand || !convictedTables.isEmpty();
+    boolean was = first.verdict() == Verdict.REGRESSIONS;
+    if (notes.isEmpty()) {
+      notes.add(
+          stands || was
+              ? "replayed the capture too, and explains none of these differences."
+              : "replayed the capture too, and shows no regression among the requests in doubt.");
+    }
+    return revised(
+        first,
+        stands ? Verdict.REGRESSIONS : was ? Verdict.INCONCLUSIVE : first.verdict(),
+        counts,
+        stands && !was ? onTest.note() : first.reason(),
+        String.join(" It ", notes));
   }
 
   static RunResult unchecked(RunResult first, String why) {
     String note = "could not check these differences, so they stand: " + why + ".";
-    return revised(first, first.verdict(), first.counts(), note);
+    return revised(first, first.verdict(), first.counts(), first.reason(), note);
+  }
+
+  static RunResult withoutControl(RunResult first) {
+    String note =
+        "is not set up, so nothing has ruled out a limit of Reprise. `reprise up --control` adds"
+            + " one.";
+    return revised(first, first.verdict(), first.counts(), first.reason(), note);
+  }
+
+  static boolean isChecked(RunResult result) {
+    return result.reason().contains(NOTE);
+  }
+
+  private static String what(long requests, String kind, List<String> tables) {
+    return Stream.of(
+            requests == 0
+                ? ""
+                : String.format(Locale.ROOT, "result for %,d of the %s", requests, kind),
+            tables.isEmpty() ? "" : "final state of " + TableDigests.some(tables))
+        .filter(part -> !part.isEmpty())
+        .collect(joining(", and its "));
   }
 
   /** A negative count of rows stands for contents that are not known. */
@@ -108,8 +192,9 @@ final class Revision {
   }
 
   /** The note replaces that of a command which was killed before it reported. */
-  private static RunResult revised(RunResult first, Verdict verdict, Counts counts, String note) {
-    String own = first.reason().split(NOTE, 2)[0].strip();
+  private static RunResult revised(
+      RunResult first, Verdict verdict, Counts counts, String reason, String note) {
+    String own = reason.split(NOTE, 2)[0].strip();
     String stop = own.isEmpty() ? "" : own.endsWith(".") ? " " : ". ";
     return new RunResult(
         verdict,

@@ -1,16 +1,19 @@
 package reprise.replay.coordinator;
 
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
 import reprise.replay.Cut;
 import reprise.replay.RowChanges;
+import reprise.replay.Slicer;
 import reprise.run.Checkpoint;
 import reprise.runtime.Futures;
 
 /**
  * Takes a run over its slice's end. Nothing after the cut starts until the rows have been compared
  * there and the answer is saved. The <i>tail</i> then runs until the slice's own transactions have
- * ended.
+ * ended. Unless the database is {@link Slicer.Rewinding}, they have all ended at this cut, and the
+ * run just stops here.
  */
 final class SliceEnd {
   /** How far the tail first reaches: a sixth of a second, at 25,000 requests a second. */
@@ -22,14 +25,21 @@ final class SliceEnd {
   /** The rows of a longer tail would be too many to pass through the command. */
   private static final long LONGEST_REWOUND = 500_000;
 
-  private final Cut cut;
+  final Cut cut;
+
+  private final Slicer.@Nullable Rewinding database;
   private final long last;
   private long horizon;
 
-  SliceEnd(Cut cut) {
+  SliceEnd(Cut cut, Slicer slicer) {
+    database = slicer instanceof Slicer.Rewinding rewinding ? rewinding : null;
     this.cut = cut;
     last = cut.position() - 1;
     horizon = last;
+  }
+
+  boolean hasTail() {
+    return database != null;
   }
 
   /** No step above this position may start. */
@@ -48,15 +58,17 @@ final class SliceEnd {
 
   /** Only the slice's own transactions hold a lane's mark back. */
   boolean isPassed(Ledger ledger) {
-    return isCompared(ledger.standing()) && ledger.settled() >= last;
+    return hasTail()
+        ? isCompared(ledger.standing()) && ledger.settled() >= last
+        : isReached(ledger);
   }
 
   CompletableFuture<Done> compareIfReached(Job job, Ledger ledger, Pacer pacer) {
-    if (!isReached(ledger) || isCompared(ledger.standing())) {
+    if (database == null || !isReached(ledger) || isCompared(ledger.standing())) {
       return Futures.done();
     }
     pacer.hold();
-    return Futures.retry(job.env(), Job.PATIENCE, job.database()::digests)
+    return Futures.retry(job.env(), Job.PATIENCE, database::digests)
         .thenCompose(
             found -> {
               // A later attempt may have got there first, and let the tail change the rows.
@@ -69,11 +81,12 @@ final class SliceEnd {
 
   /** Takes the tail's commits back, so that the database can go on to the next slice. */
   CompletableFuture<Done> rewind(Job job, RowChanges changes) {
-    return horizon == last || horizon - last > LONGEST_REWOUND
+    Slicer.Rewinding store = database;
+    return store == null || horizon == last || horizon - last > LONGEST_REWOUND
         ? Futures.done()
         : changes
             .between(job.capture(), cut.position(), horizon + 1)
-            .thenCompose(tail -> job.database().rewind(job.info().run(), tail.values()));
+            .thenCompose(tail -> store.rewind(job.info().run(), tail.values()));
   }
 
   private static boolean isCompared(Checkpoint.Standing standing) {

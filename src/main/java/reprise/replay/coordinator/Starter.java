@@ -7,9 +7,11 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.capture.Manifest;
+import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.replay.TestDatabase;
 import reprise.replay.protocol.GateControl;
@@ -18,6 +20,7 @@ import reprise.run.Checkpoint;
 import reprise.run.Mark;
 import reprise.run.RunResult;
 import reprise.run.Runs;
+import reprise.run.Slice;
 import reprise.run.Timings;
 import reprise.runtime.Futures;
 
@@ -28,6 +31,7 @@ final class Starter {
   private final Runs runs;
   private final TestDatabase database;
   private boolean restored;
+  private @Nullable Coordinator latest;
 
   Starter(Runs runs, TestDatabase database) {
     this.runs = runs;
@@ -74,8 +78,14 @@ final class Starter {
         : atOrigin(job).thenCompose(it -> it.endWith(Coordinator.stoppedBy(error, false)));
   }
 
-  private static CompletableFuture<Coordinator> atOrigin(Job job) {
-    return Ledger.origin(job).thenApply(origin -> new Coordinator(job, origin, Timings.none()));
+  /** Completes once the differences that the latest coordinator knows of are saved. */
+  CompletableFuture<Done> saveDifferences() {
+    return latest == null ? Futures.done() : latest.saveDifferences();
+  }
+
+  private CompletableFuture<Coordinator> atOrigin(Job job) {
+    return Ledger.origin(job)
+        .thenApply(origin -> latest = new Coordinator(job, runs, origin, Timings.none()));
   }
 
   /** Fences the run's earlier coordinator, and goes on from its last checkpoint. */
@@ -136,13 +146,25 @@ final class Starter {
 
   CompletableFuture<RunResult> startOver(Job job, String why) {
     LOG.warn("{}: starting the run over", why);
-    return Ledger.origin(job)
+    Slice slice = job.info().slice();
+    return job.log()
+        .abandon(slice == null ? 1 : slice.from())
+        .thenCompose(_ -> Ledger.origin(job))
         .thenCompose(job.log()::startOver)
         .thenCompose(_ -> job.gateways().clear())
         .thenCompose(_ -> begin(job));
   }
 
   private CompletableFuture<Coordinator> coordinator(Job job, Checkpoint from) {
-    return runs.timings(job.info().run()).thenApply(timings -> new Coordinator(job, from, timings));
+    return runs.timings(job.info().run())
+        .thenApply(Tally::new)
+        .thenCompose(
+            tally -> job.log().recoverSamples(tally::addSamples).thenApply(_ -> tally.timings()))
+        // This also drops samples whose checkpoint was never saved. Those will come again.
+        .thenCompose(
+            timings ->
+                job.log()
+                    .save(timings)
+                    .thenApply(_ -> latest = new Coordinator(job, runs, from, timings)));
   }
 }

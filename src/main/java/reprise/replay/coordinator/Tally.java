@@ -5,9 +5,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.HdrHistogram.Histogram;
 import reprise.model.ByteReader;
+import reprise.model.ByteWriter;
 import reprise.model.Hashes;
 import reprise.replay.protocol.GateTimes;
-import reprise.run.Course;
+import reprise.replay.protocol.LatencyCounts;
 import reprise.run.Timings;
 
 /** Adds up a run's timings. */
@@ -20,7 +21,14 @@ final class Tally {
   private final List<Timings.Second> timeline;
   private final Histogram thisSecond = Timings.histogram();
   private final GateTimes totals = new GateTimes();
+  private final ByteWriter samples = new ByteWriter();
   private long second;
+
+  private enum Sample {
+    SHAPE,
+    LATENCIES,
+    GATE
+  }
 
   Tally(Timings earlier) {
     earlier.shapes().forEach(shape -> shapes.put(Hashes.of(shape.statement()), shape));
@@ -34,26 +42,22 @@ final class Tally {
 
   void addShape(String statement) {
     if (shapes.size() < MAX_SHAPES) {
+      samples.int8(Sample.SHAPE.ordinal()).string(statement);
       shape(statement);
     }
   }
 
-  /** Takes {@link Poll.LaneNews#latencies}, from when that share of the run was done. */
-  void addLatencies(byte[] latencies, double done) {
-    int stretch = Math.min((int) (done * Course.STRETCHES), Course.STRETCHES - 1);
-    for (var in = new ByteReader(latencies); in.hasMore(); ) {
-      Timings.Shape shape = shapes.get(in.int64());
-      if (shape == null) {
-        shape = shape(OTHER_SHAPES);
-      }
-      shape.production().recordValue(in.varint());
-      long micros = in.varint();
-      shape.replay().recordValue(micros);
-      shape.course().add(stretch, micros);
+  /** Takes {@link Poll.Answer#latencies}. */
+  void addLatencies(byte[] latencies) {
+    if (latencies.length > 0) {
+      samples.int8(Sample.LATENCIES.ordinal()).bytes(latencies);
     }
+    LatencyCounts.addTo(
+        hash -> shapes.containsKey(hash) ? shapes.get(hash) : shape(OTHER_SHAPES), latencies);
   }
 
   void add(GateTimes times, long elapsedMillis) {
+    samples.int8(Sample.GATE.ordinal()).value(times, GateTimes.CODEC).varint(elapsedMillis);
     if (elapsedMillis / 1000 != second) {
       closeSecond();
       second = elapsedMillis / 1000;
@@ -64,6 +68,24 @@ final class Tally {
     totals.replayerMicros += times.replayerMicros;
     totals.readyToSent.add(times.readyToSent);
     totals.behindSchedule.add(times.behindSchedule);
+  }
+
+  /** All that was added since the last call, for {@link #addSamples}. */
+  byte[] takeSamples() {
+    byte[] taken = samples.toArray();
+    samples.truncate(0);
+    return taken;
+  }
+
+  void addSamples(byte[] batch) {
+    for (var in = new ByteReader(batch); in.hasMore(); ) {
+      switch (Sample.values()[in.int8()]) {
+        case SHAPE -> addShape(in.string());
+        case LATENCIES -> addLatencies(in.bytes());
+        case GATE -> add(in.value(GateTimes.CODEC), in.varint());
+      }
+    }
+    samples.truncate(0);
   }
 
   /** Shares its histograms, so it must be used at once. */

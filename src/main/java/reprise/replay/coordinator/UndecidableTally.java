@@ -48,6 +48,14 @@ final class UndecidableTally {
     return keep;
   }
 
+  /** Takes back one request that was added with this key. */
+  void remove(long wanted) {
+    groups.computeIfPresent(
+        groups.containsKey(wanted) ? wanted : Group.OTHERS,
+        (key, group) ->
+            group.count() == 1 ? null : new Group(key, group.count() - 1, group.firstRequest()));
+  }
+
   /** Accepted statements take no room, so that each run can name more of the rest. */
   private boolean hasRoomFor(long key) {
     if (groups.containsKey(key) || isAccepted(key)) {

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import reprise.capture.CaptureSource;
 import reprise.capture.Manifest;
 import reprise.model.Touch;
 import reprise.replay.TestDatabase;
@@ -55,10 +54,9 @@ public final class Verdicts {
       TestDatabase.FinalState state) {
     Manifest capture = job.capture();
     RunInfo info = job.info();
-    CaptureSource.Closing closing = requireNonNull(capture.closing());
     List<String> differing =
         requireNonNullElseGet(
-            standing.differingAtCut(), () -> closing.digests().differences(state.digests()));
+            standing.differingAtCut(), () -> job.finalDigests().differences(state.digests()));
     FinalState finalState = differing.isEmpty() ? FinalState.EQUAL : FinalState.DIFFERENT;
     Counts counts = standing.counts();
     String spoiled = spoiled(capture, info, counts, state);
@@ -66,10 +64,11 @@ public final class Verdicts {
       return result(Verdict.INCONCLUSIVE, spoiled, capture, standing, finalState, differing, false);
     }
     String doubt = job.doubt().isEmpty() ? state.doubt() : job.doubt();
-    if (!doubt.isEmpty() && (counts.mismatches() > 0 || !differing.isEmpty())) {
+    boolean differs = counts.mismatches() > 0 || !beyondDoubt(capture, state, differing).isEmpty();
+    if (differs && !doubt.isEmpty()) {
       return result(Verdict.INCONCLUSIVE, doubt, capture, standing, finalState, differing, false);
     }
-    if (counts.mismatches() > 0 || !beyondDoubt(capture, state, differing).isEmpty()) {
+    if (differs) {
       return result(
           Verdict.REGRESSIONS, state.note(), capture, standing, finalState, differing, false);
     }
@@ -89,6 +88,14 @@ public final class Verdicts {
         finalState,
         differing,
         false);
+  }
+
+  /** Whether a difference that a finished run has shown can prove a regression. */
+  static boolean isSound(
+      Manifest capture, RunInfo info, Counts counts, TestDatabase.FinalState state) {
+    return spoiled(capture, info, counts, state).isEmpty()
+        && state.doubt().isEmpty()
+        && requireNonNull(capture.closing()).doubt() == null;
   }
 
   /** Those of the tables whose difference no doubt explains. */

@@ -73,6 +73,8 @@ public final class Fleet {
       Manifest capture, String run, int slices, Supplier<CompletableFuture<RunInfo>> plan) {
     return new RowChanges(env, vault)
         .evenCuts(capture, slices)
+        .thenCompose(even -> backend.testDatabase(env, cluster).slicer().allowedCuts(capture, even))
+        .thenApply(allowed -> allowed.stream().distinct().sorted().toList())
         .thenCombine(gateways.refuseIfRunning(""), (cuts, _) -> cuts)
         .thenCompose(
             cuts -> {

@@ -46,7 +46,7 @@ final class Member {
   }
 
   CompletableFuture<List<Cut>> cuts(Manifest capture, List<Long> positions) {
-    return onLoop(() -> clients().database.cuts(capture, positions, Progress.NONE));
+    return onLoop(() -> clients().database.slicer().cuts(capture, positions, Progress.NONE));
   }
 
   CompletableFuture<Done> restore(Manifest capture, Cut cut, List<Cut> known) {
@@ -63,9 +63,9 @@ final class Member {
         });
   }
 
-  /** Ends the replay that is under way as soon as it can. */
-  void interrupt() {
-    loop.execute(() -> clients().replays.interrupt());
+  /** Ends the replay that is under way as soon as it can. Completes once its findings are saved. */
+  CompletableFuture<Done> abandon() {
+    return onLoop(() -> clients().replays.abandon());
   }
 
   private Clients clients() {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,6 +54,11 @@ final class SlicedRun {
 
   /** Completes with why the run ends early, or with nothing once every slice is finished. */
   private final CompletableFuture<String> ended = new CompletableFuture<>();
+
+  private final Stalls stalls = new Stalls();
+
+  /** Completes once the findings are saved of every try that has been given up. */
+  private CompletableFuture<Done> abandoning = Futures.done();
 
   private List<Cut> cuts = List.of();
   private @Nullable Totals totals;
@@ -173,11 +179,15 @@ final class SlicedRun {
     watchClaim(claimed.log());
     assign();
     return ended
-        .whenComplete((_, _) -> seats.forEach(seat -> seat.member.interrupt()))
-        .thenCompose(why -> claimed.conclude(why, elapsedMillis()))
+        .whenComplete((_, _) -> seats.forEach(seat -> abandon(seat)))
+        .thenCompose(why -> abandoning.thenCompose(_ -> claimed.conclude(why, elapsedMillis())))
         .thenCompose(result -> release().thenApply(_ -> result))
         // After a failure the gates may be a successor's, so they are left as they are.
         .whenComplete((_, _) -> overseer.withdraw());
+  }
+
+  private void abandon(Seat seat) {
+    abandoning = abandoning.thenCombine(seat.member.abandon(), (_, done) -> done);
   }
 
   /** Leaves the test databases free for another run. */
@@ -213,6 +223,7 @@ final class SlicedRun {
     schedule.running().forEach(one -> one.silent = !overseer.answers(one.testDatabase));
     assign();
     if (totals != null) {
+      totals.noteStall(stalls.observe(now(), isWaitingAsPlanned(totals.info())));
       RunStatus status = status();
       progress.update(
           Replays.PHASE,
@@ -223,6 +234,14 @@ final class SlicedRun {
     if (!ended.isDone()) {
       env.schedule(TICK, this::tick);
     }
+  }
+
+  /** At a pace, a try knows best whether a request is due. The first restores are no stall. */
+  private boolean isWaitingAsPlanned(RunInfo info) {
+    Stream<Try> heard = schedule.running().stream().filter(one -> !one.silent);
+    return stalls.hasBegun()
+        ? info.speed() > 0 && heard.anyMatch(one -> !one.isRestoring())
+        : seats.stream().anyMatch(this::isUsable);
   }
 
   private boolean isUsable(Seat seat) {
@@ -265,7 +284,14 @@ final class SlicedRun {
     Futures.detach(
         env,
         seat.member
-            .replay(capture, info, cuts, replayed -> one.observe(replayed, now()))
+            .replay(
+                capture,
+                info,
+                cuts,
+                replayed -> {
+                  one.observe(replayed, now());
+                  counted.noteStall(stalls.advance(one, now()));
+                })
             .handle(
                 (result, error) -> {
                   seat.busy = false;
@@ -297,7 +323,7 @@ final class SlicedRun {
     for (Try rival : schedule.running()) {
       if (rival.slice == one.slice) {
         Seat overtaken = seats.get(rival.testDatabase - 1);
-        overtaken.member.interrupt();
+        abandon(overtaken);
         // A slow database would only hold up the next slice that it took.
         overtaken.restsUntil = schedule.isSound(rival, now()) ? 0 : 3 * now() - 2 * rival.started;
         counted.countRepeat();

@@ -33,6 +33,7 @@ final class Totals {
   private final TimingsSum timings = new TimingsSum();
   private Counts counts = Counts.ZERO;
   private int repeated;
+  private long longestStallMs;
   private CompletableFuture<Done> saving = Futures.done();
 
   Totals(Runs runs, RunLog log, RunInfo info, Manifest capture) {
@@ -45,6 +46,7 @@ final class Totals {
   /** Takes over what an earlier command finished. */
   CompletableFuture<Done> recover(SliceLedger earlier) {
     repeated = earlier.repeated();
+    longestStallMs = earlier.longestStallMs();
     return Futures.forEach(
             earlier.finished(),
             8,
@@ -87,6 +89,10 @@ final class Totals {
     repeated++;
   }
 
+  void noteStall(long millis) {
+    longestStallMs = Math.max(longestStallMs, millis);
+  }
+
   /** Counts the slice, and saves that. Once this has failed, the run can have no result. */
   CompletableFuture<Done> keep(Finished slice, RunResult result) {
     CompletableFuture<Done> added = add(slice, result);
@@ -98,20 +104,18 @@ final class Totals {
     finished.put(slice.from(), slice);
     results.put(slice.from(), result);
     counts = counts.plus(result.counts());
-    double all = (double) Math.max(1, info.cuts().getLast() - 1);
-    double from = (double) (slice.from() - 1) / all;
-    double to = (double) (info.cuts().get(info.cuts().indexOf(slice.from()) + 1) - 1) / all;
     long second = Math.max(0, Math.round((double) slice.endedMillis() / 1000 - result.seconds()));
     return runs.timings(slice.run())
         .thenApply(
             its -> {
-              timings.add(its, second, from, to);
+              timings.add(its, second);
               return Done.DONE;
             });
   }
 
   private CompletableFuture<Done> save(long elapsedMillis) {
-    var ledger = new SliceLedger(List.copyOf(finished.values()), elapsedMillis, repeated);
+    var ledger =
+        new SliceLedger(List.copyOf(finished.values()), elapsedMillis, repeated, longestStallMs);
     saving = saving.thenCompose(_ -> log.save(ledger));
     return saving;
   }
@@ -120,8 +124,10 @@ final class Totals {
   CompletableFuture<RunResult> conclude(String stopped, long elapsedMillis) {
     return save(elapsedMillis)
         .thenCompose(_ -> log.save(timings.timings()))
+        .thenCompose(_ -> runs.abandonOtherTries(info.run(), log))
         .thenCompose(_ -> accepted())
         .thenApply(accepted -> result(stopped, accepted, elapsedMillis))
+        .thenCompose(result -> runs.withAbandoned(info.run(), result))
         .thenCompose(
             result -> log.checkCurrent().thenCompose(_ -> log.save(result)).thenApply(_ -> result));
   }
@@ -154,7 +160,7 @@ final class Totals {
         !whole ? FinalState.UNKNOWN : differing.isEmpty() ? FinalState.EQUAL : FinalState.DIFFERENT,
         whole ? differing : List.of(),
         (double) elapsedMillis / 1000,
-        all().mapToLong(RunResult::longestStallMs).max().orElse(0),
+        all().mapToLong(RunResult::longestStallMs).reduce(longestStallMs, Math::max),
         all().mapToInt(RunResult::takeovers).sum(),
         1 + repeated + all().mapToInt(one -> one.attempts() - 1).sum(),
         !whole);

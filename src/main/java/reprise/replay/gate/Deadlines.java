@@ -5,7 +5,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 /**
  * Which steps have a successor close behind them in the capture, and so no slack. A gate admits
  * steps long before they run, so it learns this from their edges, and the plan need not store it.
- * All of a gate's loops share one. It only orders steps that may run, so a wrong answer costs time.
+ * All of a gate's loops share one. It never decides what may run, so a wrong answer costs time.
  */
 final class Deadlines {
   /** A successor that is further away than this many requests leaves time for a second sync. */

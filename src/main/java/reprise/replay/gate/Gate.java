@@ -69,6 +69,13 @@ public final class Gate {
             "replayed_requests",
             "Requests that replays ran through this node.",
             gate.replayed::sum);
+    env.metrics()
+        .gauge("replay_page_bytes", "The plan's pages that the gate holds.", gate::pageBytes);
+  }
+
+  private long pageBytes() {
+    HeldAttempt attempt = held;
+    return attempt == null ? 0 : attempt.pageBytes();
   }
 
   private Holding fence(Claim newer) {
@@ -90,15 +97,23 @@ public final class Gate {
           join.lanes().size());
       dropAttempt();
       attemptNumber = join.number();
+      var frontier = new Frontier(loops().size());
       held =
           new HeldAttempt(
-              env, loops(), cluster, loop -> sessions(join, loop), join, replayed::increment);
+              env,
+              loops(),
+              cluster,
+              loop -> sessions(join, loop, frontier),
+              frontier,
+              join,
+              replayed::increment);
     }
     return held == null ? Futures.done() : held.joined();
   }
 
-  private ReplayBackend.Sessions sessions(Join join, Env loop) {
+  private ReplayBackend.Sessions sessions(Join join, Env loop, Frontier frontier) {
     ReplayBackend.Sessions database = backend.join(join.attempt(), loop, join.asyncCommit());
+    database.follow(frontier::position);
     String folder = join.changesFolder();
     return folder == null
         ? SliceSessions.around(loop, vaultOf(loop), database, join)

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -34,6 +35,7 @@ final class HeldAttempt {
   final String name;
 
   private final Env env;
+  private final SessionProgress progress;
   private final List<Member> members = new ArrayList<>();
   private final Int2ObjectOpenHashMap<Member> memberOfLane = new Int2ObjectOpenHashMap<>();
 
@@ -55,10 +57,12 @@ final class HeldAttempt {
       List<Env> loops,
       Cluster cluster,
       Function<Env, ReplayBackend.Sessions> database,
+      Frontier frontier,
       Join join,
       Runnable onReplayed) {
     this.env = env;
     name = join.attempt();
+    progress = new SessionProgress(join.marks());
     var deadlines = new Deadlines(join.lanes().size() * HeldLane.WINDOW);
     for (int i = 0; i < loops.size(); i++) {
       int own = i;
@@ -68,7 +72,6 @@ final class HeldAttempt {
               .filter(place -> place % loops.size() == own)
               .mapToObj(join.lanes()::get)
               .toList();
-      Consumer<Peers.Notices> neighbours = notices -> tellOthers(own, notices);
       var member =
           new Member(
               loop,
@@ -82,9 +85,11 @@ final class HeldAttempt {
                           join,
                           lanes,
                           deadlines,
-                          neighbours,
+                          progress,
+                          own,
                           onReplayed)));
       members.add(member);
+      member.group.thenAccept(group -> frontier.add(own, loop, group::oldestPosition));
       lanes.forEach(lane -> memberOfLane.put((int) lane, member));
     }
   }
@@ -119,20 +124,28 @@ final class HeldAttempt {
   }
 
   CompletableFuture<Report> beat(Beat beat, @Nullable Wish wish) {
+    if (!beat.savedMarks().isEmpty()) {
+      progress.settle(beat.savedMarks());
+    }
     return askAll(group -> group.beat(beat)).thenApply(all -> report(all, wish));
   }
 
   Done hear(Peers.Notices notices) {
-    for (Member member : members) {
-      Futures.detach(
-          env, ask(member, group -> group.peers.hear(notices)).exceptionally(_ -> Done.DONE));
-    }
+    members.getFirst().tell(group -> group.peers.hear(notices));
     return Done.DONE;
   }
 
-  /** Every group hears of all that the others finish, so any can answer. */
+  /** The groups share their progress, so any can answer. */
   CompletableFuture<long[]> answer(Peers.Question question) {
     return ask(members.getFirst(), group -> group.peers.answer(question));
+  }
+
+  long pageBytes() {
+    return members.stream()
+        .map(Member::group)
+        .filter(group -> group.state() == Future.State.SUCCESS)
+        .mapToLong(group -> group.join().pages.bytes())
+        .sum();
   }
 
   boolean isBroken() {
@@ -144,22 +157,7 @@ final class HeldAttempt {
   }
 
   void close() {
-    for (Member member : members) {
-      ask(
-          member,
-          group -> {
-            group.close();
-            return Done.DONE;
-          });
-    }
-  }
-
-  private void tellOthers(int sender, Peers.Notices notices) {
-    for (int i = 0; i < members.size(); i++) {
-      if (i != sender) {
-        members.get(i).tell(group -> group.peers.hear(notices));
-      }
-    }
+    members.forEach(member -> member.tell(LaneGroup::close));
   }
 
   private static Report report(List<LaneGroup.Standing> all, @Nullable Wish wish) {

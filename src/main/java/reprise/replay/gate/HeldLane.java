@@ -3,6 +3,7 @@ package reprise.replay.gate;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Outcome;
+import reprise.plan.format.Page;
 import reprise.plan.format.StatementCache;
 import reprise.plan.format.Step;
 import reprise.replay.protocol.Exchange;
@@ -22,6 +23,7 @@ final class HeldLane {
   private final LaneResults results;
   private final Mark start;
   private final PageQueue pages;
+  private final PageBudget.Lane budget;
   private final ArrayDeque<HeldStep> unreported = new ArrayDeque<>();
   private int unfinished;
   private long epoch;
@@ -31,7 +33,13 @@ final class HeldLane {
   private boolean refillDue;
 
   HeldLane(
-      Env env, Scheduler scheduler, StatementCache statements, LaneResults results, Mark start) {
+      Env env,
+      Scheduler scheduler,
+      StatementCache statements,
+      PageBudget.Lane budget,
+      LaneResults results,
+      Mark start) {
+    this.budget = budget;
     this.scheduler = scheduler;
     this.results = results;
     this.start = start;
@@ -48,10 +56,28 @@ final class HeldLane {
     if (isStarved() && !offer.pages().isEmpty()) {
       scheduler.countStarvation(idleSince);
     }
-    offer.pages().stream().filter(page -> page.number() > pages.lastNumber()).forEach(pages::add);
+    report();
+    budget.dropBefore(
+        !unreported.isEmpty()
+            ? unreported.element().page
+            : pages.peek() != null ? pages.headNumber() : Long.MAX_VALUE);
+    for (Page page : offer.pages()) {
+      if (page.number() > pages.lastNumber() && !isFull()) {
+        pages.add(page);
+        budget.add(page);
+      }
+    }
     admit();
     return new Exchange.Answer(
-        false, pages.lastNumber(), results.from(offer.fromPage(), offer.fromByte(), room));
+        false,
+        pages.lastNumber(),
+        isFull(),
+        results.from(offer.fromPage(), offer.fromByte(), room));
+  }
+
+  /** A lane that has run all its steps always gets a page, since it may hold the earliest step. */
+  private boolean isFull() {
+    return budget.isSpent() && !isStarved();
   }
 
   void extendHorizon(long position) {

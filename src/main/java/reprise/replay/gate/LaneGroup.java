@@ -3,7 +3,6 @@ package reprise.replay.gate;
 import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import reprise.plan.format.StatementCache;
 import reprise.replay.ReplayBackend;
@@ -15,13 +14,14 @@ import reprise.replay.protocol.GateControl.Oldest;
 import reprise.replay.protocol.GateTimes;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
+import reprise.runtime.HeapShare;
 
 /** The lanes of an attempt that run on one loop, and the parts that run them. */
 final class LaneGroup {
   final Peers peers;
+  final PageBudget pages;
 
   private final ReplayBackend.Sessions database;
-  private final SessionProgress progress;
   private final Scheduler scheduler;
   private final Int2ObjectAVLTreeMap<HeldLane> lanes = new Int2ObjectAVLTreeMap<>();
 
@@ -36,9 +36,7 @@ final class LaneGroup {
       @Nullable Broken broken,
       GateTimes times) {}
 
-  /**
-   * @param neighbours takes notices to the node's other groups
-   */
+  /** {@code number} tells it from the gate's other groups. */
   LaneGroup(
       Env loop,
       Cluster cluster,
@@ -46,21 +44,29 @@ final class LaneGroup {
       Join join,
       List<Integer> ownLanes,
       Deadlines deadlines,
-      Consumer<Peers.Notices> neighbours,
+      SessionProgress progress,
+      int number,
       Runnable onReplayed) {
     this.database = database;
-    progress = new SessionProgress(join.marks());
-    peers = new Peers(loop, cluster, join, progress, neighbours);
+    var waiters = new Waiters(loop, number, progress);
+    peers = new Peers(loop, cluster, join, progress, waiters);
     scheduler =
-        new Scheduler(loop, database, progress, peers, deadlines, join.unordered(), onReplayed);
-    var statements = new StatementCache();
-    var samples =
-        new LaneResults.SampleBudget((double) ownLanes.size() / Math.max(1, join.lanes().size()));
+        new Scheduler(
+            loop, database, progress, waiters, peers, deadlines, join.unordered(), onReplayed);
+    long heapBytes = loop.heapBytes() / Math.max(1, join.lanes().size()) * ownLanes.size();
+    var statements = new StatementCache(HeapShare.REPLAY_RESULTS.of(heapBytes) / 2);
+    var samples = new LaneResults.SampleBudget(HeapShare.REPLAY_RESULTS.of(heapBytes) / 2);
+    pages = new PageBudget(HeapShare.REPLAY_PAGES.of(heapBytes));
     for (int lane : ownLanes) {
       lanes.put(
           lane,
           new HeldLane(
-              loop, scheduler, statements, new LaneResults(samples), join.marks().get(lane)));
+              loop,
+              scheduler,
+              statements,
+              pages.new Lane(),
+              new LaneResults(samples),
+              join.marks().get(lane)));
     }
   }
 
@@ -77,7 +83,6 @@ final class LaneGroup {
 
   Standing beat(Beat beat) {
     if (!beat.savedMarks().isEmpty()) {
-      progress.settle(beat.savedMarks());
       lanes.forEach((lane, held) -> held.release(beat.savedMarks().get(lane)));
     }
     scheduler.follow(beat.pace());
@@ -99,6 +104,11 @@ final class LaneGroup {
         database.outOfReach(),
         scheduler.broken(),
         scheduler.takeTimes());
+  }
+
+  /** The position of its first unfinished step, or the least that this can be. */
+  long oldestPosition() {
+    return lanes.values().stream().mapToLong(HeldLane::oldestPosition).min().orElse(Long.MAX_VALUE);
   }
 
   /** Any thread may ask. */

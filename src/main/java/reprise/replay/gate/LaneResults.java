@@ -20,13 +20,11 @@ final class LaneResults {
 
   /** Bounds the rows that one gate keeps. Past it, a mismatch keeps its count and digest. */
   static final class SampleBudget {
-    private static final long GATE_BYTES = 256 << 20;
 
     private long bytesLeft;
 
-    /** For that share of the gate's lanes. */
-    SampleBudget(double share) {
-      bytesLeft = (long) (GATE_BYTES * share);
+    SampleBudget(long bytes) {
+      bytesLeft = bytes;
     }
   }
 

@@ -3,7 +3,6 @@ package reprise.replay.gate;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
@@ -18,9 +17,8 @@ import reprise.runtime.Node;
 import reprise.runtime.RpcClient;
 
 /**
- * Shares progress with the attempt's other loops, in this node and in others. Notices go out once a
- * loop turn. Those between nodes may be lost, so it also keeps asking about the sessions that it
- * waits for.
+ * Shares one loop's progress with the attempt's other gates. Notices go out once a loop turn. They
+ * may be lost, so it also keeps asking about the sessions that the loop waits for.
  */
 final class Peers {
   /** Pairs of (session, rank), and the wall time at which the first had finished. */
@@ -64,7 +62,7 @@ final class Peers {
   private final String attempt;
   private final SessionProgress progress;
   private final List<Peer> peers;
-  private final Consumer<Notices> neighbours;
+  private final Waiters waiters;
   private final ByteWriter unsent = new ByteWriter();
   private long firstUnsentMicros;
   private boolean closed;
@@ -87,7 +85,7 @@ final class Peers {
       if (closed) {
         return;
       }
-      long[] sessions = progress.awaitedSessions();
+      long[] sessions = waiters.awaitedSessions();
       Futures.detach(
           env,
           client
@@ -96,7 +94,7 @@ final class Peers {
                   (ranks, error) -> {
                     misses = error == null ? 0 : misses + 1;
                     for (int i = 0; error == null && i < sessions.length; i++) {
-                      progress.advance(sessions[i], ranks[i], 0);
+                      progress.hear(sessions[i], ranks[i], env.nanoTime());
                     }
                     askSoon();
                     return Done.DONE;
@@ -105,12 +103,8 @@ final class Peers {
   }
 
   Peers(
-      Env env,
-      Cluster cluster,
-      GateControl.Join join,
-      SessionProgress progress,
-      Consumer<Notices> neighbours) {
-    this.neighbours = neighbours;
+      Env env, Cluster cluster, GateControl.Join join, SessionProgress progress, Waiters waiters) {
+    this.waiters = waiters;
     this.env = env;
     this.progress = progress;
     attempt = join.attempt();
@@ -123,7 +117,9 @@ final class Peers {
   }
 
   void announce(long session, long rank) {
-    if (unsent.size() == 0) {
+    if (peers.isEmpty()) {
+      return;
+    } else if (unsent.size() == 0) {
       firstUnsentMicros = env.wallMicros();
       env.execute(this::flush);
     }
@@ -133,8 +129,9 @@ final class Peers {
   Done hear(Notices notices) {
     long micros = env.wallMicros() - notices.wallMicros;
     long lagNanos = micros < 0 || micros > LONGEST_BELIEVED_MICROS ? 0 : micros * 1000;
+    long nanos = env.nanoTime() - lagNanos;
     for (var in = new ByteReader(notices.pairs); in.hasMore(); ) {
-      progress.advance(in.signed(), in.varint(), lagNanos);
+      progress.hear(in.signed(), in.varint(), nanos);
     }
     return Done.DONE;
   }
@@ -161,7 +158,6 @@ final class Peers {
     }
     var notices = new Notices(attempt, firstUnsentMicros, unsent.toArray());
     unsent.truncate(0);
-    neighbours.accept(notices);
     for (Peer peer : peers) {
       if (!closed && peer.misses == 0 && peer.client.writable()) {
         peer.client.tell(NOTICES, notices);

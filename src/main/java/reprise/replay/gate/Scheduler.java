@@ -2,10 +2,13 @@ package reprise.replay.gate;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Iterator;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.model.Outcome;
@@ -23,6 +26,8 @@ import reprise.runtime.Futures;
  * due. This is the only place that starts a replayed request.
  */
 final class Scheduler {
+  private static final Logger LOG = LoggerFactory.getLogger(Scheduler.class);
+
   /** Steps that finish at once must not keep the loop from its input. */
   private static final int STEPS_PER_TURN = 12;
 
@@ -31,6 +36,7 @@ final class Scheduler {
   private final Env env;
   private final ReplayBackend.Sessions database;
   private final SessionProgress progress;
+  private final Waiters waiters;
   private final Peers peers;
   private final boolean unordered;
   private final Runnable onReplayed;
@@ -38,7 +44,7 @@ final class Scheduler {
   private final Long2ObjectOpenHashMap<HeldSession> sessions = new Long2ObjectOpenHashMap<>();
   private final Deadlines deadlines;
 
-  private final RunQueue<HeldSession> runnable;
+  private final ArrayDeque<HeldSession> runnable = new ArrayDeque<>();
 
   /** Lanes with room for more steps. Admitting them fills the time in which no step can run. */
   private final ArrayDeque<HeldLane> toRefill = new ArrayDeque<>();
@@ -46,12 +52,18 @@ final class Scheduler {
   private GateTimes times = new GateTimes();
   private volatile @Nullable Broken broken;
   private int running;
+  private int stepsLeft;
+
+  /** The clock's last reading. It is read once for each step. */
+  private long now;
+
   private boolean draining;
   private boolean closed;
 
   /** A session and its admitted steps. They finish in their order. */
-  private final class HeldSession implements SessionProgress.Waiter {
+  private final class HeldSession implements Waiters.Waiter {
     final long id;
+    final SessionProgress.Counter counter;
     final ArrayDeque<HeldStep> steps = new ArrayDeque<>(4);
     ReplayBackend.@Nullable Session connection;
 
@@ -65,13 +77,9 @@ final class Scheduler {
     long readyNanos;
     boolean sent;
 
-    /** Whether its open transaction has written. */
-    boolean wrote;
-
-    boolean hasSlack;
-
     HeldSession(long id) {
       this.id = id;
+      counter = progress.hold(id);
     }
 
     long[] predecessors() {
@@ -88,8 +96,8 @@ final class Scheduler {
     }
 
     @Override
-    public void wake(long lagNanos) {
-      readyNanos = later(readyNanos, env.nanoTime() - lagNanos);
+    public void wake(long nanos) {
+      readyNanos = later(readyNanos, nanos);
       enqueue(this);
     }
   }
@@ -98,15 +106,16 @@ final class Scheduler {
       Env env,
       ReplayBackend.Sessions database,
       SessionProgress progress,
+      Waiters waiters,
       Peers peers,
       Deadlines deadlines,
       boolean unordered,
       Runnable onReplayed) {
     this.deadlines = deadlines;
-    runnable = new RunQueue<>(deadlines);
     this.env = env;
     this.database = database;
     this.progress = progress;
+    this.waiters = waiters;
     this.peers = peers;
     this.unordered = unordered;
     this.onReplayed = onReplayed;
@@ -135,7 +144,9 @@ final class Scheduler {
     }
     session.steps.add(held);
     if (session.steps.size() == 1) {
-      beginTurn(session, env.nanoTime());
+      now = env.nanoTime();
+      beginTurn(session);
+      enqueue(session);
     }
   }
 
@@ -185,16 +196,15 @@ final class Scheduler {
     database.close();
   }
 
-  private void beginTurn(HeldSession session, long now) {
+  private void beginTurn(HeldSession session) {
     session.unmet = 0;
     session.sent = false;
     session.turnNanos = now;
     session.readyNanos = now;
-    enqueue(session);
   }
 
   private void enqueue(HeldSession session) {
-    session.hasSlack = runnable.add(session, session.steps, session.wrote) != RunQueue.Urgency.NOW;
+    runnable.add(session);
     drainSoon();
   }
 
@@ -206,14 +216,16 @@ final class Scheduler {
   }
 
   private void drain() {
-    Queue<HeldSession> queue = runnable.nextTurn();
-    if (queue.isEmpty()) {
+    waiters.readNews();
+    if (runnable.isEmpty()) {
       for (int left = LANES_PER_TURN; left > 0 && !toRefill.isEmpty() && isLive(); left--) {
         toRefill.remove().refill();
       }
     }
-    for (int left = STEPS_PER_TURN; left > 0 && !queue.isEmpty() && isLive(); left--) {
-      advance(queue.remove());
+    stepsLeft = STEPS_PER_TURN;
+    now = env.nanoTime();
+    while (stepsLeft > 0 && !runnable.isEmpty() && isLive()) {
+      run(runnable.remove());
     }
     peers.flush();
     draining = false;
@@ -226,34 +238,43 @@ final class Scheduler {
     return !closed && broken == null;
   }
 
-  private void advance(HeldSession session) {
+  /** Stays with a session while its steps finish at once, since its memory is at hand then. */
+  private void run(HeldSession session) {
+    while (start(session)) {
+      if (--stepsLeft <= 0 || !isLive()) {
+        enqueue(session);
+        return;
+      }
+    }
+    stepsLeft--;
+  }
+
+  /** Starts the session's next step if it may. Returns whether it is the turn of the one after. */
+  private boolean start(HeldSession session) {
     HeldStep held = session.steps.element();
     Step.Work work = held.step.work();
     if (work != null && held.judged && session.connection == null && !work.opens()) {
       // The tail of a transaction that an earlier attempt settled.
-      finish(session, null);
-      return;
+      return finish(session, null);
     }
     session.unmet = firstUnmet(held.step, session.unmet);
     if (session.unmet < session.predecessors().length) {
-      progress.await(session.predecessors()[session.unmet], session);
-      return;
-    }
-    long now = env.nanoTime();
-    if (work == null) {
-      finish(session, null);
-    } else if (timetable.isDue(work.startMicros(), now)) {
-      countWaits(session, timetable.dueNanos(work.startMicros()), now);
-      send(session, held.step.position(), work);
-    } else {
+      waiters.await(session.predecessors()[session.unmet], session);
+      return false;
+    } else if (work == null) {
+      return finish(session, null);
+    } else if (!timetable.isDue(work.startMicros(), now)) {
       timetable.hold(work.startMicros(), session);
+      return false;
     }
+    countWaits(session, held.step.position(), timetable.dueNanos(work.startMicros()));
+    return send(session, held.step.position(), work);
   }
 
-  private void countWaits(HeldSession session, long dueNanos, long now) {
+  private void countWaits(HeldSession session, long position, long dueNanos) {
     long ready = later(session.readyNanos, dueNanos);
-    // Flat out, a step with slack waits for more urgent ones, which does not slow the run.
-    long blamedFrom = session.hasSlack && !timetable.isPaced() ? now : ready;
+    // Flat out, the wait of a step with slack does not slow the run.
+    long blamedFrom = timetable.isPaced() || deadlines.isUrgent(position) ? ready : now;
     times.graphMicros += micros(blamedFrom - later(session.turnNanos, dueNanos));
     times.replayerMicros += micros(now - blamedFrom);
     times.readyToSent.recordValue(micros(now - ready));
@@ -262,12 +283,11 @@ final class Scheduler {
     }
   }
 
-  private void send(HeldSession session, long position, Step.Work work) {
+  private boolean send(HeldSession session, long position, Step.Work work) {
     if (session.connection == null) {
       session.connection = database.open(session.id);
     }
     session.sent = true;
-    session.wrote = !work.closes() && (session.wrote || work.kind() == Request.Kind.WRITE);
     running++;
     CompletableFuture<Outcome> result =
         work.snapshotNode()
@@ -283,14 +303,26 @@ final class Scheduler {
     } else if (!timetable.isPaced() && !result.isDone()) {
       sendAhead(session, session.connection);
     }
-    Futures.detach(env, result.handle((outcome, error) -> returned(session, outcome, error)));
+    if (result.state() == Future.State.SUCCESS) {
+      return returned(session, result.resultNow(), null);
+    }
+    Futures.detach(
+        env,
+        result.handle(
+            (outcome, error) -> {
+              if (returned(session, outcome, error)) {
+                enqueue(session);
+              }
+              return Done.DONE;
+            }));
+    return false;
   }
 
   /** The notice goes out at once, since the read may now keep this loop busy. */
   private void finishSnapshot(HeldSession session, long position) {
     if (!closed && broken == null) {
       long rank = Step.rank(Step.snapshotOf(position));
-      progress.advance(session.id, rank, 0);
+      session.counter.advance(rank, env.nanoTime());
       peers.announce(session.id, rank);
       peers.flush();
     }
@@ -320,33 +352,49 @@ final class Scheduler {
     return pair;
   }
 
-  private Done returned(HeldSession session, Outcome outcome, @Nullable Throwable error) {
+  /** As {@link #finish}, unless the attempt is over. */
+  private boolean returned(HeldSession session, Outcome outcome, @Nullable Throwable error) {
     running--;
-    if (closed || broken != null) {
-      return Done.DONE;
-    }
-    if (error != null) {
+    now = env.nanoTime();
+    if (!isLive()) {
+      return false;
+    } else if (error != null) {
+      noteError(Failure.unwrap(error));
       broken = new Broken(Failure.describe(error), Failure.is(Failure.Kind.UNREACHABLE, error));
-    } else if (outcome.isElsewhere()) {
-      finish(session, outcome);
-    } else {
+      return false;
+    } else if (!outcome.isElsewhere()) {
       times.latency.recordValue(outcome.micros());
       times.databaseMicros += outcome.micros();
       onReplayed.run();
-      finish(session, outcome);
     }
-    return Done.DONE;
+    return finish(session, outcome);
   }
 
-  private void finish(HeldSession session, @Nullable Outcome outcome) {
+  private void noteError(Throwable error) {
+    env.metrics().events("replay_errors", "Errors that ended an attempt at a replay.").increment();
+    if (!(error instanceof Failure)) {
+      // Its message may quote a value.
+      LOG.error(
+          "a request failed with {} at {}",
+          error.getClass().getName(),
+          Arrays.toString(error.getStackTrace()));
+    }
+  }
+
+  /** Returns whether the caller has the session's next step to run. */
+  private boolean finish(HeldSession session, @Nullable Outcome outcome) {
     HeldStep held = session.steps.remove();
     Step.Work work = held.step.work();
-    long now = env.nanoTime();
-    progress.advance(session.id, Step.rank(held.step.position()), 0);
-    if (!session.steps.isEmpty()) {
-      beginTurn(session, now);
+    long rank = Step.rank(held.step.position());
+    session.counter.advance(rank, now);
+    peers.announce(session.id, rank);
+    // Otherwise a step that the lane admits below is its first, and is queued as that.
+    boolean hasNext = !session.steps.isEmpty();
+    if (hasNext) {
+      beginTurn(session);
     } else if (work == null || work.lastOfSession()) {
       sessions.remove(session.id);
+      session.counter.release();
       if (session.connection != null) {
         session.connection.close();
       }
@@ -355,7 +403,7 @@ final class Scheduler {
       toRefill.add(held.lane);
       drainSoon();
     }
-    peers.announce(session.id, Step.rank(held.step.position()));
+    return hasNext;
   }
 
   private static long later(long nanos, long otherNanos) {

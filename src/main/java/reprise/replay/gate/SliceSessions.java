@@ -2,7 +2,6 @@ package reprise.replay.gate;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import reprise.model.Failure;
 import reprise.model.Outcome;
@@ -25,15 +24,14 @@ import reprise.vault.Vault;
  * after the slice         are skipped      is applied as production's rows
  * </pre>
  */
-final class SliceSessions implements ReplayBackend.Sessions {
-  private final ReplayBackend.Sessions database;
+final class SliceSessions extends ForwardingSessions {
   private final Slice slice;
   private final CommittedRows rows;
   private final boolean unordered;
 
   private SliceSessions(
       ReplayBackend.Sessions database, Slice slice, CommittedRows rows, boolean unordered) {
-    this.database = database;
+    super(database);
     this.slice = slice;
     this.rows = rows;
     this.unordered = unordered;
@@ -53,28 +51,13 @@ final class SliceSessions implements ReplayBackend.Sessions {
 
   @Override
   public ReplayBackend.Session open(long session) {
-    return new Session(database.open(session));
-  }
-
-  @Override
-  public void prefetch(Step.Work work) {
-    database.prefetch(work);
-  }
-
-  @Override
-  public void hurryCommits() {
-    database.hurryCommits();
-  }
-
-  @Override
-  public List<String> outOfReach() {
-    return database.outOfReach();
+    return new Session(super.open(session));
   }
 
   @Override
   public void close() {
     rows.close();
-    database.close();
+    super.close();
   }
 
   private final class Session implements ReplayBackend.Session {

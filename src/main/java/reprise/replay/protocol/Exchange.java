@@ -39,8 +39,11 @@ public record Exchange(String attempt, List<Offer> lanes) {
   private static final Codec<Answer> ANSWER =
       new Codec<>(
           (answer, out) ->
-              out.bool(answer.fenced).signed(answer.lastPage).list(answer.results, RESULTS),
-          in -> new Answer(in.bool(), in.signed(), in.list(RESULTS)));
+              out.bool(answer.fenced)
+                  .signed(answer.lastPage)
+                  .bool(answer.full)
+                  .list(answer.results, RESULTS),
+          in -> new Answer(in.bool(), in.signed(), in.bool(), in.list(RESULTS)));
 
   /** Answers each offer in turn. Refused if the gateway does not hold the attempt. */
   public static final Method<Exchange, List<Answer>> METHOD =
@@ -57,9 +60,10 @@ public record Exchange(String attempt, List<Offer> lanes) {
   /**
    * @param fenced true if the lane has moved to a higher epoch
    * @param lastPage the last page that the gateway has, or -1
+   * @param full true while it has no room for another
    */
-  public record Answer(boolean fenced, long lastPage, List<Results> results) {
-    public static final Answer FENCED = new Answer(true, -1, List.of());
+  public record Answer(boolean fenced, long lastPage, boolean full, List<Results> results) {
+    public static final Answer FENCED = new Answer(true, -1, false, List.of());
   }
 
   /** The next whole entries of one page. */

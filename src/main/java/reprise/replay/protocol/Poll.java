@@ -68,15 +68,13 @@ public record Poll(
               out.value(news.mark, Mark.CODEC)
                   .value(news.counts, COUNTS)
                   .list(news.findings, Finding.CODEC)
-                  .list(news.undecided, UNDECIDED)
-                  .bytes(news.latencies),
+                  .list(news.undecided, UNDECIDED),
           in ->
               new LaneNews(
                   in.value(Mark.CODEC),
                   in.value(COUNTS),
                   in.list(Finding.CODEC),
-                  in.list(UNDECIDED),
-                  in.bytes()));
+                  in.list(UNDECIDED)));
 
   /** Refused if the agent has seen a later poll. Any other failure ends the run. */
   public static final Method<Poll, Answer> METHOD =
@@ -106,9 +104,12 @@ public record Poll(
               (answer, out) ->
                   out.list(answer.lanes, NEWS)
                       .list(answer.shapes, Codec.STRING)
+                      .bytes(answer.latencies)
                       .bool(answer.cutOff)
                       .bool(answer.planLost),
-              in -> new Answer(in.list(NEWS), in.list(Codec.STRING), in.bool(), in.bool())));
+              in ->
+                  new Answer(
+                      in.list(NEWS), in.list(Codec.STRING), in.bytes(), in.bool(), in.bool())));
 
   /** One lane, and where the coordinator knows it to be. */
   public record Lease(int lane, long epoch, String gateway, Mark mark) {}
@@ -116,23 +117,20 @@ public record Poll(
   /**
    * @param lanes one for each lease, in order
    * @param shapes statement texts that the latencies mention for the first time
+   * @param latencies the {@link LatencyCounts} of the requests that these news count
    * @param cutOff true if the agent cannot reach a gateway or the recorders
    * @param planLost true if a page that it needs is gone, until the plan is built again
    */
   public record Answer(
-      List<LaneNews> lanes, List<String> shapes, boolean cutOff, boolean planLost) {}
+      List<LaneNews> lanes,
+      List<String> shapes,
+      byte[] latencies,
+      boolean cutOff,
+      boolean planLost) {}
 
-  /**
-   * A lane's new mark, and all that was judged between the old one and it.
-   *
-   * @param latencies for each request, its text's hash and its microseconds in production and here
-   */
+  /** A lane's new mark, and all that was judged between the old one and it. */
   public record LaneNews(
-      Mark mark,
-      Counts counts,
-      List<Finding> findings,
-      List<Undecided> undecided,
-      byte[] latencies) {}
+      Mark mark, Counts counts, List<Finding> findings, List<Undecided> undecided) {}
 
   /** An undecidable request, and the key of its group. */
   public record Undecided(long group, Finding finding) {}

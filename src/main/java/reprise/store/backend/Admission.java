@@ -8,7 +8,7 @@ import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.runtime.Futures;
 import reprise.store.kv.Allowance;
-import reprise.store.kv.Storage;
+import reprise.store.kv.ReplayStorage;
 
 /** Follows an attempt's {@link Allowance} in a gateway, and holds back the requests beyond it. */
 final class Admission {
@@ -19,7 +19,7 @@ final class Admission {
 
   private record Waiting(long position, CompletableFuture<Done> admitted) {}
 
-  Admission(Storage storage, long attempt) {
+  Admission(ReplayStorage storage, long attempt) {
     Futures.repeat(() -> storage.allowance(attempt, allowance).handle(this::follow));
   }
 

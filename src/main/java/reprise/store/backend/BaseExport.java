@@ -14,8 +14,8 @@ import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.store.kv.Row;
 import reprise.store.kv.RowPack;
+import reprise.store.kv.RowSource;
 import reprise.store.kv.Snapshot;
-import reprise.store.kv.Storage;
 import reprise.vault.Vault;
 
 /** Copies every row of a snapshot into a capture's folder, several tables at a time. */
@@ -26,7 +26,7 @@ final class BaseExport {
   private static final int FIRST_PAGE_ROWS = 32;
 
   private final Env env;
-  private final Storage storage;
+  private final RowSource storage;
   private final Snapshot base;
   private final Vault vault;
   private final String folder;
@@ -34,7 +34,7 @@ final class BaseExport {
   private RowPack.Builder pending = new RowPack.Builder();
   private int parts;
 
-  BaseExport(Env env, Storage storage, Snapshot base, Vault vault, String folder) {
+  BaseExport(Env env, RowSource storage, Snapshot base, Vault vault, String folder) {
     this.env = env;
     this.storage = storage;
     this.base = base;

@@ -1,5 +1,6 @@
 package reprise.store.backend;
 
+import java.util.function.LongSupplier;
 import reprise.capture.ChangeWriter;
 import reprise.plan.format.Step;
 import reprise.replay.ReplayBackend;
@@ -17,11 +18,17 @@ final class BesideSequencer implements ReplayBackend {
 
   private final Env env;
   private final StoreNode node;
-  private final Memory memory = Memory.ofHeap();
+  private final Memory memory;
 
   BesideSequencer(Env env, StoreNode node) {
     this.env = env;
     this.node = node;
+    memory = Memory.ofReplay(env);
+    env.metrics()
+        .gauge(
+            "replay_transaction_bytes",
+            "Changes and sorts of replayed transactions.",
+            memory::used);
   }
 
   @Override
@@ -38,11 +45,16 @@ final class BesideSequencer implements ReplayBackend {
   @Override
   public Sessions join(String attempt, Env loop, boolean asyncCommit) {
     LocalStore store = node.join(Long.parseLong(attempt), loop, asyncCommit);
-    Sessions sessions = new StoreReplay(store, memory, loop).join(attempt);
+    Sessions sessions = new StoreReplay(store, memory, loop, loops()).join(attempt);
     return new Sessions() {
       @Override
       public Session open(long session) {
         return sessions.open(session);
+      }
+
+      @Override
+      public void follow(LongSupplier frontier) {
+        sessions.follow(frontier);
       }
 
       @Override

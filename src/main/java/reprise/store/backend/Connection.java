@@ -29,6 +29,7 @@ final class Connection implements Wire.Handler {
   private final Env env;
   private final Runnable ended;
   private final Queries queries;
+  private final Backlog backlog;
   private @Nullable Settings reportedSettings;
   private Map<String, String> reported = Map.of();
   private CompletableFuture<Done> drained = Futures.done();
@@ -36,9 +37,11 @@ final class Connection implements Wire.Handler {
   private boolean answering;
   private boolean copyBusy;
   private boolean skippingToSync;
+  private boolean behind;
   private boolean closed;
 
-  Connection(Env env, Wire wire, Session session, Runnable ended) {
+  Connection(Env env, Wire wire, Session session, Backlog backlog, Runnable ended) {
+    this.backlog = backlog;
     this.env = env;
     this.wire = wire;
     this.session = session;
@@ -48,6 +51,7 @@ final class Connection implements Wire.Handler {
 
   void start(Backend.KeyData key) {
     wire.handTo(this);
+    wire.limitUnsent(Backlog.BEHIND_BYTES);
     wire.limit(Wire.MAX_MESSAGE_BYTES);
     wire.send(key);
     ready();
@@ -64,6 +68,7 @@ final class Connection implements Wire.Handler {
 
   /** Completes once the client has caught up with what was sent. */
   CompletableFuture<Done> writable() {
+    noteBacklog();
     if (drained.isDone() && !wire.writable()) {
       drained = new CompletableFuture<>();
     }
@@ -104,6 +109,7 @@ final class Connection implements Wire.Handler {
 
   @Override
   public void drained() {
+    noteBacklog();
     drained.complete(Done.DONE);
     flow();
   }
@@ -111,6 +117,7 @@ final class Connection implements Wire.Handler {
   @Override
   public void closed() {
     closed = true;
+    noteBacklog();
     if (copy != null) {
       copy.abandon(Session.clientLost());
     }
@@ -163,7 +170,15 @@ final class Connection implements Wire.Handler {
     flow();
   }
 
+  private void noteBacklog() {
+    if (behind != (!closed && !wire.writable())) {
+      behind = !behind;
+      backlog.add(behind ? 1 : -1);
+    }
+  }
+
   private void flow() {
+    noteBacklog();
     if (copyBusy || (answering && copy == null) || !wire.writable()) {
       wire.pause();
     } else {

@@ -29,6 +29,10 @@ class Digest implements RowSink {
     return Witness.of(witnessed);
   }
 
+  Outcome outcome(Result result, long micros, Outcome expected) {
+    return builder.succeeded(result.rowCount(), micros, expected);
+  }
+
   Outcome outcome(Result result, long micros) {
     return builder.succeeded(result.rowCount(), micros);
   }

@@ -45,8 +45,8 @@ final class HandedTape implements Tape {
   }
 
   @Override
-  public void changed(long timestamp, int witness, WriteSet writes) {
-    add(it -> it.changed(timestamp, witness, writes));
+  public void changed(long timestamp, WriteSet writes) {
+    add(it -> it.changed(timestamp, writes));
   }
 
   @Override

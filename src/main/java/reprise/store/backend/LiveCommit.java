@@ -1,5 +1,6 @@
 package reprise.store.backend;
 
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,7 +40,7 @@ final class LiveCommit {
 
   /** Call it once. It ends the transaction, and fails only with a {@link SqlError}. */
   CompletableFuture<Done> send() {
-    SentCommit commit = open.send(writes);
+    SentCommit commit = gateway.storage.send(Objects.requireNonNull(open.snapshot()), writes);
     return commit
         .answer()
         .handle(

@@ -46,7 +46,7 @@ final class LiveTransaction {
   LiveTransaction(Sessions gateway, long session) {
     this.gateway = gateway;
     this.session = session;
-    open = new OpenTransaction(gateway.storage, gateway.engine, this::takeSnapshot);
+    open = new OpenTransaction(gateway.storage::release, gateway.engine, this::takeSnapshot);
     nowMicros = gateway.clock.wallMicros();
   }
 

@@ -6,15 +6,13 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Statement;
 import reprise.model.Touch;
-import reprise.store.kv.CommitResult;
-import reprise.store.kv.SentCommit;
+import reprise.runtime.Futures;
 import reprise.store.kv.Snapshot;
-import reprise.store.kv.Storage;
-import reprise.store.kv.Ticket;
 import reprise.store.kv.WriteSet;
 import reprise.store.sql.CopyIn;
 import reprise.store.sql.Description;
@@ -28,7 +26,7 @@ import reprise.store.sql.Transaction;
 final class OpenTransaction {
   private static final Result PIECE_TAKEN = new Result("COPY", false, 0);
 
-  private final Storage storage;
+  private final Consumer<Snapshot> release;
   private final SqlEngine engine;
   private final Supplier<CompletableFuture<Snapshot>> takeSnapshot;
   private @Nullable Snapshot snapshot;
@@ -37,9 +35,14 @@ final class OpenTransaction {
   private boolean aborted;
   private boolean ended;
 
+  /** That of its current request, in a replay. */
+  long position;
+
   OpenTransaction(
-      Storage storage, SqlEngine engine, Supplier<CompletableFuture<Snapshot>> takeSnapshot) {
-    this.storage = storage;
+      Consumer<Snapshot> release,
+      SqlEngine engine,
+      Supplier<CompletableFuture<Snapshot>> takeSnapshot) {
+    this.release = release;
     this.engine = engine;
     this.takeSnapshot = takeSnapshot;
   }
@@ -58,8 +61,10 @@ final class OpenTransaction {
       Inputs inputs,
       RowSink sink,
       List<Touch> reads) {
-    return statements()
-        .thenCompose(open -> open.execute(statement, arguments, inputs, sink, reads));
+    return statements != null
+        ? statements.execute(statement, arguments, inputs, sink, reads)
+        : Futures.then(
+            statements(), open -> open.execute(statement, arguments, inputs, sink, reads));
   }
 
   /** The COPY FROM STDIN under way, which this begins if there is none. */
@@ -95,6 +100,11 @@ final class OpenTransaction {
     return aborted;
   }
 
+  /** How long its reads have waited for memory. */
+  long waitedNanos() {
+    return statements == null ? 0 : statements.waitedNanos();
+  }
+
   boolean hasWrites() {
     return statements != null && statements.hasWrites();
   }
@@ -107,19 +117,15 @@ final class OpenTransaction {
     return Footprint.bounded(Objects.requireNonNull(statements).writes());
   }
 
-  CompletableFuture<CommitResult> commit(WriteSet writes, Ticket ticket) {
-    return statements()
-        .thenCompose(_ -> storage.commit(Objects.requireNonNull(snapshot), writes, ticket));
-  }
-
-  SentCommit send(WriteSet writes) {
-    return storage.send(Objects.requireNonNull(snapshot), writes);
+  /** Takes the snapshot, unless a statement has. */
+  CompletableFuture<Snapshot> begun() {
+    return statements().thenApply(_ -> Objects.requireNonNull(snapshot));
   }
 
   /** Releases the snapshot, also one that has yet to arrive. */
   void end() {
     if (!ended && snapshot != null) {
-      storage.release(snapshot);
+      release.accept(snapshot);
     }
     ended = true;
     dropChanges();
@@ -144,11 +150,11 @@ final class OpenTransaction {
 
   private Transaction begin(Snapshot taken) {
     if (aborted || ended) {
-      storage.release(taken);
+      release.accept(taken);
       throw Outcomes.aborted();
     }
     snapshot = taken;
-    statements = engine.begin(taken);
+    statements = engine.begin(taken, () -> position);
     return statements;
   }
 }

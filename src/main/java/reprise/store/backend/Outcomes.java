@@ -9,6 +9,7 @@ import reprise.model.OutcomeBuilder;
 import reprise.pgtypes.SqlError;
 import reprise.store.kv.CommitResult;
 import reprise.store.kv.SnapshotTooOld;
+import reprise.store.kv.StoreFull;
 
 /** How the ends of requests become outcomes, in production and in a replay alike. */
 final class Outcomes {
@@ -59,6 +60,8 @@ final class Outcomes {
       return outOfMemory;
     } else if (Failure.unwrap(error) instanceof OutOfMemoryError) {
       return new SqlError(SqlError.OUT_OF_MEMORY, "out of memory");
+    } else if (StoreFull.is(error)) {
+      return new SqlError(SqlError.OUT_OF_MEMORY, Failure.describe(error));
     } else if (SnapshotTooOld.is(error)) {
       return new SqlError("72000", Failure.describe(error));
     }

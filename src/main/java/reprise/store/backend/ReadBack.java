@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import reprise.model.Done;
 import reprise.pgtypes.SqlError;
 import reprise.runtime.Futures;
+import reprise.store.kv.RowSource;
 import reprise.store.kv.Snapshot;
 import reprise.store.kv.Storage;
 import reprise.store.kv.WriteSet;
@@ -17,18 +18,18 @@ final class ReadBack {
   private static final String DATA_CORRUPTED = "XX001";
   private static final int KEYS_AT_ONCE = 64;
 
-  private final Storage storage;
+  private final RowSource storage;
   private final Snapshot after;
   private final List<String> differing = new ArrayList<>();
 
-  private ReadBack(Storage storage, Snapshot after) {
+  private ReadBack(RowSource storage, Snapshot after) {
     this.storage = storage;
     this.after = after;
   }
 
   /** Empty if the rows are production's. The caller holds a snapshot from before the commit. */
   static CompletableFuture<Optional<SqlError>> check(
-      Storage storage, long timestamp, WriteSet expected) {
+      RowSource storage, long timestamp, WriteSet expected) {
     var check = new ReadBack(storage, new Snapshot(timestamp, timestamp, null));
     return Futures.forEach(expected.tables(), 1, check::compare)
         .thenApply(_ -> check.differing.stream().findFirst().map(ReadBack::error));

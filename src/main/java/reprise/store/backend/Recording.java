@@ -95,7 +95,7 @@ final class Recording {
       List<Touch> writes,
       long arrived,
       Outcome outcome) {
-    tape.changed(timestamp, Witness.of(changes), changes);
+    tape.changed(timestamp, changes);
     var encoded = new ByteWriter();
     encoded.value(changes, Codecs.WRITES);
     for (int from = 0; from < encoded.size(); from += Context.PIECE_BYTES) {

@@ -19,8 +19,12 @@ public final class Sessions {
   private boolean probing;
 
   public Sessions(Storage storage, Memory memory, Clock clock, Recordings recordings) {
+    this(storage, new SqlEngine(storage, memory), clock, recordings);
+  }
+
+  Sessions(Storage storage, SqlEngine engine, Clock clock, Recordings recordings) {
     this.storage = storage;
-    this.engine = new SqlEngine(storage, memory);
+    this.engine = engine;
     this.clock = clock;
     this.recordings = recordings;
   }
@@ -35,7 +39,7 @@ public final class Sessions {
     long asked = clock.micros();
     Recordings.Calls unsettled = recordings.callSent();
     return storage
-        .snapshot(null)
+        .snapshot()
         .whenComplete(
             (taken, error) -> {
               if (error == null) {

@@ -82,7 +82,7 @@ final class Stamper {
     if (releaseOpener(false)) {
       int witness = Witness.of(rows);
       if (result.committed()) {
-        recording.tape.changed(result.timestamp(), witness, rows);
+        recording.tape.changed(result.timestamp(), rows);
       }
       OrderKey key =
           result.committed()

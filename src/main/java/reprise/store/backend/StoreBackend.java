@@ -12,6 +12,7 @@ import reprise.replay.ReplayBackend;
 import reprise.replay.TestDatabase;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
+import reprise.runtime.HeapShare;
 import reprise.runtime.Node;
 import reprise.runtime.RpcServer;
 import reprise.store.cluster.CachingClient;
@@ -44,6 +45,8 @@ public final class StoreBackend {
     Incarnation incarnation = Incarnation.begin(env, node);
     var store = new StoreClient(env, cluster, requireNonNull(node.side()), incarnation.name());
     Env writer = env.fork("capture");
+    long requestBuffer =
+        Math.clamp(HeapShare.CAPTURED_REQUESTS.of(env), 4 << 20, StreamWriter.BUFFER_BYTES);
     CompletableFuture<Vault> vault =
         CompletableFuture.supplyAsync(() -> Vaults.connect(writer, cluster), writer);
     return new StoreGateway(
@@ -58,7 +61,8 @@ public final class StoreBackend {
                     writer,
                     () ->
                         Tape.of(
-                            new StreamWriter(writer, vault.join(), folder, incarnation.name()))))
+                            new StreamWriter(
+                                writer, vault.join(), folder, incarnation.name(), requestBuffer))))
         .open(node, control, FrontDoor.sessionLimit(env, 1));
   }
 

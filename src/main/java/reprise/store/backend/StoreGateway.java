@@ -15,12 +15,15 @@ import reprise.pgwire.Backend;
 import reprise.pgwire.Startup;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
+import reprise.runtime.HeapShare;
 import reprise.runtime.Method;
 import reprise.runtime.Node;
 import reprise.runtime.RpcServer;
 import reprise.store.kv.Storage;
 import reprise.store.sql.Settings;
+import reprise.store.sql.SqlEngine;
 import reprise.store.sql.table.Memory;
+import reprise.store.sql.table.ReadQueue;
 
 /** A gateway in front of a store: logs clients in, passes cancels on and seals its streams. */
 final class StoreGateway implements FrontDoor.Service {
@@ -35,6 +38,7 @@ final class StoreGateway implements FrontDoor.Service {
   private final Recordings recordings;
   private final Sessions sessions;
   private final Scram scram;
+  private final Backlog backlog;
   private final Map<Integer, Cancellable> cancellable = new HashMap<>();
 
   record Seal(String folder, String incarnation) {}
@@ -52,7 +56,10 @@ final class StoreGateway implements FrontDoor.Service {
     this.incarnation = incarnation;
     Clock clock = Clock.of(env);
     recordings = new Recordings(clock, tapes);
-    sessions = new Sessions(storage, memory, clock, recordings);
+    backlog = new Backlog(HeapShare.UNSENT.of(env));
+    var reads = new ReadQueue(env, HeapShare.READS.of(env), backlog);
+    sessions =
+        new Sessions(storage, new SqlEngine(storage, memory, reads, true), clock, recordings);
     scram = new Scram(password, env.random());
   }
 
@@ -94,6 +101,7 @@ final class StoreGateway implements FrontDoor.Service {
             env,
             client.wire(),
             sessions.open(client.session(), settings),
+            backlog,
             () -> {
               cancellable.remove(process);
               client.ended().run();

@@ -6,9 +6,11 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import reprise.capture.ChangeWriter;
 import reprise.model.ByteReader;
@@ -23,17 +25,22 @@ import reprise.pgtypes.SqlError;
 import reprise.plan.format.Step;
 import reprise.replay.ReplayBackend;
 import reprise.runtime.Env;
+import reprise.runtime.Futures;
+import reprise.runtime.HeapShare;
 import reprise.store.kv.Codecs;
 import reprise.store.kv.CommitResult;
+import reprise.store.kv.FaultInjector;
+import reprise.store.kv.ReplayStorage;
+import reprise.store.kv.RowHashes;
 import reprise.store.kv.Snapshot;
 import reprise.store.kv.SnapshotTooOld;
-import reprise.store.kv.Storage;
 import reprise.store.kv.Ticket;
 import reprise.store.kv.WriteSet;
 import reprise.store.sql.Inputs;
 import reprise.store.sql.Result;
 import reprise.store.sql.SqlEngine;
 import reprise.store.sql.table.Memory;
+import reprise.store.sql.table.ReadQueue;
 
 /**
  * Replays captured requests on a store. Transactions end as they did in production: only a captured
@@ -43,14 +50,18 @@ public final class StoreReplay {
   /** Keys seldom depend on the time or the zone, and a wrong guess only costs a fetch. */
   private static final Inputs NO_INPUTS = new CapturedInputs();
 
-  private final Storage storage;
+  private final ReplayStorage storage;
   private final SqlEngine engine;
   private final Env env;
   private final Slowdown slowdown;
+  private final ReplayPressure pressure;
 
-  public StoreReplay(Storage storage, Memory memory, Env env) {
+  /** So many {@code loops} share the node's memory. */
+  public StoreReplay(ReplayStorage storage, Memory memory, Env env, int loops) {
     this.storage = storage;
-    this.engine = new SqlEngine(storage, memory);
+    pressure = new ReplayPressure(memory, HeapShare.REPLAY_TRANSACTIONS.of(env));
+    var reads = new ReadQueue(env, HeapShare.REPLAY_READS.of(env) / loops, pressure);
+    this.engine = new SqlEngine(new FaultInjector(storage), memory, reads, false);
     this.env = env;
     this.slowdown = new Slowdown(env);
   }
@@ -83,9 +94,23 @@ public final class StoreReplay {
     }
 
     @Override
+    public void follow(LongSupplier frontier) {
+      pressure.frontier = frontier;
+    }
+
+    @Override
     public void prefetch(Step.Work work) {
       if (work.kind() == Request.Kind.READ || work.kind() == Request.Kind.WRITE) {
-        engine.prefetch(work.call().statement(), work.call().arguments(), NO_INPUTS);
+        try {
+          engine.prefetch(work.call().statement(), work.call().arguments(), NO_INPUTS, storage);
+        } catch (SqlError _) {
+          // A statement that is wrong says so when it runs.
+        } catch (RuntimeException _) {
+          // So does a bug in the engine, which is then a mismatch.
+          env.metrics()
+              .events("replay_failed_prefetches", "Statements whose keys a bug hid.")
+              .increment();
+        }
       }
     }
 
@@ -97,6 +122,8 @@ public final class StoreReplay {
     @Override
     public void close() {
       admission.close();
+      // Reads that still wait find that their transactions have ended.
+      pressure.frontier = ReplayPressure.NO_FRONTIER;
       List.copyOf(sessions).forEach(Replayed::close);
     }
   }
@@ -178,6 +205,7 @@ public final class StoreReplay {
         return failedFuture(
             Failure.failed("request " + position + " came without the start of its transaction"));
       }
+      open.position = position;
       if (work.check() == Request.Check.INTERRUPTED) {
         open.abort();
         return completedFuture(ended(work, work.expected()));
@@ -186,9 +214,12 @@ public final class StoreReplay {
         return skipIfSaved(position, work, writeLost);
       }
       return switch (work.kind()) {
-        case READ, WRITE, AUXILIARY ->
-            statement(open, work, context)
-                .exceptionallyCompose(error -> skipIfSaved(position, work, error));
+        case READ, WRITE, AUXILIARY -> {
+          CompletableFuture<Outcome> outcome = statement(open, work, context);
+          yield Futures.succeeded(outcome)
+              ? outcome
+              : outcome.exceptionallyCompose(error -> skipIfSaved(position, work, error));
+        }
         case ROLLBACK -> completedFuture(ended(work, Outcomes.done(0)));
         case COMMIT -> {
           if (open.aborted()) {
@@ -214,10 +245,11 @@ public final class StoreReplay {
     private CompletableFuture<Outcome> statement(
         OpenTransaction open, Step.Work work, Context context) {
       long began = env.nanoTime();
+      long waited = open.waitedNanos();
       Call call = work.call();
       var digest = new Digest();
       inputs.use(context);
-      var reads = new ArrayList<Touch>(2);
+      var reads = new ArrayList<Touch>();
       CompletableFuture<Result> running =
           context.payload() == Context.Payload.COPY
               ? open.copyPiece(
@@ -227,32 +259,43 @@ public final class StoreReplay {
                   inputs,
                   reads)
               : open.execute(call.statement(), call.arguments(), inputs, digest, reads);
-      return slowdown
-          .apply(began, running, open::snapshot, reads)
-          .handle(
-              (result, error) -> {
-                long micros = microsSince(began);
-                boolean strayed = Witness.differs(context.witness(), digest.witness());
-                if (error == null && work.kind() == Request.Kind.READ && strayed) {
-                  return ended(
-                      work, Witness.strayedRead(digest.outcome(result, micros), digest.witness()));
-                } else if (error == null && !strayed) {
-                  wroteMore |=
-                      work.kind() == Request.Kind.WRITE
-                          && result.rowCount() > work.expected().rowCount();
-                  return ended(work, digest.outcome(result, micros));
-                }
-                SqlError failure = error == null ? Witness.otherRows() : Outcomes.asResult(error);
-                if (failure == null) {
-                  throw Failure.unwrap(error) instanceof SqlError outOfMemory
-                      ? Failure.failed(outOfMemory.message())
-                      : new CompletionException(Failure.unwrap(error));
-                }
-                open.abort();
-                // Whether a key outside the stamp is taken depends on timing.
-                boolean racy = strayed && failure.sqlState.equals(SqlError.UNIQUE_VIOLATION);
-                return ended(work, Outcomes.of(racy ? Witness.otherRows() : failure, micros));
-              });
+      CompletableFuture<Result> slowed = slowdown.apply(began, running, open::snapshot, reads);
+      return Futures.succeeded(slowed)
+          ? completedFuture(judge(open, work, context, digest, began, waited, slowed.join(), null))
+          : slowed.handle(
+              (result, error) -> judge(open, work, context, digest, began, waited, result, error));
+    }
+
+    /** The outcome of a statement that has ended. It throws if the error is no result. */
+    private Outcome judge(
+        OpenTransaction open,
+        Step.Work work,
+        Context context,
+        Digest digest,
+        long began,
+        long waited,
+        Result result,
+        @Nullable Throwable error) {
+      long micros = microsSince(began + Math.max(0, open.waitedNanos() - waited));
+      boolean strayed = Witness.differs(context.witness(), digest.witness());
+      if (error == null && work.kind() == Request.Kind.READ && strayed) {
+        return ended(work, Witness.strayedRead(digest.outcome(result, micros), digest.witness()));
+      } else if (error == null && !strayed) {
+        wroteMore |=
+            work.kind() == Request.Kind.WRITE && result.rowCount() > work.expected().rowCount();
+        return ended(work, digest.outcome(result, micros, work.expected()));
+      }
+      SqlError failure = error == null ? Witness.otherRows() : Outcomes.asResult(error);
+      if (failure == null) {
+        Throwable cause = Failure.unwrap(Objects.requireNonNull(error));
+        throw cause instanceof SqlError outOfMemory
+            ? Failure.failed(outOfMemory.message())
+            : new CompletionException(cause);
+      }
+      open.abort();
+      // Whether a key outside the stamp is taken depends on timing.
+      boolean racy = strayed && failure.sqlState.equals(SqlError.UNIQUE_VIOLATION);
+      return ended(work, Outcomes.of(racy ? Witness.otherRows() : failure, micros));
     }
 
     /**
@@ -292,9 +335,13 @@ public final class StoreReplay {
       boolean trial = work.expected().failed();
       if (attempt.kept != null && !trial) {
         // If it loses, the run is not consistent, and nothing that it has kept is used.
-        attempt.kept.add(position, Witness.of(writes), writes, Codecs.WRITES, writes.bytes(0));
+        attempt.kept.add(
+            position, RowHashes.ofCommit(writes), writes, Codecs.WRITES, writes.bytes(0));
       }
-      return open.commit(writes, new Ticket(attempt.number, position, trial))
+      return open.begun()
+          .thenCompose(
+              snapshot ->
+                  storage.commit(snapshot, writes, new Ticket(attempt.number, position, trial)))
           .thenCompose(result -> outcome(result, microsSince(began), position, work));
     }
 
@@ -315,13 +362,14 @@ public final class StoreReplay {
       endTransaction();
       wroteMore = false;
       writeLost = null;
-      transaction = new OpenTransaction(storage, engine, () -> snapshot(snapshotTicket));
+      transaction = new OpenTransaction(storage::release, engine, () -> snapshot(snapshotTicket));
       return transaction;
     }
 
     private CompletableFuture<Snapshot> snapshot(@Nullable Ticket ticket) {
       Runnable tell = onSnapshot;
-      CompletableFuture<Snapshot> taking = storage.snapshot(ticket);
+      CompletableFuture<Snapshot> taking =
+          ticket == null ? storage.snapshot() : storage.snapshot(ticket);
       return tell == null
           ? taking
           : taking.thenApply(

@@ -6,6 +6,7 @@ import reprise.capture.StreamWriter;
 import reprise.model.Done;
 import reprise.model.Request;
 import reprise.store.kv.Codecs;
+import reprise.store.kv.RowHashes;
 import reprise.store.kv.WriteSet;
 
 /** Where one gateway's stamped requests go during one capture. They are not in key order. */
@@ -13,8 +14,8 @@ public interface Tape {
   /** Must never wait. */
   void append(Request request);
 
-  /** Takes the rows of a commit that took effect, with their {@link Witness}. It never waits. */
-  void changed(long timestamp, int witness, WriteSet writes);
+  /** Takes the rows of a commit that took effect. It never waits. */
+  void changed(long timestamp, WriteSet writes);
 
   void markGap(Instant since, String cause);
 
@@ -29,8 +30,10 @@ public interface Tape {
       }
 
       @Override
-      public void changed(long timestamp, int witness, WriteSet writes) {
-        stream.changes().add(timestamp, witness, writes, Codecs.WRITES, writes.bytes(0));
+      public void changed(long timestamp, WriteSet writes) {
+        stream
+            .changes()
+            .add(timestamp, RowHashes.ofCommit(writes), writes, Codecs.WRITES, writes.bytes(0));
       }
 
       @Override

@@ -19,6 +19,7 @@ import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.model.TableDigests;
 import reprise.replay.Cut;
+import reprise.replay.Slicer;
 import reprise.replay.TestDatabase;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
@@ -30,9 +31,11 @@ import reprise.store.kv.Snapshot;
 import reprise.store.kv.SnapshotTooOld;
 import reprise.store.kv.Storage;
 import reprise.store.kv.StoreAdmin;
+import reprise.store.kv.StoreFull;
+import reprise.store.sql.table.Memory;
 
 /** A store as the test database. */
-public final class TestStore implements TestDatabase {
+public final class TestStore implements TestDatabase, Slicer.Rewinding {
   private final Storage storage;
   private final StoreAdmin admin;
   private final CutWorker worker;
@@ -64,6 +67,16 @@ public final class TestStore implements TestDatabase {
     this.worker = worker;
     this.start = start;
     this.known = known;
+  }
+
+  @Override
+  public Slicer slicer() {
+    return this;
+  }
+
+  @Override
+  public CompletableFuture<List<Long>> allowedCuts(Manifest capture, List<Long> positions) {
+    return completedFuture(positions);
   }
 
   @Override
@@ -203,7 +216,9 @@ public final class TestStore implements TestDatabase {
 
   @Override
   public boolean isLasting(String error) {
-    return error.contains(SnapshotTooOld.MESSAGE);
+    return error.contains(SnapshotTooOld.MESSAGE)
+        || error.contains(Memory.NO_ROOM)
+        || error.contains(StoreFull.MESSAGE);
   }
 
   /** Foreign writes are counted last, so that any that the digests include is counted. */
@@ -214,7 +229,10 @@ public final class TestStore implements TestDatabase {
             found ->
                 admin
                     .endRun(run, Long.parseLong(attempt))
-                    .thenApply(foreign -> new FinalState(found, foreign)));
+                    .thenCombine(
+                        admin.crowdedDuring(run),
+                        (foreign, note) ->
+                            new FinalState(found, foreign, List.of(), note, "", "")));
   }
 
   @Override
@@ -224,7 +242,8 @@ public final class TestStore implements TestDatabase {
   }
 
   @Override
-  public CompletableFuture<FinalState> finishSlice(Manifest capture, String run, String attempt) {
+  public CompletableFuture<FinalState> finishSlice(
+      Manifest capture, String run, String attempt, Cut end) {
     return admin
         .endRun(run, Long.parseLong(attempt))
         .thenApply(foreign -> new FinalState(TableDigests.NONE, foreign));
@@ -236,7 +255,7 @@ public final class TestStore implements TestDatabase {
     return admin
         .beginAttempt(run, false, "")
         .thenCompose(_ -> Undo.of(storage, requireNonNull(digested), commits))
-        .thenCompose(undo -> atLatest(now -> storage.commit(now, undo, null)))
+        .thenCompose(undo -> atLatest(now -> storage.commit(now, undo)))
         .thenApply(_ -> Done.DONE);
   }
 
@@ -269,7 +288,7 @@ public final class TestStore implements TestDatabase {
 
   private <T> CompletableFuture<T> atLatest(Function<Snapshot, CompletableFuture<T>> work) {
     return storage
-        .snapshot(null)
+        .snapshot()
         .thenCompose(now -> work.apply(now).whenComplete((_, _) -> storage.release(now)));
   }
 }

@@ -12,8 +12,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import reprise.runtime.Futures;
 import reprise.store.kv.Codecs;
+import reprise.store.kv.RowSource;
 import reprise.store.kv.Snapshot;
-import reprise.store.kv.Storage;
 import reprise.store.kv.WriteSet;
 
 /** Builds the writes that take commits back. */
@@ -25,7 +25,7 @@ final class Undo {
 
   /** Gives each row that the encoded write sets changed the value that it had {@code before}. */
   static CompletableFuture<WriteSet> of(
-      Storage storage, Snapshot before, Collection<byte[]> commits) {
+      RowSource storage, Snapshot before, Collection<byte[]> commits) {
     var keys = new TreeMap<String, SortedSet<byte[]>>();
     var emptied = new TreeSet<String>();
     for (byte[] commit : commits) {
@@ -60,7 +60,7 @@ final class Undo {
   }
 
   private static CompletableFuture<WriteSet.TableWrites> read(
-      Storage storage, Snapshot before, String table, List<byte[]> keys) {
+      RowSource storage, Snapshot before, String table, List<byte[]> keys) {
     return storage
         .get(before, table, keys)
         .thenApply(

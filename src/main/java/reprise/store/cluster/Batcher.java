@@ -3,6 +3,7 @@ package reprise.store.cluster;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import reprise.model.ByteWriter;
@@ -28,6 +29,8 @@ final class Batcher {
   private final Leader leader;
   private final Log log;
   private final ArrayDeque<Unconfirmed> unconfirmed = new ArrayDeque<>();
+  private final LongAdder entries;
+  private final LongAdder entryNanos;
 
   private ByteWriter batch = new ByteWriter();
   private long batchTimestamp;
@@ -39,13 +42,19 @@ final class Batcher {
 
   /** {@code completedOrigin}, unless 0, is where the log may begin once this is confirmed. */
   private record Unconfirmed(
-      long index, long timestamp, long completedOrigin, CompletableFuture<Done> confirmed) {}
+      long index,
+      long timestamp,
+      long completedOrigin,
+      long began,
+      CompletableFuture<Done> confirmed) {}
 
   Batcher(Env env, Leader leader, Log log, long timestamp) {
     this.env = env;
     this.leader = leader;
     this.log = log;
     this.batchTimestamp = timestamp;
+    entries = env.metrics().events("store_entries", "Log entries that this sequencer confirmed.");
+    entryNanos = env.metrics().events("store_entry_nanos", "Their time until two disks had them.");
   }
 
   /** An origin begins an entry. Call {@link #endEntryIfDue} before the next record. */
@@ -80,6 +89,8 @@ final class Batcher {
   void confirmCommitted(LongConsumer onConfirmed) {
     while (!unconfirmed.isEmpty() && unconfirmed.getFirst().index() <= leader.commitIndex()) {
       Unconfirmed entry = unconfirmed.remove();
+      entries.increment();
+      entryNanos.add(env.nanoTime() - entry.began());
       onConfirmed.accept(entry.timestamp());
       if (entry.completedOrigin() > 0) {
         leader.dropBefore(entry.completedOrigin());
@@ -92,6 +103,10 @@ final class Batcher {
   void stop() {
     flush();
     stopped = true;
+  }
+
+  boolean isStopped() {
+    return stopped;
   }
 
   void failUnconfirmed(Failure why) {
@@ -143,7 +158,9 @@ final class Batcher {
       gathering = null;
     }
     batchConfirmed = null;
-    unconfirmed.add(new Unconfirmed(log.lastIndex() + 1, batchTimestamp, completedOrigin, done));
+    unconfirmed.add(
+        new Unconfirmed(
+            log.lastIndex() + 1, batchTimestamp, completedOrigin, env.nanoTime(), done));
     leader.append(origin, payload);
   }
 }

@@ -2,6 +2,7 @@ package reprise.store.cluster;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,14 +13,12 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
+import reprise.model.Failure;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.store.cluster.ShardCalls.TableKey;
-import reprise.store.kv.PlantedFault;
 import reprise.store.kv.Row;
 import reprise.store.kv.RowCache;
-import reprise.store.kv.RowCache.Fetched;
-import reprise.store.kv.RowCache.Fill;
 import reprise.store.kv.Snapshot;
 
 /**
@@ -35,16 +34,33 @@ final class CachedRows {
   /** How long keys that nobody waits for yet gather in one batch. */
   private static final Duration GATHERING = Duration.ofMillis(1);
 
+  /** So many hints are looked up together. */
+  private static final int HINTS = 32;
+
   private final Env env;
   private final RowCache cache;
   private final ShardClient shards;
   private Batch batch = new Batch();
 
-  private record Wanted(RowCache.Table table, TableKey key) {}
+  /** The batch that fetches each key, by the key's hash. */
+  private final Long2ObjectOpenHashMap<Batch> fetching = new Long2ObjectOpenHashMap<>();
+
+  private final List<Wanted> hints = new ArrayList<>(HINTS);
+  private final long[] hintHashes = new long[HINTS];
+  private boolean gathering;
+
+  @SuppressWarnings("UnusedVariable") // See RowCache.warm.
+  private long warmed;
+
+  private record Wanted(RowCache.Table rows, String table, byte[] key, long hash) {
+    Wanted(RowCache.Table rows, String table, byte[] key) {
+      this(rows, table, key, rows.hash(key));
+    }
+  }
 
   private static final class Batch {
     final List<Wanted> wanted = new ArrayList<>();
-    final Fill fill = new Fill();
+    final CompletableFuture<Done> filled = new CompletableFuture<>();
     boolean urgent;
   }
 
@@ -56,10 +72,13 @@ final class CachedRows {
 
   CompletableFuture<List<byte @Nullable []>> get(
       Snapshot snapshot, String table, List<byte[]> keys) {
+    if (keys.size() > MAX_KEYS) {
+      return shards.get(snapshot, table, keys);
+    }
     List<byte @Nullable []> values = lookUp(snapshot, table, keys);
     return values != null
         ? completedFuture(values)
-        : fill(snapshot, table, keys)
+        : fill(table, keys)
             .thenCompose(
                 _ -> {
                   List<byte @Nullable []> filled = lookUp(snapshot, table, keys);
@@ -73,7 +92,7 @@ final class CachedRows {
   CompletableFuture<List<Row>> scanIntegers(
       Snapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
     List<byte[]> keys = integers(from, to);
-    if (keys.isEmpty() || !isCacheable(snapshot, table, keys)) {
+    if (keys.isEmpty()) {
       return shards.scan(snapshot, table, from, to, limit);
     }
     return get(snapshot, table, keys)
@@ -91,29 +110,19 @@ final class CachedRows {
   }
 
   void prefetch(String table, byte[] key) {
-    want(cache.table(table), table, key);
+    hint(new Wanted(cache.table(table), table, key));
   }
 
   void prefetchIntegers(String table, byte[] from, byte @Nullable [] to) {
     RowCache.Table rows = cache.table(table);
     for (byte[] key : integers(from, to)) {
-      want(rows, table, key);
+      hint(new Wanted(rows, table, key));
     }
-  }
-
-  /** Faults are planted in the shards, so a read that one may strike goes there. */
-  private static boolean isCacheable(Snapshot snapshot, String table, List<byte[]> keys) {
-    PlantedFault fault = snapshot.fault();
-    return keys.size() <= MAX_KEYS
-        && (fault == null || keys.stream().noneMatch(key -> fault.mayStrike(table, key)));
   }
 
   /** Null unless the cache has them all. */
   private @Nullable List<byte @Nullable []> lookUp(
       Snapshot snapshot, String table, List<byte[]> keys) {
-    if (!isCacheable(snapshot, table, keys)) {
-      return null;
-    }
     RowCache.Table rows = cache.table(table);
     var values = new ArrayList<byte @Nullable []>(keys.size());
     for (int i = 0; i < keys.size(); i++) {
@@ -126,75 +135,106 @@ final class CachedRows {
     return values;
   }
 
-  private CompletableFuture<?> fill(Snapshot snapshot, String table, List<byte[]> keys) {
-    if (!isCacheable(snapshot, table, keys)) {
-      return Futures.done();
-    }
+  private CompletableFuture<?> fill(String table, List<byte[]> keys) {
     RowCache.Table rows = cache.table(table);
-    var fills = new ArrayList<Fill>();
+    var fills = new ArrayList<Batch>();
     for (byte[] key : keys) {
-      want(rows, table, key);
-      Fill filling = rows.filling(key);
+      Batch filling = want(new Wanted(rows, table, key));
       if (filling != null && !fills.contains(filling)) {
         fills.add(filling);
+        if (!filling.urgent) {
+          filling.urgent = true;
+          env.execute(() -> send(filling));
+        }
       }
     }
-    Batch open = batch;
-    if (!open.urgent && fills.contains(open.fill)) {
-      open.urgent = true;
-      env.execute(() -> send(open));
-    }
-    // Another loop may be the one that fills a key.
-    return fills.isEmpty()
-        ? Futures.done()
-        : Futures.back(env, Futures.all(fills.stream().map(it -> it.done).toList()));
+    return Futures.all(fills.stream().map(it -> it.filled).toList());
   }
 
-  private void want(RowCache.Table rows, String table, byte[] key) {
-    Batch open = batch;
-    if (rows.reserve(key, open.fill)) {
-      open.wanted.add(new Wanted(rows, new TableKey(table, key)));
-      if (open.wanted.size() == 1) {
-        env.schedule(GATHERING, () -> send(open));
-      } else if (open.wanted.size() == BATCH_KEYS) {
-        send(open);
-      }
+  private void hint(Wanted key) {
+    hintHashes[hints.size()] = key.hash;
+    hints.add(key);
+    if (hints.size() == HINTS) {
+      takeHints();
     }
+    if (!gathering) {
+      gathering = true;
+      env.schedule(
+          GATHERING,
+          () -> {
+            gathering = false;
+            takeHints();
+            send(batch);
+          });
+    }
+  }
+
+  private void takeHints() {
+    warmed = cache.warm(hintHashes, hints.size());
+    for (int i = 0; i < hints.size(); i++) {
+      want(hints.get(i));
+    }
+    hints.clear();
+  }
+
+  /** The batch that fetches the key, or null if the cache has it. */
+  private @Nullable Batch want(Wanted key) {
+    if (cache.keep(key.hash)) {
+      return null;
+    }
+    Batch open = batch;
+    Batch earlier = fetching.putIfAbsent(key.hash, open);
+    if (earlier != null) {
+      return earlier;
+    }
+    open.wanted.add(key);
+    if (open.wanted.size() == BATCH_KEYS) {
+      send(open);
+    }
+    return open;
   }
 
   private void send(Batch sent) {
-    if (!sent.equals(batch)) {
+    if (!sent.equals(batch) || sent.wanted.isEmpty()) {
       return;
     }
     batch = new Batch();
+    sent.urgent = true;
     Map<Integer, List<Wanted>> byPartition = new TreeMap<>();
     long timestamp = 0;
     for (Wanted it : sent.wanted) {
-      timestamp = Math.max(timestamp, it.table.fillTimestamp());
+      timestamp = Math.max(timestamp, it.rows.fillTimestamp());
       byPartition
-          .computeIfAbsent(
-              shards.layout.partitionOf(it.key.table(), it.key.key()), _ -> new ArrayList<>())
+          .computeIfAbsent(shards.layout.partitionOf(it.table, it.key), _ -> new ArrayList<>())
           .add(it);
     }
     var parts = new ArrayList<CompletableFuture<Done>>();
     for (var part : byPartition.entrySet()) {
-      parts.add(fetch(part.getKey(), timestamp, part.getValue(), sent.fill));
+      parts.add(fetch(part.getKey(), timestamp, part.getValue()));
     }
-    Futures.detach(env, Futures.all(parts).thenRun(() -> sent.fill.done.complete(Done.DONE)));
+    Futures.detach(env, Futures.all(parts).thenRun(() -> sent.filled.complete(Done.DONE)));
   }
 
   /** After an error, readers go to the shards themselves, and meet it there. */
-  private CompletableFuture<Done> fetch(
-      int partition, long timestamp, List<Wanted> wanted, Fill reservation) {
+  private CompletableFuture<Done> fetch(int partition, long timestamp, List<Wanted> wanted) {
+    var keys = new ArrayList<TableKey>(wanted.size());
+    wanted.forEach(it -> keys.add(new TableKey(it.table, it.key)));
     return shards
-        .fetch(
-            new ShardCalls.Fetch(partition, timestamp, wanted.stream().map(Wanted::key).toList()))
+        .fetch(new ShardCalls.Fetch(partition, timestamp, keys))
         .handle(
             (found, error) -> {
+              if (error != null) {
+                Failure.expect(error);
+                env.metrics()
+                    .events("store_failed_fetches", "Batches of rows that no shard gave a cache.")
+                    .increment();
+              }
               for (int i = 0; i < wanted.size(); i++) {
                 Wanted it = wanted.get(i);
-                it.table.fill(
-                    it.key.key(), reservation, error == null ? found.get(i) : Fetched.NOTHING);
+                fetching.remove(it.hash);
+                if (error == null) {
+                  it.rows.fill(it.key, timestamp, found.get(i));
+                }
               }
               return Done.DONE;
             });

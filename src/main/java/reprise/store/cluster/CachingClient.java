@@ -1,48 +1,68 @@
 package reprise.store.cluster;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import reprise.runtime.Env;
 import reprise.store.cluster.SequencerCalls.Followed;
-import reprise.store.kv.CommitResult;
 import reprise.store.kv.LogRecord;
 import reprise.store.kv.Row;
 import reprise.store.kv.RowCache;
 import reprise.store.kv.SentCommit;
 import reprise.store.kv.Snapshot;
 import reprise.store.kv.Storage;
-import reprise.store.kv.Ticket;
 import reprise.store.kv.WriteSet;
 
 /**
  * The store for a gateway's clients, with a cache of rows. Each snapshot comes with the commits
  * before it, which keep the cache exact. If any is missing, a new cache begins.
+ *
+ * <p>Only the shards answer for an older snapshot, since they know whether the store has given it
+ * up. Otherwise a capture could hold a read that needs more history than a test store keeps.
  */
 public final class CachingClient implements Storage {
+  /** The cache serves a snapshot for one to two periods. A shard may hear of its end as late. */
+  private static final long PERIOD_NANOS = Duration.ofMillis(100).toNanos();
+
   private final Env env;
   private final StoreClient store;
   private RowCache cache;
   private CachedRows rows;
   private long applied;
 
+  // The first snapshots of the last two periods.
+  private Latest newer;
+  private Latest older;
+
+  /** The store had confirmed no later timestamp at that time. */
+  private record Latest(long timestamp, long nanos) {
+    boolean vouchesFor(Snapshot snapshot, long now) {
+      return snapshot.timestamp() >= timestamp && now - nanos < 2 * PERIOD_NANOS;
+    }
+  }
+
   public CachingClient(Env env, StoreClient store) {
     this.env = env;
     this.store = store;
+    newer = new Latest(Long.MAX_VALUE, env.nanoTime() - PERIOD_NANOS);
+    older = newer;
     beginAfter(0);
     env.metrics()
         .gauge("gateway_cache_bytes", "Rows that the gateway caches.", () -> cache.bytes());
   }
 
   @Override
-  public CompletableFuture<Snapshot> snapshot(@Nullable Ticket ticket) {
-    if (ticket != null) {
-      throw new UnsupportedOperationException("a replay runs beside the sequencer");
-    }
-    return store.sequencer.follow(applied).thenApply(this::catchUp);
+  public CompletableFuture<Snapshot> snapshot() {
+    long asked = env.nanoTime();
+    return store.sequencer.follow(applied).thenApply(answer -> catchUp(answer, asked));
   }
 
-  private Snapshot catchUp(Followed answer) {
+  private Snapshot catchUp(Followed answer, long asked) {
+    if (asked - newer.nanos() >= PERIOD_NANOS) {
+      older = newer;
+      newer = new Latest(answer.snapshot().timestamp(), asked);
+    }
     for (LogRecord.Committed commit : answer.commits()) {
       reach(commit.timestamp() - 1);
       if (commit.timestamp() > applied) {
@@ -68,6 +88,11 @@ public final class CachingClient implements Storage {
     rows = new CachedRows(env, cache, store.shards);
   }
 
+  private boolean isRecent(Snapshot snapshot) {
+    long now = env.nanoTime();
+    return newer.vouchesFor(snapshot, now) || older.vouchesFor(snapshot, now);
+  }
+
   @Override
   public void release(Snapshot snapshot) {
     store.release(snapshot);
@@ -76,7 +101,7 @@ public final class CachingClient implements Storage {
   @Override
   public CompletableFuture<List<byte @Nullable []>> get(
       Snapshot snapshot, String table, List<byte[]> keys) {
-    return rows.get(snapshot, table, keys);
+    return isRecent(snapshot) ? rows.get(snapshot, table, keys) : store.get(snapshot, table, keys);
   }
 
   @Override
@@ -88,13 +113,9 @@ public final class CachingClient implements Storage {
   @Override
   public CompletableFuture<List<Row>> scanIntegers(
       Snapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
-    return rows.scanIntegers(snapshot, table, from, to, limit);
-  }
-
-  @Override
-  public CompletableFuture<CommitResult> commit(
-      Snapshot snapshot, WriteSet writes, @Nullable Ticket ticket) {
-    return store.commit(snapshot, writes, ticket);
+    return isRecent(snapshot)
+        ? rows.scanIntegers(snapshot, table, from, to, limit)
+        : scan(snapshot, table, from, to, limit);
   }
 
   @Override

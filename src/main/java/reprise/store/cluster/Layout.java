@@ -10,6 +10,7 @@ import reprise.runtime.Address;
 import reprise.runtime.Cluster;
 import reprise.runtime.Node;
 import reprise.store.consensus.Voter;
+import reprise.store.kv.WriteSet;
 
 /**
  * Where things live on one side's store nodes. The first three are the voters. There is a partition
@@ -51,6 +52,20 @@ record Layout(List<Node> nodes) {
       prefix = prefix << 8 | (key[i] & 0xFF);
     }
     return (int) Math.unsignedMultiplyHigh(Hashes.of(table.hashCode(), prefix), nodes.size());
+  }
+
+  WriteSet partOf(WriteSet writes, int partition) {
+    return new WriteSet(
+        writes.tables().stream()
+            .map(
+                it ->
+                    new WriteSet.TableWrites(
+                        it.table(),
+                        it.scope(),
+                        it.changes().stream()
+                            .filter(change -> partitionOf(it.table(), change.key()) == partition)
+                            .toList()))
+            .toList());
   }
 
   List<Integer> partitionsOf(String table, byte[] from, byte @Nullable [] to) {

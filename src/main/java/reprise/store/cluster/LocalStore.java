@@ -1,6 +1,5 @@
 package reprise.store.cluster;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
@@ -13,12 +12,12 @@ import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.store.kv.Allowance;
 import reprise.store.kv.CommitResult;
+import reprise.store.kv.LastWrite;
 import reprise.store.kv.OpenSnapshots;
 import reprise.store.kv.PlantedFault;
+import reprise.store.kv.ReplayStorage;
 import reprise.store.kv.Row;
-import reprise.store.kv.SentCommit;
 import reprise.store.kv.Snapshot;
-import reprise.store.kv.Storage;
 import reprise.store.kv.Ticket;
 import reprise.store.kv.WriteSet;
 
@@ -26,7 +25,7 @@ import reprise.store.kv.WriteSet;
  * The store, for one replay loop in the sequencer's own process and for one attempt. Snapshots and
  * most reads take no message, so only a durable commit waits for the network.
  */
-public final class LocalStore implements Storage {
+public final class LocalStore implements ReplayStorage {
   private static final Duration FLOOR_PAUSE = Duration.ofMillis(100);
 
   private final Env loop;
@@ -35,6 +34,7 @@ public final class LocalStore implements Storage {
   private final ShardClient shards;
   private final SequencerClient voters;
   private final CachedRows rows;
+  private final ShardSample sample = new ShardSample();
   private final OpenSnapshots open = new OpenSnapshots();
   private final AtomicLong floor;
   private boolean closed;
@@ -68,15 +68,21 @@ public final class LocalStore implements Storage {
   }
 
   @Override
-  public CompletableFuture<Snapshot> snapshot(@Nullable Ticket ticket) {
-    boolean isNew = ticket == null || ticket.position() >= shared.attempt.firstNewPosition();
-    if (!isNew || !shared.serves()) {
-      return call(sequencer -> completedFuture(askFor(ticket, sequencer))).thenApply(this::hold);
+  public CompletableFuture<Snapshot> snapshot() {
+    return shared.serves()
+        ? completedFuture(hold(shared.latest(asyncCommit)))
+        : call(_ -> completedFuture(shared.latest(asyncCommit))).thenApply(this::hold);
+  }
+
+  @Override
+  public CompletableFuture<Snapshot> snapshot(Ticket ticket) {
+    if (ticket.position() < shared.attempt.firstNewPosition() || !shared.serves()) {
+      return call(sequencer ->
+              completedFuture(
+                  sequencer.snapshotFor(ticket, shared.latest(asyncCommit).timestamp())))
+          .thenApply(this::hold);
     }
     Snapshot latest = shared.latest(asyncCommit);
-    if (ticket == null) {
-      return completedFuture(hold(latest));
-    }
     shared.logSnapshot(ticket, latest.timestamp());
     PlantedFault fault = shared.attempt.fault();
     return completedFuture(
@@ -88,11 +94,6 @@ public final class LocalStore implements Storage {
                     latest.schemaTimestamp(),
                     null,
                     fault.at(ticket.position()))));
-  }
-
-  private Snapshot askFor(@Nullable Ticket ticket, Sequencer sequencer) {
-    Snapshot latest = shared.latest(asyncCommit);
-    return ticket == null ? latest : sequencer.snapshotFor(ticket, latest.timestamp());
   }
 
   private Snapshot hold(Snapshot snapshot) {
@@ -108,7 +109,7 @@ public final class LocalStore implements Storage {
   @Override
   public CompletableFuture<List<byte @Nullable []>> get(
       Snapshot snapshot, String table, List<byte[]> keys) {
-    return rows.get(snapshot, table, keys);
+    return sample.takesNext() ? shards.get(snapshot, table, keys) : rows.get(snapshot, table, keys);
   }
 
   @Override
@@ -120,7 +121,9 @@ public final class LocalStore implements Storage {
   @Override
   public CompletableFuture<List<Row>> scanIntegers(
       Snapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
-    return rows.scanIntegers(snapshot, table, from, to, limit);
+    return sample.takesNext()
+        ? scan(snapshot, table, from, to, limit)
+        : rows.scanIntegers(snapshot, table, from, to, limit);
   }
 
   @Override
@@ -134,10 +137,13 @@ public final class LocalStore implements Storage {
   }
 
   @Override
-  public CompletableFuture<CommitResult> commit(
-      Snapshot snapshot, WriteSet writes, @Nullable Ticket ticket) {
-    var commit =
-        new SequencerCalls.Commit(0, "", 0, snapshot.timestamp(), requireNonNull(ticket), writes);
+  public CompletableFuture<LastWrite> lastWrite(Snapshot snapshot, String table, byte[] key) {
+    return shards.lastWrite(snapshot, table, key);
+  }
+
+  @Override
+  public CompletableFuture<CommitResult> commit(Snapshot snapshot, WriteSet writes, Ticket ticket) {
+    long timestamp = snapshot.timestamp();
     return StoreClient.sized(
         voters,
         writes,
@@ -145,23 +151,13 @@ public final class LocalStore implements Storage {
             call(
                 sequencer ->
                     asyncCommit
-                        ? completedFuture(sequencer.commitAsync(commit))
-                        : sequencer.commitGathered(commit)));
+                        ? completedFuture(sequencer.commitAsync(ticket, timestamp, writes))
+                        : sequencer.commitGathered(ticket, timestamp, writes)));
   }
 
   @Override
   public CompletableFuture<Allowance> allowance(long attempt, Allowance known) {
     return call(sequencer -> sequencer.runAhead(attempt).next(known));
-  }
-
-  @Override
-  public SentCommit send(Snapshot snapshot, WriteSet writes) {
-    throw new UnsupportedOperationException("a replay commits with tickets");
-  }
-
-  @Override
-  public CompletableFuture<Long> nextValues(String sequence, int count) {
-    throw new UnsupportedOperationException("a replay has its sequences' values from the capture");
   }
 
   private <T> CompletableFuture<T> call(Function<Sequencer, CompletableFuture<T>> work) {

@@ -11,12 +11,14 @@ import reprise.model.Failure;
 import reprise.runtime.Address;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
+import reprise.runtime.Halt;
 import reprise.runtime.Method;
 import reprise.runtime.NodeStatus;
 import reprise.runtime.RpcServer;
 import reprise.store.consensus.Entry;
 import reprise.store.consensus.Leader;
 import reprise.store.consensus.Log;
+import reprise.store.consensus.Theft;
 import reprise.store.consensus.Voter;
 import reprise.store.kv.Ledger;
 import reprise.store.kv.LogRecord;
@@ -32,6 +34,7 @@ final class Replica implements Voter.Listener {
   private final RpcServer server;
   private final Voter voter;
   private final ShardClient shards;
+  private final CrowdedVoters crowded = new CrowdedVoters();
 
   private Ledger ledger;
   private WindowClock windowClock;
@@ -39,6 +42,10 @@ final class Replica implements Voter.Listener {
   private long appliedIndex;
   private long appliedTerm;
   private boolean reading;
+
+  /** The last timestamp that a gateway says was confirmed. */
+  private long seen;
+
   private @Nullable Leader leader;
   private volatile @Nullable Sequencer sequencer;
 
@@ -52,7 +59,7 @@ final class Replica implements Voter.Listener {
     this.recent = new RecentCommits(env.cacheBytes());
     this.shards = new ShardClient(env, layout);
     List<Address> others = layout.voters().stream().filter(it -> !it.equals(self)).toList();
-    this.voter = new Voter(env, others, tuning.log(), tuning.electsEagerly(), this);
+    this.voter = new Voter(env, self.host(), others, tuning.log(), tuning.electsEagerly(), this);
   }
 
   CompletableFuture<Done> start() {
@@ -70,11 +77,11 @@ final class Replica implements Voter.Listener {
     ask(SequencerCalls.CLOSE_WINDOW, Ledger::closeWindow);
     ask(SequencerCalls.BEGIN_ATTEMPT, (it, a) -> it.beginAttempt(a.run(), a.first(), a.fault()));
     ask(SequencerCalls.END_RUN, (it, end) -> it.endRun(end.run(), end.attempt()));
+    server.answer(SequencerCalls.CROWDED, crowded::during);
     tell(SequencerCalls.UNPIN, Ledger::unpin);
     tell(SequencerCalls.RESET, (it, reset) -> it.reset(reset.request(), reset.seen()));
-    tell(SequencerCalls.LOAD, (it, load) -> it.load(load.rows(), load.seen()));
+    server.on(SequencerCalls.LOAD, load -> serving().load(load));
     server.on(SequencerCalls.FORGET_BELOW, low -> serving().forgetBelow(low));
-    server.on(SequencerCalls.ALLOWANCE, it -> serving().runAhead(it.attempt()).next(it.known()));
     server.answer(
         SequencerCalls.PROGRESS,
         it -> {
@@ -124,12 +131,17 @@ final class Replica implements Voter.Listener {
     if (hold.gatewayInTouch()) {
       voter.clientInTouch();
     }
-    return sequencer == null || !sequencer.serves() ? 0 : sequencer.hold(hold);
+    seen = Math.max(seen, hold.seen());
+    return sequencer == null || !sequencer.serves() ? 0 : serving().hold(hold);
   }
 
   private Sequencer serving() {
     if (sequencer == null || !sequencer.serves()) {
       throw Failure.unreachable("the store has no sequencer: too few of its nodes are up");
+    } else if (seen > ledger.timestamp()) {
+      throw new Halt(
+          "the store has lost commits: its log ends at timestamp %d, and a gateway had %d confirmed. See \"When two disks go wrong\" in docs/store.md"
+              .formatted(ledger.timestamp(), seen));
     }
     return sequencer;
   }
@@ -160,6 +172,11 @@ final class Replica implements Voter.Listener {
       appliedIndex = voter.log().lastIndex();
       appliedTerm = voter.log().termAt(appliedIndex);
     }
+  }
+
+  @Override
+  public void crowded(Theft theft) {
+    ledger.runName().ifPresent(run -> crowded.add(run, theft));
   }
 
   @Override

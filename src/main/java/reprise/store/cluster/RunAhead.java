@@ -2,7 +2,7 @@ package reprise.store.cluster;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import it.unimi.dsi.fastutil.longs.Long2LongRBTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import java.util.concurrent.CompletableFuture;
 import reprise.store.kv.Allowance;
 import reprise.store.kv.WriteSet;
@@ -21,7 +21,7 @@ import reprise.store.kv.WriteSet;
  * <p>Neither holds the first unsaved request back, so the replay always goes on.
  */
 final class RunAhead {
-  /** About what a written row takes in shards and ledger, beside its key and value. */
+  /** About what a commit takes in shards and ledger, and a row beside its key and value. */
   private static final int ROW_BYTES = 80;
 
   /** What each request is expected to write, until some have been judged. */
@@ -30,21 +30,31 @@ final class RunAhead {
   /** Requests that wrote nothing vouch for this many times as many. */
   private static final int GROWTH = 8;
 
+  private static final int PAGE = 256;
+
   final long attempt;
 
   private final long budget;
 
-  /** The size of each unsaved commit, by position, on either side of where the budget ends. */
-  private final Long2LongRBTreeMap within = new Long2LongRBTreeMap();
+  /** The size of each unsaved commit, in pages of neighbouring positions. */
+  private final Long2ObjectAVLTreeMap<Page> pages = new Long2ObjectAVLTreeMap<>();
 
-  private final Long2LongRBTreeMap beyond = new Long2LongRBTreeMap();
-  private long withinBytes;
+  private long unsavedBytes;
+
+  /** The first commit that is over the budget, with the unsaved ones before it. */
+  private long firstBeyond = Long.MAX_VALUE;
+
   private long writtenBytes;
   private long firstJudged = Long.MAX_VALUE;
   private long saved;
   private long expectedEnd;
   private Allowance allowance = Allowance.NONE;
   private CompletableFuture<Allowance> next = new CompletableFuture<>();
+
+  private static final class Page {
+    final int[] bytes = new int[PAGE];
+    long total;
+  }
 
   RunAhead(long attempt, long budget) {
     this.attempt = attempt;
@@ -63,22 +73,26 @@ final class RunAhead {
   }
 
   void committed(long position, WriteSet writes) {
-    if (position <= saved || within.containsKey(position) || beyond.containsKey(position)) {
+    if (position <= saved) {
       return;
     }
-    long bytes = writes.bytes(ROW_BYTES);
-    writtenBytes += bytes;
-    if (beyond.isEmpty() || position < beyond.firstLongKey()) {
-      within.put(position, bytes);
-      withinBytes += bytes;
-    } else {
-      beyond.put(position, bytes);
+    Page page = pages.computeIfAbsent(position / PAGE, _ -> new Page());
+    int offset = (int) (position % PAGE);
+    if (page.bytes[offset] == 0) {
+      int bytes = (int) Math.min(Integer.MAX_VALUE, ROW_BYTES + writes.bytes(ROW_BYTES));
+      page.bytes[offset] = bytes;
+      page.total += bytes;
+      unsavedBytes += bytes;
+      writtenBytes += bytes;
+      if (unsavedBytes > budget && position < firstBeyond) {
+        update();
+      }
     }
-    update();
   }
 
   void advance(long nowSaved, long judged) {
     saved = Math.max(saved, nowSaved);
+    forgetSaved();
     firstJudged = Math.min(firstJudged, judged);
     double sample = judged - firstJudged + (double) budget / FIRST_GUESS_BYTES / GROWTH;
     double expected = budget * sample / (writtenBytes + (double) budget / GROWTH);
@@ -86,29 +100,40 @@ final class RunAhead {
     update();
   }
 
+  private void forgetSaved() {
+    while (!pages.isEmpty() && pages.firstLongKey() < saved / PAGE) {
+      unsavedBytes -= pages.remove(pages.firstLongKey()).total;
+    }
+    Page page = pages.get(saved / PAGE);
+    for (int offset = 0; page != null && offset <= saved % PAGE; offset++) {
+      unsavedBytes -= page.bytes[offset];
+      page.total -= page.bytes[offset];
+      page.bytes[offset] = 0;
+    }
+  }
+
   private void update() {
-    while (!within.isEmpty() && within.firstLongKey() <= saved) {
-      withinBytes -= within.remove(within.firstLongKey());
-    }
-    while (!beyond.isEmpty() && beyond.firstLongKey() <= saved) {
-      beyond.remove(beyond.firstLongKey());
-    }
-    while (!beyond.isEmpty() && withinBytes <= budget) {
-      withinBytes += move(beyond.firstLongKey(), beyond, within);
-    }
-    while (withinBytes > budget) {
-      withinBytes -= move(within.lastLongKey(), within, beyond);
-    }
-    long limit = beyond.isEmpty() ? expectedEnd : Math.min(expectedEnd, beyond.firstLongKey());
+    firstBeyond = unsavedBytes > budget ? findFirstBeyond() : Long.MAX_VALUE;
+    long limit = Math.min(expectedEnd, firstBeyond);
     if (limit != allowance.limit() || saved != allowance.saved()) {
       allowance = new Allowance(saved, limit);
       announce();
     }
   }
 
-  private static long move(long position, Long2LongRBTreeMap from, Long2LongRBTreeMap to) {
-    long bytes = from.remove(position);
-    to.put(position, bytes);
-    return bytes;
+  /** Goes back from the newest, since the replay stops soon after it has passed the budget. */
+  private long findFirstBeyond() {
+    long excess = unsavedBytes - budget;
+    var entries = pages.long2ObjectEntrySet();
+    var newer = entries.iterator(entries.last());
+    var entry = newer.previous();
+    for (; entry.getValue().total < excess; entry = newer.previous()) {
+      excess -= entry.getValue().total;
+    }
+    int offset = PAGE;
+    while (excess > 0) {
+      excess -= entry.getValue().bytes[--offset];
+    }
+    return entry.getLongKey() * PAGE + offset;
   }
 }

@@ -10,16 +10,12 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.runtime.Env;
-import reprise.runtime.Futures;
 import reprise.store.cluster.SequencerCalls.Begin;
 import reprise.store.cluster.SequencerCalls.Commit;
 import reprise.store.cluster.SequencerCalls.Hold;
-import reprise.store.consensus.Entry;
 import reprise.store.consensus.Leader;
 import reprise.store.consensus.Log;
 import reprise.store.kv.CommitResult;
@@ -27,27 +23,32 @@ import reprise.store.kv.Ledger;
 import reprise.store.kv.LogRecord;
 import reprise.store.kv.RowCache;
 import reprise.store.kv.Snapshot;
+import reprise.store.kv.StoreFull;
 import reprise.store.kv.Ticket;
 import reprise.store.kv.Window;
+import reprise.store.kv.WriteSet;
 
 /**
  * Hands out snapshots and decides commits, for one term. A ticket's snapshot is answered at once,
  * and its record rides in the next log entry.
  */
 final class Sequencer {
-  private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
+
   private static final Duration TICK = Duration.ofMillis(200);
-  private static final int TICKS_BETWEEN_CHECKPOINTS = 25;
+
+  /** The smallest rows take this many times as much in a shard as in a load. */
+  private static final long LOAD_GROWTH = 4;
 
   private final Env env;
   private final Leader leader;
   private final Ledger ledger;
   private final WindowClock windowClock;
-  private final Log log;
+  private final Checkpoints checkpoints;
   private final ShardClient shards;
   private final Tuning tuning;
   private final Holds holds;
   private final Batcher batcher;
+  private final RowRoom room;
 
   /** The window whose roster each gateway is durably on. */
   private final Map<String, Window> enrolled = new HashMap<>();
@@ -57,8 +58,6 @@ final class Sequencer {
 
   private RunAhead runAhead;
   private volatile @Nullable LocalAttempt local;
-  private long ticksToCheckpoint;
-  private boolean checkpointing;
   private boolean stopped;
 
   Sequencer(
@@ -73,19 +72,21 @@ final class Sequencer {
     this.leader = leader;
     this.ledger = ledger;
     this.windowClock = windowClock;
-    this.log = log;
     this.shards = shards;
     this.tuning = tuning;
     this.runAhead = new RunAhead(0, tuning.runAheadBytes());
     this.batcher = new Batcher(env, leader, log, ledger.timestamp());
+    this.room = new RowRoom(env, shards, this::flushedTimestamp, tuning.rowBytes());
     long ticksToExpire = tuning.clientTimeout().dividedBy(TICK);
     this.holds = new Holds(ticksToExpire);
     // Nothing is collected at first, and the ledger is slow to write out until then.
-    this.ticksToCheckpoint = ticksToExpire + 2;
+    this.checkpoints =
+        new Checkpoints(env, ledger, log, batcher, shards, tuning, ticksToExpire + 2);
   }
 
   void start() {
     ledger.takeOver(new UUID(env.random().nextLong(), env.random().nextLong()).toString());
+    room.refresh();
     tick();
   }
 
@@ -95,7 +96,8 @@ final class Sequencer {
     stopped = true;
     endLocal();
     runAhead.announce();
-    batcher.failUnconfirmed(Failure.unreachable("the store's sequencer changed"));
+    batcher.failUnconfirmed(changed());
+    room.stop(changed());
   }
 
   /** Whether its ledger is known to hold every confirmed commit. */
@@ -105,10 +107,6 @@ final class Sequencer {
 
   CompletableFuture<Snapshot> snapshot(Begin begin) {
     holds.lower(begin.client(), confirmed);
-    Ticket ticket = begin.ticket();
-    if (ticket != null) {
-      return completedFuture(ledger.snapshotFor(ticket, confirmed));
-    }
     Snapshot snapshot = ledger.snapshotAt(confirmed);
     String gateway = begin.incarnation();
     Window window = snapshot.window();
@@ -132,28 +130,59 @@ final class Sequencer {
   }
 
   CompletableFuture<CommitResult> commit(Commit commit) {
-    CompletableFuture<CommitResult> result = commitGathered(commit);
-    flushIfAwaited();
-    return result;
+    // It may come long after its client was last heard, who has yet to ask how it ended.
+    holds.lower(commit.client(), commit.snapshot());
+    return room.commit(
+        commit.writes(),
+        fits ->
+            durably(
+                () ->
+                    fits && !ledger.isFenced(commit.transaction())
+                        ? decide(commit)
+                        : refuse(commit)));
+  }
+
+  /** A repeat gets the first answer. The fence makes that hold for a refusal too. */
+  private CommitResult refuse(Commit commit) {
+    CommitResult first = ledger.settle(commit.snapshot(), commit.transaction());
+    if (!first.committed()) {
+      throw StoreFull.ofCommit();
+    }
+    return decide(commit);
+  }
+
+  CompletableFuture<Done> load(SequencerCalls.Load load) {
+    return room.load(
+        LOAD_GROWTH * load.rows().plainBytes(),
+        fits ->
+            durably(
+                () -> {
+                  if (!fits) {
+                    throw StoreFull.ofReplay();
+                  }
+                  ledger.load(load.rows(), load.seen());
+                  return Done.DONE;
+                }));
+  }
+
+  private long flushedTimestamp() {
+    allConfirmed();
+    return ledger.timestamp();
   }
 
   /** Its entry waits a moment for more, unless {@link #flushIfAwaited} is called. */
-  CompletableFuture<CommitResult> commitGathered(Commit commit) {
-    Ticket ticket = commit.ticket();
-    if (ticket == null) {
-      // It may come long after its client was last heard, who has yet to ask how it ended.
-      holds.lower(commit.client(), commit.snapshot());
-    } else if (ticket.trial() && ledger.lostBy(confirmed, commit.snapshot(), commit.writes())) {
+  CompletableFuture<CommitResult> commitGathered(Ticket ticket, long snapshot, WriteSet writes) {
+    if (ticket.trial() && ledger.lostBy(confirmed, snapshot, writes)) {
       // The winner is safe already, so the loser's record can ride in the next entry.
-      return completedFuture(ledger.commit(commit.snapshot(), commit.writes(), 0, ticket));
+      return completedFuture(ledger.commit(snapshot, writes, 0, ticket));
     }
-    return gathered(() -> decide(commit));
+    return gathered(() -> decide(ticket, snapshot, writes));
   }
 
   /** Answers before the decision is durable. Only a replay's own snapshots see it until then. */
-  CommitResult commitAsync(Commit commit) {
+  CommitResult commitAsync(Ticket ticket, long snapshot, WriteSet writes) {
     requireRoom();
-    CommitResult result = decide(commit);
+    CommitResult result = decide(ticket, snapshot, writes);
     batcher.gather();
     return result;
   }
@@ -162,13 +191,18 @@ final class Sequencer {
     if (!commit.incarnation().isEmpty()) {
       ledger.enroll(commit.incarnation());
     }
-    Ticket ticket = commit.ticket();
-    CommitResult result =
-        ledger.commit(commit.snapshot(), commit.writes(), commit.transaction(), ticket);
-    if (ticket != null && ticket.attempt() == runAhead.attempt) {
-      runAhead.committed(ticket.position(), commit.writes());
+    return told(
+        commit.incarnation(),
+        ledger.commit(commit.snapshot(), commit.writes(), commit.transaction(), null));
+  }
+
+  private CommitResult decide(Ticket ticket, long snapshot, WriteSet writes) {
+    room.replayed(writes);
+    CommitResult result = ledger.commit(snapshot, writes, 0, ticket);
+    if (ticket.attempt() == runAhead.attempt) {
+      runAhead.committed(ticket.position(), writes);
     }
-    return told(commit.incarnation(), result);
+    return result;
   }
 
   /** The ticket's first snapshot, which is at {@code timestamp} if it has none yet. */
@@ -208,6 +242,7 @@ final class Sequencer {
       endLocal();
       var cache = new RowCache(ledger.timestamp(), env.cacheBytes());
       local = new LocalAttempt(env, this, leader, ledger, cache, confirmed);
+      env.execute(room::refresh);
     } else if (record instanceof LogRecord.RunEnded
         || (attempt != null && !ledger.isLive(attempt.attempt.number()))) {
       endLocal();
@@ -216,8 +251,14 @@ final class Sequencer {
     }
   }
 
+  private static Failure changed() {
+    return Failure.unreachable("the store's sequencer changed");
+  }
+
   private void requireRoom() {
-    if (leader.congested()) {
+    if (stopped) {
+      throw changed();
+    } else if (leader.congested()) {
       throw Failure.unreachable("the store's disk is behind");
     }
   }
@@ -323,11 +364,7 @@ final class Sequencer {
       long held = Math.min(holds.tick(), attempt == null ? confirmed : attempt.oldestUnlogged());
       ledger.collect(Math.min(confirmed, held));
       shards.askHorizons(this::giveUpBelow);
-      if (!checkpointing
-          && --ticksToCheckpoint <= 0
-          && log.bytes() > tuning.spareLogBytes() + ledger.bulkBytes() * 3 / 2) {
-        checkpoint();
-      }
+      checkpoints.tick();
       ledger.logWindowAge(windowClock::ageMicros);
     }
     batcher.flush();
@@ -337,48 +374,5 @@ final class Sequencer {
     if (!stopped) {
       ledger.giveUpBelow(Math.min(confirmed, horizon));
     }
-  }
-
-  /** Writes the state into the log again, rows from the shards, so that all before it can go. */
-  private void checkpoint() {
-    ticksToCheckpoint = TICKS_BETWEEN_CHECKPOINTS;
-    if (!ledger.beginCheckpoint(Entry.MAX_BYTES - Batcher.BATCH_BYTES)) {
-      LOG.warn("the log cannot be shortened until an old snapshot is released");
-      return;
-    }
-    long origin = batcher.lastOrigin();
-    checkpointing = true;
-    LOG.info("checkpoint begun at entry {}, with {} bytes of log", origin, log.bytes());
-    CompletableFuture<Done> copied =
-        shards.walk(
-            ShardCalls.IMAGE,
-            ledger.timestamp(),
-            tuning.imageBytes(),
-            1,
-            image -> continuing(origin, () -> ledger.addImage(image)));
-    Futures.detach(
-        env,
-        copied
-            .thenCompose(_ -> continuing(origin, ledger::completeCheckpoint))
-            .handle(
-                (_, error) -> {
-                  checkpointing = false;
-                  if (error == null) {
-                    LOG.info("checkpoint at entry {} is complete", origin);
-                  } else if (Failure.unwrap(error) instanceof Failure) {
-                    LOG.info("checkpoint abandoned: {}", Failure.describe(error));
-                  } else {
-                    throw new IllegalStateException(error);
-                  }
-                  return true;
-                }));
-  }
-
-  private CompletableFuture<Done> continuing(long origin, Runnable step) {
-    if (stopped || origin != batcher.lastOrigin()) {
-      return failedFuture(Failure.failed("the store was reset, or its sequencer changed"));
-    }
-    step.run();
-    return allConfirmed();
   }
 }

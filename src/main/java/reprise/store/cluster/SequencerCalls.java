@@ -8,11 +8,9 @@ import reprise.model.ByteWriter;
 import reprise.model.Codec;
 import reprise.model.Done;
 import reprise.runtime.Method;
-import reprise.store.kv.Allowance;
 import reprise.store.kv.Codecs;
 import reprise.store.kv.CommitResult;
 import reprise.store.kv.LogRecord;
-import reprise.store.kv.PlantedFault;
 import reprise.store.kv.RowPack;
 import reprise.store.kv.Snapshot;
 import reprise.store.kv.StoreAdmin.ClosedWindow;
@@ -22,7 +20,7 @@ import reprise.store.kv.WriteSet;
 
 /** What clients ask of the sequencer. A voter that is not the sequencer answers "unreachable". */
 final class SequencerCalls {
-  static final Codec<Snapshot> SNAPSHOT_CODEC =
+  private static final Codec<Snapshot> SNAPSHOT_CODEC =
       new Codec<>(SequencerCalls::writeSnapshot, SequencerCalls::readSnapshot);
 
   private static final Codec<CommitResult> RESULT =
@@ -30,15 +28,10 @@ final class SequencerCalls {
           (it, out) -> writeWindow(it.window(), out.bool(it.committed()).varint(it.timestamp())),
           in -> new CommitResult(in.bool(), in.varint(), readWindow(in)));
 
-  private static final Codec<Allowance> ALLOWANCE_CODEC =
-      new Codec<>(
-          (it, out) -> out.varint(it.saved()).varint(it.limit()),
-          in -> new Allowance(in.varint(), in.varint()));
-
   private static final Codec<Begin> BEGIN =
       new Codec<>(
-          (it, out) -> writeTicket(it.ticket, out.int64(it.client).string(it.incarnation)),
-          in -> new Begin(in.int64(), in.string(), readTicket(in)));
+          (it, out) -> out.int64(it.client).string(it.incarnation),
+          in -> new Begin(in.int64(), in.string()));
 
   private static final Codec<LogRecord.Committed> COMMITTED =
       new Codec<>(
@@ -70,17 +63,11 @@ final class SequencerCalls {
                     .string(it.incarnation)
                     .int64(it.transaction)
                     .varint(it.snapshot);
-                writeTicket(it.ticket, out);
                 out.value(it.writes, Codecs.WRITES);
               },
               in ->
                   new Commit(
-                      in.int64(),
-                      in.string(),
-                      in.int64(),
-                      in.varint(),
-                      readTicket(in),
-                      in.value(Codecs.WRITES))),
+                      in.int64(), in.string(), in.int64(), in.varint(), in.value(Codecs.WRITES))),
           RESULT);
 
   static final Method<Settle, CommitResult> SETTLE =
@@ -91,8 +78,9 @@ final class SequencerCalls {
       Method.of(
           "store.hold",
           new Codec<>(
-              (it, out) -> out.int64(it.client).varint(it.oldest).bool(it.gatewayInTouch),
-              in -> new Hold(in.int64(), in.varint(), in.bool())),
+              (it, out) ->
+                  out.int64(it.client).varint(it.oldest).bool(it.gatewayInTouch).varint(it.seen),
+              in -> new Hold(in.int64(), in.varint(), in.bool(), in.varint())),
           Codec.LONG);
 
   static final Method<Reserve, Long> NEXT_VALUES =
@@ -115,6 +103,8 @@ final class SequencerCalls {
       Method.of("store.openWindow", Codec.STRING, SNAPSHOT_CODEC);
   static final Method<Done, String> OPEN_FOLDER =
       Method.of("store.openFolder", Codec.DONE, Codec.STRING);
+  static final Method<String, String> CROWDED =
+      Method.of("store.crowded", Codec.STRING, Codec.STRING);
   static final Method<String, ClosedWindow> CLOSE_WINDOW =
       Method.of(
           "store.closeWindow",
@@ -151,13 +141,6 @@ final class SequencerCalls {
           new Codec<>(
               (it, out) -> out.varint(it.attempt()).varint(it.position()),
               in -> new Ticket(in.varint(), in.varint())));
-  static final Method<Await, Allowance> ALLOWANCE =
-      Method.of(
-          "store.allowance",
-          new Codec<>(
-              (it, out) -> out.varint(it.attempt).value(it.known, ALLOWANCE_CODEC),
-              in -> new Await(in.varint(), in.value(ALLOWANCE_CODEC))),
-          ALLOWANCE_CODEC);
   static final Method<Progress, Done> PROGRESS =
       Method.of(
           "store.progress",
@@ -180,7 +163,7 @@ final class SequencerCalls {
 
   private SequencerCalls() {}
 
-  record Begin(long client, String incarnation, @Nullable Ticket ticket) {}
+  record Begin(long client, String incarnation) {}
 
   /** {@code applied} is the last timestamp that the client's cache has taken. */
   record Follow(Begin begin, long applied) {}
@@ -189,23 +172,17 @@ final class SequencerCalls {
   record Followed(Snapshot snapshot, List<LogRecord.Committed> commits) {}
 
   record Commit(
-      long client,
-      String incarnation,
-      long transaction,
-      long snapshot,
-      @Nullable Ticket ticket,
-      WriteSet writes) {}
+      long client, String incarnation, long transaction, long snapshot, WriteSet writes) {}
 
   /**
    * @param oldest the client has no older snapshot, and will get none
    * @param gatewayInTouch whether the client is a gateway, and has lately heard from this voter
+   * @param seen the last timestamp that was confirmed to it, if it is a gateway
    */
-  record Hold(long client, long oldest, boolean gatewayInTouch) {
+  record Hold(long client, long oldest, boolean gatewayInTouch, long seen) {
     /** From a client that has never asked for a snapshot. */
     static final long NOTHING = Long.MAX_VALUE;
   }
-
-  record Await(long attempt, Allowance known) {}
 
   record Progress(long attempt, long saved, long judged) {}
 
@@ -221,17 +198,6 @@ final class SequencerCalls {
 
   record Attempt(String run, boolean first, String fault) {}
 
-  private static void writeTicket(@Nullable Ticket ticket, ByteWriter out) {
-    out.bool(ticket != null);
-    if (ticket != null) {
-      out.varint(ticket.attempt()).varint(ticket.position()).bool(ticket.trial());
-    }
-  }
-
-  private static @Nullable Ticket readTicket(ByteReader in) {
-    return in.bool() ? new Ticket(in.varint(), in.varint(), in.bool()) : null;
-  }
-
   private static void writeWindow(@Nullable Window window, ByteWriter out) {
     out.bool(window != null);
     if (window != null) {
@@ -246,20 +212,9 @@ final class SequencerCalls {
   private static void writeSnapshot(Snapshot snapshot, ByteWriter out) {
     out.varint(snapshot.timestamp()).signed(snapshot.schemaTimestamp());
     writeWindow(snapshot.window(), out);
-    PlantedFault fault = snapshot.fault();
-    out.bool(fault != null);
-    if (fault != null) {
-      out.int8(fault.kind().ordinal()).string(fault.slowTable()).varint(fault.percent());
-      out.varint(fault.base()).varint(fault.position());
-    }
   }
 
   private static Snapshot readSnapshot(ByteReader in) {
-    return new Snapshot(in.varint(), in.signed(), readWindow(in), in.bool() ? readFault(in) : null);
-  }
-
-  private static PlantedFault readFault(ByteReader in) {
-    PlantedFault.Kind kind = PlantedFault.Kind.values()[in.int8()];
-    return new PlantedFault(kind, in.string(), in.smallVarint(), in.varint(), in.varint());
+    return new Snapshot(in.varint(), in.signed(), readWindow(in));
   }
 }

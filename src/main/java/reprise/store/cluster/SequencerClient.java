@@ -22,7 +22,6 @@ import reprise.store.cluster.SequencerCalls.Hold;
 import reprise.store.kv.CommitResult;
 import reprise.store.kv.OpenSnapshots;
 import reprise.store.kv.Snapshot;
-import reprise.store.kv.Ticket;
 import reprise.store.kv.WriteSet;
 
 /**
@@ -57,6 +56,7 @@ final class SequencerClient {
   /** A confirmed timestamp: no snapshot that is asked for from now on will be older. */
   private long confirmed;
 
+  private long seen;
   private long lastAccepted;
 
   /** What failed calls wait for: the next report that a voter accepts. */
@@ -84,13 +84,13 @@ final class SequencerClient {
     return Futures.retry(env, StoreClient.PATIENCE, this::found, () -> callOnce(method, request));
   }
 
-  CompletableFuture<Snapshot> snapshot(@Nullable Ticket ticket) {
-    return held(() -> call(SequencerCalls.SNAPSHOT, new Begin(id, incarnation, ticket)), it -> it);
+  CompletableFuture<Snapshot> snapshot() {
+    return held(() -> call(SequencerCalls.SNAPSHOT, new Begin(id, incarnation)), it -> it);
   }
 
   /** A snapshot, with the commits since {@code applied} that have not been sent here before. */
   CompletableFuture<Followed> follow(long applied) {
-    var follow = new Follow(new Begin(id, incarnation, null), applied);
+    var follow = new Follow(new Begin(id, incarnation), applied);
     return held(() -> call(SequencerCalls.FOLLOW, follow), Followed::snapshot);
   }
 
@@ -114,9 +114,8 @@ final class SequencerClient {
   }
 
   /** The sequencer knows a repeat for as long as the snapshot is held, so a lost reply is safe. */
-  CompletableFuture<CommitResult> commit(
-      long transaction, long snapshot, WriteSet writes, @Nullable Ticket ticket) {
-    var commit = new Commit(id, incarnation, transaction, snapshot, ticket, writes);
+  CompletableFuture<CommitResult> commit(long transaction, long snapshot, WriteSet writes) {
+    var commit = new Commit(id, incarnation, transaction, snapshot, writes);
     int[] sends = {0};
     open.hold(snapshot);
     return Futures.retry(
@@ -131,6 +130,7 @@ final class SequencerClient {
             (result, error) -> {
               open.release(snapshot);
               if (error == null) {
+                seen = Math.max(seen, result.timestamp());
                 return result;
               } else if (sends[0] > 1 && Failure.is(Failure.Kind.FAILED, error)) {
                 throw Failure.unreachable("the store no longer knows whether this commit happened");
@@ -171,7 +171,8 @@ final class SequencerClient {
 
   private void report(int voter) {
     long oldest = takesSnapshots ? open.oldest(confirmed) : Hold.NOTHING;
-    var hold = new Hold(id, oldest, isGateway() && voters.get(voter).isInTouch());
+    var hold =
+        new Hold(id, oldest, isGateway() && voters.get(voter).isInTouch(), isGateway() ? seen : 0);
     voters
         .get(voter)
         .call(SequencerCalls.HOLD, hold, REPORT_TIMEOUT)
@@ -195,6 +196,7 @@ final class SequencerClient {
     }
     sequencer = voter;
     confirmed = timestamp;
+    seen = Math.max(seen, timestamp);
     lastAccepted = env.nanoTime();
     if (last != voter) {
       voters.get(last).close();

@@ -76,7 +76,7 @@ final class Shard {
             ShardCalls.GET,
             it ->
                 once(
-                    it.snapshot().timestamp(),
+                    it.snapshot(),
                     () ->
                         new ShardCalls.Values(
                             rows(it.partition()).get(it.snapshot(), it.table(), it.keys()))))
@@ -84,7 +84,7 @@ final class Shard {
             ShardCalls.SCAN,
             it ->
                 once(
-                    it.snapshot().timestamp(),
+                    it.snapshot(),
                     () ->
                         rows(it.partition())
                             .scan(
@@ -106,7 +106,18 @@ final class Shard {
                 once(
                     it.timestamp(),
                     () -> rows(it.partition()).image(it.timestamp(), it.from(), it.budget())))
+        .on(
+            ShardCalls.LAST_WRITE,
+            it ->
+                once(
+                    it.snapshot(),
+                    () ->
+                        rows(it.partition())
+                            .lastWrite(it.snapshot(), it.table(), it.keys().getFirst())))
         .on(ShardCalls.FETCH, it -> once(it.timestamp(), () -> fetch(it)))
+        .on(
+            ShardCalls.MEASURE,
+            it -> once(it.timestamp(), () -> rows(it.partition()).measure(it.writes())))
         .on(ShardCalls.REACHED, wanted -> once(wanted, () -> timestamp))
         .answer(
             ShardCalls.HORIZON,

@@ -12,36 +12,44 @@ import reprise.model.Done;
 import reprise.model.TableDigests.Digest;
 import reprise.runtime.Method;
 import reprise.store.kv.Codecs;
+import reprise.store.kv.LastWrite;
 import reprise.store.kv.RowCache;
 import reprise.store.kv.RowCache.Fetched;
-import reprise.store.kv.Snapshot;
+import reprise.store.kv.RowSizes;
 import reprise.store.kv.VersionedRows.Cursor;
 import reprise.store.kv.VersionedRows.Image;
 import reprise.store.kv.VersionedRows.Scanned;
 import reprise.store.kv.VersionedRows.Step;
+import reprise.store.kv.WriteSet;
 
 /** What clients ask of a shard. It answers once it has applied the log up to their timestamp. */
 final class ShardCalls {
-  private static final Codec<Snapshot> SNAPSHOT = SequencerCalls.SNAPSHOT_CODEC;
-
   private static final Codec<Walk> WALK =
       new Codec<>(
           (it, out) ->
               writeCursor(it.from, out.varint(it.partition).varint(it.timestamp).varint(it.budget)),
           in -> new Walk(in.smallVarint(), in.varint(), in.smallVarint(), readCursor(in)));
 
+  private static final Codec<Get> KEYS =
+      new Codec<>(
+          (it, out) ->
+              out.varint(it.partition)
+                  .varint(it.snapshot)
+                  .string(it.table)
+                  .list(it.keys, Codec.BYTES),
+          in -> new Get(in.smallVarint(), in.varint(), in.string(), in.list(Codec.BYTES)));
+
   static final Method<Get, Values> GET =
+      Method.of("store.get", KEYS, new Codec<>(ShardCalls::writeValues, ShardCalls::readValues));
+
+  /** Of the first key. */
+  static final Method<Get, LastWrite> LAST_WRITE =
       Method.of(
-          "store.get",
+          "store.lastWrite",
+          KEYS,
           new Codec<>(
-              (it, out) ->
-                  out.varint(it.partition)
-                      .value(it.snapshot, SNAPSHOT)
-                      .string(it.table)
-                      .list(it.keys, Codec.BYTES),
-              in ->
-                  new Get(in.smallVarint(), in.value(SNAPSHOT), in.string(), in.list(Codec.BYTES))),
-          new Codec<>(ShardCalls::writeValues, ShardCalls::readValues));
+              (it, out) -> out.varint(it.timestamp()).nullableBytes(it.replaced()),
+              in -> new LastWrite(in.varint(), in.nullableBytes())));
 
   private static final Codec<TableKey> TABLE_KEY =
       new Codec<>(
@@ -67,13 +75,13 @@ final class ShardCalls {
           "store.scan",
           new Codec<>(
               (it, out) -> {
-                out.varint(it.partition).value(it.snapshot, SNAPSHOT);
+                out.varint(it.partition).varint(it.snapshot);
                 out.string(it.table).bytes(it.from).nullableBytes(it.to).varint(it.limit);
               },
               in ->
                   new Scan(
                       in.smallVarint(),
-                      in.value(SNAPSHOT),
+                      in.varint(),
                       in.string(),
                       in.bytes(),
                       in.nullableBytes(),
@@ -103,9 +111,22 @@ final class ShardCalls {
   /** Answered at once, with the oldest snapshot that both of the shard's partitions can serve. */
   static final Method<Done, Long> HORIZON = Method.of("store.horizon", Codec.DONE, Codec.LONG);
 
+  static final Method<Measure, RowSizes> MEASURE =
+      Method.of(
+          "store.measure",
+          new Codec<>(
+              (it, out) ->
+                  out.varint(it.partition).varint(it.timestamp).value(it.writes, Codecs.WRITES),
+              in -> new Measure(in.smallVarint(), in.varint(), in.value(Codecs.WRITES))),
+          new Codec<>(
+              (it, out) -> out.varint(it.bytes()).signed(it.growth()),
+              in -> new RowSizes(in.varint(), in.signed())));
+
   private ShardCalls() {}
 
-  record Get(int partition, Snapshot snapshot, String table, List<byte[]> keys) {}
+  record Measure(int partition, long timestamp, WriteSet writes) {}
+
+  record Get(int partition, long snapshot, String table, List<byte[]> keys) {}
 
   record Values(List<byte @Nullable []> values) {}
 
@@ -114,12 +135,7 @@ final class ShardCalls {
   record Fetch(int partition, long timestamp, List<TableKey> keys) {}
 
   record Scan(
-      int partition,
-      Snapshot snapshot,
-      String table,
-      byte[] from,
-      byte @Nullable [] to,
-      int limit) {}
+      int partition, long snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {}
 
   /** A step through all of a partition's tables. */
   record Walk(int partition, long timestamp, int budget, Cursor from) {}

@@ -24,12 +24,15 @@ import reprise.runtime.RpcClient;
 import reprise.store.cluster.ShardCalls.Get;
 import reprise.store.cluster.ShardCalls.Scan;
 import reprise.store.cluster.ShardCalls.Walk;
+import reprise.store.kv.LastWrite;
 import reprise.store.kv.Row;
 import reprise.store.kv.RowCache;
+import reprise.store.kv.RowSizes;
 import reprise.store.kv.Snapshot;
 import reprise.store.kv.VersionedRows.Cursor;
 import reprise.store.kv.VersionedRows.Scanned;
 import reprise.store.kv.VersionedRows.Step;
+import reprise.store.kv.WriteSet;
 
 /** Reads from the shards. When one copy of a partition is slow it turns to the other. */
 final class ShardClient {
@@ -63,7 +66,8 @@ final class ShardClient {
   CompletableFuture<List<byte @Nullable []>> get(
       Snapshot snapshot, String table, List<byte[]> keys) {
     if (keys.size() == 1) {
-      return get(new Get(layout.partitionOf(table, keys.getFirst()), snapshot, table, keys));
+      return get(
+          new Get(layout.partitionOf(table, keys.getFirst()), snapshot.timestamp(), table, keys));
     }
     var places = new TreeMap<Integer, IntArrayList>();
     for (int i = 0; i < keys.size(); i++) {
@@ -79,7 +83,7 @@ final class ShardClient {
             part -> {
               IntArrayList at = part.getValue();
               List<byte[]> wanted = at.intStream().mapToObj(keys::get).toList();
-              return get(new Get(part.getKey(), snapshot, table, wanted))
+              return get(new Get(part.getKey(), snapshot.timestamp(), table, wanted))
                   .thenAccept(
                       found -> {
                         for (int i = 0; i < found.size(); i++) {
@@ -91,8 +95,13 @@ final class ShardClient {
   }
 
   private CompletableFuture<List<byte @Nullable []>> get(Get get) {
-    return read(get.partition(), get.snapshot().timestamp(), ShardCalls.GET, get)
+    return read(get.partition(), get.snapshot(), ShardCalls.GET, get)
         .thenApply(found -> found.values());
+  }
+
+  CompletableFuture<LastWrite> lastWrite(Snapshot snapshot, String table, byte[] key) {
+    var get = new Get(layout.partitionOf(table, key), snapshot.timestamp(), table, List.of(key));
+    return read(get.partition(), get.snapshot(), ShardCalls.LAST_WRITE, get);
   }
 
   CompletableFuture<List<RowCache.Fetched>> fetch(ShardCalls.Fetch fetch) {
@@ -110,7 +119,7 @@ final class ShardClient {
               byte[] next = rows.isEmpty() ? from : Row.keyAfter(rows.getLast().key());
               var parts = new ArrayList<CompletableFuture<Scanned>>();
               for (int partition : partitions) {
-                var scan = new Scan(partition, snapshot, table, next, to, each);
+                var scan = new Scan(partition, snapshot.timestamp(), table, next, to, each);
                 parts.add(read(partition, snapshot.timestamp(), ShardCalls.SCAN, scan));
               }
               return Futures.all(parts).thenApply(scanned -> merge(scanned, rows, limit));
@@ -157,6 +166,21 @@ final class ShardClient {
                             return use.apply(step.found()).thenApply(_ -> next != null);
                           }));
         });
+  }
+
+  /** The sizes of each partition, from that timestamp on. */
+  CompletableFuture<List<RowSizes>> measure(long timestamp, WriteSet writes) {
+    return Futures.all(
+        layout.partitions().stream()
+            .map(
+                partition ->
+                    read(
+                        partition,
+                        timestamp,
+                        ShardCalls.MEASURE,
+                        new ShardCalls.Measure(
+                            partition, timestamp, layout.partOf(writes, partition))))
+            .toList());
   }
 
   /** Hands over the horizon of each shard that answers. */

@@ -14,7 +14,6 @@ import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Node;
-import reprise.store.kv.Allowance;
 import reprise.store.kv.CommitResult;
 import reprise.store.kv.Row;
 import reprise.store.kv.RowPack;
@@ -55,8 +54,8 @@ public final class StoreClient implements Storage, StoreAdmin {
   }
 
   @Override
-  public CompletableFuture<Snapshot> snapshot(@Nullable Ticket ticket) {
-    return sequencer.snapshot(ticket);
+  public CompletableFuture<Snapshot> snapshot() {
+    return sequencer.snapshot();
   }
 
   @Override
@@ -77,25 +76,11 @@ public final class StoreClient implements Storage, StoreAdmin {
   }
 
   @Override
-  public CompletableFuture<CommitResult> commit(
-      Snapshot snapshot, WriteSet writes, @Nullable Ticket ticket) {
-    return commit(sequencer.newRequest(), snapshot, writes, ticket);
-  }
-
-  @Override
   public SentCommit send(Snapshot snapshot, WriteSet writes) {
     long transaction = sequencer.newRequest();
     return new SentCommit(
-        commit(transaction, snapshot, writes, null),
+        sized(sequencer, writes, () -> sequencer.commit(transaction, snapshot.timestamp(), writes)),
         () -> sequencer.settle(transaction, snapshot.timestamp()));
-  }
-
-  private CompletableFuture<CommitResult> commit(
-      long transaction, Snapshot snapshot, WriteSet writes, @Nullable Ticket ticket) {
-    return sized(
-        sequencer,
-        writes,
-        () -> sequencer.commit(transaction, snapshot.timestamp(), writes, ticket));
   }
 
   /** Refuses a commit that is too large, and warns the voters of one that is large. */
@@ -193,11 +178,6 @@ public final class StoreClient implements Storage, StoreAdmin {
   }
 
   @Override
-  public CompletableFuture<Allowance> allowance(long attempt, Allowance known) {
-    return sequencer.call(SequencerCalls.ALLOWANCE, new SequencerCalls.Await(attempt, known));
-  }
-
-  @Override
   public CompletableFuture<Done> reportProgress(long attempt, long saved, long judged) {
     var progress = new SequencerCalls.Progress(attempt, saved, judged);
     return sequencer.call(SequencerCalls.PROGRESS, progress);
@@ -206,6 +186,11 @@ public final class StoreClient implements Storage, StoreAdmin {
   @Override
   public CompletableFuture<Long> endRun(String run, long attempt) {
     return sequencer.call(SequencerCalls.END_RUN, new SequencerCalls.End(run, attempt));
+  }
+
+  @Override
+  public CompletableFuture<String> crowdedDuring(String run) {
+    return sequencer.call(SequencerCalls.CROWDED, run);
   }
 
   private static <T> CompletableFuture<T> tooLarge() {

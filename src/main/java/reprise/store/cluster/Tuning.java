@@ -1,6 +1,8 @@
 package reprise.store.cluster;
 
 import java.time.Duration;
+import java.util.function.ToLongFunction;
+import reprise.runtime.HeapShare;
 import reprise.store.consensus.Log;
 
 /**
@@ -10,6 +12,8 @@ import reprise.store.consensus.Log;
  * @param imageBytes the size of each piece of a checkpoint
  * @param clientTimeout how long a silent client's snapshots are kept
  * @param historyBytes how much each of the node's two partitions keeps for old snapshots
+ * @param keyBytes how much the ledger keeps for them
+ * @param rowBytes how much the latest rows of both partitions may take
  * @param runAheadBytes how much a replay may write past its saved marks
  * @param electsEagerly false where an election costs more than a stall: it ends a replay's attempt
  */
@@ -19,27 +23,24 @@ record Tuning(
     int imageBytes,
     Duration clientTimeout,
     long historyBytes,
+    long keyBytes,
+    long rowBytes,
     long runAheadBytes,
     boolean electsEagerly) {
   static Tuning of(long heapBytes, boolean replays) {
-    long runAhead = heapBytes / 32;
-    // A replayed snapshot can be taken a run-ahead early and be saved one late, and one more is
-    // written until the store has let go of it.
-    long history = heapBytes / 16 + (replays ? 3 * runAhead : 0);
+    ToLongFunction<HeapShare> ofReplay = share -> replays ? share.of(heapBytes) : 0;
     long spareLog = Math.min(1 << 30, heapBytes);
     int segment = (int) (spareLog / 32);
+    long log = Math.min(384 << 20, HeapShare.LOG.of(heapBytes));
     return new Tuning(
-        new Log.Sizes(segment, segment, Math.min(384 << 20, heapBytes / 8)),
+        new Log.Sizes(segment, (int) Math.min(segment, log / 4), log),
         spareLog,
         segment / 128,
         Duration.ofSeconds(30),
-        history,
-        runAhead,
+        (HeapShare.VERSIONS.of(heapBytes) + ofReplay.applyAsLong(HeapShare.REPLAY_VERSIONS)) / 2,
+        HeapShare.KEYS.of(heapBytes) + ofReplay.applyAsLong(HeapShare.REPLAY_KEYS),
+        HeapShare.ROWS.of(heapBytes) + ofReplay.applyAsLong(HeapShare.REPLAY_ROWS),
+        HeapShare.RUN_AHEAD.of(heapBytes),
         !replays);
-  }
-
-  /** How much the ledger keeps for old snapshots. It has the keys of all partitions. */
-  long keyBytes() {
-    return historyBytes + 2 * runAheadBytes;
   }
 }

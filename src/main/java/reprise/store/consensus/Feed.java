@@ -4,6 +4,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reprise.model.Failure;
 import reprise.runtime.Address;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
@@ -13,6 +16,7 @@ import reprise.store.consensus.Messages.Append;
 
 /** Streams the leader's log to one follower or reader, without waiting for each answer. */
 final class Feed {
+  private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
   private static final int WINDOW_BYTES = 8 << 20;
   private static final Duration PATIENCE = Duration.ofSeconds(2);
   private static final int SLOWEST_BYTES_PER_MILLI = 5_000;
@@ -20,6 +24,7 @@ final class Feed {
   private final Env env;
   private final Leader leader;
   private final Log log;
+  private final Address address;
   private final RpcClient peer;
   private final LongSupplier limit;
 
@@ -42,6 +47,7 @@ final class Feed {
     this.env = env;
     this.leader = leader;
     this.log = log;
+    this.address = address;
     this.peer = new RpcClient(env, address);
     this.limit = limit;
     this.windowBytes = Math.min(WINDOW_BYTES, env.heapBytes() / 8);
@@ -124,7 +130,7 @@ final class Feed {
                     if (error == null) {
                       answered(ack);
                     } else {
-                      lost();
+                      lost(Failure.expect(error));
                     }
                   }
                   pump();
@@ -153,7 +159,13 @@ final class Feed {
   }
 
   /** The next probe finds out what arrived. */
-  private void lost() {
+  private void lost(Failure why) {
+    if (reachable) {
+      LOG.info("the log does not reach {}: {}", address, why.getMessage());
+    }
+    env.metrics()
+        .events("store_failed_appends", "Parts of the log that a node did not take.")
+        .increment();
     course++;
     reachable = false;
     peer.close();

@@ -4,10 +4,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import reprise.runtime.Address;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.RpcClient;
+import reprise.store.consensus.Messages.Pulse;
 
 /** One term of leading: it appends, replicates, finds what is committed and keeps the lease. */
 public final class Leader {
@@ -35,12 +37,14 @@ public final class Leader {
 
   private final class Follower {
     final RpcClient control;
+    final String host;
     final Feed feed;
     boolean awaited;
-    boolean couldServe;
+    @Nullable Pulse pulse;
 
     Follower(RpcClient control, Address address) {
       this.control = control;
+      this.host = address.host();
       this.feed = new Feed(env, Leader.this, log, address, log::lastIndex);
     }
 
@@ -57,7 +61,7 @@ public final class Leader {
               .handle(
                   (theirs, error) -> {
                     awaited = false;
-                    couldServe = error == null && theirs.couldServe();
+                    pulse = theirs;
                     if (error == null && theirs.term() == term) {
                       silentTicks = 0;
                       long end = leaseEnd;
@@ -131,7 +135,18 @@ public final class Leader {
   }
 
   boolean followerCouldServe() {
-    return followers.stream().anyMatch(follower -> follower.couldServe);
+    return followers.stream().anyMatch(it -> it.pulse != null && it.pulse.couldServe());
+  }
+
+  /** Those of the followers that answer and have caught up. */
+  List<Theft> thefts() {
+    var thefts = new ArrayList<Theft>();
+    for (Follower it : followers) {
+      if (it.pulse != null && it.pulse.trusted()) {
+        thefts.add(new Theft(it.host, it.pulse.stolenPercent()));
+      }
+    }
+    return thefts;
   }
 
   void heard(long theirTerm) {

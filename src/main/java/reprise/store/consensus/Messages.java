@@ -2,6 +2,7 @@ package reprise.store.consensus;
 
 import java.util.List;
 import reprise.model.Codec;
+import reprise.model.Done;
 import reprise.runtime.Method;
 
 /** What voters tell each other, and what the leader tells those who only read the log. */
@@ -36,8 +37,13 @@ public final class Messages {
           "store.heartbeat",
           Codec.LONG,
           new Codec<>(
-              (it, out) -> out.varint(it.term).bool(it.couldServe),
-              in -> new Pulse(in.varint(), in.bool())));
+              (it, out) ->
+                  out.varint(it.term).bool(it.couldServe).bool(it.trusted).varint(it.stolenPercent),
+              in -> new Pulse(in.varint(), in.bool(), in.bool(), (int) in.varint())));
+
+  /** Frees a follower from its promise to a leader that has already resigned. */
+  static final Method<HandOver, Done> HAND_OVER =
+      Method.of("store.handOver", Codec.json(HandOver.class));
 
   static final Method<Candidacy, Ballot> VOTE =
       Method.of(
@@ -47,8 +53,13 @@ public final class Messages {
                   out.bool(it.trial).varint(it.term).varint(it.lastTerm).varint(it.lastIndex),
               in -> new Candidacy(in.bool(), in.varint(), in.varint(), in.varint())),
           new Codec<>(
-              (it, out) -> out.varint(it.term).bool(it.granted).bool(it.trusted),
-              in -> new Ballot(in.varint(), in.bool(), in.bool())));
+              (it, out) ->
+                  out.varint(it.term)
+                      .bool(it.granted)
+                      .bool(it.trusted)
+                      .varint(it.committed)
+                      .bool(it.blank),
+              in -> new Ballot(in.varint(), in.bool(), in.bool(), in.varint(), in.bool())));
 
   private Messages() {}
 
@@ -75,11 +86,19 @@ public final class Messages {
   public record Ack(long term, boolean accepted, long index) {}
 
   /** {@code couldServe} says that the follower has caught up, and is in touch with a client. */
-  record Pulse(long term, boolean couldServe) {}
+  record Pulse(long term, boolean couldServe, boolean trusted, int stolenPercent) {}
+
+  record HandOver(long term, Theft why) {}
 
   /** A trial changes nothing: it asks whether a real one would win. */
   record Candidacy(boolean trial, long term, long lastTerm, long lastIndex) {}
 
-  /** {@code trusted} says that the voter has caught up since it started. */
-  record Ballot(long term, boolean granted, boolean trusted) {}
+  /**
+   * @param trusted whether the voter has caught up since it started
+   * @param committed the last entry that it knows to be committed
+   * @param blank whether its folder holds nothing
+   */
+  record Ballot(long term, boolean granted, boolean trusted, long committed, boolean blank) {
+    static final Ballot NO_ANSWER = new Ballot(0, false, false, 0, false);
+  }
 }

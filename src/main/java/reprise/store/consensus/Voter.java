@@ -3,6 +3,7 @@ package reprise.store.consensus;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ import reprise.store.consensus.Messages.Ack;
 import reprise.store.consensus.Messages.Append;
 import reprise.store.consensus.Messages.Ballot;
 import reprise.store.consensus.Messages.Candidacy;
+import reprise.store.consensus.Messages.HandOver;
 import reprise.store.consensus.Messages.Pulse;
 
 /**
@@ -30,7 +32,8 @@ import reprise.store.consensus.Messages.Pulse;
  *   <li>It does nothing until it is <em>informed</em>: until both others have told it their terms,
  *       which covers every vote that it may have forgotten.
  *   <li>It is <em>trusted</em> only once it holds all that a leader held, which covers every entry
- *       that it may have forgotten. An election takes two trusted votes, or else all three.
+ *       that it may have forgotten. An election takes two trusted votes, or else all three, and
+ *       then only if no {@linkplain LossCheck loss} shows.
  * </ul>
  */
 public final class Voter {
@@ -53,6 +56,9 @@ public final class Voter {
   private final Log log;
   private final TermFile termFile;
   private final Timeouts timeouts;
+  private final LossCheck lossCheck;
+  private final Crowding crowding;
+  private final String host;
 
   private long term;
   private int uninformedBy;
@@ -64,6 +70,10 @@ public final class Voter {
 
   private long lastLeaderTerm;
   private long promiseEnd;
+
+  /** The latest term whose leader has said that it will never lead in it again. */
+  private long handedOver;
+
   private int ticksToCampaign;
   private long patientTicks;
   private long inTouchTicks;
@@ -82,16 +92,28 @@ public final class Voter {
 
     /** The commit index may have moved. */
     void committed();
+
+    /** One voter's machine is much slower than the others. It may be told often. */
+    void crowded(Theft theft);
   }
 
   /** An {@code eager} voter gives a silent leader up as soon as it safely can. */
-  public Voter(Env env, List<Address> others, Log.Sizes sizes, boolean eager, Listener listener) {
+  public Voter(
+      Env env,
+      String host,
+      List<Address> others,
+      Log.Sizes sizes,
+      boolean eager,
+      Listener listener) {
+    this.host = host;
+    this.crowding = new Crowding(env);
     this.timeouts = new Timeouts(eager);
     this.env = env;
     this.listener = listener;
     this.peers = others.stream().map(it -> new Peer(it, new RpcClient(env, it))).toList();
     this.log = new Log(env, sizes, this::damaged);
     this.termFile = new TermFile(env);
+    this.lossCheck = new LossCheck(env, termFile);
     this.uninformedBy = peers.size();
     this.promiseEnd = env.nanoTime();
   }
@@ -100,7 +122,13 @@ public final class Voter {
   public CompletableFuture<Done> start(RpcServer server) {
     server.on(Messages.APPEND, this::append);
     server.on(Messages.VOTE, this::vote);
-    server.answer(Messages.HEARTBEAT, it -> new Pulse(heartbeat(it), trusted && inTouchTicks > 0));
+    server.answer(
+        Messages.HEARTBEAT,
+        it -> new Pulse(heartbeat(it), trusted && inTouchTicks > 0, trusted, crowding.percent()));
+    server.answer(Messages.HAND_OVER, this::takeOver);
+    env.metrics()
+        .gauge(
+            "store_stolen_percent", "Processor time that went to other work.", crowding::percent);
     env.metrics().gauge("store_term", "The latest term of the store's log.", () -> term);
     env.metrics()
         .gauge(
@@ -114,8 +142,9 @@ public final class Voter {
     return log.open()
         .thenCompose(_ -> termFile.load())
         .thenApply(
-            saved -> {
-              term = Math.max(saved, log.lastTerm());
+            _ -> {
+              term = Math.max(termFile.term.value(), log.lastTerm());
+              lossCheck.start();
               LOG.info("term {}, entries {} to {}", term, log.firstIndex(), log.lastIndex());
               peers.forEach(this::askTerm);
               Futures.every(env, Timeouts.TICK, this::tick);
@@ -139,7 +168,7 @@ public final class Voter {
     } else if (leader != null) {
       return "taking over";
     } else if (!promised()) {
-      return "no sequencer";
+      return lossCheck.refuses() ? "refusing: commits may be lost" : "no sequencer";
     }
     return trusted ? "follower" : "catching up";
   }
@@ -190,6 +219,11 @@ public final class Voter {
 
   private void tick() {
     timeouts.tick();
+    if (crowding.tick()) {
+      var thefts = new ArrayList<>(leader == null ? List.of() : leader.thefts());
+      thefts.add(new Theft(host, crowding.percent()));
+      crowding.standsOut(thefts).ifPresent(this::crowded);
+    }
     if (timeouts.justOverdue() && leader == null) {
       peers.forEach(this::hurryIfGone);
     }
@@ -200,6 +234,7 @@ public final class Voter {
             ? strandedTicks + 1
             : 0;
     if (leader != null) {
+      lossCheck.heard(leader.commitIndex());
       if (!leader.tick() && !patient) {
         resign("no follower answers");
       } else if (strandedTicks > TICKS_TO_GIVE_WAY) {
@@ -213,6 +248,29 @@ public final class Voter {
         new Election(true, term + 1).canvass();
       }
     }
+  }
+
+  private void crowded(Theft theft) {
+    listener.crowded(theft);
+    if (theft.host().equals(host) && crowding.takeTurn()) {
+      // The lease ends before the promises that it rests on.
+      resign(theft.inWords());
+      campaignAfter(3 * Timeouts.LONGEST);
+      handedOver = term;
+      var notice = new HandOver(term, theft);
+      peers.forEach(peer -> peer.control().call(Messages.HAND_OVER, notice, QUERY_TIMEOUT));
+    }
+  }
+
+  private Done takeOver(HandOver notice) {
+    listener.crowded(notice.why());
+    if (notice.term() == term) {
+      handedOver = term;
+      promiseEnd = env.nanoTime();
+      patientTicks = 0;
+      campaignAfter(1);
+    }
+    return Done.DONE;
   }
 
   private boolean promised() {
@@ -254,7 +312,7 @@ public final class Voter {
       throw Failure.unreachable("it has not heard from both other nodes since it started");
     }
     observe(leaderTerm);
-    if (leaderTerm == term) {
+    if (leaderTerm == term && term != handedOver) {
       election = null;
       promiseEnd = env.nanoTime() + Timeouts.PROMISE.toNanos();
       timeouts.heard(leaderTerm == lastLeaderTerm);
@@ -268,6 +326,7 @@ public final class Voter {
     if (heartbeat(append.term()) != append.term()) {
       return completedFuture(new Ack(term, false, 0));
     }
+    lossCheck.heard(append.commitIndex());
     long previous = append.previousIndex();
     if (previous < log.firstIndex() - 1) {
       return completedFuture(new Ack(term, false, log.firstIndex() - 1));
@@ -323,13 +382,17 @@ public final class Voter {
             : candidacy.lastIndex() >= log.lastIndex();
     boolean granted =
         uninformedBy == 0 && leader == null && !promised() && candidacy.term() > term && upToDate;
-    if (!granted || candidacy.trial()) {
-      return completedFuture(new Ballot(term, granted, trusted));
+    if (!granted && !candidacy.trial() && term == handedOver) {
+      // The old leader's log is often the longest. Its quick refusal would end each election.
+      return completedFuture(Ballot.NO_ANSWER);
+    } else if (!granted || candidacy.trial()) {
+      return completedFuture(ballot(granted));
     }
     observe(candidacy.term());
     campaignAfter(Timeouts.LONGEST);
-    var ballot = new Ballot(term, true, trusted);
+    var ballot = ballot(true);
     return termFile
+        .term
         .save(term)
         .thenApply(
             _ -> {
@@ -338,10 +401,15 @@ public final class Voter {
             });
   }
 
+  private Ballot ballot(boolean granted) {
+    return new Ballot(
+        term, granted, trusted, lossCheck.committed(), termFile.isBlank() && log.lastIndex() == 0);
+  }
+
   private final class Election {
     final Candidacy candidacy;
     private int answers;
-    private int grants;
+    private final List<Ballot> grants = new ArrayList<>();
 
     Election(boolean trial, long forTerm) {
       candidacy = new Candidacy(trial, forTerm, log.lastTerm(), log.lastIndex());
@@ -355,7 +423,7 @@ public final class Voter {
             env,
             peer.control()
                 .call(Messages.VOTE, candidacy, timeout)
-                .exceptionally(_ -> new Ballot(0, false, false))
+                .exceptionally(_ -> Ballot.NO_ANSWER)
                 .thenAccept(this::count));
       }
     }
@@ -366,8 +434,11 @@ public final class Voter {
         return;
       }
       answers++;
-      grants += ballot.granted() ? 1 : 0;
-      if (grants == peers.size() || (ballot.granted() && ballot.trusted() && trusted)) {
+      if (ballot.granted()) {
+        grants.add(ballot);
+      }
+      if ((ballot.granted() && ballot.trusted() && trusted)
+          || (grants.size() == peers.size() && lossCheck.allows(candidacy.lastIndex(), grants))) {
         won();
       } else if (answers == peers.size()
           || (!candidacy.trial() && !ballot.granted() && ballot.term() > 0)) {
@@ -380,7 +451,7 @@ public final class Voter {
       if (candidacy.trial()) {
         observe(candidacy.term());
         var real = new Election(false, term);
-        Futures.detach(env, termFile.save(term).thenRun(real::canvass));
+        Futures.detach(env, termFile.term.save(term).thenRun(real::canvass));
         return;
       }
       LOG.info("elected sequencer for term {} at entry {}", term, log.lastIndex());

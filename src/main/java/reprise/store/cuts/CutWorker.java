@@ -10,7 +10,7 @@ import reprise.runtime.Progress;
 
 /** Does the work on a test store that has to read all of a capture's rows. */
 public interface CutWorker {
-  /** See {@link reprise.replay.TestDatabase#cuts}. */
+  /** See {@link reprise.replay.Slicer#cuts}. */
   CompletableFuture<List<Cut>> scan(Scan task, Progress progress);
 
   /** Ends any other load. It does not verify the result. */

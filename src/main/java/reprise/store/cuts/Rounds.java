@@ -18,6 +18,7 @@ import reprise.model.Done;
 import reprise.replay.RowChanges;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
+import reprise.runtime.HeapShare;
 import reprise.store.kv.RowPack;
 
 /**
@@ -45,7 +46,7 @@ final class Rounds {
     this.captures = captures;
     this.meter = meter;
     this.share = share;
-    roundBytes = Math.min(LARGEST_ROUND_BYTES, env.heapBytes() / 64);
+    roundBytes = Math.min(LARGEST_ROUND_BYTES, HeapShare.CUT_ROUND.of(env));
   }
 
   void addBase(Manifest capture) {

@@ -37,6 +37,7 @@ final class RowBatch {
   private long commits;
   private long commit = BASE;
   private long hashSum;
+  private boolean hashesValues;
 
   /** One table's versions. */
   final class Table implements RowPack.Rows {
@@ -59,6 +60,9 @@ final class RowBatch {
     public void row(byte[] bytes, int keyAt, int keyLength, int valueAt, int valueLength) {
       long key = RowHashes.ofKey(hash, bytes, keyAt, keyLength);
       hashSum += key;
+      if (hashesValues && valueLength != RowPack.DELETED) {
+        hashSum += RowHashes.ofValue(key, bytes, valueAt, valueLength);
+      }
       if (!share.holds(key)) {
         return;
       }
@@ -111,6 +115,7 @@ final class RowBatch {
    */
   void readChanges(byte[] block, long after, long through) {
     clear();
+    hashesValues = ChangeBlock.hashesValues(block);
     ChangeBlock.read(
         block,
         this::room,
@@ -139,8 +144,9 @@ final class RowBatch {
     for (int left = in.count(); left > 0; left--) {
       int length = in.smallVarint();
       Table table = table(in.array(), in.skip(length), length);
-      hashSum += table.hash;
-      if (in.int8() == WriteSet.Scope.CLEAR.ordinal()) {
+      int scope = in.int8();
+      hashSum += table.hash + (hashesValues ? RowHashes.ofScope(table.hash, scope) : 0);
+      if (scope == WriteSet.Scope.CLEAR.ordinal()) {
         table.emptiedBy = Math.max(table.emptiedBy, number);
       }
       RowPack.readChanges(in, table);
@@ -154,6 +160,7 @@ final class RowBatch {
 
   /** Keeps the room of the tables that the last blob had rows of. */
   private void clear() {
+    hashesValues = false;
     commits = 0;
     commit = BASE;
     tables.values().removeIf(table -> table.size() == 0);

@@ -4,6 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import reprise.model.Done;
 import reprise.model.Failure;
+import reprise.runtime.HeapShare;
 
 /**
  * The keys that one pass deals with: those whose hashes end in the same bits. A pass that meets
@@ -25,9 +26,9 @@ record Share(long index, long count) {
     return ALL.run(pass);
   }
 
-  /** Gives the pass up if its keys take more than a quarter of the heap. */
+  /** Gives the pass up if its keys take more than their share of the heap. */
   static void checkRoom(long keys, long heapBytes) {
-    if (keys * Newest.BYTES_PER_KEY > heapBytes / 4) {
+    if (keys * Newest.BYTES_PER_KEY > HeapShare.CUT_KEYS.of(heapBytes)) {
       throw new TooLarge();
     }
   }

@@ -13,6 +13,7 @@ import reprise.replay.Cut;
 import reprise.replay.RowChanges;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
+import reprise.runtime.HeapShare;
 import reprise.store.kv.RowPack;
 import reprise.store.kv.StoreAdmin;
 
@@ -168,7 +169,7 @@ final class StateLoad {
         loaded
             .thenComposeAsync(_ -> Futures.forEach(packs, PACKS_AT_ONCE, this::load), env)
             .whenComplete((_, _) -> waitingBytes -= bytes);
-    return waitingBytes < env.heapBytes() / 32 && !loaded.isDone() ? Futures.done() : loaded;
+    return waitingBytes < HeapShare.CUT_LOAD.of(env) && !loaded.isDone() ? Futures.done() : loaded;
   }
 
   private CompletableFuture<Done> load(RowPack pack) {

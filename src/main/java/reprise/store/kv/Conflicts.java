@@ -1,7 +1,8 @@
 package reprise.store.kv;
 
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -23,8 +24,6 @@ import reprise.store.kv.WriteSet.TableWrites;
  */
 final class Conflicts {
   private static final int STRIPES = 256;
-  private static final int FORGOTTEN_PER_WRITE = 2;
-  private static final int FORGOTTEN_PER_STRIPE = 32;
 
   // About what an entry takes in memory, beside its key.
   private static final int ENTRY_BYTES = 80;
@@ -33,12 +32,8 @@ final class Conflicts {
   /** Hashing more rows than this at once would stall the sequencer until it is deposed. */
   static final int BULK_ROWS = 32_768;
 
-  /**
-   * Each row's last commit, oldest first. They are split and forgotten bit by bit, because growing
-   * or emptying one map of millions stalls the sequencer.
-   */
-  private final List<Object2LongLinkedOpenHashMap<RowId>> stripes =
-      Stream.generate(Object2LongLinkedOpenHashMap<RowId>::new).limit(STRIPES).toList();
+  /** Each row's last commit. Rebuilding one table of millions would stall the sequencer. */
+  private final List<LastWrites> stripes = Stream.generate(LastWrites::new).limit(STRIPES).toList();
 
   private final Map<String, Table> tables = new HashMap<>();
 
@@ -46,15 +41,22 @@ final class Conflicts {
   private final Long2LongLinkedOpenHashMap transactions = new Long2LongLinkedOpenHashMap();
 
   private long needlessUpTo;
+  private int tablesMade;
 
   private static final class Table {
     final String name;
+    final int number;
     final List<Bulk> bulks = new ArrayList<>(0);
     long lastWrite;
     long lastExclusive;
 
-    Table(String name) {
+    Table(String name, int number) {
       this.name = name;
+      this.number = number;
+    }
+
+    int hash(byte[] key) {
+      return (int) Hashes.of(key) + HashCommon.mix(number);
     }
   }
 
@@ -67,25 +69,6 @@ final class Conflicts {
 
     boolean holds(Change change) {
       return Collections.binarySearch(keys, change.key(), Arrays::compareUnsigned) >= 0;
-    }
-  }
-
-  private record RowId(String table, byte[] key, int hash) {
-    RowId(String table, byte[] key) {
-      this(table, key, (int) Hashes.of(key) + table.hashCode());
-    }
-
-    @Override
-    public boolean equals(Object other) {
-      return other instanceof RowId row
-          && hash == row.hash
-          && Arrays.equals(key, row.key)
-          && table.equals(row.table);
-    }
-
-    @Override
-    public int hashCode() {
-      return hash;
     }
   }
 
@@ -104,8 +87,8 @@ final class Conflicts {
         }
       }
       for (Change change : writes.changes()) {
-        var row = new RowId(table.name, change.key());
-        if (stripe(row).getLong(row) > snapshot) {
+        int hash = table.hash(change.key());
+        if (stripe(hash).get(hash, table.number, change.key()) > snapshot) {
           return true;
         }
       }
@@ -143,12 +126,15 @@ final class Conflicts {
         continue;
       }
       for (Change change : writes.changes()) {
-        var row = new RowId(table.name, change.key());
-        stripe(row).putAndMoveToLast(row, commit.timestamp());
-        forgetOldest(stripe(row), FORGOTTEN_PER_WRITE);
+        put(table, change.key(), commit.timestamp());
       }
     }
     return bytes;
+  }
+
+  private void put(Table table, byte[] key, long timestamp) {
+    int hash = table.hash(key);
+    stripe(hash).put(hash, table.number, key, timestamp, needlessUpTo);
   }
 
   void fence(long transaction, long now) {
@@ -164,7 +150,7 @@ final class Conflicts {
   /** Forgets the commits that a snapshot sees. */
   void forgetUpTo(long snapshot) {
     needlessUpTo = snapshot;
-    stripes.forEach(rows -> forgetOldest(rows, FORGOTTEN_PER_STRIPE));
+    stripes.forEach(rows -> rows.forgetIfAllUpTo(snapshot));
     while (!transactions.isEmpty()
         && Math.abs(transactions.get(transactions.firstLongKey())) <= snapshot) {
       transactions.removeFirstLong();
@@ -173,33 +159,25 @@ final class Conflicts {
     tables.values().forEach(table -> table.bulks.removeIf(bulk -> bulk.timestamp <= snapshot));
   }
 
-  private void forgetOldest(Object2LongLinkedOpenHashMap<RowId> rows, int most) {
-    for (int i = 0;
-        i < most && !rows.isEmpty() && rows.getLong(rows.firstKey()) <= needlessUpTo;
-        i++) {
-      rows.removeFirstLong();
-    }
-  }
-
   void write(ByteWriter out) {
     out.varint(tables.size());
-    var byName = new TreeMap<>(tables).values();
-    int rowCount = stripes.stream().mapToInt(Map::size).sum();
-    for (Table table : byName) {
+    var rows = new ByteWriter();
+    var names = new Int2ObjectOpenHashMap<String>();
+    int[] rowCount = {0};
+    LastWrites.Visitor writeRow =
+        (table, key, timestamp) -> {
+          rows.string(names.get(table)).bytes(key).varint(timestamp);
+          rowCount[0]++;
+        };
+    for (Table table : new TreeMap<>(tables).values()) {
       out.string(table.name).varint(table.lastWrite).varint(table.lastExclusive);
-      rowCount += table.bulks.stream().mapToInt(bulk -> bulk.keys.size()).sum();
-    }
-    out.varint(rowCount);
-    for (Table table : byName) {
+      names.put(table.number, table.name);
       for (Bulk bulk : table.bulks) {
-        bulk.keys.forEach(key -> out.string(table.name).bytes(key).varint(bulk.timestamp));
+        bulk.keys.forEach(key -> writeRow.visit(table.number, key, bulk.timestamp));
       }
     }
-    for (var rows : stripes) {
-      for (var row : rows.object2LongEntrySet()) {
-        out.string(row.getKey().table()).bytes(row.getKey().key()).varint(row.getLongValue());
-      }
-    }
+    stripes.forEach(stripe -> stripe.forEachAfter(needlessUpTo, writeRow));
+    out.varint(rowCount[0]).raw(rows.array(), 0, rows.size());
     out.varint(transactions.size());
     for (var transaction : transactions.long2LongEntrySet()) {
       out.int64(transaction.getLongKey()).varint(transaction.getLongValue());
@@ -214,8 +192,7 @@ final class Conflicts {
       table.lastExclusive = in.varint();
     }
     for (int left = in.count(); left > 0; left--) {
-      var row = new RowId(conflicts.table(in.string()).name, in.bytes());
-      conflicts.stripe(row).mergeLong(row, in.varint(), Math::max);
+      conflicts.put(conflicts.table(in.string()), in.bytes(), in.varint());
     }
     for (int left = in.count(); left > 0; left--) {
       conflicts.transactions.put(in.int64(), in.varint());
@@ -223,11 +200,16 @@ final class Conflicts {
     return conflicts;
   }
 
-  private Object2LongLinkedOpenHashMap<RowId> stripe(RowId row) {
-    return stripes.get((row.hash() >>> 16) % STRIPES);
+  private LastWrites stripe(int hash) {
+    return stripes.get((hash >>> 24) % STRIPES);
   }
 
   private Table table(String name) {
-    return tables.computeIfAbsent(name, Table::new);
+    Table table = tables.get(name);
+    if (table == null) {
+      table = new Table(name, tablesMade++);
+      tables.put(name, table);
+    }
+    return table;
   }
 }

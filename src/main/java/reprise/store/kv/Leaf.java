@@ -29,6 +29,9 @@ final class Leaf {
   private static final int KEY_LENGTH = 16;
   private static final int KEY = 20;
 
+  /** Room that is not worth a copy to give back. */
+  private static final int SPARE_BYTES = 1024;
+
   /** No key in this leaf is lower. */
   final byte[] low;
 
@@ -40,6 +43,9 @@ final class Leaf {
   private int rows;
   private byte[] data;
   private int used;
+
+  /** The size of each row's newest version, together. */
+  private int newestBytes;
 
   /** Of the newest versions, as long as nothing has touched the array since they were read. */
   private @Nullable Digest digest;
@@ -87,6 +93,11 @@ final class Leaf {
 
   int bytes() {
     return used;
+  }
+
+  /** Whether old versions have made it much larger than its rows need. */
+  boolean isBloated() {
+    return data.length - SPARE_BYTES > newestBytes + newestBytes / 8 * 3;
   }
 
   boolean hasRoomFor(int size) {
@@ -184,10 +195,18 @@ final class Leaf {
     return found < 0 ? 0 : size(newest[found]);
   }
 
+  /** What {@link RowSizes} counts for the row at what {@link #find} returned. */
+  long liveBytes(int found) {
+    return found < 0 || !exists(newest[found])
+        ? 0
+        : RowSizes.of(keyLength(newest[found]), valueLength(newest[found]));
+  }
+
   /** Adds a row's newest version at what {@link #find} returned. There must be room. */
   void put(int found, byte[] key, long timestamp, Value value) {
     digest = null;
     lastWritten = Math.max(lastWritten, timestamp);
+    newestBytes += sizeOf(key, value.length) - replacedBytes(found);
     int slot = found < 0 ? ~found : found;
     if (found < 0) {
       System.arraycopy(heads, slot, heads, slot + 1, rows - slot);
@@ -238,6 +257,7 @@ final class Leaf {
     byte[] packed = large ? new byte[withSlack(keptBytes(source, retention) + extra)] : scratch;
     int size = 0;
     int keptRows = 0;
+    newestBytes = 0;
     boolean collectable = false;
     for (int slot = 0; slot < rows; slot++) {
       int version = newest[slot];
@@ -247,6 +267,7 @@ final class Leaf {
       }
       collectable |=
           source.timestamp(version) > retention.horizon() && (kept > 1 || !source.exists(version));
+      newestBytes += source.size(version);
       heads[keptRows] = heads[slot];
       newest[keptRows++] = size;
       for (; kept > 0; kept--, version = source.previous(version)) {
@@ -260,8 +281,12 @@ final class Leaf {
     if (large) {
       data = packed;
     } else {
-      if (data.length < needed + needed / 8 || data.length / 2 > needed) {
-        data = new byte[withSlack(needed)];
+      // The slack of a few rows would not hold another version.
+      int wanted = extra == 0 && keptRows < 4 ? needed : withSlack(needed);
+      if (data.length < Math.min(wanted, needed + needed / 8)
+          || data.length / 2 > needed
+          || (extra == 0 && data.length - SPARE_BYTES > wanted)) {
+        data = new byte[wanted];
       }
       System.arraycopy(packed, 0, data, 0, size);
     }

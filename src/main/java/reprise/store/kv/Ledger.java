@@ -3,6 +3,7 @@ package reprise.store.kv;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -106,6 +107,10 @@ public final class Ledger {
       decide(new LogRecord.Fenced(transaction));
     }
     return outcome(conflicts.committedAt(transaction));
+  }
+
+  public boolean isFenced(long transaction) {
+    return conflicts.committedAt(transaction) < 0;
   }
 
   private CommitResult outcome(long committed) {
@@ -253,6 +258,11 @@ public final class Ledger {
 
   public boolean isLive(long ofAttempt) {
     return attemptLive && ofAttempt == attempt;
+  }
+
+  /** That of the run that began last. */
+  public Optional<String> runName() {
+    return Optional.ofNullable(run).map(it -> it.name);
   }
 
   /** The attempt that began last. */

@@ -14,7 +14,7 @@ import reprise.model.TableDigests;
  * on return. Its one caller is told of every window, and rosters stay empty. It has no clock, so
  * windows open at time 0 and a planted slowdown does nothing.
  */
-public final class MemoryStore implements Storage, StoreAdmin {
+public final class MemoryStore implements Storage, ReplayStorage, StoreAdmin {
   private static final int COMMITS_PER_COLLECTION = 1024;
 
   private final VersionedRows rows = new VersionedRows((_, _) -> true, Long.MAX_VALUE);
@@ -31,15 +31,30 @@ public final class MemoryStore implements Storage, StoreAdmin {
   }
 
   @Override
-  public CompletableFuture<Snapshot> snapshot(@Nullable Ticket ticket) {
-    return answer(
-        () -> {
-          long now = ledger.timestamp();
-          Snapshot taken =
-              ticket == null ? ledger.snapshotAt(now) : ledger.snapshotFor(ticket, now);
-          open.hold(taken.timestamp());
-          return taken;
-        });
+  public CompletableFuture<Snapshot> snapshot() {
+    return answer(() -> hold(ledger.snapshotAt(ledger.timestamp())));
+  }
+
+  @Override
+  public CompletableFuture<Snapshot> snapshot(Ticket ticket) {
+    return answer(() -> hold(ledger.snapshotFor(ticket, ledger.timestamp())));
+  }
+
+  private Snapshot hold(Snapshot taken) {
+    open.hold(taken.timestamp());
+    return taken;
+  }
+
+  /** Its rows are all at hand. */
+  @Override
+  public void prefetch(String table, byte[] key) {}
+
+  @Override
+  public void prefetchIntegers(String table, byte[] from, byte @Nullable [] to) {}
+
+  @Override
+  public CompletableFuture<Allowance> allowance(long attempt, Allowance known) {
+    return CompletableFuture.completedFuture(Allowance.ALL);
   }
 
   @Override
@@ -50,17 +65,27 @@ public final class MemoryStore implements Storage, StoreAdmin {
   @Override
   public CompletableFuture<List<byte @Nullable []>> get(
       Snapshot snapshot, String table, List<byte[]> keys) {
-    return answer(() -> rows.get(snapshot, table, keys));
+    return answer(() -> rows.get(snapshot.timestamp(), table, keys));
   }
 
   @Override
   public CompletableFuture<List<Row>> scan(
       Snapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
-    return answer(() -> rows.scan(snapshot, table, from, to, limit, Long.MAX_VALUE).rows());
+    return answer(
+        () -> rows.scan(snapshot.timestamp(), table, from, to, limit, Long.MAX_VALUE).rows());
   }
 
   @Override
-  public CompletableFuture<CommitResult> commit(
+  public CompletableFuture<LastWrite> lastWrite(Snapshot snapshot, String table, byte[] key) {
+    return answer(() -> rows.lastWrite(snapshot.timestamp(), table, key));
+  }
+
+  @Override
+  public CompletableFuture<CommitResult> commit(Snapshot snapshot, WriteSet writes, Ticket ticket) {
+    return decide(snapshot, writes, ticket);
+  }
+
+  private CompletableFuture<CommitResult> decide(
       Snapshot snapshot, WriteSet writes, @Nullable Ticket ticket) {
     if (++requests % COMMITS_PER_COLLECTION == 0) {
       ledger.collect(open.oldest(snapshot.timestamp()));
@@ -70,7 +95,7 @@ public final class MemoryStore implements Storage, StoreAdmin {
 
   @Override
   public SentCommit send(Snapshot snapshot, WriteSet writes) {
-    CompletableFuture<CommitResult> answer = commit(snapshot, writes, null);
+    CompletableFuture<CommitResult> answer = decide(snapshot, writes, null);
     return new SentCommit(answer, () -> answer);
   }
 

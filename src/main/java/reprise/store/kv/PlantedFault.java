@@ -64,11 +64,6 @@ public record PlantedFault(Kind kind, String slowTable, int percent, long base, 
     return new PlantedFault(kind, slowTable, percent, base, requestPosition);
   }
 
-  /** Whether it may change what a read of the key returns. */
-  public boolean mayStrike(String table, byte[] key) {
-    return readsStale(table, key, Long.MAX_VALUE) || hides(table, key, true);
-  }
-
   boolean readsStale(String table, byte[] key, long writtenAt) {
     return kind == Kind.STALE_READ
         && strikes(table, key, writtenAt > base ? STALE_CHANGED_ROWS : STALE_BASE_ROWS);

@@ -1,7 +1,6 @@
 package reprise.store.kv;
 
-import it.unimi.dsi.fastutil.longs.Long2LongRBTreeMap;
-import it.unimi.dsi.fastutil.longs.LongIterator;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /** Counts bytes by timestamp, and tells how far back a limit reaches. */
 final class RecentBytes {
@@ -9,8 +8,10 @@ final class RecentBytes {
 
   private final long limit;
 
-  /** The bytes of each stretch of timestamps, by its last. */
-  private final Long2LongRBTreeMap stretches = new Long2LongRBTreeMap();
+  /** The last timestamp of each stretch of them, in order, and its bytes. */
+  private final LongArrayList ends = new LongArrayList();
+
+  private final LongArrayList sizes = new LongArrayList();
 
   private long total;
   private long since;
@@ -33,18 +34,21 @@ final class RecentBytes {
       return;
     }
     long counted = Math.min(bytes, limit / 2);
-    long end = timestamp;
-    if (!stretches.isEmpty()) {
-      LongIterator later = stretches.keySet().iterator(timestamp - 1);
-      long nearest = later.hasNext() ? later.nextLong() : stretches.lastLongKey();
-      if (stretches.get(nearest) < limit / STRETCHES) {
-        end = Math.max(nearest, timestamp);
-        stretches.addTo(end, stretches.remove(nearest));
-      }
+    int later = ends.size();
+    while (later > 0 && ends.getLong(later - 1) >= timestamp) {
+      later--;
     }
-    stretches.addTo(end, counted);
-    for (total += counted; total > limit; total -= stretches.remove(since)) {
-      since = stretches.firstLongKey();
+    int nearest = Math.min(later, ends.size() - 1);
+    if (nearest >= 0
+        && (sizes.getLong(nearest) < limit / STRETCHES || ends.getLong(nearest) == timestamp)) {
+      ends.set(nearest, Math.max(ends.getLong(nearest), timestamp));
+      sizes.set(nearest, sizes.getLong(nearest) + counted);
+    } else {
+      ends.add(later, timestamp);
+      sizes.add(later, counted);
+    }
+    for (total += counted; total > limit; total -= sizes.removeLong(0)) {
+      since = ends.removeLong(0);
     }
   }
 }

@@ -20,6 +20,30 @@ public final class RowHashes {
     return Hashes.of(table, Hashes.of(bytes, keyAt, keyLength));
   }
 
+  /** What a value adds to a commit's hash, beside its key. A deletion adds nothing. */
+  public static long ofValue(long keyHash, byte[] bytes, int valueAt, int valueLength) {
+    return Hashes.of(keyHash, Hashes.of(bytes, valueAt, valueLength));
+  }
+
+  /** The hash that a commit's captured rows are checked against. It does not use their encoding. */
+  public static int ofCommit(WriteSet writes) {
+    long sum = 0;
+    for (WriteSet.TableWrites written : writes.tables()) {
+      long table = Hashes.of(written.table());
+      sum += table + ofScope(table, written.scope().ordinal());
+      for (WriteSet.Change change : written.changes()) {
+        long key = ofKey(table, change.key(), 0, change.key().length);
+        byte[] value = change.value();
+        sum += key + (value == null ? 0 : ofValue(key, value, 0, value.length));
+      }
+    }
+    return brief(sum);
+  }
+
+  public static long ofScope(long table, int scope) {
+    return Hashes.of(table, scope);
+  }
+
   /** The part of a sum of hashes that a capture keeps. */
   public static int brief(long sum) {
     return (int) (sum >>> 32);

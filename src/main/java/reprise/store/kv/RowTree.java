@@ -14,6 +14,7 @@ final class RowTree {
   private final LongArrayList lowHeads = LongArrayList.of(Long.MIN_VALUE);
 
   private long bytes;
+  private long liveBytes;
 
   /** The leaf that took a version, and the size of the version that it replaced. */
   record Put(Leaf leaf, int replacedBytes) {}
@@ -26,6 +27,17 @@ final class RowTree {
   /** The size of all versions in it. */
   long bytes() {
     return bytes;
+  }
+
+  /** That of the latest rows, as {@link RowSizes} counts it. */
+  long liveBytes() {
+    return liveBytes;
+  }
+
+  long liveBytes(byte[] key) {
+    long head = Leaf.head(key);
+    Leaf leaf = leafFor(key, head);
+    return leaf.liveBytes(leaf.find(key, head));
   }
 
   Leaf leafFor(byte[] key, long head) {
@@ -78,6 +90,8 @@ final class RowTree {
         split(index, retention, scratch);
       } else if (leaf.hasRoomFor(size)) {
         var put = new Put(leaf, leaf.replacedBytes(found));
+        liveBytes +=
+            (value.exists() ? RowSizes.of(key.length, value.length()) : 0) - leaf.liveBytes(found);
         leaf.put(found, key, timestamp, value);
         bytes += size;
         return put;

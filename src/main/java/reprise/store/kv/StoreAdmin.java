@@ -67,6 +67,11 @@ public interface StoreAdmin {
   /** Stops the run's planted fault, and counts the commits since it began that had no ticket. */
   CompletableFuture<Long> endRun(String run, long attempt);
 
+  /** Sentences on the voters whose machines were slow during a run, or empty. */
+  default CompletableFuture<String> crowdedDuring(String run) {
+    return CompletableFuture.completedFuture("");
+  }
+
   /**
    * @param roster names each gateway incarnation that was told of the window
    * @param commits how many took effect in it

@@ -88,6 +88,26 @@ public final class VersionedRows {
     return bytes;
   }
 
+  /** The size of its latest rows, and what these writes to its own keys would do to it. */
+  public RowSizes measure(WriteSet planned) {
+    long growth = 0;
+    for (WriteSet.TableWrites writes : planned.tables()) {
+      RowTree tree = readable(Long.MAX_VALUE, writes.table());
+      boolean clears = writes.scope() == WriteSet.Scope.CLEAR;
+      growth -= tree != null && clears ? tree.liveBytes() : 0;
+      // Emptying or dropping a table must work in a full store, whatever it does to the catalog.
+      for (WriteSet.Change change :
+          writes.table().equals(Storage.CATALOG) ? List.<WriteSet.Change>of() : writes.changes()) {
+        byte[] value = change.value();
+        growth += value == null ? 0 : RowSizes.of(change.key().length, value.length);
+        growth -= tree == null || clears ? 0 : tree.liveBytes(change.key());
+      }
+    }
+    return new RowSizes(
+        tables.values().stream().mapToLong(trees -> trees.lastEntry().getValue().liveBytes()).sum(),
+        growth);
+  }
+
   /** That of the last commit applied. */
   public long timestamp() {
     return timestamp;
@@ -131,19 +151,19 @@ public final class VersionedRows {
         });
   }
 
-  public List<byte @Nullable []> get(Snapshot snapshot, String table, List<byte[]> keys) {
-    RowTree tree = readable(snapshot.timestamp(), table);
+  public List<byte @Nullable []> get(long snapshot, String table, List<byte[]> keys) {
+    RowTree tree = readable(snapshot, table);
     var values = new ArrayList<byte @Nullable []>(keys.size());
     for (byte[] key : keys) {
       long head = Leaf.head(key);
       Leaf leaf = tree == null ? null : tree.leafFor(key, head);
       int slot = leaf == null ? -1 : leaf.find(key, head);
-      values.add(leaf == null || slot < 0 ? null : read(snapshot, table, leaf, slot, false));
+      values.add(leaf == null || slot < 0 ? null : leaf.value(leaf.visible(slot, snapshot)));
     }
     return values;
   }
 
-  /** A key's value at a timestamp, for a cache. Planted faults do not strike it. */
+  /** A key's value at a timestamp, for a cache. */
   public RowCache.Fetched fetch(long at, String table, byte[] key) {
     RowTree tree = readable(at, table);
     long head = Leaf.head(key);
@@ -160,15 +180,21 @@ public final class VersionedRows {
         : new RowCache.Fetched(leaf.timestamp(version), leaf.value(version));
   }
 
+  public LastWrite lastWrite(long snapshot, String table, byte[] key) {
+    RowTree tree = readable(snapshot, table);
+    long head = Leaf.head(key);
+    Leaf leaf = tree == null ? null : tree.leafFor(key, head);
+    int slot = leaf == null ? -1 : leaf.find(key, head);
+    int version = leaf == null || slot < 0 ? Leaf.NONE : leaf.visible(slot, snapshot);
+    return leaf == null || version == Leaf.NONE
+        ? new LastWrite(0, null)
+        : new LastWrite(leaf.timestamp(version), leaf.value(leaf.previous(version)));
+  }
+
   /** Stops at {@code limit} rows, or once they take {@code maxBytes}. */
   public Scanned scan(
-      Snapshot snapshot,
-      String table,
-      byte[] from,
-      byte @Nullable [] to,
-      int limit,
-      long maxBytes) {
-    RowTree tree = readable(snapshot.timestamp(), table);
+      long snapshot, String table, byte[] from, byte @Nullable [] to, int limit, long maxBytes) {
+    RowTree tree = readable(snapshot, table);
     var rows = new ArrayList<Row>();
     long[] bytes = {0};
     if (tree != null && limit > 0) {
@@ -178,7 +204,7 @@ public final class VersionedRows {
             if (to != null && leaf.compare(slot, to) >= 0) {
               return false;
             }
-            byte[] value = read(snapshot, table, leaf, slot, true);
+            byte[] value = leaf.value(leaf.visible(slot, snapshot));
             if (value != null) {
               byte[] key = leaf.key(slot);
               rows.add(new Row(key, value));
@@ -250,22 +276,6 @@ public final class VersionedRows {
     return tree == null ? null : tree.getValue();
   }
 
-  private static byte @Nullable [] read(
-      Snapshot snapshot, String table, Leaf leaf, int slot, boolean scanning) {
-    int version = leaf.visible(slot, snapshot.timestamp());
-    PlantedFault fault = snapshot.fault();
-    if (fault != null && version != Leaf.NONE) {
-      byte[] key = leaf.key(slot);
-      long written = leaf.timestamp(version);
-      if (fault.hides(table, key, scanning)) {
-        return null;
-      } else if (fault.readsStale(table, key, written)) {
-        return written > fault.base() ? leaf.value(leaf.previous(version)) : null;
-      }
-    }
-    return leaf.value(version);
-  }
-
   private void write(WriteSet.TableWrites writes, long at) {
     RowTree tree =
         writes.scope() == WriteSet.Scope.CLEAR
@@ -299,7 +309,10 @@ public final class VersionedRows {
       writtenBytes += Leaf.sizeOf(key, value.length());
       replacedBytes += put.replacedBytes();
       Leaf leaf = put.leaf();
-      if (!leaf.queued && (!value.exists() || leaf.bytes() > RowTree.LEAF_BYTES)) {
+      if (!leaf.queued
+          && (!value.exists()
+              || (put.replacedBytes() > 0 && leaf.isBloated())
+              || leaf.bytes() > RowTree.LEAF_BYTES)) {
         leaf.queued = true;
         sweeps.add(new Sweep(tree, leaf, at));
       }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import reprise.model.KeyLine;
 import reprise.model.Touch;
 import reprise.pgtypes.PgType;
-import reprise.store.kv.Storage;
+import reprise.store.kv.Prefetcher;
 import reprise.store.sql.expr.Binder;
 import reprise.store.sql.expr.Expr;
 import reprise.store.sql.expr.Expr.Bound;
@@ -30,12 +30,14 @@ final class Access {
 
   final Table table;
   final @Nullable Expr filter;
-  private final List<List<Expr>> listed = new ArrayList<>();
-  private final List<Bound> limits = new ArrayList<>();
+  private final List<List<Expr>> listed;
+  private final List<Bound> limits;
 
   Access(Table table, @Nullable Expr filter) {
     this.table = table;
     this.filter = filter;
+    listed = new ArrayList<>();
+    limits = new ArrayList<>();
     long combinations = 1;
     List<Bound> bounds = filter == null ? List.of() : filter.bounds();
     for (int column : table.key()) {
@@ -58,6 +60,14 @@ final class Access {
     }
   }
 
+  /** The same access to another table with equal columns and key. */
+  Access(Access access, Table other) {
+    table = other;
+    filter = access.filter;
+    listed = access.listed;
+    limits = access.limits;
+  }
+
   static @Nullable Expr where(
       Binder binder, @Nullable Node where, @Nullable Table table, String alias) {
     return where == null ? null : binder.as(PgType.BOOL, where, Scope.of("WHERE", table, alias));
@@ -72,7 +82,7 @@ final class Access {
     return table.key().size() == 1 && Keys.isLinear(keyType(0));
   }
 
-  void prefetch(Frame frame, Storage storage) {
+  void prefetch(Frame frame, Prefetcher storage) {
     if (isByKey()) {
       List<byte[]> keys = prefixes(frame);
       for (int i = 0; i < Math.min(keys.size(), Plan.MAX_PREFETCHED); i++) {
@@ -103,6 +113,14 @@ final class Access {
   List<byte[]> prefixes(Frame frame) {
     List<byte[]> prefixes = EVERY_KEY;
     for (int i = 0; i < listed.size(); i++) {
+      if (prefixes.size() == 1 && listed.get(i).size() == 1) {
+        Object value = listed.get(i).getFirst().value(frame);
+        prefixes =
+            value == null
+                ? List.of()
+                : List.of(Keys.extend(prefixes.getFirst(), keyType(i), value));
+        continue;
+      }
       var longer = new ArrayList<byte[]>(prefixes.size() * listed.get(i).size());
       for (Expr item : listed.get(i)) {
         Object value = item.value(frame);

@@ -3,7 +3,7 @@ package reprise.store.sql;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import reprise.runtime.Futures;
-import reprise.store.kv.Storage;
+import reprise.store.kv.Prefetcher;
 import reprise.store.sql.expr.Binder;
 import reprise.store.sql.expr.Frame;
 import reprise.store.sql.expr.Scope;
@@ -11,7 +11,7 @@ import reprise.store.sql.syntax.Command;
 import reprise.store.sql.table.Table;
 
 /** DELETE. */
-final class DeletePlan implements Plan {
+final class DeletePlan implements TablePlan {
   private final Access access;
   private final Projection returning;
 
@@ -23,25 +23,36 @@ final class DeletePlan implements Plan {
         Projection.returning(binder, delete.returning(), Scope.of("RETURNING", table, alias));
   }
 
+  private DeletePlan(DeletePlan plan, Table other) {
+    access = new Access(plan.access, other);
+    returning = plan.returning;
+  }
+
+  @Override
+  public Plan on(Table other) {
+    return new DeletePlan(this, other);
+  }
+
   @Override
   public List<ResultColumn> columns() {
     return returning.columns();
   }
 
   @Override
-  public void prefetch(Frame frame, Storage storage) {
+  public void prefetch(Frame frame, Prefetcher storage) {
     access.prefetch(frame, storage);
   }
 
   @Override
   public CompletableFuture<Result> run(Execution execution) {
     var writer = new RowWriter(access.table, returning, execution);
-    return new Scan(access, execution, Long.MAX_VALUE)
-        .forEach(
-            page -> {
-              page.forEach(writer::delete);
-              return Futures.done();
-            })
-        .thenApply(_ -> execution.result("DELETE"));
+    return execution.resultAfter(
+        new Scan(access, execution, Long.MAX_VALUE)
+            .forEach(
+                page -> {
+                  page.forEach(writer::delete);
+                  return Futures.done();
+                }),
+        "DELETE");
   }
 }

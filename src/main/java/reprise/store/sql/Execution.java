@@ -2,8 +2,11 @@ package reprise.store.sql;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import reprise.model.ByteWriter;
+import reprise.model.Done;
 import reprise.model.Touch;
+import reprise.runtime.Futures;
 import reprise.store.sql.expr.Frame;
 import reprise.store.sql.table.Keys;
 import reprise.store.sql.table.Table;
@@ -19,7 +22,8 @@ final class Execution {
   final ByteWriter buffer = new ByteWriter();
   long rowCount;
 
-  private final List<Touch> reads;
+  /** Null if nobody wants the stamp. */
+  private final @Nullable List<Touch> reads;
 
   /** Where the reads of the statement's table begin. At first, its definition is there. */
   private final int firstRead;
@@ -31,13 +35,13 @@ final class Execution {
       Frame frame,
       RowSink sink,
       List<Integer> resultFormats,
-      List<Touch> reads) {
+      @Nullable List<Touch> reads) {
     this.transaction = transaction;
     this.frame = frame;
     this.sink = sink;
     this.resultFormats = resultFormats;
     this.reads = reads;
-    this.firstRead = reads.size() - 1;
+    this.firstRead = reads == null ? 0 : reads.size() - 1;
   }
 
   TableView view(Table table) {
@@ -45,13 +49,16 @@ final class Execution {
   }
 
   void readRow(Table table, byte[] key) {
-    if (rowReads <= Workspace.MAX_ROW_TOUCHES) {
+    if (reads != null && rowReads <= Workspace.MAX_ROW_TOUCHES) {
       readRows(Touch.row(Touch.Mode.READ, table.name(), Keys.position(table, key)));
     }
   }
 
   /** A read of the statement's table. It implies one of the definition, which it replaces. */
   void readRows(Touch touch) {
+    if (reads == null) {
+      return;
+    }
     if (rowReads == 0) {
       reads.set(firstRead, touch);
     } else if (rowReads < Workspace.MAX_ROW_TOUCHES) {
@@ -64,6 +71,9 @@ final class Execution {
 
   /** Replaces the statement's reads, later ones too, with one of its whole table. */
   void readAll(String table) {
+    if (reads == null) {
+      return;
+    }
     reads.subList(firstRead, reads.size()).clear();
     reads.add(Touch.wholeTable(Touch.Mode.READ, table));
     rowReads = Workspace.MAX_ROW_TOUCHES + 1;
@@ -84,19 +94,27 @@ final class Execution {
 
   /** Replaces the latest {@link #readRows}, when a scan stops short of its range's end. */
   void narrowLastRead(Touch touch) {
-    if (rowReads <= Workspace.MAX_ROW_TOUCHES) {
+    if (reads != null && rowReads <= Workspace.MAX_ROW_TOUCHES) {
       reads.set(firstRead + rowReads - 1, touch);
     }
   }
 
   /** A read for a statement that has no one table of its own. */
   void read(Touch touch) {
-    reads.add(touch);
+    if (reads != null) {
+      reads.add(touch);
+    }
   }
 
   /** An execution whose own table is the one of the latest {@link #read}. */
   Execution forLastRead() {
     return new Execution(transaction, frame, sink, resultFormats, reads);
+  }
+
+  CompletableFuture<Result> resultAfter(CompletableFuture<Done> work, String command) {
+    return Futures.succeeded(work)
+        ? CompletableFuture.completedFuture(result(command))
+        : work.thenApply(_ -> result(command));
   }
 
   Result result(String command) {

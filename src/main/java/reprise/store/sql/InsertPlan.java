@@ -13,7 +13,7 @@ import reprise.model.Done;
 import reprise.pgtypes.PgType;
 import reprise.pgtypes.SqlError;
 import reprise.runtime.Futures;
-import reprise.store.kv.Storage;
+import reprise.store.kv.Prefetcher;
 import reprise.store.sql.expr.Binder;
 import reprise.store.sql.expr.Draws;
 import reprise.store.sql.expr.Expr;
@@ -25,12 +25,12 @@ import reprise.store.sql.table.Keys;
 import reprise.store.sql.table.Table;
 
 /** INSERT, with ON CONFLICT. */
-final class InsertPlan implements Plan {
+final class InsertPlan implements TablePlan {
   private final Table table;
-  private final Draws draws = new Draws();
+  private final Draws draws;
 
   /** For each row, an expression for every column of the table. */
-  private final List<List<Expr>> rows = new ArrayList<>();
+  private final List<List<Expr>> rows;
 
   private final boolean toleratesConflicts;
   private final @Nullable Assignments update;
@@ -39,6 +39,8 @@ final class InsertPlan implements Plan {
   private final boolean targetIsKey;
 
   InsertPlan(Binder binder, Command.Insert insert) {
+    draws = new Draws();
+    rows = new ArrayList<>();
     table = binder.relation(insert.into().table(), Table.class);
     String alias = insert.into().alias();
     List<Integer> targets = targets(table, insert.columns());
@@ -74,6 +76,22 @@ final class InsertPlan implements Plan {
         Projection.returning(binder, insert.returning(), Scope.of("RETURNING", table, alias));
   }
 
+  private InsertPlan(InsertPlan plan, Table other) {
+    table = other;
+    draws = plan.draws;
+    rows = plan.rows;
+    toleratesConflicts = plan.toleratesConflicts;
+    update = plan.update;
+    updateIf = plan.updateIf;
+    returning = plan.returning;
+    targetIsKey = plan.targetIsKey;
+  }
+
+  @Override
+  public Plan on(Table other) {
+    return new InsertPlan(this, other);
+  }
+
   /** The columns that a list names, or all of them if it is empty. */
   static List<Integer> targets(Table table, List<String> names) {
     return names.isEmpty()
@@ -95,7 +113,7 @@ final class InsertPlan implements Plan {
   }
 
   @Override
-  public void prefetch(Frame frame, Storage storage) {
+  public void prefetch(Frame frame, Prefetcher storage) {
     if (table.key().isEmpty() || !draws.isEmpty()) {
       return;
     }
@@ -114,10 +132,8 @@ final class InsertPlan implements Plan {
           SqlError.INVALID_COLUMN_REFERENCE,
           "there is no unique or exclusion constraint matching the ON CONFLICT specification");
     }
-    return draws
-        .reserve(execution.frame, 1)
-        .thenCompose(_ -> insert(execution))
-        .thenApply(_ -> execution.result("INSERT 0"));
+    return execution.resultAfter(
+        Futures.then(draws.reserve(execution.frame, 1), _ -> insert(execution)), "INSERT 0");
   }
 
   private List<Expr> bindRow(Binder binder, List<Integer> targets, List<Node> given) {

@@ -2,7 +2,7 @@ package reprise.store.sql;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import reprise.store.kv.Storage;
+import reprise.store.kv.Prefetcher;
 import reprise.store.sql.expr.Frame;
 
 /** A statement bound to one version of the catalog. It keeps nothing between executions. */
@@ -15,5 +15,5 @@ interface Plan {
   CompletableFuture<Result> run(Execution execution);
 
   /** Tells the storage of the first rows that a run with these values would read. */
-  default void prefetch(Frame frame, Storage storage) {}
+  default void prefetch(Frame frame, Prefetcher storage) {}
 }

@@ -1,11 +1,8 @@
 package reprise.store.sql;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
 import reprise.model.Hashes;
@@ -22,6 +19,11 @@ final class Scan {
 
   /** A row that passed the filter. */
   record Match(byte[] key, @Nullable Object[] values) {}
+
+  /** Deals with a page. */
+  interface Action {
+    CompletableFuture<Done> take(List<Match> page);
+  }
 
   private final Access access;
   private final Execution execution;
@@ -45,18 +47,20 @@ final class Scan {
   }
 
   /** Hands over each page, which may be empty, and waits for it to be dealt with. */
-  CompletableFuture<Done> forEach(Function<List<Match>, CompletableFuture<Done>> action) {
+  CompletableFuture<Done> forEach(Action action) {
     boolean notesAllAtOnce =
         access.isByKey()
             ? prefixes.size() <= MAX_PAGE_ROWS
             : prefixes.size() <= 1 && wanted == Long.MAX_VALUE;
-    CompletableFuture<Done> first = next().thenCompose(action);
-    CompletableFuture<Done> all =
-        first.thenCompose(
-            _ ->
-                hasMore()
-                    ? Futures.repeat(() -> next().thenCompose(action).thenApply(_ -> hasMore()))
-                    : first);
+    CompletableFuture<Done> all = next(action);
+    if (!Futures.succeeded(all) || hasMore()) {
+      all =
+          all.thenCompose(
+              _ ->
+                  hasMore()
+                      ? Futures.repeat(() -> next(action).thenApply(_ -> hasMore()))
+                      : Futures.done());
+    }
     return notesAllAtOnce ? all : execution.readAllIfFails(access.table, all);
   }
 
@@ -72,35 +76,40 @@ final class Scan {
     }
   }
 
-  private CompletableFuture<List<Match>> next() {
+  private CompletableFuture<Done> next(Action action) {
     if (!hasMore()) {
-      return completedFuture(List.of());
+      return noRows(action);
     }
-    return access.isByKey() ? nextKeys() : nextInRange();
+    return access.isByKey() ? nextKeys(action) : nextInRange(action);
   }
 
-  private CompletableFuture<List<Match>> nextKeys() {
+  private static CompletableFuture<Done> noRows(Action action) {
+    return Futures.then(Futures.done(), _ -> action.take(List.of()));
+  }
+
+  private CompletableFuture<Done> nextKeys(Action action) {
     int end = Math.min(prefixes.size(), nextPrefix + MAX_PAGE_ROWS);
-    List<byte[]> keys = prefixes.subList(nextPrefix, end);
+    List<byte[]> keys =
+        end - nextPrefix == prefixes.size() ? prefixes : prefixes.subList(nextPrefix, end);
     nextPrefix = end;
-    for (byte[] key : keys) {
-      execution.readRow(access.table, key);
+    for (int i = 0; i < keys.size(); i++) {
+      execution.readRow(access.table, keys.get(i));
     }
-    return view.get(keys)
-        .thenApply(
-            values -> {
-              var matches = new ArrayList<Match>(keys.size());
-              for (int i = 0; i < keys.size() && wanted > 0; i++) {
-                byte[] value = values.get(i);
-                if (value != null) {
-                  test(keys.get(i), value, matches);
-                }
-              }
-              return matches;
-            });
+    return Futures.then(view.get(keys), values -> action.take(matches(keys, values)));
   }
 
-  private CompletableFuture<List<Match>> nextInRange() {
+  private List<Match> matches(List<byte[]> keys, List<byte @Nullable []> values) {
+    var matches = new ArrayList<Match>(keys.size());
+    for (int i = 0; i < keys.size() && wanted > 0; i++) {
+      byte[] value = values.get(i);
+      if (value != null) {
+        test(keys.get(i), value, matches);
+      }
+    }
+    return matches;
+  }
+
+  private CompletableFuture<Done> nextInRange(Action action) {
     if (resumeAt == null) {
       range = access.range(prefixes.get(nextPrefix++), execution.frame);
       if (range != null) {
@@ -109,30 +118,29 @@ final class Scan {
     }
     Access.Range current = range;
     if (current == null) {
-      return completedFuture(List.of());
+      return noRows(action);
     }
-    return view.page(
-            resumeAt != null ? resumeAt : current.from(),
-            current.to(),
-            pageRows,
-            access.hasIntegerKeys())
-        .thenApply(
-            page -> {
-              resumeAt = page.next();
-              var matches = new ArrayList<Match>(page.rows().size());
-              int largest = 1;
-              for (Row row : page.rows()) {
-                largest = Math.max(largest, row.value().length);
-                test(row.key(), row.value(), matches);
-                if (wanted == 0) {
-                  execution.narrowLastRead(access.touchUpTo(current, row.key()));
-                  execution.sink.witness(Hashes.of(row.key()));
-                  break;
-                }
-              }
-              pageRows = Math.clamp(Math.min(pageRows * 8, PAGE_BYTES / largest), 1, MAX_PAGE_ROWS);
-              return matches;
-            });
+    byte[] from = resumeAt != null ? resumeAt : current.from();
+    return Futures.then(
+        view.page(from, current.to(), pageRows, access.hasIntegerKeys()),
+        page -> action.take(matches(current, page)));
+  }
+
+  private List<Match> matches(Access.Range current, TableView.Page page) {
+    resumeAt = page.next();
+    var matches = new ArrayList<Match>(page.rows().size());
+    int largest = 1;
+    for (Row row : page.rows()) {
+      largest = Math.max(largest, row.value().length);
+      test(row.key(), row.value(), matches);
+      if (wanted == 0) {
+        execution.narrowLastRead(access.touchUpTo(current, row.key()));
+        execution.sink.witness(Hashes.of(row.key()));
+        break;
+      }
+    }
+    pageRows = Math.clamp(Math.min(pageRows * 8, PAGE_BYTES / largest), 1, MAX_PAGE_ROWS);
+    return matches;
   }
 
   private void test(byte[] key, byte[] stored, List<Match> matches) {

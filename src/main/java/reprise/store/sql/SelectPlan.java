@@ -7,7 +7,7 @@ import reprise.model.Done;
 import reprise.pgtypes.PgType;
 import reprise.pgtypes.SqlError;
 import reprise.runtime.Futures;
-import reprise.store.kv.Storage;
+import reprise.store.kv.Prefetcher;
 import reprise.store.sql.Scan.Match;
 import reprise.store.sql.expr.Aggregates;
 import reprise.store.sql.expr.Binder;
@@ -20,12 +20,12 @@ import reprise.store.sql.syntax.Node;
 import reprise.store.sql.table.Table;
 
 /** SELECT, and COPY TO. Rows stream through unless they must be sorted or aggregated. */
-final class SelectPlan implements Plan {
+final class SelectPlan implements TablePlan {
   private static final int PAGE_ROWS = 1024;
   private static final List<Match> ONE_EMPTY_ROW = List.of(new Match(new byte[0], new Object[0]));
 
-  private final Aggregates aggregates = new Aggregates();
-  private final Draws draws = new Draws();
+  private final Aggregates aggregates;
+  private final Draws draws;
   private final Projection outputs;
   private final @Nullable Expr filter;
   private final @Nullable Access access;
@@ -38,6 +38,8 @@ final class SelectPlan implements Plan {
 
   SelectPlan(Binder binder, Command.Select select, Command.@Nullable CopyFormat copy) {
     this.copy = copy;
+    aggregates = new Aggregates();
+    draws = new Draws();
     Command.Source from = select.from();
     Table table = from == null ? null : binder.relation(from.table(), Table.class);
     String alias = from == null ? "" : from.alias();
@@ -58,13 +60,32 @@ final class SelectPlan implements Plan {
     needsSort = access != null && !access.isOrderedBy(ordering.ascendingColumns);
   }
 
+  private SelectPlan(SelectPlan plan, Table other) {
+    aggregates = plan.aggregates;
+    draws = plan.draws;
+    outputs = plan.outputs;
+    filter = plan.filter;
+    access = plan.access == null ? null : new Access(plan.access, other);
+    ordering = plan.ordering;
+    offset = plan.offset;
+    limit = plan.limit;
+    aggregated = plan.aggregated;
+    needsSort = plan.needsSort;
+    copy = plan.copy;
+  }
+
+  @Override
+  public Plan on(Table other) {
+    return new SelectPlan(this, other);
+  }
+
   @Override
   public List<ResultColumn> columns() {
     return outputs.columns();
   }
 
   @Override
-  public void prefetch(Frame frame, Storage storage) {
+  public void prefetch(Frame frame, Prefetcher storage) {
     if (access != null) {
       access.prefetch(frame, storage);
     }
@@ -72,9 +93,7 @@ final class SelectPlan implements Plan {
 
   @Override
   public CompletableFuture<Result> run(Execution execution) {
-    return new Run(execution)
-        .all()
-        .thenApply(_ -> execution.result(copy == null ? "SELECT" : "COPY"));
+    return execution.resultAfter(new Run(execution).all(), copy == null ? "SELECT" : "COPY");
   }
 
   private static @Nullable Expr count(Binder binder, @Nullable Node node, Scope scope) {
@@ -180,20 +199,22 @@ final class SelectPlan implements Plan {
     private CompletableFuture<Done> send(List<Match> page) {
       int skipped = (int) Math.min(skip, page.size());
       skip -= skipped;
-      return draws
-          .reserve(frame, page.size() - skipped)
-          .thenApply(
-              done -> {
-                for (int i = skipped; i < page.size(); i++) {
-                  if (copy == null) {
-                    outputs.emit(execution, page.get(i).values());
-                  } else {
-                    CopyLines.emit(copy, outputs.values, page.get(i).values(), execution);
-                  }
-                  ordering.emit(execution);
-                }
-                return done;
-              });
+      CompletableFuture<Done> reserved = draws.reserve(frame, page.size() - skipped);
+      return Futures.succeeded(reserved)
+          ? emit(page, skipped)
+          : reserved.thenCompose(_ -> emit(page, skipped));
+    }
+
+    private CompletableFuture<Done> emit(List<Match> page, int first) {
+      for (int i = first; i < page.size(); i++) {
+        if (copy == null) {
+          outputs.emit(execution, page.get(i).values());
+        } else {
+          CopyLines.emit(copy, outputs.values, page.get(i).values(), execution);
+        }
+        ordering.emit(execution);
+      }
+      return Futures.done();
     }
   }
 }

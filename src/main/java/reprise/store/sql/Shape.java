@@ -2,6 +2,7 @@ package reprise.store.sql;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import reprise.model.Touch;
 import reprise.pgtypes.PgType;
 import reprise.store.sql.Parsed.Kind;
@@ -10,6 +11,7 @@ import reprise.store.sql.expr.Program;
 import reprise.store.sql.syntax.Command;
 import reprise.store.sql.syntax.Parser;
 import reprise.store.sql.table.Catalog;
+import reprise.store.sql.table.Table;
 
 /** A statement's text, parsed, with its plans for the latest catalogs and parameter types. */
 final class Shape {
@@ -34,12 +36,16 @@ final class Shape {
       List<Touch> definitions) {}
 
   final Parsed parsed;
+  private final String sql;
+  private final SharedPlans shared;
   private final Command command;
   private final List<Compiled> plans = new ArrayList<>(1);
 
   private final int maxPlans;
 
-  Shape(String sql) {
+  Shape(String sql, SharedPlans shared) {
+    this.sql = sql;
+    this.shared = shared;
     maxPlans = sql.length() > LONG_TEXT ? 1 : MAX_PLANS;
     command = Parser.statement(sql);
     parsed =
@@ -56,39 +62,63 @@ final class Shape {
   }
 
   /** Adds the definitions that it depends on to {@code reads}, also if it fails. */
-  Compiled compile(Catalog catalog, boolean inline, List<PgType> given, List<Touch> reads) {
+  Compiled compile(
+      Catalog catalog, boolean inline, List<PgType> given, @Nullable List<Touch> reads) {
     for (Compiled known : plans) {
       if (known.catalogVersion.equals(catalog.version)
           && known.inline == inline
           && known.given.equals(given)) {
-        for (Touch definition : known.definitions) {
-          reads.add(definition);
-        }
+        addTo(reads, known.definitions);
         return known;
       }
     }
+    var used = new ArrayList<Touch>();
+    Compiled compiled;
+    try {
+      Command.Source source = source();
+      compiled =
+          source != null && catalog.find(source.table()) instanceof Table table
+              ? shared.compile(
+                  sql, table, catalog, inline, given, () -> bind(catalog, inline, given, used))
+              : bind(catalog, inline, given, used);
+    } catch (RuntimeException | Error failure) {
+      addTo(reads, used);
+      throw failure;
+    }
+    addTo(reads, compiled.definitions);
+    plans.addFirst(compiled);
+    if (plans.size() > maxPlans) {
+      plans.removeLast();
+    }
+    return compiled;
+  }
+
+  static void addTo(@Nullable List<Touch> reads, List<Touch> definitions) {
+    if (reads != null) {
+      reads.addAll(definitions);
+    }
+  }
+
+  private Compiled bind(Catalog catalog, boolean inline, List<PgType> given, List<Touch> used) {
     var binder = new Binder(catalog, given, inline);
-    var definitions = new ArrayList<Touch>();
     Plan plan;
     try {
       plan = plan(binder);
     } finally {
-      binder.namesUsed().reversed().forEach(name -> definitions.add(Catalog.definition(name)));
-      reads.addAll(definitions);
+      binder.namesUsed().reversed().forEach(name -> used.add(Catalog.definition(name)));
     }
-    plans.addFirst(
-        new Compiled(
-            catalog.version,
-            inline,
-            given,
-            plan,
-            binder.program,
-            binder.parameterTypes(),
-            definitions));
-    if (plans.size() > maxPlans) {
-      plans.removeLast();
-    }
-    return plans.getFirst();
+    return new Compiled(
+        catalog.version, inline, given, plan, binder.program, binder.parameterTypes(), used);
+  }
+
+  private Command.@Nullable Source source() {
+    return switch (command) {
+      case Command.Select select -> select.from();
+      case Command.Insert insert -> insert.into();
+      case Command.Update update -> update.table();
+      case Command.Delete delete -> delete.from();
+      default -> null;
+    };
   }
 
   private Plan plan(Binder binder) {

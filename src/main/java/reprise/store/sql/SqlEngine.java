@@ -1,17 +1,21 @@
 package reprise.store.sql;
 
-import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Statement;
 import reprise.model.Touch;
+import reprise.store.kv.Prefetcher;
+import reprise.store.kv.RowSource;
 import reprise.store.kv.Snapshot;
 import reprise.store.kv.Storage;
 import reprise.store.sql.expr.Frame;
 import reprise.store.sql.table.Catalog;
 import reprise.store.sql.table.Memory;
+import reprise.store.sql.table.ReadQueue;
 import reprise.store.sql.table.Workspace;
 
 /** Parses and plans each shape once. An engine and its transactions belong to one event loop. */
@@ -21,9 +25,12 @@ public final class SqlEngine {
 
   private static final int SHAPE_OVERHEAD = 200;
   private static final int MAX_CATALOGS = 16;
+  private static final int MAX_RECENT = 1 << 13;
 
-  private final Storage storage;
+  private final RowSource storage;
   private final Memory memory;
+  private final ReadQueue readQueue;
+  private final boolean stamps;
 
   /** In order of use. */
   private final LinkedHashMap<String, Shape> shapes = new LinkedHashMap<>(1024, 0.5f, true);
@@ -35,16 +42,23 @@ public final class SqlEngine {
       new LinkedHashMap<>(MAX_CATALOGS, 0.5f, true);
 
   /** The plans of statements with parameters, found without touching their shapes' memory. */
-  private final @Nullable Recent[] recent = new Recent[1 << 13];
+  private final IdentityHashMap<Statement, Shape.Compiled> recent = new IdentityHashMap<>();
+
+  private final SharedPlans sharedPlans = new SharedPlans();
 
   private @Nullable Catalog latestLoaded;
-
-  private record Recent(Statement statement, Shape.Compiled compiled) {}
 
   /** A plan with its arguments' values. */
   record Bound(Plan plan, Frame frame) {}
 
-  public SqlEngine(Storage storage, Memory memory) {
+  public SqlEngine(RowSource storage, Memory memory) {
+    this(storage, memory, ReadQueue.unlimited(), true);
+  }
+
+  /** Unless it {@code stamps}, statements tell of their reads only under a planted fault. */
+  public SqlEngine(RowSource storage, Memory memory, ReadQueue readQueue, boolean stamps) {
+    this.stamps = stamps;
+    this.readQueue = readQueue;
     this.storage = storage;
     this.memory = memory;
   }
@@ -56,18 +70,27 @@ public final class SqlEngine {
 
   /** The caller commits the transaction's write set, closes it, and releases the snapshot. */
   public Transaction begin(Snapshot snapshot) {
-    return new Transaction(this, snapshot, new Workspace(storage, snapshot, memory));
+    return begin(snapshot, () -> 0);
   }
 
-  /** Tells the storage which rows a statement is likely to read, going by the latest catalog. */
-  public void prefetch(Statement statement, List<byte @Nullable []> arguments, Inputs inputs) {
-    try {
-      if (latestLoaded != null) {
-        Bound bound = bind(statement, arguments, inputs, latestLoaded, new ArrayList<>(1));
-        bound.plan.prefetch(bound.frame, storage);
-      }
-    } catch (RuntimeException _) {
-      // If the statement is wrong, it says so when it runs.
+  /** In a replay, {@code position} gives that of the transaction's current request. */
+  public Transaction begin(Snapshot snapshot, LongSupplier position) {
+    return new Transaction(
+        this,
+        snapshot,
+        new Workspace(storage, snapshot, memory, readQueue, position),
+        stamps || snapshot.fault() != null);
+  }
+
+  /**
+   * Tells the storage which rows a statement is likely to read, going by the latest catalog. It
+   * throws what binding the statement would.
+   */
+  public void prefetch(
+      Statement statement, List<byte @Nullable []> arguments, Inputs inputs, Prefetcher rows) {
+    if (latestLoaded != null) {
+      Bound bound = bind(statement, arguments, inputs, latestLoaded, null);
+      bound.plan.prefetch(bound.frame, rows);
     }
   }
 
@@ -76,7 +99,7 @@ public final class SqlEngine {
       List<byte @Nullable []> arguments,
       Inputs inputs,
       Catalog catalog,
-      List<Touch> reads) {
+      @Nullable List<Touch> reads) {
     @Nullable Object[] values = new Object[arguments.size()];
     boolean inline = statement.inline();
     Shape.Compiled compiled =
@@ -90,20 +113,20 @@ public final class SqlEngine {
     return new Bound(compiled.plan(), compiled.program().start(inputs, values));
   }
 
-  @SuppressWarnings("ReferenceEquality") // Comparing statements would cost what this saves.
-  private Shape.Compiled compileBound(Statement statement, Catalog catalog, List<Touch> reads) {
-    int slot = System.identityHashCode(statement) & (recent.length - 1);
-    Recent known = recent[slot];
-    if (known != null
-        && known.statement == statement
-        && known.compiled.catalogVersion() == catalog.version) {
-      reads.addAll(known.compiled.definitions());
-      return known.compiled;
+  private Shape.Compiled compileBound(
+      Statement statement, Catalog catalog, @Nullable List<Touch> reads) {
+    Shape.Compiled known = recent.get(statement);
+    if (known != null && catalog.version.equals(known.catalogVersion())) {
+      Shape.addTo(reads, known.definitions());
+      return known;
     }
     Shape.Compiled compiled =
         shape(statement.text()).compile(catalog, false, Arguments.declaredTypes(statement), reads);
     if (statement.text().length() <= Shape.LONG_TEXT) {
-      recent[slot] = new Recent(statement, compiled);
+      if (recent.size() == MAX_RECENT) {
+        recent.clear();
+      }
+      recent.put(statement, compiled);
     }
     return compiled;
   }
@@ -111,7 +134,7 @@ public final class SqlEngine {
   Shape shape(String sql) {
     Shape shape = shapes.get(sql);
     if (shape == null) {
-      shape = new Shape(sql);
+      shape = new Shape(sql, sharedPlans);
       shapes.put(sql, shape);
       shapeWeight += sql.length() + SHAPE_OVERHEAD;
       while (shapeWeight > MAX_SHAPE_WEIGHT) {
@@ -131,9 +154,10 @@ public final class SqlEngine {
   }
 
   private CompletableFuture<Catalog> load(Snapshot snapshot) {
+    // Every transaction waits for this one, so it waits for none.
+    var reader = new Workspace(storage, snapshot, memory, ReadQueue.unlimited(), () -> 0);
     CompletableFuture<Catalog> loading =
-        Catalog.load(new Workspace(storage, snapshot, memory).view(Storage.CATALOG))
-            .thenApply(loaded -> latestLoaded = loaded);
+        Catalog.load(reader.view(Storage.CATALOG)).thenApply(loaded -> latestLoaded = loaded);
     catalogs.put(snapshot.schemaTimestamp(), loading);
     if (catalogs.size() > MAX_CATALOGS) {
       catalogs.pollFirstEntry();

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Statement;
 import reprise.model.Touch;
+import reprise.runtime.Futures;
 import reprise.store.kv.Snapshot;
 import reprise.store.kv.WriteSet;
 import reprise.store.sql.Shape.Compiled;
@@ -35,11 +36,13 @@ public final class Transaction {
   final Workspace workspace;
   private final SqlEngine engine;
   private final Snapshot snapshot;
+  private final boolean stamps;
 
   /** With the transaction's own changes. The first statement loads it. */
-  private @Nullable Catalog catalog;
+  private @Nullable CompletableFuture<Catalog> catalog;
 
-  Transaction(SqlEngine engine, Snapshot snapshot, Workspace workspace) {
+  Transaction(SqlEngine engine, Snapshot snapshot, Workspace workspace, boolean stamps) {
+    this.stamps = stamps;
     this.engine = engine;
     this.snapshot = snapshot;
     this.workspace = workspace;
@@ -52,7 +55,7 @@ public final class Transaction {
             loaded -> {
               Shape shape = engine.shape(statement.text());
               Compiled compiled =
-                  shape.compile(adopt(loaded), false, Arguments.declaredTypes(statement), reads);
+                  shape.compile(loaded, false, Arguments.declaredTypes(statement), reads);
               return new Description(
                   compiled.parameterTypes().stream().map(type -> type.oid).toList(),
                   shape.parsed.kind() == Parsed.Kind.COPY_OUT
@@ -68,20 +71,20 @@ public final class Transaction {
       Inputs inputs,
       RowSink sink,
       List<Touch> reads) {
-    return loadCatalog()
-        .thenCompose(
-            loaded -> {
-              SqlEngine.Bound bound =
-                  engine.bind(statement, arguments, inputs, adopt(loaded), reads);
-              var execution =
-                  new Execution(this, bound.frame(), sink, statement.resultFormats(), reads);
-              List<ResultColumn> columns = bound.plan().columns();
-              if (!columns.isEmpty()) {
-                Arguments.checkFormats(statement.resultFormats(), columns.size());
-                sink.columns(columns);
-              }
-              return bound.plan().run(execution);
-            });
+    List<Touch> stamp = stamps ? reads : null;
+    return Futures.then(
+        loadCatalog(),
+        loaded -> {
+          SqlEngine.Bound bound = engine.bind(statement, arguments, inputs, loaded, stamp);
+          var execution =
+              new Execution(this, bound.frame(), sink, statement.resultFormats(), stamp);
+          List<ResultColumn> columns = bound.plan().columns();
+          if (!columns.isEmpty()) {
+            Arguments.checkFormats(statement.resultFormats(), columns.size());
+            sink.columns(columns);
+          }
+          return bound.plan().run(execution);
+        });
   }
 
   /** Starts a COPY_IN. */
@@ -90,7 +93,7 @@ public final class Transaction {
         .thenApply(
             loaded -> {
               Compiled compiled =
-                  engine.shape(statement.text()).compile(adopt(loaded), false, List.of(), reads);
+                  engine.shape(statement.text()).compile(loaded, false, List.of(), reads);
               var execution =
                   new Execution(
                       this,
@@ -107,6 +110,11 @@ public final class Transaction {
     workspace.close();
   }
 
+  /** How long its reads have waited for memory. */
+  public long waitedNanos() {
+    return workspace.waitedNanos();
+  }
+
   public boolean hasWrites() {
     return workspace.hasWrites();
   }
@@ -117,24 +125,22 @@ public final class Transaction {
 
   /** The stamp of a commit of {@link #writeSet}. */
   public List<Touch> writes() {
-    return catalog == null ? List.of() : workspace.writes(catalog);
+    return hasWrites() ? workspace.writes(catalog()) : List.of();
   }
 
   Catalog catalog() {
-    return Objects.requireNonNull(catalog);
+    return Objects.requireNonNull(catalog).resultNow();
   }
 
   /** Creates or replaces a relation, or drops it if null. It is left with no rows. */
   void define(String name, @Nullable Relation relation) {
-    catalog = workspace.define(catalog(), name, relation);
+    catalog = CompletableFuture.completedFuture(workspace.define(catalog(), name, relation));
   }
 
   private CompletableFuture<Catalog> loadCatalog() {
-    return catalog == null ? engine.catalog(snapshot) : CompletableFuture.completedFuture(catalog);
-  }
-
-  private Catalog adopt(Catalog loaded) {
-    catalog = loaded;
-    return loaded;
+    if (catalog == null) {
+      catalog = engine.catalog(snapshot);
+    }
+    return catalog;
   }
 }

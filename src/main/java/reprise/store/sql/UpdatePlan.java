@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
 import reprise.runtime.Futures;
-import reprise.store.kv.Storage;
+import reprise.store.kv.Prefetcher;
 import reprise.store.sql.Scan.Match;
 import reprise.store.sql.expr.Binder;
 import reprise.store.sql.expr.Draws;
@@ -16,13 +16,14 @@ import reprise.store.sql.syntax.Command;
 import reprise.store.sql.table.Table;
 
 /** UPDATE. Rows change in key order. */
-final class UpdatePlan implements Plan {
-  private final Draws draws = new Draws();
+final class UpdatePlan implements TablePlan {
+  private final Draws draws;
   private final Access access;
   private final Projection returning;
   private final Assignments assignments;
 
   UpdatePlan(Binder binder, Command.Update update) {
+    draws = new Draws();
     Table table = binder.relation(update.table().table(), Table.class);
     String alias = update.table().alias();
     access = new Access(table, Access.where(binder, update.where(), table, alias));
@@ -32,13 +33,25 @@ final class UpdatePlan implements Plan {
         new Assignments(binder, table, update.set(), Scope.of("UPDATE", table, alias).with(draws));
   }
 
+  private UpdatePlan(UpdatePlan plan, Table other) {
+    draws = plan.draws;
+    access = new Access(plan.access, other);
+    returning = plan.returning;
+    assignments = plan.assignments;
+  }
+
+  @Override
+  public Plan on(Table other) {
+    return new UpdatePlan(this, other);
+  }
+
   @Override
   public List<ResultColumn> columns() {
     return returning.columns();
   }
 
   @Override
-  public void prefetch(Frame frame, Storage storage) {
+  public void prefetch(Frame frame, Prefetcher storage) {
     access.prefetch(frame, storage);
   }
 
@@ -54,12 +67,11 @@ final class UpdatePlan implements Plan {
                 // A row that moves ahead of the scan must not be found again.
                 scan.freeze();
               }
-              return draws
-                  .reserve(frame, page.size())
-                  .thenCompose(_ -> update(page, writer, frame));
+              return Futures.then(
+                  draws.reserve(frame, page.size()), _ -> update(page, writer, frame));
             });
-    return (assignments.changeKey ? orderingUnseenKeys(updated, execution) : updated)
-        .thenApply(_ -> execution.result("UPDATE"));
+    return execution.resultAfter(
+        assignments.changeKey ? orderingUnseenKeys(updated, execution) : updated, "UPDATE");
   }
 
   /** Unless it moved all its rows and has their witness, a replay could move one to any key. */

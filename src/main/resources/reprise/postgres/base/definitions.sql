@@ -49,7 +49,12 @@ SELECT 'check', format('%s.%I', conrelid::regclass, conname), relname, pg_get_ex
 FROM pg_constraint JOIN relations c ON c.oid = conrelid WHERE contype = 'c'
 UNION ALL
 SELECT 'constraint', format('%s.%s', relname, conname), '', pg_get_constraintdef(k.oid)
-FROM pg_constraint k JOIN relations c ON c.oid = conrelid WHERE contype IN ('c', 'f')
+FROM pg_constraint k JOIN relations c ON c.oid = conrelid WHERE contype IN ('c', 'f', 'p', 'u', 'x')
+UNION ALL
+SELECT 'parent', format('%s of %s', inhparent::regclass, inhrelid::regclass), c.relname,
+  concat_ws(' ', quote_ident(p.relname), pg_get_expr(relpartbound, inhrelid))
+FROM pg_inherits JOIN pg_class c ON c.oid = inhrelid JOIN relations p ON p.oid = inhparent
+WHERE c.relkind IN ('r', 'p', 'f')
 UNION ALL
 SELECT 'not null', format('%s.%s', relname, attname), '', id FROM columns WHERE attnotnull
 UNION ALL
@@ -71,6 +76,17 @@ SELECT 'policy', format('%s.%I', polrelid::regclass, polname), relname,
   concat_ws(' ', relrowsecurity, relforcerowsecurity, polcmd, polpermissive, polroles,
     pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid))
 FROM pg_policy JOIN relations c ON c.oid = polrelid
+UNION ALL
+SELECT 'text search', oid::regconfig::text, cfgname, ARRAY(
+  SELECT concat_ws(' ', maptokentype, d.dictname, dicttemplate, dictinitoption)
+  FROM pg_ts_config_map JOIN pg_ts_dict d ON d.oid = mapdict WHERE mapcfg = c.oid ORDER BY maptokentype, mapseqno)::text
+FROM pg_ts_config c WHERE cfgnamespace IN (TABLE spaces)
+UNION ALL
+SELECT 'role', rolname, '', concat_ws(' ', rolsuper, rolinherit, rolbypassrls, rolcanlogin,
+  ARRAY(SELECT roleid FROM pg_auth_members WHERE member = r.oid ORDER BY 1),
+  ARRAY(SELECT setconfig::text FROM pg_db_role_setting LEFT JOIN pg_database d ON d.oid = setdatabase
+    WHERE setrole = r.oid AND (setdatabase = 0 OR datname = current_database()) ORDER BY setdatabase))
+FROM pg_roles r WHERE rolname !~ '^pg_' AND rolname <> session_user
 UNION ALL
 SELECT 'login trigger', evtname, '', concat_ws(' ', evtfoid::regproc, evtenabled)
 FROM pg_event_trigger WHERE evtevent = 'login'

@@ -60,12 +60,11 @@ WITH RECURSIVE spaces AS (
       FROM pg_constraint k, unnest(conkey) WITH ORDINALITY AS u(number, place), pg_attribute
       WHERE conrelid = c.oid AND contype = 'p' AND NOT condeferrable
         AND attrelid = c.oid AND attnum = number
-        AND NOT (c.relkind = 'r' AND (c.relhassubclass OR NOT c.relispartition
-          AND c.oid IN (SELECT inhrelid FROM pg_inherits)))
+        AND NOT shares_rows
       ORDER BY place) AS key,
     ARRAY(SELECT substring(pg_get_indexdef(indexrelid) FROM ' USING .*') FROM pg_index
       WHERE indrelid = c.oid AND (indisunique OR indisexclusion)
-        AND NOT (indisprimary AND indimmediate AND (NOT c.relispartition
+        AND NOT (indisprimary AND indimmediate AND NOT shares_rows AND (NOT c.relispartition
           OR indexrelid IN (SELECT inhrelid FROM pg_inherits)))) AS uniques,
     (SELECT coalesce(json_agg(json_build_object(
         'parent', (SELECT relname FROM pg_class WHERE oid = confrelid),
@@ -91,7 +90,10 @@ WITH RECURSIVE spaces AS (
     c.oid IN (SELECT unnest(ARRAY[conrelid, confrelid]) FROM pg_constraint WHERE condeferrable)
       AS defers,
     EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid AND rulename <> '_RETURN') AS has_rules
-  FROM pg_class c JOIN spaces s ON s.oid = relnamespace
+  -- No key of a table with heirs or a parent covers all the rows that go by one name.
+  FROM (SELECT *, relkind = 'r' AND (relhassubclass
+      OR NOT relispartition AND oid IN (SELECT inhrelid FROM pg_inherits)) AS shares_rows
+    FROM pg_class) c JOIN spaces s ON s.oid = relnamespace
     -- Full joins are hashed or merged, however few relations stale statistics show.
     FULL JOIN column_lists ON listed = c.oid FULL JOIN ancestor_lists ON child = c.oid
   WHERE coalesce(relkind, '-') IN ('r', 'p', 'v', 'm', 'f')
@@ -120,18 +122,24 @@ WITH RECURSIVE spaces AS (
       pg_get_expr(proargdefaults, 0),
       (SELECT string_agg(concat_ws(';', casts, checks), ';') FROM type_code
         WHERE type = prorettype OR type = ANY (coalesce(proallargtypes, proargtypes::oid[])))
-    ) AS body
+    ) AS body, coalesce(proargnames, '{}') AS parameters
   FROM pg_proc p JOIN spaces s ON s.oid = pronamespace JOIN pg_language l ON l.oid = prolang,
   LATERAL (SELECT proname UNION SELECT oprname FROM pg_operator
            WHERE oprcode = p.oid AND lanname NOT IN ('c', 'internal')) AS names (name)
   UNION ALL
-  SELECT '::' || name, 'sql', 's', false, concat_ws(';', casts, checks)
+  SELECT '::' || name, 'sql', 's', false, concat_ws(';', casts, checks), '{}'
   FROM type_code JOIN pg_type t ON t.oid = type,
     LATERAL (SELECT typname::text UNION SELECT format_type(type, NULL)) AS names (name)
 ), sequences AS (
   SELECT c.oid::bigint AS oid, relname AS name, format('%I.%I', nspname, relname) AS qualified,
     seqincrement AS increment, seqcache > 1 AS cached
   FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid JOIN spaces s ON s.oid = relnamespace
+), indexes AS (
+  SELECT i.relname AS name, c.relname AS table,
+    indisunique OR indisexclusion OR indexprs IS NOT NULL OR indpred IS NOT NULL
+      OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = indexrelid AND attlen < 0) AS rejects
+  FROM pg_index JOIN pg_class i ON i.oid = indexrelid JOIN pg_class c ON c.oid = indrelid
+    JOIN spaces s ON s.oid = c.relnamespace
 ), types AS (
   SELECT t.oid::bigint AS oid, format('%I.%I', nspname, t.typname) AS qualified,
          t.typtype <> 'c' AND t.typelem = 0 AS scalar
@@ -153,6 +161,7 @@ SELECT json_build_object(
   'relations', (SELECT coalesce(json_agg(relations ORDER BY oid), '[]') FROM relations),
   'routines', (SELECT coalesce(json_agg(routines), '[]') FROM routines),
   'sequences', (SELECT coalesce(json_agg(sequences), '[]') FROM sequences),
+  'indexes', (SELECT coalesce(json_agg(indexes), '[]') FROM indexes),
   'types', (SELECT coalesce(json_agg(types ORDER BY oid), '[]') FROM types),
   'event_triggers', ARRAY(SELECT proname FROM pg_event_trigger JOIN pg_proc p ON p.oid = evtfoid),
   'settings', (SELECT coalesce(json_agg(settings), '[]') FROM settings),

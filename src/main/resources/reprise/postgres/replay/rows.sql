@@ -2,7 +2,7 @@
 
 -- One row for each step that wrote production's rows, or failed to.
 CREATE TABLE IF NOT EXISTS reprise.applied (origin text, relation text, state text, problem text);
--- What each update found in the columns that it wrote, and whether this run had written that row.
+-- What each update or delete found in the columns that it replaced, and whether this run had written that row.
 CREATE TABLE IF NOT EXISTS reprise.overwritten (position bigint, relation text, key jsonb, found jsonb,
   fresh boolean);
 -- The hash of what a replay shows to write any row, and the transaction before its first.
@@ -27,6 +27,17 @@ BEGIN
     WHERE attrelid = (edit->>'table')::regclass AND attname = name::name AND attgenerated <> ''));
 END $$;
 
+-- A column's type, or the one under its domains, which has the operators.
+CREATE OR REPLACE FUNCTION reprise.base_type(relation regclass, col text) RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN (WITH RECURSIVE types AS (
+      SELECT t.oid, typbasetype FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
+      WHERE attrelid = relation AND attname = col::name
+      UNION ALL
+      SELECT t.oid, t.typbasetype FROM types JOIN pg_type t ON t.oid = types.typbasetype)
+    SELECT format_type(oid, -1) FROM types WHERE typbasetype = 0);
+END $$;
+
 -- A row with that key, or nulls. Its age is that of the transaction that wrote it.
 CREATE OR REPLACE FUNCTION reprise.find(relation regclass, sought jsonb, is_unique boolean, columns text[],
   OUT place tid, OUT age int, OUT cells jsonb) LANGUAGE plpgsql AS $$
@@ -34,8 +45,9 @@ BEGIN
   EXECUTE format('SELECT ctid, age(xmin), jsonb_object($1, ARRAY[%s]::text[]) FROM ONLY %s WHERE %s ORDER BY 2 LIMIT 1',
     (SELECT string_agg(format('reprise.printed(%I)', name), ',') FROM unnest(columns) AS name),
     relation,
-    (SELECT string_agg(format(CASE WHEN is_unique THEN '%I = %L'
-        ELSE 'reprise.printed(%I) IS NOT DISTINCT FROM %L' END, key, value), ' AND ')
+    (SELECT string_agg(CASE WHEN is_unique
+        THEN format('%1$I::%3$s = %2$L::%3$s', key, value, coalesce(reprise.base_type(relation, key), 'text'))
+        ELSE format('reprise.printed(%I) IS NOT DISTINCT FROM %L', key, value) END, ' AND ')
       FROM jsonb_each_text(sought)))
   INTO place, age, cells USING columns;
 END $$;
@@ -50,25 +62,63 @@ BEGIN
   END IF;
 END $$;
 
--- Finds the row that an edit is for, and keeps what an update is about to overwrite.
+-- Finds the row that an edit is for by its unique key, and keeps what the edit is about to replace.
 CREATE OR REPLACE FUNCTION reprise.note_old_row(edit jsonb) RETURNS tid LANGUAGE plpgsql AS $$
 DECLARE
-  old record := reprise.find((edit->>'table')::regclass, edit->'key', (edit->'unique')::boolean,
-    reprise.columns_of(edit));
+  relation regclass := edit->>'table';
+  old record := reprise.find(relation, edit->'key', true, CASE edit->>'kind' WHEN 'delete'
+    THEN ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped)
+    ELSE reprise.columns_of(edit) END);
 BEGIN
-  IF old.place IS NOT NULL AND edit->>'kind' = 'update' AND (edit->'unique')::boolean THEN
-    INSERT INTO reprise.overwritten
-    SELECT (edit->'position')::bigint, edit->>'table', edit->'key', old.cells, old.age < age(began)
-    FROM reprise.rows_run;
-  END IF;
+  INSERT INTO reprise.overwritten
+  SELECT (edit->'position')::bigint, edit->>'table', edit->'key', old.cells, old.age < age(began)
+  FROM reprise.rows_run WHERE old.place IS NOT NULL;
   RETURN old.place;
 END $$;
 
-CREATE OR REPLACE FUNCTION reprise.make(edit jsonb) RETURNS void LANGUAGE plpgsql AS $$
+-- Finds the rows for the edits from one number to another that have no unique key, in one scan of
+-- each table. Their keys are whole rows, so to find one is to compare it. Equal keys get a row each.
+CREATE OR REPLACE FUNCTION reprise.keyless_rows(list jsonb, first int, last int) RETURNS tid[]
+LANGUAGE plpgsql SET search_path = pg_catalog SET enable_nestloop = off AS $$
+DECLARE
+  places tid[] := array_fill(NULL::tid, ARRAY[last - first + 1], ARRAY[first]);
+  part record;
+  hit record;
+BEGIN
+  FOR part IN
+    SELECT (list->n->>'table')::regclass AS relation, array_agg(n) AS numbers, array_agg(list->n->'key') AS keys
+    FROM generate_series(first, last) AS n
+    WHERE list->n->>'kind' <> 'insert' AND NOT (list->n->'unique')::boolean GROUP BY 1
+  LOOP
+    FOR hit IN EXECUTE (SELECT format($query$
+        WITH sought AS (SELECT n, ARRAY[%s] COLLATE "C" AS cells FROM unnest($1, $2) AS edits (n, key)),
+          present AS (SELECT ctid AS place, ARRAY[%s] COLLATE "C" AS cells FROM ONLY %s WHERE true %s)
+        SELECT n, place
+        FROM (SELECT *, row_number() OVER (PARTITION BY cells ORDER BY n) FROM sought) AS s
+          JOIN (SELECT *, row_number() OVER (PARTITION BY cells) FROM present
+            WHERE cells IN (SELECT cells FROM sought)) AS p USING (cells, row_number)
+        $query$,
+        string_agg(format('key->>%L', name), ',' ORDER BY name),
+        string_agg(format('CASE num_nulls(%I) WHEN 0 THEN concat(%1$I) COLLATE "C" END', name), ',' ORDER BY name),
+        part.relation,
+        -- These let an index spare the scan.
+        string_agg(format('AND (%I = ANY (%L::%s[]) OR %1$I IS NULL)', name,
+            ARRAY(SELECT DISTINCT key->>name FROM unnest(part.keys) AS key), type), ' ')
+          FILTER (WHERE type ~ '^(smallint|integer|bigint|text|character varying|uuid|date|timestamp [a-z ]*)$'))
+      FROM jsonb_object_keys(part.keys[1]) AS name, reprise.base_type(part.relation, name) AS type)
+      USING part.numbers, part.keys
+    LOOP
+      places[hit.n] := hit.place;
+    END LOOP;
+  END LOOP;
+  RETURN places;
+END $$;
+
+-- The place is that of the row to update or delete, if it has no unique key.
+CREATE OR REPLACE FUNCTION reprise.make(edit jsonb, place tid) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   relation regclass := edit->>'table';
   columns text[] := reprise.columns_of(edit);
-  place tid;
 BEGIN
   IF edit->>'kind' = 'insert' THEN
     EXECUTE (SELECT format('INSERT INTO %s %s', relation, coalesce(
@@ -77,7 +127,9 @@ BEGIN
       FROM unnest(columns) AS name);
     RETURN;
   END IF;
-  place := reprise.note_old_row(edit);
+  IF (edit->'unique')::boolean THEN
+    place := reprise.note_old_row(edit);
+  END IF;
   IF place IS NULL THEN
     RAISE no_data_found USING MESSAGE = format('the row %s is missing', edit->'key');
   ELSIF edit->>'kind' = 'delete' THEN
@@ -98,95 +150,35 @@ BEGIN
   END IF;
 END $$;
 
--- Makes all the edits or none, with triggers and foreign keys off: their work is among the edits.
-CREATE OR REPLACE FUNCTION reprise.apply(key text, origin text, edits bytea) RETURNS void
+-- Makes all the edits or none, and tells which. Triggers and foreign keys are off, since their work
+-- is among the edits. So are the checks that RowFunctions.java has lifted.
+CREATE OR REPLACE FUNCTION reprise.apply(key text, origin text, edits bytea) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER AS $$
 DECLARE
   usual text := current_setting('session_replication_role');
   list jsonb := convert_from(edits, 'UTF8');
+  last int := jsonb_array_length(list) - 1;
   edit jsonb;
+  places tid[];
+  searched_at int := -last;
 BEGIN
   PERFORM reprise.require_key(key);
   BEGIN
-    PERFORM reprise.turn_triggers_off(list);
-    FOR edit IN SELECT jsonb_array_elements(list) LOOP
-      PERFORM reprise.make(edit);
+    PERFORM reprise.turn_triggers_off(list), set_config('reprise.applying', 'on', true);
+    FOR n IN 0..last LOOP
+      edit := list->n;
+      IF edit->>'kind' <> 'insert' AND NOT (edit->'unique')::boolean AND places[n] IS NULL THEN
+        -- An edit since the last search may have made the row. If that is common, look less far ahead.
+        places := reprise.keyless_rows(list, n, least(last, n + 2 * (n - searched_at)));
+        searched_at := n;
+      END IF;
+      PERFORM reprise.make(edit, places[n]);
     END LOOP;
-    PERFORM set_config('session_replication_role', usual, true);
+    PERFORM set_config('session_replication_role', usual, true), set_config('reprise.applying', '', true);
     INSERT INTO reprise.applied VALUES (origin);
+    RETURN true;
   EXCEPTION WHEN OTHERS THEN
     INSERT INTO reprise.applied VALUES (origin, edit->>'table', SQLSTATE, SQLERRM);
+    RETURN false;
   END;
-END $$;
-
--- How many rows of these tables and their heirs this session has written, or null if it does not count.
-CREATE OR REPLACE FUNCTION reprise.written(tables bytea) RETURNS bigint LANGUAGE plpgsql AS $$
-BEGIN
-  RETURN (WITH RECURSIVE tree (part) AS (
-      SELECT to_regclass(name)::oid FROM jsonb_array_elements_text(convert_from(tables, 'UTF8')::jsonb) AS name
-      UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = part)
-    SELECT sum(pg_stat_get_xact_tuples_inserted(part) + pg_stat_get_xact_tuples_updated(part)
-      + pg_stat_get_xact_tuples_deleted(part))
-    FROM tree WHERE current_setting('track_counts')::boolean);
-END $$;
-
-CREATE OR REPLACE FUNCTION reprise.before_mending(key text, edits bytea, tables bytea) RETURNS void
-LANGUAGE plpgsql SECURITY DEFINER AS $$
-BEGIN
-  PERFORM reprise.require_key(key);
-  PERFORM reprise.note_old_row(edit) FROM jsonb_array_elements(convert_from(edits, 'UTF8')::jsonb) AS edit
-  WHERE edit->>'kind' = 'update' AND (edit->'unique')::boolean AND (edit->'check'->'first')::boolean;
-  PERFORM set_config('reprise.written', reprise.written(tables)::text, true);
-END $$;
-
--- Compares what a statement has just written with the edits, and answers as Mending.java expects.
--- Only if it has written those very rows, the values that are in doubt are replaced.
-CREATE OR REPLACE FUNCTION reprise.mend(key text, origin text, edits bytea, tables bytea) RETURNS text
-LANGUAGE plpgsql SECURITY DEFINER AS $$
-DECLARE
-  usual text := current_setting('session_replication_role');
-  list jsonb := convert_from(edits, 'UTF8');
-  alike boolean := (reprise.written(tables) - nullif(current_setting('reprise.written'), '')::bigint
-    = jsonb_array_length(list)) IS TRUE;
-  patches jsonb[] := '{}';
-  edit jsonb;
-  own record;
-  differing text[];
-BEGIN
-  PERFORM reprise.require_key(key);
-  FOR edit IN SELECT e FROM jsonb_array_elements(list) AS e WHERE e->'check'->'left' <> 'null' LOOP
-    -- Without a key, only a scan finds a row.
-    IF NOT (edit->'unique')::boolean
-      AND (edit->>'kind' <> 'insert' OR pg_relation_size(edit->>'table') > 1 << 20) THEN
-      alike := false;
-      CONTINUE;
-    END IF;
-    own := reprise.find((edit->>'table')::regclass, edit->'check'->'left', (edit->'unique')::boolean,
-      reprise.columns_of(edit));
-    IF (CASE edit->>'kind' WHEN 'delete' THEN own.place IS NOT NULL ELSE (own.age <= 0) IS NOT TRUE END) THEN
-      IF (edit->'check'->'steady')::boolean THEN
-        RETURN format('it did not %s the row %s of %s', edit->>'kind', edit->'check'->'left', edit->>'table');
-      END IF;
-      alike := false;
-      CONTINUE;
-    END IF;
-    differing := ARRAY(SELECT c.key FROM jsonb_each(own.cells) AS c WHERE value <> edit->'row'->c.key);
-    IF NOT edit->'check'->'open' ?& differing THEN
-      RETURN (SELECT format('it wrote %s = %s for production''s %s, in the row %s of %s', name,
-          coalesce(left(own.cells->>name, 40), 'NULL'), coalesce(left(edit->'row'->>name, 40), 'NULL'),
-          edit->'check'->'left', edit->>'table')
-        FROM unnest(differing) AS name WHERE NOT edit->'check'->'open' ? name LIMIT 1);
-    ELSIF differing <> '{}' THEN
-      patches := patches || jsonb_build_object('edit', edit, 'place', own.place, 'columns', differing);
-    END IF;
-  END LOOP;
-  IF NOT alike OR patches = '{}' THEN
-    RETURN CASE WHEN alike THEN 'same' ELSE 'other rows' END;
-  END IF;
-  PERFORM reprise.turn_triggers_off(list);
-  PERFORM reprise.set_columns(patch->'edit', (patch->>'place')::tid,
-    ARRAY(SELECT jsonb_array_elements_text(patch->'columns'))) FROM unnest(patches) AS patch;
-  PERFORM set_config('session_replication_role', usual, true);
-  INSERT INTO reprise.applied VALUES (origin);
-  RETURN 'patched';
 END $$;

@@ -7,6 +7,8 @@ CREATE SEQUENCE IF NOT EXISTS reprise.spare;
 CREATE SEQUENCE IF NOT EXISTS reprise.extra_draw;
 CREATE TABLE IF NOT EXISTS reprise.foreign_writes (at timestamptz);
 GRANT USAGE ON SCHEMA reprise TO PUBLIC;
+-- For a client's lastval, after it has drawn a spare value.
+GRANT SELECT ON SEQUENCE reprise.spare TO PUBLIC;
 
 CREATE OR REPLACE FUNCTION reprise.now() RETURNS timestamptz LANGUAGE sql STABLE PARALLEL SAFE AS $$
   SELECT coalesce(nullif(pg_catalog.current_setting('reprise.now', true), '')::timestamptz,

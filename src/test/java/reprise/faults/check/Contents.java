@@ -20,6 +20,9 @@ import reprise.faults.check.Fact.Window;
  * another load's.
  */
 final class Contents {
+  /** On PostgreSQL, a transaction that was open at the start has its session's ID with this bit. */
+  private static final long EARLY_SESSION = 1L << 52;
+
   final Window window;
   final List<Captured> requests;
 
@@ -162,8 +165,10 @@ final class Contents {
 
   private void checkSession(Work work, long session) {
     Work previous = lastOfSession.put(session, work);
+    long plain =
+        before(window.startReturned(), work.first().sent()) ? session : session & ~EARLY_SESSION;
     require(
-        sessionOfConnection.computeIfAbsent(work.sent.connection(), _ -> session) == session
+        sessionOfConnection.computeIfAbsent(work.sent.connection(), _ -> plain) == plain
             && (previous == null
                 || (previous.sent.connection().equals(work.sent.connection())
                     && previous.first().sent() <= work.first().sent())),

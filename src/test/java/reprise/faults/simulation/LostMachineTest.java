@@ -76,6 +76,32 @@ class LostMachineTest {
     assertThat(result.longestStallMs()).isLessThan(2000);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 1", "2, 1", "3, 0"})
+  void aCrowdedVoterIsNamedAndDoesNotLead(long seed, int isSequencer) {
+    var sim = new Simulation(seed);
+    var nodes = new SimCluster(sim, new Shape(1, 3, 1, 2));
+    nodes.bootAll();
+    List<Machine> voters =
+        nodes.cluster().nodes(Role.STORE, Side.TEST).stream().map(nodes::machine).toList();
+    CompletableFuture<RunResult> run = replay(sim, nodes.cluster());
+    sim.runUntil(
+        () -> voters.stream().anyMatch(it -> it.metric("replayed_requests") > 0),
+        Duration.ofMinutes(1));
+    Machine crowded =
+        voters.stream()
+            .filter(it -> it.metric("store_sequencer") == isSequencer)
+            .findFirst()
+            .orElseThrow();
+    crowded.crowdFor(60);
+
+    RunResult result = sim.await(run);
+    assertThat(result.verdict()).as(result.reason()).isEqualTo(RunResult.Verdict.CONSISTENT);
+    assertThat(result.attempts()).isEqualTo(1 + isSequencer);
+    assertThat(result.longestStallMs()).isLessThan(600);
+    assertThat(result.reason()).contains("50% of the processor time of " + crowded.host());
+  }
+
   private static CompletableFuture<RunResult> replay(Simulation sim, Cluster cluster) {
     Env env = sim.client("command");
     Vault vault = Vaults.connect(env, cluster);

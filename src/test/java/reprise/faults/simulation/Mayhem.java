@@ -32,6 +32,8 @@ final class Mayhem {
     OLD_DISK,
     EMPTY_DISK,
     CLOCK_JUMP,
+    /** Lasts long enough for a sequencer to hand over. */
+    CROWDED,
     /** Cuts the victim off from the gateways alone. */
     NO_GATEWAYS,
     /** Splits the targets in two. */
@@ -156,6 +158,7 @@ final class Mayhem {
       case SLOW_DISK -> victim.disk().setDelay(world.millisBetween(1, 1000));
       case FLIPPED_BYTE, OLD_DISK, EMPTY_DISK -> spoilDisk(fault, victim);
       case CLOCK_JUMP -> victim.jumpClock(jump());
+      case CROWDED -> victim.crowdFor(4 + (int) length.toSeconds());
       case NO_GATEWAYS -> cutFromGateways(victim);
       case SPLIT -> split(targets, length);
       case BLACKOUT -> targets.forEach(machine -> blackOut(machine, length));

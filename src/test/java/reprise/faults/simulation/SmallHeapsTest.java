@@ -7,7 +7,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -136,6 +138,86 @@ class SmallHeapsTest {
     command.resume();
     assertThat(sim.await(result).verdict()).isEqualTo(RunResult.Verdict.CONSISTENT);
     assertThat(result.join().attempts()).as("attempts since it started over").isOne();
+  }
+
+  @Test
+  void transactionsThatCannotCommitYetDoNotFillTheSequencer() {
+    sim.await(start());
+    // Reads make the replay expect no writes, so it opens the transactions behind them all at once.
+    for (int i = 0; i < 100; i++) {
+      run(writer, "select count(*) from small");
+    }
+    for (int k = 0; k < 150; k++) {
+      run(connect(), "insert into big values (%d, 0, '%s')".formatted(10 + k, "x".repeat(4000)));
+    }
+    assertThat(peakInReplay(sim.await(stop()), "replay_transaction_bytes"))
+        .isPositive()
+        .isLessThan(World.SMALL_HEAP_BYTES / 2);
+  }
+
+  @Test
+  void largeArgumentsDoNotFillTheSequencer() {
+    sim.await(start());
+    List<SqlConnection> sessions = Stream.generate(this::connect).limit(4).toList();
+    for (int i = 0; i < 400; i++) {
+      run(sessions.get(i % 4), "update big set v = '" + i + "x".repeat(8000) + "' where k = 0");
+    }
+    assertThat(peakInReplay(sim.await(stop()), "replay_page_bytes"))
+        .isPositive()
+        .isLessThan(World.SMALL_HEAP_BYTES / 3);
+  }
+
+  @Test
+  void writesThatAFullStoreRefusedAreNoMismatches() {
+    sim.await(start());
+    fill();
+    run(writer, "delete from big where k < 50");
+    run(writer, "insert into big values (0, 0, 'x')");
+    RunResult result = sim.await(replay(sim.await(stop())));
+    assertThat(result.verdict()).as(result.reason()).isEqualTo(RunResult.Verdict.CONSISTENT);
+  }
+
+  @Test
+  void aTestStoreThatIsTooSmallForTheRowsSaysSo() {
+    sim.await(start());
+    fill();
+    Manifest growing = sim.await(stop());
+    for (Machine node : world.machines(Role.STORE, Side.TEST)) {
+      node.setHeap(World.SMALL_HEAP_BYTES * 2 / 3);
+      node.restart();
+    }
+    RunResult result = sim.await(replay(growing));
+    assertThat(result.verdict()).isEqualTo(RunResult.Verdict.INCONCLUSIVE);
+    assertThat(result.reason()).contains("the store is full", "heap_mib");
+  }
+
+  private void fill() {
+    String state = "";
+    for (int k = 10; state.isEmpty(); k++) {
+      state =
+          sim.await(
+                  writer.query("insert into big values (" + k + ", 0, '" + "x".repeat(8000) + "')"))
+              .sqlState();
+      sim.runFor(Duration.ofMillis(5));
+    }
+    assertThat(state).isEqualTo("53200");
+  }
+
+  /** The replay must be consistent in its first attempt. */
+  private long peakInReplay(Manifest capture, String gauge) {
+    CompletableFuture<RunResult> replay = replay(capture);
+    List<Machine> nodes = world.sequencers(Side.TEST);
+    var peak = new LongAccumulator(Math::max, 0);
+    sim.runUntil(
+        () -> {
+          nodes.forEach(node -> peak.accumulate(node.metric(gauge)));
+          return replay.isDone();
+        },
+        Duration.ofMinutes(10));
+    RunResult result = replay.join();
+    assertThat(result.verdict()).as(result.reason()).isEqualTo(RunResult.Verdict.CONSISTENT);
+    assertThat(result.attempts()).isOne();
+    return peak.get();
   }
 
   /** The gate is in the sequencer's process. */

@@ -136,6 +136,16 @@ class SettingsTest {
   }
 
   @Test
+  void aTestStoreGetsOneGatewayByDefault() {
+    new Layout(null, null, null, null, null, ports.first(), Map.of()).applyTo(folder);
+    int production = folder.settings().count(Node.Role.GATEWAY, Node.Side.PRODUCTION);
+    assertThat(production).isGreaterThan(1);
+
+    new Layout(production, null, null, null, null, null, Map.of()).applyTo(folder);
+    assertThat(folder.settings().count(Node.Role.GATEWAY, Node.Side.TEST)).isOne();
+  }
+
+  @Test
   void eachTestDatabaseIsATestSideOfItsOwn() {
     new Layout(2, null, null, null, 2, ports.first(), Map.of()).applyTo(folder);
     new Layout(2, 3, null, null, 3, null, Map.of()).applyTo(folder);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -219,7 +220,9 @@ final class AnalysisIT {
     long note = schema.table("job").mask(List.of("note"));
     Predicate<Footprint.Cells> isTainted =
         cells -> cells.rows().table().equals("job") && (cells.columns() & note) != 0;
-    assertThat(footprint(schema, sql).doubtedColumns(all -> all.stream().anyMatch(isTainted)))
+    assertThat(
+            footprint(schema, sql)
+                .doubtedColumns(all -> all.stream().anyMatch(isTainted), Set.of()))
         .hasToString(columns);
   }
 

@@ -56,6 +56,7 @@ class OrderingIT {
     var ordering =
         new Ordering(
             schema,
+            Map.of(),
             new Snapshot(XID, new long[0], 0),
             new Snapshot(XID + 1, new long[0], 99),
             List.of(),

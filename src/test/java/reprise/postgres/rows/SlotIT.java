@@ -1,5 +1,6 @@
 package reprise.postgres.rows;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reprise.harness.LocalCluster.awaitUntil;
 
@@ -22,11 +23,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import reprise.harness.Running;
 import reprise.host.Credentials;
 import reprise.host.Host;
 import reprise.host.PostgresServer;
+import reprise.model.Done;
+import reprise.pgwire.Wire;
 import reprise.postgres.raw.Snapshot;
 import reprise.postgres.server.Database;
+import reprise.postgres.server.Login;
 import reprise.postgres.server.OffLoop;
 import reprise.postgres.server.ServerUrl;
 import reprise.runtime.Cluster;
@@ -51,6 +56,8 @@ class SlotIT {
             newer == null ? PostgresServer.installedBin() : Path.of(newer),
             "fsync = off",
             "wal_level = logical",
+            "max_wal_senders = 3",
+            "logical_decoding_work_mem = 1MB",
             "max_slot_wal_keep_size = 32MB");
     url = ServerUrl.parse(server.url());
     admin = new Database(url);
@@ -74,6 +81,7 @@ class SlotIT {
   void noSlotIsLeft() {
     configure("RESET ALL");
     awaitUntil("the slot is gone", () -> admin.rows("TABLE pg_replication_slots").isEmpty());
+    awaitUntil("the senders are gone", () -> admin.rows("TABLE pg_stat_replication").isEmpty());
     admin.execute("DELETE FROM public.t");
   }
 
@@ -186,6 +194,113 @@ class SlotIT {
   }
 
   @Test
+  void theServerFreesItselfOfAGatewayThatStandsStill() {
+    Slot slot = begin();
+    whileTheSenderIsBlocked(
+        () -> {
+          for (int file = 1; file < 5; file++) {
+            admin.execute("INSERT INTO public.t VALUES (-" + file + ", 0); SELECT pg_switch_wal()");
+          }
+          admin.execute("SET statement_timeout = '2min'; CHECKPOINT; RESET statement_timeout");
+          awaitUntil("the slot is gone", () -> admin.rows("TABLE pg_replication_slots").isEmpty());
+        });
+    assertThat(slot.sealed.join().lost()).contains("held back more than 32 MB");
+  }
+
+  @Test
+  void aSenderThatBlocksOnItsLastMessageEndsWithoutTheGuard() {
+    begin();
+    whileTheSenderIsBlocked(
+        () -> {
+          admin.rows(
+              "SELECT pg_terminate_backend(pid) FROM pg_stat_activity"
+                  + " WHERE starts_with(application_name, ?)",
+              ServerUrl.applicationOf(folder));
+          awaitSender("ClientWrite");
+          awaitUntil("the slot is gone", () -> admin.rows("TABLE pg_replication_slots").isEmpty());
+        });
+  }
+
+  /** Stalls the stream's loop, and fills the sockets with rows that take little log. */
+  private static void whileTheSenderIsBlocked(Runnable work) {
+    var resumed = new CompletableFuture<Done>();
+    loop.env().execute(resumed::join);
+    try {
+      admin.execute(
+          "CREATE TABLE public.wide (v text);"
+              + " INSERT INTO public.wide SELECT repeat('x', 100000) FROM generate_series(1, 500)");
+      awaitSender("WalSenderWriteData");
+      // Each commit wakes the sender, which then fills what room the kernel has left.
+      for (int i = 0; i < 20; i++) {
+        admin.execute("INSERT INTO public.wide SELECT pg_sleep(0.1)::text");
+      }
+      work.run();
+    } finally {
+      resumed.complete(Done.DONE);
+      admin.execute("DROP TABLE public.wide");
+    }
+  }
+
+  private static void awaitSender(String event) {
+    String waits =
+        "SELECT FROM pg_stat_activity WHERE backend_type = 'walsender' AND wait_event = ?";
+    awaitUntil("the sender waits in " + event, () -> !admin.rows(waits, event).isEmpty());
+  }
+
+  @Test
+  void spillFilesAreLimitedLikeTheLog() {
+    Slot slot = begin();
+    try (var writer = new Database(url)) {
+      writer.execute("BEGIN; CREATE TABLE public.narrow (n int)");
+      writer.copyIn("COPY public.narrow FROM STDIN", narrowRows(1_000_000));
+      awaitUntil("the slot is given up", slot.sealed::isDone);
+    }
+    assertThat(slot.sealed.join().lost()).contains("spilled more than 32 MB");
+  }
+
+  @Test
+  void spillFilesThatAreGoneDoNotCount() {
+    admin.execute("CREATE TABLE public.loaded (n int)");
+    Slot slot = begin();
+    while (admin.number("SELECT spill_bytes FROM pg_stat_replication_slots") < 40 << 20) {
+      admin.copyIn("COPY public.loaded FROM STDIN", narrowRows(60_000));
+      long end = admin.number("SELECT pg_current_wal_lsn() - '0/0'");
+      awaitUntil(
+          "the stream has passed it",
+          () ->
+              admin.number("SELECT confirmed_flush_lsn - '0/0' FROM pg_replication_slots") >= end);
+    }
+    seal(slot);
+  }
+
+  private static Stream<byte[]> narrowRows(int count) {
+    return Stream.of("1\n".repeat(count).getBytes(US_ASCII));
+  }
+
+  @Test
+  void aBackupAlwaysHasItsTwoSenders(@TempDir Path scratch) throws Exception {
+    Slot slot = begin();
+    var backup = new HashMap<>(url.environment());
+    backup.remove("PGAPPNAME");
+    new Running(
+            List.of(server.bin() + "/pg_basebackup", "-NFt", "-cfast", "-Dbackup"), scratch, backup)
+        .await()
+        .expect(0);
+    assertThat(slot.sealed).isNotDone();
+    Wire standby =
+        loop.call(
+                () -> new Login(loop.env(), url).open(url.database(), Map.of("replication", "on")))
+            .wire();
+    try {
+      awaitUntil("the slot gives way", slot.sealed::isDone);
+      assertThat(slot.sealed.join().lost()).contains("max_wal_senders for a backup");
+      assertThat(slot(Duration.ofSeconds(5)).begun.join()).contains("max_wal_senders for a backup");
+    } finally {
+      loop.env().execute(standby::close);
+    }
+  }
+
+  @Test
   void aBrokenStreamIsNeverSealedAsWhole() {
     Slot slot = begin();
     admin.execute("SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots");
@@ -203,9 +318,18 @@ class SlotIT {
 
   private Slot begin() {
     loop.put(vault, folder, "beat/live", new byte[0]);
+    loop.env().execute(() -> beat(0));
     Slot slot = slot(Duration.ofSeconds(30));
     assertThat(slot.begun.join()).isEmpty();
     return slot;
+  }
+
+  /** As a command does while it starts the capture. */
+  private void beat(int number) {
+    if (!vault.keys(folder, "").join().isEmpty()) {
+      vault.put(folder, "beat/live" + number, new byte[0]);
+      loop.env().schedule(Duration.ofSeconds(1), () -> beat(number + 1));
+    }
   }
 
   private Slot slot(Duration patience) {

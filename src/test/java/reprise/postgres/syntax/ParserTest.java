@@ -90,7 +90,8 @@ final class ParserTest {
                 .map(name -> String.join(".", name.parts())))
         .containsExactly("new.a", "x", "y", "x", "x", "r");
     assertThat(code.leaves()).contains(new Expr.Name(List.of("value"), false));
-    assertThat(List.of(code.catches(), code.prefersVariables())).containsOnly(true);
+    assertThat(code.catches()).isTrue();
+    assertThat(code.variables()).contains("c", "k", "i", "top.c");
   }
 
   @ParameterizedTest

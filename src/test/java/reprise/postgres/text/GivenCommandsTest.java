@@ -3,6 +3,7 @@ package reprise.postgres.text;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class GivenCommandsTest {
@@ -31,5 +32,20 @@ class GivenCommandsTest {
       })
   void aCommandThatIsSpeltOutIsNot(String body) {
     assertThat(GivenCommands.areRunByBodyIn("EXECUTE p; DO $$" + body + "$$")).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      value = {
+        "EXECUTE 'SET ' || rest # true",
+        "EXECUTE format('SELECT %I()', name) # true",
+        "EXECUTE format('SELECT %L', value) || rest # true",
+        "EXECUTE format('SELECT %1$L, 5 %% 2', f(value)) INTO n # false",
+        "RETURN QUERY EXECUTE 'SELECT $1' USING value # false"
+      })
+  void onlyValuesMayBeLeftToRunTime(String step, boolean isPartly) {
+    assertThat(GivenCommands.arePartlyRunByBodyIn("DO $$BEGIN " + step + "; END$$"))
+        .isEqualTo(isPartly);
   }
 }

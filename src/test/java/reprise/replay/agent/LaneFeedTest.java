@@ -12,10 +12,9 @@ import reprise.capture.block.Packing;
 import reprise.model.ByteWriter;
 import reprise.plan.format.Page;
 import reprise.plan.format.PageBuilder;
-import reprise.plan.format.StatementCache;
 import reprise.plan.format.StatementTable;
 import reprise.replay.protocol.Exchange;
-import reprise.replay.protocol.PageQueue;
+import reprise.replay.protocol.LatencyCounts;
 import reprise.replay.protocol.Poll;
 import reprise.run.Mark;
 import reprise.sim.Simulation;
@@ -39,7 +38,7 @@ class LaneFeedTest {
               fetched.add(number);
               return completedFuture(Optional.of(page(number)));
             },
-            new PageQueue(new StatementCache()),
+            new LanePages(new ShapeNames()),
             new LaneJudge(mark, new ShapeNames(), true),
             () -> {});
 
@@ -49,11 +48,11 @@ class LaneFeedTest {
     assertThat(fetched).containsExactly(5L, 6L);
     feed(sim, feed, result(6));
     assertThat(fetched).containsExactly(5L, 6L, 7L);
-    assertThat(feed.takeNews().mark()).isEqualTo(new Mark(7, 6, 6));
+    assertThat(feed.takeNews(new LatencyCounts()).mark()).isEqualTo(new Mark(7, 6, 6));
   }
 
   private static void feed(Simulation sim, LaneFeed feed, Exchange.Results... results) {
-    feed.accept(new Exchange.Answer(false, 6, List.of(results)));
+    feed.accept(new Exchange.Answer(false, 6, false, List.of(results)));
     sim.runFor(Duration.ofSeconds(1));
   }
 

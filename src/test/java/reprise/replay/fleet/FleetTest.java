@@ -15,7 +15,9 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import reprise.model.Failure;
+import reprise.replay.Slicer;
 import reprise.replay.TestDatabase;
 import reprise.replay.protocol.GateControl.Wish;
 import reprise.run.RunInfo;
@@ -59,8 +61,13 @@ class FleetTest {
             (TestDatabase)
                 Proxy.newProxyInstance(
                     getClass().getClassLoader(),
-                    new Class<?>[] {TestDatabase.class},
-                    (_, method, _) -> {
+                    new Class<?>[] {TestDatabase.class, Slicer.class},
+                    (proxy, method, arguments) -> {
+                      if (method.getName().equals("slicer")) {
+                        return proxy;
+                      } else if (method.getName().equals("allowedCuts")) {
+                        return CompletableFuture.completedFuture(arguments[1]);
+                      }
                       assertThat(method.getName()).isEqualTo("cuts");
                       return CompletableFuture.failedFuture(Failure.failed("a commit is missing"));
                     });
@@ -82,6 +89,51 @@ class FleetTest {
     assertThat(result.attempts()).isEqualTo(2);
     assertThat(result.seconds()).isLessThan(15);
     assertThat(fleet.finished()).filteredOn(slice -> slice.testDatabase() == 1).hasSize(1);
+  }
+
+  /** Only the first database has the bug, so the slice's next try finds nothing. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLostTrysMismatchesAreReportedOnce(boolean commandKilled) {
+    var fleet = new SimulatedFleet(9);
+    fleet.plantOnlyIn(1, "stale-read");
+    fleet.start(1, "");
+    List<Long> found = fleet.runUntilFirstSliceHasMismatches();
+    fleet.machines(1).forEach(Machine::losePower);
+    if (commandKilled) {
+      fleet.command.kill();
+      fleet.resume();
+    }
+
+    RunResult result = fleet.await(INCONCLUSIVE);
+    assertThat(fleet.finished()).noneMatch(slice -> slice.testDatabase() == 1);
+    assertThat(fleet.mismatches()).containsAll(found);
+    assertThat(result.reason()).contains("found only in a try that was given up");
+  }
+
+  @Test
+  void mismatchesThatTwoTriesFindAreRegressions() {
+    var fleet = new SimulatedFleet(9);
+    fleet.start(1, "stale-read");
+    List<Long> found = fleet.runUntilFirstSliceHasMismatches();
+    fleet.machines(1).forEach(Machine::losePower);
+
+    assertThat(fleet.await(REGRESSIONS).attempts()).isGreaterThan(1);
+    assertThat(fleet.mismatches()).containsAll(found);
+  }
+
+  /** The try that was held up is overtaken, so no try that counts has seen the stall. */
+  @Test
+  void theLongestStallCoversTheTimeBetweenTries() {
+    var fleet = new SimulatedFleet(10);
+    fleet.start(1, "");
+    fleet.runUntil(status -> status.replayed() > REQUESTS / 6);
+    List.of(1, 2, 3).forEach(database -> fleet.machines(database).forEach(Machine::losePower));
+    fleet.sim.runFor(Duration.ofSeconds(100));
+    fleet.machines(2).forEach(machine -> machine.disk().wipe());
+    fleet.machines(2).forEach(Machine::start);
+
+    assertThat(fleet.await(CONSISTENT).longestStallMs()).isBetween(100_000L, 150_000L);
   }
 
   @Test

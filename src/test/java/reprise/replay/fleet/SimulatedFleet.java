@@ -3,6 +3,7 @@ package reprise.replay.fleet;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -13,6 +14,8 @@ import java.util.stream.LongStream;
 import reprise.capture.Manifest;
 import reprise.node.Roles;
 import reprise.plan.build.Planning;
+import reprise.replay.Slicer;
+import reprise.replay.TestDatabase;
 import reprise.replay.coordinator.TestGateways;
 import reprise.replay.protocol.RunStatus;
 import reprise.run.Finding;
@@ -56,6 +59,7 @@ final class SimulatedFleet {
   CompletableFuture<RunResult> outcome;
 
   private final Cluster cluster;
+  private final Vault vault;
   private final Manifest capture;
 
   SimulatedFleet(long seed) {
@@ -64,7 +68,7 @@ final class SimulatedFleet {
     cluster = nodes.cluster();
     nodes.boot(node -> node.side() != Node.Side.PRODUCTION);
     Env user = sim.client("user");
-    Vault vault = Vaults.connect(user, cluster);
+    vault = Vaults.connect(user, cluster);
     runs = new Runs(user, vault);
     steering = TestGateways.ofAll(user, cluster);
     var workload = new Workload(Mix.named("hot-table"), 20, 3, 40, RATE, seed);
@@ -97,6 +101,47 @@ final class SimulatedFleet {
                                 false,
                                 fault,
                                 0)));
+  }
+
+  /** Gives one test database a bug that the run's options know nothing of. */
+  void plantOnlyIn(int testDatabase, String fault) {
+    backend =
+        (env, one) ->
+            one.testDatabase() == testDatabase
+                ? planting(Roles.testDatabase(env, one), fault)
+                : Roles.testDatabase(env, one);
+  }
+
+  private static TestDatabase planting(TestDatabase real, String fault) {
+    return (TestDatabase)
+        Proxy.newProxyInstance(
+            SimulatedFleet.class.getClassLoader(),
+            new Class<?>[] {TestDatabase.class, Slicer.Rewinding.class},
+            (_, method, arguments) -> {
+              if (method.getName().equals("beginAttempt")) {
+                arguments[3] = fault;
+              }
+              Object answer = method.invoke(real, arguments);
+              return answer instanceof TestDatabase atCut ? planting(atCut, fault) : answer;
+            });
+  }
+
+  /** Returns those that the first try has saved, before any slice is finished. */
+  List<Long> runUntilFirstSliceHasMismatches() {
+    runUntil(status -> status.replayed() > 0);
+    while (true) {
+      assertThat(finished()).isEmpty();
+      for (String key : sim.await(vault.keys("run/" + run, "try/"))) {
+        String name = run + "/" + key.split("/", -1)[1];
+        if (key.endsWith("/info") && sim.await(runs.info(name)).slice().from() == 1) {
+          List<Long> found = mismatches(name);
+          if (!found.isEmpty()) {
+            return found;
+          }
+        }
+      }
+      sim.runFor(Duration.ofMillis(50));
+    }
   }
 
   void resume() {
@@ -137,6 +182,10 @@ final class SimulatedFleet {
   }
 
   List<Long> mismatches() {
+    return mismatches(run);
+  }
+
+  private List<Long> mismatches(String run) {
     var found = new ArrayList<Finding>();
     sim.await(runs.findings(run, Long.MAX_VALUE, batch -> completedFuture(found.addAll(batch))));
     return found.stream().map(Finding::request).toList();

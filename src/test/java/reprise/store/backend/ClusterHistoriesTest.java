@@ -19,6 +19,7 @@ import reprise.plan.build.Planning;
 import reprise.plan.format.Plan;
 import reprise.plan.read.Plans;
 import reprise.replay.Cut;
+import reprise.replay.Slicer;
 import reprise.replay.TestDatabase;
 import reprise.replay.coordinator.Replays;
 import reprise.run.RunInfo;
@@ -74,12 +75,13 @@ class ClusterHistoriesTest {
       SimCluster nodes, TestDatabase database, Manifest capture) {
     Simulation sim = nodes.sim();
     List<Long> middle = List.of(capture.requests() / 2);
-    Cut cut = sim.await(database.cuts(capture, middle, Progress.NONE)).getFirst();
+    Cut cut = sim.await(database.slicer().cuts(capture, middle, Progress.NONE)).getFirst();
     Machine worker =
         nodes.machine(nodes.cluster().nodes(Node.Role.STORE, Node.Side.TEST).getLast());
     sim.after(Duration.ofMillis(sim.random().nextInt(20)), worker::kill);
-    sim.await(database.startingAt(cut, List.of()).restore(capture, Progress.NONE));
-    assertThat(sim.await(database.digests())).isEqualTo(cut.digests());
+    sim.await(database.slicer().startingAt(cut, List.of()).restore(capture, Progress.NONE));
+    assertThat(sim.await(((Slicer.Rewinding) database.slicer()).digests()))
+        .isEqualTo(cut.digests());
   }
 
   /** In half of the runs, a store node restarts while the clients run. */

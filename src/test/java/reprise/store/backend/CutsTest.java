@@ -39,20 +39,37 @@ class CutsTest {
   }
 
   private List<Cut> cuts(Manifest capture, Long... positions) {
-    return sim.await(database.cuts(capture, List.of(positions), Progress.NONE));
+    return sim.await(database.slicer().cuts(capture, List.of(positions), Progress.NONE));
   }
 
   private void restore(Manifest capture, Cut cut, List<Cut> known) {
-    sim.await(database.startingAt(cut, known).restore(capture, Progress.NONE));
+    sim.await(database.slicer().startingAt(cut, known).restore(capture, Progress.NONE));
   }
 
   /** A block this small is stored without compression. */
   private void alterChanges(Manifest capture, String from, String to) {
-    String key = sim.await(production.captures.changes(capture)).orElseThrow().getFirst().key();
     vault.alter(
         capture.folder(),
-        key,
+        changesKey(capture),
         bytes -> new String(bytes, ISO_8859_1).replace(from, to).getBytes(ISO_8859_1));
+  }
+
+  /** Puts another statement's rows, with their own hash, in the place of the only commit's. */
+  private void forgeChanges(Manifest capture, String statement) {
+    production.start("other");
+    production.client(0).run(statement);
+    byte[] forged = changes(production.stop("other"));
+    // The commit's number comes after the version and the two sizes.
+    forged[3] = changes(capture)[3];
+    vault.alter(capture.folder(), changesKey(capture), _ -> forged);
+  }
+
+  private String changesKey(Manifest capture) {
+    return sim.await(production.captures.changes(capture)).orElseThrow().getFirst().key();
+  }
+
+  private byte[] changes(Manifest capture) {
+    return sim.await(production.captures.readBlock(capture.folder(), changesKey(capture))).clone();
   }
 
   private void assertInconclusive(Runnable work, String message) {
@@ -68,10 +85,18 @@ class CutsTest {
     assertInconclusive(() -> cuts(capture, 1L), "write-set hash");
   }
 
+  /** The final digests cannot show it, and a slice that started from it would mismatch. */
   @Test
-  void anotherValueFailsTheFinalDigests() {
-    Manifest capture = capture("update t set v = 'VALUE'");
+  void anotherValueFailsItsWriteSetHashEvenIfItIsOverwritten() {
+    Manifest capture = capture("update t set v = 'VALUE'", "update t set v = 'last'");
     alterChanges(capture, "VALUE", "WRONG");
+    assertInconclusive(() -> cuts(capture, 3L), "write-set hash");
+  }
+
+  @Test
+  void aChangeWithAMatchingHashStillFailsTheFinalDigests() {
+    Manifest capture = capture("update t set v = 'VALUE'");
+    forgeChanges(capture, "update t set v = 'WRONG'");
     assertInconclusive(() -> cuts(capture, 1L), "rows of t are not those that production had");
   }
 
@@ -79,14 +104,14 @@ class CutsTest {
   void aRestoreThatMissesItsCutIsNoticed() {
     Manifest capture = capture("update t set v = 'VALUE'");
     Cut end = cuts(capture, 3L).getFirst();
-    alterChanges(capture, "VALUE", "WRONG");
+    forgeChanges(capture, "update t set v = 'WRONG'");
     assertInconclusive(() -> restore(capture, end, List.of()), "before request 3: it differs in t");
   }
 
   @Test
   void aSchemaChangeAfterTheRestoreIsNoticed() {
     Manifest capture = capture("update t set v = 'b'");
-    var atEnd = database.startingAt(cuts(capture, 3L).getFirst(), List.of());
+    var atEnd = database.slicer().startingAt(cuts(capture, 3L).getFirst(), List.of());
     sim.await(atEnd.restore(capture, Progress.NONE));
     production.run(store, "create table other (k int)");
     assertInconclusive(() -> sim.await(atEnd.beginAttempt(capture, "run", true, "")), Cut.SCHEMA);
@@ -100,7 +125,10 @@ class CutsTest {
     restore(capture, cuts.getFirst(), cuts);
     String attempt =
         sim.await(
-            database.startingAt(cuts.getFirst(), cuts).beginAttempt(capture, "run", true, ""));
+            database
+                .slicer()
+                .startingAt(cuts.getFirst(), cuts)
+                .beginAttempt(capture, "run", true, ""));
     vault.damage(capture.folder(), Captures.baseKey(0));
     restore(capture, cuts.getLast(), cuts);
     assertThat(sim.await(database.digests())).isEqualTo(cuts.getLast().digests());

@@ -14,7 +14,6 @@ import reprise.store.kv.Row;
 import reprise.store.kv.SentCommit;
 import reprise.store.kv.Snapshot;
 import reprise.store.kv.Storage;
-import reprise.store.kv.Ticket;
 import reprise.store.kv.Window;
 import reprise.store.kv.WriteSet;
 
@@ -60,12 +59,12 @@ final class DistantStore implements Storage {
   }
 
   @Override
-  public CompletableFuture<Snapshot> snapshot(Ticket ticket) {
+  public CompletableFuture<Snapshot> snapshot() {
     return call(
             snapshots,
             () ->
                 store
-                    .snapshot(ticket)
+                    .snapshot()
                     .thenApply(
                         at ->
                             new Snapshot(at.timestamp(), at.schemaTimestamp(), told(at.window()))))
@@ -99,12 +98,12 @@ final class DistantStore implements Storage {
   }
 
   @Override
-  public CompletableFuture<CommitResult> commit(Snapshot snapshot, WriteSet writes, Ticket ticket) {
+  public CompletableFuture<CommitResult> commit(Snapshot snapshot, WriteSet writes) {
     return call(
         commits,
         () ->
             store
-                .commit(snapshot, writes, ticket)
+                .commit(snapshot, writes)
                 .thenApply(
                     end -> new CommitResult(end.committed(), end.timestamp(), told(end.window()))));
   }
@@ -112,7 +111,7 @@ final class DistantStore implements Storage {
   /** No lost answer can be settled here. */
   @Override
   public SentCommit send(Snapshot snapshot, WriteSet writes) {
-    CompletableFuture<CommitResult> answer = commit(snapshot, writes, null);
+    CompletableFuture<CommitResult> answer = commit(snapshot, writes);
     return new SentCommit(answer, () -> answer);
   }
 

@@ -101,12 +101,12 @@ final class HostileReplays {
     }
     var database = new TestStore(worker, new MemoryStore("cut"), captures);
     List<Long> positions = sim.random().longs(count, 1, requests.size() + 2).boxed().toList();
-    List<Cut> cuts = sim.await(database.cuts(capture, positions, Progress.NONE));
+    List<Cut> cuts = sim.await(database.slicer().cuts(capture, positions, Progress.NONE));
     var serial = new MemoryStore("serial");
     var passing = new TestStore(env, serial, captures);
     sim.await(passing.restore(capture, Progress.NONE));
     var backend =
-        new StoreReplay(serial, Memory.ofHeap(), env)
+        new StoreReplay(serial, Memory.ofHeap(), env, 1)
             .join(String.valueOf(sim.await(serial.beginAttempt("run", true, ""))));
     var sessions = new HashMap<Long, ReplayBackend.Session>();
     int next = 0;
@@ -119,7 +119,7 @@ final class HostileReplays {
       assertThat(sim.await(passing.digests())).as("%s, %s", sim, cut).isEqualTo(cut.digests());
     }
     for (Cut cut : cuts) {
-      sim.await(database.startingAt(cut, cuts).restore(capture, Progress.NONE));
+      sim.await(database.slicer().startingAt(cut, cuts).restore(capture, Progress.NONE));
       assertThat(sim.await(database.digests())).as("%s, %s", sim, cut).isEqualTo(cut.digests());
     }
     long from = positions.getFirst();
@@ -213,7 +213,7 @@ final class HostileReplays {
     sim.await(
         database.restore(capture, Progress.NONE).thenCompose(_ -> database.checkReady(capture)));
     change.accept(store);
-    var backend = new StoreReplay(store, new Memory(memoryBytes), env);
+    var backend = new StoreReplay(store, new Memory(memoryBytes), env, 1);
     var random = new Random(order);
     String attempt = String.valueOf(sim.await(store.beginAttempt("run", true, fault)));
     List<String> mismatches = run(backend.join(attempt), random);

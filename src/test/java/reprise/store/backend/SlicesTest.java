@@ -27,6 +27,7 @@ import reprise.plan.build.Planning;
 import reprise.plan.format.Plan;
 import reprise.replay.Cut;
 import reprise.replay.RowChanges;
+import reprise.replay.Slicer;
 import reprise.replay.TestDatabase;
 import reprise.replay.coordinator.Replays;
 import reprise.report.Mismatch;
@@ -171,7 +172,8 @@ class SlicesTest {
             history.replays.startSlice(history.capture, history.info(slice, ""), cuts));
 
     assertThat(result.verdict()).isEqualTo(Verdict.CONSISTENT);
-    assertThat(history.sim.await(history.database.digests())).isEqualTo(cuts.getLast().digests());
+    assertThat(history.sim.await(((Slicer.Rewinding) history.database.slicer()).digests()))
+        .isEqualTo(cuts.getLast().digests());
   }
 
   /** The cut that is restored lacks the last commit before it. */
@@ -305,7 +307,7 @@ class SlicesTest {
     }
 
     List<Cut> cuts(List<Long> positions) {
-      return sim.await(database.cuts(capture, positions, Progress.NONE));
+      return sim.await(database.slicer().cuts(capture, positions, Progress.NONE));
     }
 
     /** Whether {@code --inject lost-write} drops one of the rows that this commit stores. */
@@ -314,9 +316,9 @@ class SlicesTest {
           Codecs.WRITES.decode(sim.await(changes.between(capture, commit, commit + 1)).get(commit));
       var store = new MemoryStore();
       var ticket = new Ticket(store.beginAttempt("run", true, "lost-write").join(), commit);
-      store.commit(store.snapshot(null).join(), writes, ticket).join();
+      store.commit(store.snapshot().join(), writes, ticket).join();
       long stored =
-          store.digests(store.snapshot(null).join()).join().tables().values().stream()
+          store.digests(store.snapshot().join()).join().tables().values().stream()
               .mapToLong(TableDigests.Digest::rows)
               .sum();
       return stored

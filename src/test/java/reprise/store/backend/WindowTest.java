@@ -130,11 +130,11 @@ class WindowTest {
 
   @Test
   void aCommitThatReachesAWindowUnrecordedIsAGapHoweverLateItIs() {
-    Snapshot snapshot = sim.await(production.store.snapshot(null));
+    Snapshot snapshot = sim.await(production.store.snapshot());
     sim.runFor(Duration.ofHours(1));
     production.start("it");
     a.run("update t set v = 0");
-    sim.await(production.store.commit(snapshot, new WriteSet(List.of()), null));
+    sim.await(production.store.commit(snapshot, new WriteSet(List.of())));
     assertThat(production.stop("it").gaps())
         .singleElement()
         .extracting(Gap::cause)

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import reprise.sim.Machine;
 import reprise.sim.SimDisk;
@@ -53,6 +54,9 @@ final class Havoc {
     this.faults = random.nextInt(3) == 0 ? List.of(pick(all)) : all;
     this.meanGapMillis = pick(List.of(400, 1200, 2500));
     sim.after(LENGTH, this::end);
+    if (random.nextBoolean()) {
+      sim.after(Duration.ofSeconds(2), this::crowdSequencer);
+    }
     next();
   }
 
@@ -97,6 +101,11 @@ final class Havoc {
       case CLOCK_JUMP -> victim.jumpClock(Duration.ofHours(random.nextInt(-48, 48)));
     }
     mendLater(victim);
+  }
+
+  /** It lasts, so that a hand-over falls among the other faults. */
+  private void crowdSequencer() {
+    Objects.requireNonNullElseGet(store.sequencer(), this::any).crowdFor(14);
   }
 
   private void blackOut(Machine machine) {

@@ -6,7 +6,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import reprise.model.ByteWriter;
 import reprise.store.consensus.Entry;
-import reprise.store.kv.Snapshot;
 import reprise.store.kv.VersionedRows;
 
 class RecordsTest {
@@ -18,6 +17,6 @@ class RecordsTest {
     byte[] load = new ByteWriter().int8(5).varint(7).string("t").varint(0).bytes(page).toArray();
     var rows = new VersionedRows((_, _) -> true, Long.MAX_VALUE);
     Records.forEach(new Entry(1, 1, 0, false, load), rows::apply);
-    assertThat(rows.get(new Snapshot(7, 0, null), "t", List.of(key))).containsExactly(value);
+    assertThat(rows.get(7, "t", List.of(key))).containsExactly(value);
   }
 }

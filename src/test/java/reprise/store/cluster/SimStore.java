@@ -1,7 +1,9 @@
 package reprise.store.cluster;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -26,6 +28,8 @@ final class SimStore {
           2 << 10,
           CLIENT_TIMEOUT,
           64 << 20,
+          128 << 20,
+          1 << 30,
           32 << 20,
           true);
 
@@ -33,6 +37,7 @@ final class SimStore {
   final List<Machine> machines;
   final List<Machine> voters;
   private final Cluster cluster;
+  private final Map<String, StoreNode> nodes = new HashMap<>();
   private final Function<Env, Tuning> tuning;
 
   SimStore(long seed) {
@@ -61,6 +66,10 @@ final class SimStore {
     return new StoreClient(env, cluster, Node.Side.TEST, incarnation);
   }
 
+  StoreNode node(Machine machine) {
+    return nodes.get(machine.host());
+  }
+
   Machine sequencer() {
     return voters.stream().filter(it -> shows(it, "store_sequencer")).findFirst().orElse(null);
   }
@@ -78,6 +87,7 @@ final class SimStore {
   private CompletableFuture<?> boot(Env env, Node node) {
     var control = new RpcServer(env);
     return StoreNode.start(env, cluster, node, control, tuning.apply(env))
+        .thenAccept(started -> nodes.put(node.host(), started))
         .thenCompose(_ -> control.listen(node.control()));
   }
 }

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -18,7 +17,6 @@ import org.HdrHistogram.Histogram;
 import org.junit.jupiter.api.Test;
 import reprise.harness.LocalCluster;
 import reprise.host.Host;
-import reprise.host.TestHosts;
 import reprise.host.deploy.ClusterFolder;
 import reprise.model.Done;
 import reprise.runtime.Env;
@@ -30,7 +28,6 @@ import reprise.store.kv.RowPack;
 import reprise.store.kv.Snapshot;
 import reprise.store.kv.Storage;
 import reprise.store.kv.StoreAdmin;
-import reprise.store.kv.Ticket;
 import reprise.store.kv.WriteSet;
 
 /**
@@ -44,11 +41,9 @@ class StoreBenchmark {
   private static final int ROWS_PER_LOAD = 5_000;
   private static final byte[] VALUE = new byte[100];
 
-  private final AtomicLong positions = new AtomicLong();
   private final Histogram snapshots = new ConcurrentHistogram(60_000_000, 2);
   private final Histogram reads = new ConcurrentHistogram(60_000_000, 2);
   private final Histogram commits = new ConcurrentHistogram(60_000_000, 2);
-  private long attempt;
 
   private record Client(Env env, StoreClient store) {}
 
@@ -56,7 +51,7 @@ class StoreBenchmark {
   void inMemory() {
     var store = new MemoryStore();
     time("load", () -> load(store).join());
-    Snapshot snapshot = store.snapshot(null).join();
+    Snapshot snapshot = store.snapshot().join();
     time("digests", () -> store.digests(snapshot).join());
     var random = new SplittableRandom(1);
     time(
@@ -84,10 +79,9 @@ class StoreBenchmark {
       StoreClient store = clients.getFirst().store();
       on(env, () -> store.reset(Long.MAX_VALUE));
       time("load", () -> on(env, () -> load(store)));
-      Snapshot loaded = on(env, () -> store.snapshot(null));
+      Snapshot loaded = on(env, () -> store.snapshot());
       time("digests", () -> on(env, () -> store.digests(loaded)));
       env.execute(() -> store.release(loaded));
-      attempt = on(env, () -> store.beginAttempt("benchmark", true, ""));
       drive("warm-up", clients, 100, 5);
       drive("1 session", clients.subList(0, 1), 1, 5);
       drive("100 sessions", clients, 50, 10);
@@ -132,9 +126,8 @@ class StoreBenchmark {
     var running = new ArrayList<CompletableFuture<Done>>();
     for (int second = 0; second < seconds; second++) {
       long end = System.nanoTime() + 1_000_000_000L;
-      long settled = positions.get();
       for (Client client : clients) {
-        var random = new SplittableRandom(settled + running.size());
+        var random = new SplittableRandom(running.size());
         Supplier<CompletableFuture<Boolean>> step =
             () -> transaction(client.store(), random).thenApply(_ -> System.nanoTime() < end);
         List<Integer> sessions = IntStream.range(0, sessionsEach).boxed().toList();
@@ -145,8 +138,6 @@ class StoreBenchmark {
                     client.env()));
       }
       running.forEach(CompletableFuture::join);
-      Client first = clients.getFirst();
-      TestHosts.on(first.env(), () -> first.store().forgetBelow(attempt, settled));
     }
     System.out.printf(
         "%s: %,d requests/s; snapshot %s; read %s; commit %s%n",
@@ -159,7 +150,7 @@ class StoreBenchmark {
 
   /** Three reads, and for one transaction in three a commit of two rows: a tenth of requests. */
   private CompletableFuture<?> transaction(Storage store, SplittableRandom random) {
-    return timed(snapshots, () -> store.snapshot(ticket()))
+    return timed(snapshots, () -> store.snapshot())
         .thenCompose(
             snapshot ->
                 timed(reads, () -> read(store, snapshot, random))
@@ -169,24 +160,18 @@ class StoreBenchmark {
                         _ ->
                             random.nextInt(3) > 0
                                 ? completedFuture(null)
-                                : timed(
-                                    commits,
-                                    () -> store.commit(snapshot, writes(random), ticket())))
+                                : timed(commits, () -> store.commit(snapshot, writes(random))))
                     .thenRun(() -> store.release(snapshot)));
   }
 
   private static CompletableFuture<?> plainCommit(Storage store) {
     var random = new SplittableRandom(1);
     return store
-        .snapshot(null)
+        .snapshot()
         .thenCompose(
             snapshot ->
                 read(store, snapshot, random)
-                    .thenCompose(_ -> store.commit(snapshot, writes(random), null)));
-  }
-
-  private Ticket ticket() {
-    return new Ticket(attempt, positions.incrementAndGet());
+                    .thenCompose(_ -> store.commit(snapshot, writes(random))));
   }
 
   private static CompletableFuture<List<byte[]>> read(

@@ -82,9 +82,9 @@ class StoreIT {
     return on(
         env,
         () ->
-            into.snapshot(null)
-                .thenCompose(snapshot -> into.commit(snapshot, writes, null))
-                .thenCompose(_ -> into.snapshot(null))
+            into.snapshot()
+                .thenCompose(snapshot -> into.commit(snapshot, writes))
+                .thenCompose(_ -> into.snapshot())
                 .thenCompose(into::digests));
   }
 }

@@ -12,11 +12,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import reprise.runtime.Env;
 import reprise.sim.HeapWatch;
 import reprise.sim.Machine;
 import reprise.sim.Simulation;
 import reprise.store.kv.Snapshot;
 import reprise.store.kv.SnapshotTooOld;
+import reprise.store.kv.StoreFull;
 import reprise.store.kv.WriteSet;
 import reprise.store.kv.WriteSet.Change;
 import reprise.store.kv.WriteSet.Scope;
@@ -75,18 +77,35 @@ class StoreMemoryTest {
   }
 
   @Test
+  void aGatewaysCacheDoesNotOutliveASnapshotThatGaveWay() {
+    restartWithSmallHeaps();
+    Env env = sim.client("caching");
+    var caching = new CachingClient(env, store.client(env, "caching"));
+    Snapshot open = sim.await(caching.snapshot());
+    assertThat(sim.await(caching.scanIntegers(open, "other", key(0), key(2), 10))).isEmpty();
+    assertThat(caching.get(open, "other", List.of(key(0)))).as("a cached read").isCompleted();
+    commitEach(WRITES, StoreMemoryTest::update);
+    sim.runFor(Duration.ofSeconds(1));
+    assertTooOld(caching.get(open, "other", List.of(key(0))));
+    Snapshot fresh = sim.await(caching.snapshot());
+    assertTooOld(caching.scanIntegers(open, "other", key(0), key(2), 10));
+    sim.await(caching.get(fresh, "other", List.of(key(0))));
+    assertThat(caching.get(fresh, "other", List.of(key(0)))).as("a cached read").isCompleted();
+  }
+
+  @Test
   void insertsAloneAndOneLargeCommitEndNoSnapshot() {
     restartWithSmallHeaps();
-    Snapshot empty = sim.await(client.snapshot(null));
+    Snapshot empty = sim.await(client.snapshot());
     commitEach(60, i -> put("t", i, row(i)));
-    Snapshot filled = sim.await(client.snapshot(null));
+    Snapshot filled = sim.await(client.snapshot());
     List<Change> all =
         IntStream.range(0, 60).mapToObj(i -> new Change(key(i), text(row(0)))).toList();
     commitEach(1, _ -> rows(Scope.ROWS, all));
     sim.runFor(Duration.ofSeconds(1));
     assertThat(sim.await(client.scan(empty, "t", key(0), null, 100))).isEmpty();
     assertThat(sim.await(client.get(filled, "t", List.of(key(7))))).containsExactly(text(row(7)));
-    assertThat(sim.await(client.commit(empty, put("u", 1, "x"), null)).committed()).isTrue();
+    assertThat(sim.await(client.commit(empty, put("u", 1, "x"))).committed()).isTrue();
   }
 
   @Test
@@ -121,13 +140,58 @@ class StoreMemoryTest {
     assertTooOld(client.digests(base));
   }
 
+  @Test
+  void aFullStoreRefusesJustTheCommitsThatGrowIt() {
+    restartWithSmallHeaps();
+    int rows = 0;
+    for (; fits(put("t", rows, row(0))); rows++) {
+      assertThat(rows).isLessThan(WRITES);
+    }
+    // The keys share a partition, which may take two fifths of the heap before its slack.
+    assertThat(rows).isEqualTo(HEAP_BYTES / 5 * 2 / (30 + 8 + row(0).length()));
+    store.sequencer().restart();
+    assertThat(fits(put("t", rows, row(0)))).as("an insert after an election").isFalse();
+    assertThat(fits(put("t", 0, row(0) + row(0)))).as("a longer row").isFalse();
+    assertThat(fits(put("t", 0, row(1)))).as("a row of the same size").isTrue();
+    assertThat(fits(rows(Scope.ROWS, List.of(new Change(key(1), null))))).isTrue();
+    assertThat(fits(put("t", rows, row(0)))).as("an insert after a delete").isTrue();
+    assertThat(fits(rows(Scope.CLEAR, List.of(new Change(key(0), text(row(0))))))).isTrue();
+    assertThat(fits(put("t", 1, row(0)))).isTrue();
+  }
+
+  @Test
+  void aRefusedCommitStaysRefusedWhenALateCopyWouldFit() {
+    restartWithSmallHeaps();
+    commitEach(160, i -> put("t", i, row(0)));
+    long snapshot = sim.await(client.snapshot()).timestamp();
+    WriteSet large = put("t", 200, row(0).repeat(10));
+    Runnable send = () -> sim.await(client.sequencer.commit(7, snapshot, large));
+    assertThatThrownBy(send::run).matches(StoreFull::is);
+    commitEach(20, i -> rows(Scope.ROWS, List.of(new Change(key(i), null))));
+    assertThatThrownBy(send::run).matches(StoreFull::is);
+    assertThat(fits(large)).isTrue();
+  }
+
+  private boolean fits(WriteSet writes) {
+    Snapshot snapshot = sim.await(client.snapshot());
+    return sim.await(
+        client
+            .commit(snapshot, writes)
+            .handle(
+                (result, error) -> {
+                  client.release(snapshot);
+                  assertThat(error == null ? result.committed() : StoreFull.is(error)).isTrue();
+                  return error == null;
+                }));
+  }
+
   private void assertSnapshotGivesWay(int commits, IntFunction<WriteSet> writes) {
     restartWithSmallHeaps();
-    Snapshot open = sim.await(client.snapshot(null));
+    Snapshot open = sim.await(client.snapshot());
     commitEach(commits, writes);
     sim.runFor(Duration.ofSeconds(1));
     assertTooOld(client.get(open, "other", List.of(key(0))));
-    assertTooOld(client.commit(open, put("other", 0, "x"), null));
+    assertTooOld(client.commit(open, put("other", 0, "x")));
   }
 
   private void restartWithSmallHeaps() {
@@ -138,8 +202,8 @@ class StoreMemoryTest {
 
   private void commitEach(int commits, IntFunction<WriteSet> writes) {
     for (int i = 0; i < commits; i++) {
-      Snapshot snapshot = sim.await(client.snapshot(null));
-      assertThat(sim.await(client.commit(snapshot, writes.apply(i), null)).committed()).isTrue();
+      Snapshot snapshot = sim.await(client.snapshot());
+      assertThat(sim.await(client.commit(snapshot, writes.apply(i))).committed()).isTrue();
       client.release(snapshot);
       sim.runFor(Duration.ofMillis(2));
     }
@@ -147,7 +211,7 @@ class StoreMemoryTest {
 
   private void assertLastUpdateIsRead() {
     sim.runFor(Duration.ofSeconds(1));
-    Snapshot now = sim.await(client.snapshot(null));
+    Snapshot now = sim.await(client.snapshot());
     assertThat(sim.await(client.get(now, "t", List.of(key((WRITES - 1) % 4)))))
         .containsExactly(text(row(WRITES - 1)));
   }

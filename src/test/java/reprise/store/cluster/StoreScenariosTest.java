@@ -1,5 +1,6 @@
 package reprise.store.cluster;
 
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static reprise.store.kv.Model.key;
@@ -8,6 +9,7 @@ import static reprise.store.kv.Model.text;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -16,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
+import reprise.model.Failure;
 import reprise.runtime.Env;
 import reprise.sim.Machine;
 import reprise.sim.SimDisk;
@@ -58,7 +61,7 @@ class StoreScenariosTest {
     old.pause();
     sim.network().partition(List.of(old, sim.machine("stranded")), others(old));
     long latest = sim.await(write(client, 1, "second")).timestamp();
-    CompletableFuture<Snapshot> asked = stranded.snapshot(null);
+    CompletableFuture<Snapshot> asked = stranded.snapshot();
     old.resume();
     sim.runFor(Duration.ofSeconds(3));
     sim.healAll();
@@ -68,7 +71,7 @@ class StoreScenariosTest {
   @Test
   void aVoterThatForgotAnElectionDoesNotHelpTheOldSequencer() {
     StoreClient stranded = store.client(sim.client("stranded"), "stranded");
-    Snapshot before = sim.await(stranded.snapshot(null));
+    Snapshot before = sim.await(stranded.snapshot());
     Machine old = store.sequencer();
     Machine forgetful = others(old).getFirst();
     SimDisk.Image earlier = forgetful.disk().save();
@@ -80,7 +83,7 @@ class StoreScenariosTest {
     sim.network().isolate(others(old).get(1));
     forgetful.start();
     old.resume();
-    CompletableFuture<CommitResult> rival = stranded.commit(before, put("t", 1, "rival"), null);
+    CompletableFuture<CommitResult> rival = stranded.commit(before, put("t", 1, "rival"));
     sim.runFor(Duration.ofSeconds(3));
     assertThat(rival).isNotDone();
     sim.healAll();
@@ -91,14 +94,14 @@ class StoreScenariosTest {
   @Test
   void aSequencerThatReturnsHasForgottenItsDroppedDecisions() {
     StoreClient stranded = store.client(sim.client("stranded"), "stranded");
-    Snapshot before = sim.await(stranded.snapshot(null));
+    Snapshot before = sim.await(stranded.snapshot());
     Machine old = store.sequencer();
     sim.network().partition(List.of(old, sim.machine("stranded")), others(old));
     sim.network().partition(List.of(old), List.of(sim.machine("gateway")));
-    stranded.commit(before, put("t", 2, "never confirmed"), null);
+    stranded.commit(before, put("t", 2, "never confirmed"));
     sim.runFor(Duration.ofMillis(100));
     sim.machine("stranded").kill();
-    Snapshot rival = sim.await(client.snapshot(null));
+    Snapshot rival = sim.await(client.snapshot());
     sim.await(write(client, 1, "second"));
     sim.network().heal();
     sim.runFor(Duration.ofSeconds(1));
@@ -110,8 +113,8 @@ class StoreScenariosTest {
       current.resume();
       sim.runFor(Duration.ofSeconds(1));
     }
-    assertThat(sim.await(client.commit(rival, put("t", 1, "x"), null)).committed()).isFalse();
-    assertThat(sim.await(client.commit(rival, put("t", 2, "x"), null)).committed()).isTrue();
+    assertThat(sim.await(client.commit(rival, put("t", 1, "x"))).committed()).isFalse();
+    assertThat(sim.await(client.commit(rival, put("t", 2, "x"))).committed()).isTrue();
   }
 
   @Test
@@ -135,9 +138,9 @@ class StoreScenariosTest {
   @Test
   void aSequencerThatALargeCommitStallsIsNotReplacedUnlessItStaysAway() {
     Machine busy = store.sequencer();
-    Snapshot snapshot = sim.await(client.snapshot(null));
+    Snapshot snapshot = sim.await(client.snapshot());
     busy.pause();
-    var large = client.commit(snapshot, put("t", 2, "x".repeat(24 << 20)), null);
+    var large = client.commit(snapshot, put("t", 2, "x".repeat(24 << 20)));
     sim.runFor(Duration.ofMillis(1500));
     assertThat(others(busy).subList(0, 2))
         .noneMatch(voter -> SimStore.shows(voter, "store_sequencer"));
@@ -161,7 +164,7 @@ class StoreScenariosTest {
       fault.accept(store.sequencer());
       var rows =
           write(client, 1, "second")
-              .thenCompose(_ -> client.snapshot(null))
+              .thenCompose(_ -> client.snapshot())
               .thenCompose(snapshot -> client.scan(snapshot, "t", key(0), null, 10));
       assertThat(sim.await(rows, Duration.ofMillis(600))).hasSize(1);
       sim.healAll();
@@ -182,8 +185,40 @@ class StoreScenariosTest {
   }
 
   @Test
+  void aCrowdedSequencerHandsOverAtOnceAndKeepsNoLease() {
+    StoreClient stranded = store.client(sim.client("stranded"), "stranded");
+    sim.await(stranded.identity());
+    Machine old = store.sequencer();
+    long term = old.metric("store_term");
+    old.crowdFor(10);
+    sim.runUntil(() -> others(old).getFirst().metric("store_term") > term, Duration.ofMillis(4300));
+    sim.network().partition(List.of(old, sim.machine("stranded")), others(old));
+    CompletableFuture<Snapshot> asked = stranded.snapshot();
+    long latest = sim.await(write(client, 1, "second"), Duration.ofMillis(300)).timestamp();
+    sim.healAll();
+    assertThat(sim.await(asked).timestamp()).isEqualTo(latest);
+    assertThat(store.sequencer()).isNotEqualTo(old);
+  }
+
+  @Test
+  void aSequencerStaysUnlessItAloneIsCrowdedForLongAndBothOthersAreUp() {
+    Machine sequencer = store.sequencer();
+    long term = sequencer.metric("store_term");
+    Machine follower = others(sequencer).getFirst();
+    sequencer.crowdFor(1);
+    sim.runFor(Duration.ofSeconds(5));
+    follower.crowdFor(12);
+    sim.runFor(Duration.ofSeconds(5));
+    sequencer.crowdFor(15);
+    sim.runFor(Duration.ofSeconds(5));
+    others(sequencer).get(1).kill();
+    sim.runFor(Duration.ofSeconds(10));
+    assertThat(sequencer.metric("store_term")).isEqualTo(term);
+  }
+
+  @Test
   void aPausedShardStallsReadsOnceAndBriefly() {
-    Snapshot snapshot = sim.await(client.snapshot(null));
+    Snapshot snapshot = sim.await(client.snapshot());
     others(store.sequencer()).getFirst().pause();
     sim.await(client.scan(snapshot, "t", key(0), null, 10), Duration.ofMillis(200));
     sim.runFor(Duration.ofSeconds(2));
@@ -206,6 +241,59 @@ class StoreScenariosTest {
     store.voters.getFirst().disk().wipe();
     sim.healAll();
     assertThat(read(9)).isEqualTo(text("%100d".formatted(2999)));
+  }
+
+  @Test
+  void twoEmptyDisksAreNotOutvotedByOneThatIsBehind() {
+    List<Machine> holders = commitOnTwoVoters();
+    sim.machine("gateway").kill();
+    holders.forEach(voter -> voter.disk().wipe());
+    assertNoSequencerAfterHealing();
+
+    // Copying the log that is left accepts the loss.
+    Machine survivor =
+        store.voters.stream().filter(it -> !holders.contains(it)).findAny().orElseThrow();
+    store.machines.forEach(Machine::kill);
+    SimDisk.Image log = survivor.disk().save();
+    var files = new HashMap<>(log.files());
+    assertThat(files.remove("term")).isNotNull();
+    store.voters.forEach(voter -> voter.disk().putBack(new SimDisk.Image(files, log.folders())));
+    sim.healAll();
+    store.awaitHealthy();
+  }
+
+  @Test
+  void twoDamagedLogsAreNotOutvotedByOneThatIsBehind() {
+    List<Machine> holders = commitOnTwoVoters();
+    sim.machine("gateway").kill();
+    holders.forEach(voter -> voter.disk().flipByte(voter.disk().files().getFirst(), 20));
+    assertNoSequencerAfterHealing();
+  }
+
+  @Test
+  void aGatewayKeepsTwoOldDisksFromServing() {
+    var earlier = store.voters.stream().collect(toMap(it -> it, it -> it.disk().save()));
+    commitOnTwoVoters().forEach(voter -> voter.disk().putBack(earlier.get(voter)));
+    sim.healAll();
+    assertThatThrownBy(() -> read(1)).matches(it -> Failure.is(Failure.Kind.UNREACHABLE, it));
+    assertThat(store.sequencer()).isNull();
+  }
+
+  /** Returns the voters that hold the commit. */
+  private List<Machine> commitOnTwoVoters() {
+    Machine behind = others(store.sequencer()).getFirst();
+    behind.kill();
+    sim.await(write(client, 1, "second"));
+    sim.runFor(Duration.ofSeconds(2));
+    List<Machine> holders = others(behind).subList(0, 2);
+    holders.forEach(Machine::kill);
+    return holders;
+  }
+
+  private void assertNoSequencerAfterHealing() {
+    sim.healAll();
+    sim.runFor(Duration.ofSeconds(10));
+    assertThat(store.voters).allMatch(it -> it.metric("store_sequencer") == 0);
   }
 
   @Test
@@ -234,9 +322,9 @@ class StoreScenariosTest {
   @Test
   void onlyAGatewayThatStaysInTouchKeepsItsSnapshot() {
     StoreClient silent = store.client(sim.client("silent"), "silent");
-    Snapshot lost = sim.await(silent.snapshot(null));
+    Snapshot lost = sim.await(silent.snapshot());
     sim.await(write(client, 1, "second"));
-    Snapshot kept = sim.await(client.snapshot(null));
+    Snapshot kept = sim.await(client.snapshot());
     sim.await(write(client, 1, "third"));
     sim.machine("silent").pause();
     sim.runFor(SimStore.CLIENT_TIMEOUT.multipliedBy(3));
@@ -249,10 +337,10 @@ class StoreScenariosTest {
   @Test
   void theRosterHoldsJustTheGatewaysThatWereTold() {
     StoreClient command = store.client(env, "");
-    sim.await(store.client(env, "idle").snapshot(null));
+    sim.await(store.client(env, "idle").snapshot());
     sim.await(command.openWindow("w"));
-    assertThat(sim.await(command.snapshot(null)).window()).isNull();
-    assertThat(sim.await(client.snapshot(null)).window().folder()).isEqualTo("w");
+    assertThat(sim.await(command.snapshot()).window()).isNull();
+    assertThat(sim.await(client.snapshot()).window().folder()).isEqualTo("w");
     store.machines.forEach(Machine::losePower);
     sim.healAll();
     assertThat(sim.await(command.closeWindow("w")).roster()).containsExactly("gateway");
@@ -262,12 +350,12 @@ class StoreScenariosTest {
   void eachGatewayKeepsASeatOfItsOwn() {
     StoreClient later = store.client(env, "a later one");
     sim.await(store.client(env, "").openWindow("w"));
-    assertThat(sim.await(client.snapshot(null)).window().seat()).isZero();
+    assertThat(sim.await(client.snapshot()).window().seat()).isZero();
     assertThat(sim.await(write(later, 2, "second")).window().seat()).isOne();
     store.machines.forEach(Machine::losePower);
     sim.healAll();
-    assertThat(sim.await(store.client(env, "a").snapshot(null)).window().seat()).isEqualTo(2);
-    assertThat(sim.await(later.snapshot(null)).window().seat()).isOne();
+    assertThat(sim.await(store.client(env, "a").snapshot()).window().seat()).isEqualTo(2);
+    assertThat(sim.await(later.snapshot()).window().seat()).isOne();
     assertThat(sim.await(write(client, 3, "third")).window().seat()).isZero();
   }
 
@@ -276,7 +364,7 @@ class StoreScenariosTest {
     List<Row> rows =
         LongStream.range(0, 12_000).mapToObj(i -> new Row(key(i), new byte[300])).toList();
     sim.await(client.load(RowPack.of("big", rows), 0));
-    Snapshot snapshot = sim.await(client.snapshot(null));
+    Snapshot snapshot = sim.await(client.snapshot());
     assertThat(Model.show(sim.await(client.scan(snapshot, "big", key(5), null, 11_000))))
         .isEqualTo(Model.show(rows.subList(5, 11_005)));
   }
@@ -284,25 +372,27 @@ class StoreScenariosTest {
   @Test
   void aTrialLosesWithoutASyncOnlyToASafeWinnerAndLosesAgainAfterACrash() {
     long attempt = sim.await(client.beginAttempt("run", true, ""));
-    Snapshot early = sim.await(client.snapshot(new Ticket(attempt, 1)));
+    var loop = new ReplayLoop(store, attempt);
+    Snapshot early = sim.await(loop.snapshot(new Ticket(attempt, 1)));
     WriteSet writes = put("t", 1, "second");
     store.voters.forEach(voter -> voter.disk().setDelay(Duration.ofMillis(200)));
-    var winner = client.commit(early, writes, new Ticket(attempt, 2));
-    var beforeWinner = client.commit(early, writes, new Ticket(attempt, 3, true));
+    var winner = loop.commit(early, writes, new Ticket(attempt, 2));
+    var beforeWinner = loop.commit(early, writes, new Ticket(attempt, 3, true));
     assertThat(sim.await(beforeWinner).committed()).isFalse();
     assertThat(read(1)).isEqualTo(text("second"));
     assertThat(sim.await(winner).committed()).isTrue();
 
     long asked = env.nanoTime();
-    var afterWinner = client.commit(early, writes, new Ticket(attempt, 4, true));
+    var afterWinner = loop.commit(early, writes, new Ticket(attempt, 4, true));
     assertThat(sim.await(afterWinner).committed()).isFalse();
     assertThat(env.nanoTime() - asked).isLessThan(Duration.ofMillis(100).toNanos());
 
     store.machines.forEach(Machine::losePower);
     sim.healAll();
     long next = sim.await(client.beginAttempt("run", false, ""));
-    assertThat(sim.await(client.snapshot(new Ticket(next, 1)))).isEqualTo(early);
-    assertThat(sim.await(client.commit(early, writes, new Ticket(next, 4, true))).committed())
+    loop = new ReplayLoop(store, next);
+    assertThat(sim.await(loop.snapshot(new Ticket(next, 1)))).isEqualTo(early);
+    assertThat(sim.await(loop.commit(early, writes, new Ticket(next, 4, true))).committed())
         .isFalse();
   }
 
@@ -313,16 +403,15 @@ class StoreScenariosTest {
   }
 
   private static CompletableFuture<CommitResult> write(StoreClient by, long key, String value) {
-    return by.snapshot(null)
+    return by.snapshot()
         .thenCompose(
             snapshot ->
-                by.commit(snapshot, put("t", key, value), null)
+                by.commit(snapshot, put("t", key, value))
                     .whenComplete((_, _) -> by.release(snapshot)));
   }
 
   private byte[] read(long key) {
-    return sim.await(
-            client.snapshot(null).thenCompose(it -> client.get(it, "t", List.of(key(key)))))
+    return sim.await(client.snapshot().thenCompose(it -> client.get(it, "t", List.of(key(key)))))
         .getFirst();
   }
 }

@@ -101,8 +101,6 @@ class StrandedSequencerTest {
   }
 
   private CompletableFuture<CommitResult> write() {
-    return client
-        .snapshot(null)
-        .thenCompose(it -> client.commit(it, put("t", ++lastKey, ""), null));
+    return client.snapshot().thenCompose(it -> client.commit(it, put("t", ++lastKey, "")));
   }
 }

@@ -14,12 +14,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import reprise.model.Failure;
 import reprise.sim.Machine;
+import reprise.store.kv.FaultInjector;
 import reprise.store.kv.MemoryStore;
 import reprise.store.kv.Model;
+import reprise.store.kv.ReplayStorage;
 import reprise.store.kv.Row;
 import reprise.store.kv.RowPack;
 import reprise.store.kv.Snapshot;
-import reprise.store.kv.Storage;
 import reprise.store.kv.StoreAdmin;
 import reprise.store.kv.Ticket;
 
@@ -48,6 +49,7 @@ class TicketsUnderFaultsTest {
     var havoc = new Havoc(store);
     long calmAttempt = restoreAndBegin(calm, fault);
     long attempt = restoreAndBegin(cluster, fault);
+    var loop = new ReplayLoop(store, attempt);
     var expected = new ArrayList<List<String>>();
     int mark = 0;
     boolean restarted = false;
@@ -56,7 +58,7 @@ class TicketsUnderFaultsTest {
         expected.add(round(calm, calmAttempt, round));
       }
       try {
-        assertThat(round(cluster, attempt, round)).isEqualTo(expected.get(round));
+        assertThat(round(loop, attempt, round)).isEqualTo(expected.get(round));
         store.sim.runFor(Duration.ofMillis(store.sim.random().nextInt(60)));
         if (store.sim.random().nextInt(30) == 0) {
           mark = round;
@@ -72,12 +74,14 @@ class TicketsUnderFaultsTest {
       } catch (CompletionException ended) {
         assertThat(Failure.describe(ended)).contains("is over");
         attempt = await(cluster.beginAttempt("run", false, fault));
+        loop.close();
+        loop = new ReplayLoop(store, attempt);
         round = mark - 1;
       }
     }
     assertThat(await(cluster.endRun("run", attempt))).isZero();
-    assertThat(await(cluster.snapshot(null).thenCompose(cluster::digests)))
-        .isEqualTo(await(calm.snapshot(null).thenCompose(calm::digests)));
+    assertThat(await(cluster.snapshot().thenCompose(cluster::digests)))
+        .isEqualTo(await(calm.snapshot().thenCompose(calm::digests)));
   }
 
   private long restoreAndBegin(StoreAdmin admin, String fault) {
@@ -90,7 +94,8 @@ class TicketsUnderFaultsTest {
   }
 
   /** Each session begins, reads and commits, in an order drawn from the round's number. */
-  private List<String> round(Storage storage, long attempt, int round) {
+  private List<String> round(ReplayStorage storage, long attempt, int round) {
+    var rows = new FaultInjector(storage);
     var random = new Random(seed * 1_000_003 + round);
     var turns = new ArrayList<Integer>();
     for (int i = 0; i < 3 * SESSIONS; i++) {
@@ -110,8 +115,8 @@ class TicketsUnderFaultsTest {
           case 1 -> {
             String table = Model.randomTable(random);
             byte[] key = Model.randomKey(random, KEYS);
-            answers.add(Model.show(await(storage.get(snapshot, table, List.of(key))).getFirst()));
-            answers.addAll(Model.show(await(storage.scan(snapshot, table, key, null, 5))));
+            answers.add(Model.show(await(rows.get(snapshot, table, List.of(key))).getFirst()));
+            answers.addAll(Model.show(await(rows.scan(snapshot, table, key, null, 5))));
           }
           default -> {
             var writes = Model.randomWrites(random, KEYS, 200);

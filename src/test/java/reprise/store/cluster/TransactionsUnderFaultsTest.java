@@ -71,7 +71,7 @@ class TransactionsUnderFaultsTest {
 
     store.machines.forEach(Machine::losePower);
     store.sim.healAll();
-    Snapshot last = store.sim.await(admin.snapshot(null), Duration.ofSeconds(10));
+    Snapshot last = store.sim.await(admin.snapshot(), Duration.ofSeconds(10));
     store.sim.await(readAll(admin, last));
     var digests = store.sim.await(admin.digests(last));
 
@@ -86,7 +86,7 @@ class TransactionsUnderFaultsTest {
       copy.load(RowPack.of(table, model.scan(last.timestamp(), table, new byte[0], null, 1000)), 0)
           .join();
     }
-    assertThat(digests).isEqualTo(copy.digests(copy.snapshot(null).join()).join());
+    assertThat(digests).isEqualTo(copy.digests(copy.snapshot().join()).join());
   }
 
   private CompletableFuture<Done> untilHealed(
@@ -110,7 +110,7 @@ class TransactionsUnderFaultsTest {
     }
     long knownBefore = known;
     return client
-        .snapshot(null)
+        .snapshot()
         .thenCompose(
             snapshot -> {
               assertThat(snapshot.timestamp()).isGreaterThanOrEqualTo(knownBefore);
@@ -171,7 +171,7 @@ class TransactionsUnderFaultsTest {
   private CompletableFuture<Void> commit(StoreClient client, Snapshot snapshot, String gateway) {
     WriteSet writes = Model.randomWrites(random, KEYS, 200);
     return client
-        .commit(snapshot, writes, null)
+        .commit(snapshot, writes)
         .thenAccept(
             result -> {
               told(gateway, result.timestamp(), result.window());

@@ -2,7 +2,9 @@ package reprise.store.kv;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import reprise.model.ByteReader;
@@ -29,6 +31,30 @@ class ConflictsTest {
       assertThat(conflicts.loses(2, writes(IntStream.of(2)))).isFalse();
       conflicts.forgetUpTo(2);
       assertThat(conflicts.loses(2, writes(IntStream.of(4)))).isTrue();
+    }
+  }
+
+  @Test
+  void conflictsStayExactWhileRowsAreForgottenAndCheckpointed() {
+    var random = new SplittableRandom(1);
+    var conflicts = new Conflicts();
+    var lastWrites = new HashMap<Integer, Long>();
+    long forgotten = 0;
+    for (long now = 1; now <= 200_000; now++) {
+      int key = random.nextInt(random.nextBoolean() ? 300 : 50_000);
+      long snapshot = random.nextLong(forgotten, now);
+      assertThat(conflicts.loses(snapshot, writes(IntStream.of(key))))
+          .isEqualTo(lastWrites.getOrDefault(key, 0L) > snapshot);
+      conflicts.add(committed(now, writes(IntStream.of(key))));
+      lastWrites.put(key, now);
+      if (now % 9_000 == 0) {
+        forgotten = random.nextInt(4) == 0 ? now : snapshot;
+        conflicts.forgetUpTo(forgotten);
+      } else if (now % 31_000 == 0) {
+        var checkpoint = new ByteWriter();
+        conflicts.write(checkpoint);
+        conflicts = Conflicts.read(new ByteReader(checkpoint.toArray()));
+      }
     }
   }
 

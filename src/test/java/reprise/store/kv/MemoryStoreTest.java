@@ -29,7 +29,7 @@ class MemoryStoreTest {
     long latest = 1;
     for (int step = 0; step < 30_000; step++) {
       while (open.size() < 8) {
-        open.add(store.snapshot(null).join());
+        open.add(store.snapshot().join());
       }
       Snapshot snapshot = open.remove(random.nextInt(300) == 0 ? 0 : random.nextInt(1, 8));
       long at = snapshot.timestamp();
@@ -47,7 +47,7 @@ class MemoryStoreTest {
             .isEqualTo(digestOf(table, model.scan(at, table, new byte[0], null, keys * 100)));
       }
       WriteSet writes = Model.randomWrites(random, keys, 4000);
-      CommitResult result = store.commit(snapshot, writes, null).join();
+      CommitResult result = store.commit(snapshot, writes).join();
       assertThat(result.committed()).isEqualTo(!model.conflicts(at, latest, writes));
       if (result.committed()) {
         model.commit(++latest, writes);
@@ -61,16 +61,16 @@ class MemoryStoreTest {
   private static TableDigests.Digest digestOf(String table, List<Row> rows) {
     var fresh = new MemoryStore();
     fresh.load(RowPack.of(table, rows), 0).join();
-    return fresh.digests(fresh.snapshot(null).join()).join().tables().get(table);
+    return fresh.digests(fresh.snapshot().join()).join().tables().get(table);
   }
 
   @Test
   void aReleasedSnapshotFailsOnceItsVersionsAreGone() {
-    Snapshot old = store.snapshot(null).join();
+    Snapshot old = store.snapshot().join();
     store.release(old);
     churn();
     assertFails(store.get(old, "t", List.of(key(1))), Failure.Kind.FAILED, "too old");
-    assertFails(store.commit(old, put("t", 2, "x"), null), Failure.Kind.FAILED, "too old");
+    assertFails(store.commit(old, put("t", 2, "x")), Failure.Kind.FAILED, "too old");
   }
 
   @Test
@@ -129,16 +129,16 @@ class MemoryStoreTest {
     store.beginAttempt("run", true, "").join();
     List<Row> late = List.of(new Row(key(1), text("base")));
     assertFails(store.load(RowPack.of("t", late), 0), Failure.Kind.FAILED, "has begun");
-    assertThat(store.digests(store.snapshot(null).join()).join().tables()).doesNotContainKey("t");
+    assertThat(store.digests(store.snapshot().join()).join().tables()).doesNotContainKey("t");
   }
 
   @Test
   void theSchemaTimestampFollowsTheCatalogAndIsNeverUsedAgain() {
     long created = commit(put(Storage.CATALOG, 1, "table")).timestamp();
     churn();
-    assertThat(store.snapshot(null).join().schemaTimestamp()).isEqualTo(created);
+    assertThat(store.snapshot().join().schemaTimestamp()).isEqualTo(created);
     store.reset(Long.MAX_VALUE).join();
-    assertThat(store.snapshot(null).join().schemaTimestamp()).isGreaterThan(created);
+    assertThat(store.snapshot().join().schemaTimestamp()).isGreaterThan(created);
   }
 
   @Test
@@ -152,10 +152,10 @@ class MemoryStoreTest {
         .load(
             RowPack.of("t", List.of(new Row(key(2), text("two")), new Row(key(1), text("one")))), 0)
         .join();
-    var digests = loaded.digests(loaded.snapshot(null).join()).join();
-    assertThat(store.digests(store.snapshot(null).join()).join()).isEqualTo(digests);
+    var digests = loaded.digests(loaded.snapshot().join()).join();
+    assertThat(store.digests(store.snapshot().join()).join()).isEqualTo(digests);
     commit(put("t", 2, "Two"));
-    assertThat(store.digests(store.snapshot(null).join()).join().differences(digests))
+    assertThat(store.digests(store.snapshot().join()).join().differences(digests))
         .containsExactly("t");
   }
 
@@ -174,7 +174,9 @@ class MemoryStoreTest {
     for (int i = 0; i < 1000; i++) {
       Snapshot snapshot = store.snapshot(new Ticket(attempt, 2L * i)).join();
       int row = i % counts.length;
-      wrong += show(read(snapshot, row)).equals(show(key(counts[row]))) ? 0 : 1;
+      byte[] value =
+          new FaultInjector(store).get(snapshot, "t", List.of(key(row))).join().getFirst();
+      wrong += show(value).equals(show(key(counts[row]))) ? 0 : 1;
       var change = new WriteSet.Change(key(row), key(++counts[row]));
       var writes = new WriteSet.TableWrites("t", WriteSet.Scope.ROWS, List.of(change));
       store.commit(snapshot, new WriteSet(List.of(writes)), new Ticket(attempt, 2L * i + 1)).join();
@@ -192,8 +194,8 @@ class MemoryStoreTest {
   }
 
   private CommitResult commit(WriteSet writes) {
-    Snapshot snapshot = store.snapshot(null).join();
-    CommitResult result = store.commit(snapshot, writes, null).join();
+    Snapshot snapshot = store.snapshot().join();
+    CommitResult result = store.commit(snapshot, writes).join();
     store.release(snapshot);
     return result;
   }

@@ -10,12 +10,13 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * One thread applies a log while others read, reserve and fill, as a replay's loops do. Whatever
- * the cache holds must be what a plain model has at that snapshot.
+ * One thread applies a log while others read and fill, as a replay's loops do. Whatever the cache
+ * holds must be what a plain model has at that snapshot.
  */
 @SuppressWarnings("ThreadPriorityCheck") // Yielding only saves time.
 class RowCacheTest {
@@ -33,7 +34,14 @@ class RowCacheTest {
   private int spread;
 
   @ParameterizedTest
-  @CsvSource({"1, 4, 100000", "2, 30, 2000", "3, 30, 20000", "4, 300, 50000", "5, 300, 5000000"})
+  @CsvSource({
+    "1, 4, 100000",
+    "2, 30, 2000",
+    "3, 30, 20000",
+    "4, 300, 50000",
+    "5, 300, 5000000",
+    "6, 300, 50000000"
+  })
   void whatItHoldsIsExact(long seed, int spread, long budget) throws Exception {
     this.spread = spread;
     cache = new RowCache(0, budget);
@@ -56,9 +64,34 @@ class RowCacheTest {
     assertThat(hits).isGreaterThan(COMMITS / 10);
     cache.committedThrough(COMMITS);
     for (int i = 0; i < 100; i++) {
-      cache.table("other").reserve(Model.key(i), new RowCache.Fill());
+      cache.table("other").fill(Model.key(i), COMMITS, new RowCache.Fetched(0, null));
     }
     assertThat(cache.bytes()).isBetween(1L, budget);
+  }
+
+  @Test
+  void aRowInUseOutlastsTheOthers() {
+    RowCache.Table table = new RowCache(0, 100_000).table("orders");
+    var row = new RowCache.Fetched(0, new byte[100]);
+    for (int key = 0; key < 10_000; key++) {
+      table.fill(Model.key(key), 0, row);
+      assertThat(table.read(Model.key(0), 0)).isEqualTo(row.value());
+    }
+    assertThat(RowCache.isHeld(table.read(Model.key(1), 0))).isFalse();
+  }
+
+  @Test
+  void aFillThatAnEvictedWriteOvertookIsRefused() {
+    cache = new RowCache(0, 100_000);
+    for (int at = 1; at <= 10_000; at++) {
+      cache.apply(
+          new LogRecord.Committed(at, 0, LogRecord.NO_TICKET, Model.put("orders", at, "new")));
+    }
+    RowCache.Table table = cache.table("orders");
+    table.fill(Model.key(1), 0, new RowCache.Fetched(0, Model.text("old")));
+    assertThat(RowCache.isHeld(table.read(Model.key(1), 10_000))).isFalse();
+    table.fill(Model.key(1), 10_000, new RowCache.Fetched(1, Model.text("new")));
+    assertThat(table.read(Model.key(1), 10_000)).isEqualTo(Model.text("new"));
   }
 
   private void drawLog(SplittableRandom random) {
@@ -104,15 +137,15 @@ class RowCacheTest {
       byte[] key = Model.randomKey(random, spread);
       RowCache.Table table = cache.table(name);
       byte[] value = table.read(key, snapshot);
-      var reservation = new RowCache.Fill();
       if (RowCache.isHeld(value)) {
         hits++;
         assertThat(value).isEqualTo(model.get(snapshot, name, key));
-      } else if (table.reserve(key, reservation)) {
+      } else if (!cache.keep(table.hash(key))) {
         toSend.add(
             () -> {
-              RowCache.Fetched fetched = fetch(table.fillTimestamp(), name, key);
-              toFill.add(() -> table.fill(key, reservation, fetched));
+              long at = table.fillTimestamp();
+              RowCache.Fetched fetched = fetch(at, name, key);
+              toFill.add(() -> table.fill(key, at, fetched));
             });
       }
       for (var due : List.of(toSend, toFill)) {

@@ -69,6 +69,27 @@ class EngineTest {
   }
 
   @Test
+  void statementsOfOneFormKeepToTheirOwnTables() {
+    store.inline = false;
+    for (String table : List.of("t1", "t2", "t3")) {
+      String type = table.equals("t3") ? "text" : "int";
+      store.rows("create table " + table + " (id int primary key, v " + type + " not null)");
+      store.rows("insert into " + table + " values (1, '07'), (2, '08'), (3, '09')");
+      store.rows("update " + table + " set v = '05' where id = 2");
+      store.rows("delete from " + table + " where id = 3");
+      assertThat(store.rows("select v from " + table))
+          .isEqualTo(table.equals("t3") ? List.of("07", "05") : List.of("7", "5"));
+      assertThat(store.reads).extracting(read -> read.table()).containsExactly(table);
+      assertThat(store.rows("select '" + table + "' from " + table + " limit 1"))
+          .containsExactly(table);
+      store.run(Query.of("insert into " + table + " values (1, '1')"));
+      assertThat(store.message).contains(table + "_pkey");
+      assertThat(store.run(Query.of("select T1.v from " + table)).failed())
+          .isEqualTo(!table.equals("t1"));
+    }
+  }
+
+  @Test
   void aRowIsFetchedOnce() {
     load(100);
     store.begin();

@@ -70,7 +70,7 @@ class StoreSession implements Inputs {
   }
 
   void begin() {
-    snapshot = storage.snapshot(null).join();
+    snapshot = storage.snapshot().join();
     transaction = engine.begin(snapshot);
   }
 
@@ -78,8 +78,7 @@ class StoreSession implements Inputs {
   List<Touch> commit() {
     List<Touch> writes = transaction.writes();
     if (transaction.hasWrites()) {
-      assertThat(storage.commit(snapshot, transaction.writeSet(), null).join().committed())
-          .isTrue();
+      assertThat(storage.commit(snapshot, transaction.writeSet()).join().committed()).isTrue();
     }
     rollback();
     return writes;

@@ -10,5 +10,6 @@ TABLE log
 CREATE OR REPLACE FUNCTION twice(n int) RETURNS int LANGUAGE sql AS 'SELECT 2 * n';
 CREATE INDEX back ON t (id DESC); CLUSTER t USING back
 \expect inconclusive
+\counts mismatches=3
 \says
 a row that production may have skipped

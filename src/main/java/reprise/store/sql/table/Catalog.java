@@ -86,7 +86,8 @@ public final class Catalog {
         .thenCompose(
             page -> {
               for (Row row : page.rows()) {
-                var name = new String(row.key(), UTF_8);
+                // Interned, so that maps by table name seldom compare characters.
+                String name = new String(row.key(), UTF_8).intern();
                 relations.put(name, decode(name, new ByteReader(row.value())));
               }
               byte[] next = page.next();

@@ -45,7 +45,7 @@ public final class Keys {
   public static byte[] extend(byte[] prefix, PgType type, Object value) {
     var out = new ByteWriter(prefix.length + 8).raw(prefix);
     append(type, value, out);
-    return out.toArray();
+    return out.size() == out.array().length ? out.array() : out.toArray();
   }
 
   public static void append(PgType type, Object value, ByteWriter out) {

@@ -2,22 +2,48 @@ package reprise.store.sql.table;
 
 import java.util.concurrent.atomic.AtomicLong;
 import reprise.pgtypes.SqlError;
+import reprise.runtime.Env;
+import reprise.runtime.HeapShare;
 
 /** The heap that the transactions of one node may fill with changes and sorts, together. */
 public final class Memory {
   /** A transaction may always have this much, so that a large one does not stop the small ones. */
   private static final long ALWAYS_BYTES = 16 << 10;
 
+  /** How the error begins that a transaction gets if there is no room. */
+  public static final String NO_ROOM = "out of memory: the node has ";
+
+  /** A replay holds what several gateways held. Only a commit makes the copies that are counted. */
+  private static final int GATEWAYS_IN_A_REPLAY = 3;
+
   private final long limit;
+  private final long limitOfAll;
   private final AtomicLong used = new AtomicLong();
 
   public Memory(long limit) {
-    this.limit = limit;
+    this(limit, limit);
   }
 
-  /** The rest is for messages, the capture's buffer and the collector. */
+  private Memory(long limit, long limitOfAll) {
+    this.limit = limit;
+    this.limitOfAll = limitOfAll;
+  }
+
   public static Memory ofHeap() {
-    return new Memory(Runtime.getRuntime().maxMemory() / 2);
+    return new Memory(HeapShare.TRANSACTIONS.of(Runtime.getRuntime().maxMemory()));
+  }
+
+  /**
+   * A replay's transactions wait in a {@link ReadQueue} long before this. Only the earliest go on,
+   * and get what they got from a gateway with the same heap.
+   */
+  public static Memory ofReplay(Env env) {
+    long gateway = HeapShare.TRANSACTIONS.of(env);
+    return new Memory(gateway, GATEWAYS_IN_A_REPLAY * gateway);
+  }
+
+  public long used() {
+    return used.get();
   }
 
   /** One transaction's part. */
@@ -27,14 +53,12 @@ public final class Memory {
 
     /** Throws if there is no room. The bytes are held even then. */
     public void take(long bytes) {
-      if (closed) {
-        throw new SqlError(SqlError.OUT_OF_MEMORY, "the transaction has ended");
-      }
+      requireOpen();
       held += bytes;
-      if (used.addAndGet(bytes) > limit && held > ALWAYS_BYTES) {
+      if ((used.addAndGet(bytes) > limitOfAll || held > limit) && held > ALWAYS_BYTES) {
         throw new SqlError(
             SqlError.OUT_OF_MEMORY,
-            "out of memory: the node has "
+            NO_ROOM
                 + (limit >> 20)
                 + " MiB for open transactions' changes and sorts. Use smaller transactions, or"
                 + " raise its heap_mib");
@@ -45,6 +69,16 @@ public final class Memory {
       if (!closed && bytes != 0) {
         held -= bytes;
         used.addAndGet(-bytes);
+      }
+    }
+
+    long held() {
+      return held;
+    }
+
+    void requireOpen() {
+      if (closed) {
+        throw new SqlError(SqlError.OUT_OF_MEMORY, "the transaction has ended");
       }
     }
 

@@ -10,8 +10,9 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import reprise.runtime.Futures;
 import reprise.store.kv.Row;
-import reprise.store.kv.Storage;
+import reprise.store.kv.RowSource;
 import reprise.store.kv.WriteSet;
 import reprise.store.kv.WriteSet.Change;
 import reprise.store.kv.WriteSet.Scope;
@@ -19,7 +20,10 @@ import reprise.store.kv.WriteSet.Scope;
 /** One table as a transaction sees it: the snapshot's rows under its own changes. */
 public final class TableView {
   private static final int REMEMBERED_ROWS = 128;
-  private static final int REMEMBERED_ROW_BYTES = 8192;
+  private static final int REMEMBERED_BYTES = 16 << 10;
+
+  /** A range is asked of several partitions, and each may answer with all the rows wanted. */
+  private static final int RANGE_COPIES = 3;
 
   /** Rows in key order, and the key to go on from, or null at the end of the range. */
   public record Page(List<Row> rows, byte @Nullable [] next) {}
@@ -28,20 +32,27 @@ public final class TableView {
   private final String name;
   private final NavigableMap<byte[], Change> changes = new TreeMap<>(Arrays::compareUnsigned);
   private boolean cleared;
+  private boolean written;
   private long bufferedBytes;
 
   /** The snapshot's latest answers, absent rows included, so that no call is made twice. */
   private final List<Change> remembered = new ArrayList<>();
 
   private int rememberedCount;
+  private long rememberedBytes;
+  private final ReadQueue.RowSize rowSize;
 
   TableView(Workspace workspace, String name) {
     this.workspace = workspace;
     this.name = name;
+    rowSize = workspace.reads.rowSize(name);
   }
 
   /** Each key's value, or null where there is no row. It makes at most one call. */
   public CompletableFuture<List<byte @Nullable []>> get(List<byte[]> keys) {
+    if (!cleared && !keys.isEmpty() && !knowsAny(keys)) {
+      return read(keys);
+    }
     List<byte @Nullable []> values = new ArrayList<>(keys.size());
     var missing = new ArrayList<byte[]>(keys.size());
     var places = new int[keys.size()];
@@ -56,17 +67,47 @@ public final class TableView {
     if (missing.isEmpty()) {
       return completedFuture(values);
     }
-    return workspace
-        .storage
-        .get(workspace.snapshot, name, missing)
+    return read(missing)
         .thenApply(
             stored -> {
               for (int i = 0; i < missing.size(); i++) {
                 values.set(places[i], stored.get(i));
-                remember(missing.get(i), stored.get(i));
               }
               return values;
             });
+  }
+
+  private CompletableFuture<List<byte @Nullable []>> read(List<byte[]> keys) {
+    CompletableFuture<List<byte @Nullable []>> reading =
+        workspace.reads.read(
+            workspace,
+            (long) keys.size() * rowSize.bytes,
+            () -> workspace.storage.get(workspace.snapshot, name, keys));
+    if (!Futures.succeeded(reading)) {
+      return reading.thenApply(values -> noted(keys, values));
+    }
+    noted(keys, reading.join());
+    return reading;
+  }
+
+  private List<byte @Nullable []> noted(List<byte[]> keys, List<byte @Nullable []> values) {
+    int largest = 0;
+    for (int i = 0; i < keys.size(); i++) {
+      byte[] value = values.get(i);
+      remember(keys.get(i), value);
+      largest = Math.max(largest, value == null ? 0 : value.length);
+    }
+    rowSize.note(largest);
+    return values;
+  }
+
+  private boolean knowsAny(List<byte[]> keys) {
+    for (int i = 0; i < keys.size(); i++) {
+      if (known(keys.get(i)) != null) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** A key's value now, given what {@link #get} said before the latest changes. */
@@ -84,15 +125,26 @@ public final class TableView {
     if (cleared) {
       return completedFuture(merge(new Page(List.of(), null), from, to, limit));
     }
-    Storage storage = workspace.storage;
-    return (integerKeys
-            ? storage.scanIntegers(workspace.snapshot, name, from, to, limit)
-            : storage.scan(workspace.snapshot, name, from, to, limit))
+    RowSource storage = workspace.storage;
+    return workspace
+        .reads
+        .read(
+            workspace,
+            (long) RANGE_COPIES * limit * rowSize.bytes,
+            () ->
+                integerKeys
+                    ? storage.scanIntegers(workspace.snapshot, name, from, to, limit)
+                    : storage.scan(workspace.snapshot, name, from, to, limit))
         .thenApply(
             rows -> {
-              if (rows.size() <= REMEMBERED_ROWS) {
-                rows.forEach(row -> remember(row.key(), row.value()));
+              int largest = 0;
+              for (Row row : rows) {
+                largest = Math.max(largest, row.value().length);
+                if (rows.size() <= REMEMBERED_ROWS) {
+                  remember(row.key(), row.value());
+                }
               }
+              rowSize.note(largest);
               var page =
                   new Page(rows, rows.size() < limit ? null : Row.keyAfter(rows.getLast().key()));
               return changes.isEmpty() ? page : merge(page, from, to, limit);
@@ -101,6 +153,8 @@ public final class TableView {
 
   /** Writes a row, or deletes it if the value is null. */
   public void put(byte[] key, byte @Nullable [] value) {
+    noteWritten();
+    rowSize.note(value == null ? 0 : value.length);
     var change = new Change(key, value);
     int before = changes.size();
     Change replaced = cleared && value == null ? changes.remove(key) : changes.put(key, change);
@@ -111,11 +165,13 @@ public final class TableView {
 
   /** Removes every row. */
   public void clear() {
+    noteWritten();
     workspace.account(-changes.size(), -bufferedBytes);
     cleared = true;
     changes.clear();
     remembered.clear();
     rememberedCount = 0;
+    rememberedBytes = 0;
 
     bufferedBytes = 0;
   }
@@ -137,6 +193,13 @@ public final class TableView {
         name, cleared ? Scope.CLEAR : Scope.ROWS, new ArrayList<>(changes.values()));
   }
 
+  private void noteWritten() {
+    if (!written) {
+      written = true;
+      workspace.written.add(this);
+    }
+  }
+
   private @Nullable Change known(byte[] key) {
     Change known = changes.isEmpty() ? null : changes.get(key);
     for (int i = remembered.size() - 1; known == null && i >= 0; i--) {
@@ -146,14 +209,18 @@ public final class TableView {
   }
 
   private void remember(byte[] key, byte @Nullable [] value) {
-    if (value != null && value.length > REMEMBERED_ROW_BYTES) {
+    var row = new Change(key, value);
+    int place = rememberedCount % REMEMBERED_ROWS;
+    long growth = weight(row) - (place < remembered.size() ? weight(remembered.get(place)) : 0);
+    if (rememberedBytes + growth > REMEMBERED_BYTES) {
       return;
     }
-    if (rememberedCount < REMEMBERED_ROWS) {
-      remembered.add(new Change(key, value));
+    if (place < remembered.size()) {
+      remembered.set(place, row);
     } else {
-      remembered.set(rememberedCount % REMEMBERED_ROWS, new Change(key, value));
+      remembered.add(row);
     }
+    rememberedBytes += growth;
     rememberedCount++;
   }
 

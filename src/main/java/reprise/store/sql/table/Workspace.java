@@ -1,12 +1,15 @@
 package reprise.store.sql.table;
 
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Touch;
 import reprise.pgtypes.SqlError;
+import reprise.store.kv.RowSource;
 import reprise.store.kv.Snapshot;
 import reprise.store.kv.Storage;
 import reprise.store.kv.WriteSet;
@@ -24,20 +27,53 @@ public final class Workspace {
   /** The bytes themselves, and the buffers that a commit grows and copies to send them. */
   private static final int COPIES = 5;
 
-  public final Memory.Share memory;
-  final Storage storage;
-  final Snapshot snapshot;
-  private final Map<String, TableView> views = new TreeMap<>();
-  private long bufferedBytes;
+  private static final Comparator<WriteSet.TableWrites> BY_NAME =
+      Comparator.comparing(WriteSet.TableWrites::table);
 
-  public Workspace(Storage storage, Snapshot snapshot, Memory pool) {
+  public final Memory.Share memory;
+  final RowSource storage;
+  final Snapshot snapshot;
+  private final Map<String, TableView> views = HashMap.newHashMap(4);
+
+  /** The views that have been written to. */
+  final List<TableView> written = new ArrayList<>();
+
+  private long bufferedBytes;
+  private final LongSupplier position;
+  final ReadQueue reads;
+
+  /** Grows with each transaction that begins. */
+  final long age;
+
+  long waitedNanos;
+
+  /** {@code position} gives the place of its current request among those that wait for memory. */
+  public Workspace(
+      RowSource storage, Snapshot snapshot, Memory pool, ReadQueue reads, LongSupplier position) {
+    this.reads = reads;
+    this.position = position;
+    this.age = reads.nextAge();
     this.memory = pool.new Share();
     this.storage = storage;
     this.snapshot = snapshot;
   }
 
+  /** How long its reads have waited for memory. */
+  public long waitedNanos() {
+    return waitedNanos;
+  }
+
+  long position() {
+    return position.getAsLong();
+  }
+
   public TableView view(String table) {
-    return views.computeIfAbsent(table, _ -> new TableView(this, table));
+    TableView view = views.get(table);
+    if (view == null) {
+      view = new TableView(this, table);
+      views.put(table, view);
+    }
+    return view;
   }
 
   /** Creates, replaces or drops a relation. It is left with no rows. */
@@ -47,7 +83,7 @@ public final class Workspace {
   }
 
   public boolean hasWrites() {
-    for (TableView view : views.values()) {
+    for (TableView view : written) {
       if (view.isChanged()) {
         return true;
       }
@@ -56,12 +92,13 @@ public final class Workspace {
   }
 
   public WriteSet writeSet() {
-    var tables = new ArrayList<WriteSet.TableWrites>(views.size());
-    for (TableView view : views.values()) {
+    var tables = new ArrayList<WriteSet.TableWrites>(written.size());
+    for (TableView view : written) {
       if (view.isChanged()) {
         tables.add(view.writes());
       }
     }
+    tables.sort(BY_NAME);
     return new WriteSet(tables);
   }
 
@@ -88,6 +125,7 @@ public final class Workspace {
   /** Drops the changes. A statement that is still running fails if it needs memory. */
   public void close() {
     views.clear();
+    written.clear();
     memory.close();
   }
 

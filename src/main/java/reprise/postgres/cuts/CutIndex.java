@@ -1,0 +1,155 @@
+package reprise.postgres.cuts;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import reprise.capture.block.Packing;
+import reprise.model.ByteReader;
+import reprise.model.Json;
+import reprise.postgres.server.OffLoop;
+import reprise.vault.Vault;
+
+/**
+ * Tells where a capture can be cut, which commits come before a cut, and what crosses it. It is
+ * stored by the steps' places, some of which stay empty, and answers in request IDs.
+ */
+public final class CutIndex {
+  static final String HEAD = "postgres/cuts/head";
+  private static final long COMMITS_SORTED_AT_ONCE = 2_000_000;
+
+  /** The lowest and the highest place in a part's spans. */
+  record Range(long first, long last) {}
+
+  /** No cut may lie between these two steps, since a session has {@code what}. */
+  public record Pin(long first, long last, String what) {
+    Pin and(Pin other) {
+      boolean longer = last - first > other.last - other.first;
+      return new Pin(
+          Math.min(first, other.first), Math.max(last, other.last), longer ? what : other.what);
+    }
+  }
+
+  /** {@code obstacle} says why the capture cannot be cut at all, or is empty. */
+  record Head(
+      String obstacle,
+      List<Range> spanParts,
+      int changeParts,
+      List<Pin> pins,
+      List<Long> emptyPlaces) {}
+
+  private final OffLoop loop;
+  private final Vault vault;
+  private final String folder;
+  private final Head head;
+
+  private CutIndex(OffLoop loop, Vault vault, String folder, Head head) {
+    this.loop = loop;
+    this.vault = vault;
+    this.folder = folder;
+    this.head = head;
+  }
+
+  /** Empty if the capture has no row changes, or is from an earlier release. */
+  public static Optional<CutIndex> open(OffLoop loop, Vault vault, String folder) {
+    return loop.call(() -> vault.get(folder, HEAD))
+        .map(blob -> new CutIndex(loop, vault, folder, json(blob, Head.class)));
+  }
+
+  static String spansKey(int part) {
+    return "postgres/cuts/spans/%08d".formatted(part);
+  }
+
+  static String changesKey(int part) {
+    return "postgres/cuts/sessions/%08d".formatted(part);
+  }
+
+  public String obstacle() {
+    return head.obstacle;
+  }
+
+  /** The one that forbids a cut before this request. */
+  public Optional<Pin> pinAt(long cut) {
+    return head.pins.stream()
+        .map(it -> new Pin(idOf(it.first), idOf(it.last), it.what))
+        .filter(it -> it.first < cut && cut <= it.last)
+        .findFirst();
+  }
+
+  /** The transactions that are open at a cut. */
+  public List<Span> across(long cut) {
+    return spans(cut, cut).filter(it -> it.crosses(cut)).toList();
+  }
+
+  /** The IDs of those that commit row changes from one cut up to another, in their order. */
+  public LongStream commits(long from, long to) {
+    return LongStream.iterate(from, it -> it < to, it -> it + COMMITS_SORTED_AT_ONCE)
+        .flatMap(
+            low -> {
+              long high = Math.min(to, low + COMMITS_SORTED_AT_ONCE) - 1;
+              return spans(low, high)
+                  .filter(it -> it.xid() != 0 && low <= it.commit() && it.commit() <= high)
+                  .sorted(Comparator.comparingLong(Span::commit))
+                  .mapToLong(Span::xid);
+            });
+  }
+
+  /** For each session that is connected at a cut, what brings a new one to its state. */
+  public Map<Long, List<SessionChange>> sessionsAt(long cut) {
+    var histories = new HashMap<Long, SessionChange.History>();
+    IntStream.range(0, head.changeParts)
+        .mapToObj(part -> json(blob(changesKey(part)), SessionChange[].class))
+        .flatMap(Stream::of)
+        .filter(it -> idOf(it.place()) < cut)
+        .forEachOrdered(
+            it -> {
+              if (it.kind() == SessionChange.Kind.DISCONNECT) {
+                histories.remove(it.session());
+              } else {
+                histories.computeIfAbsent(it.session(), _ -> new SessionChange.History()).add(it);
+              }
+            });
+    var sessions = new HashMap<Long, List<SessionChange>>();
+    histories.forEach((session, history) -> sessions.put(session, List.copyOf(history.inOrder())));
+    return sessions;
+  }
+
+  /** At least those that overlap these requests. */
+  private Stream<Span> spans(long low, long high) {
+    return IntStream.range(0, head.spanParts.size())
+        .filter(part -> idOf(head.spanParts.get(part).first) <= high)
+        .filter(part -> idOf(head.spanParts.get(part).last) >= low)
+        .boxed()
+        .flatMap(part -> spansIn(part).stream());
+  }
+
+  private List<Span> spansIn(int part) {
+    var spans = new ArrayList<Span>();
+    Span span = Span.ORIGIN;
+    for (ByteReader in = Packing.unpack(new ByteReader(blob(spansKey(part)))); in.hasMore(); ) {
+      span = Span.readAfter(span, in);
+      spans.add(span.renumbered(this::idOf));
+    }
+    return spans;
+  }
+
+  private long idOf(long place) {
+    int emptyBefore = -1 - Collections.binarySearch(head.emptyPlaces, place);
+    return place - emptyBefore;
+  }
+
+  private byte[] blob(String key) {
+    return loop.require(vault, folder, key);
+  }
+
+  private static <T> T json(byte[] blob, Class<T> type) {
+    ByteReader in = Packing.unpack(new ByteReader(blob));
+    return Json.MAPPER.readValue(in.raw(in.remaining()), type);
+  }
+}

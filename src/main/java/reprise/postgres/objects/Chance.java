@@ -1,0 +1,233 @@
+package reprise.postgres.objects;
+
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import reprise.postgres.syntax.Code;
+import reprise.postgres.syntax.Command;
+import reprise.postgres.syntax.Command.Locking;
+
+/**
+ * Finds which of the columns that a statement writes depend on chance. Those are <i>open</i>, and a
+ * table's {@link Table#EXISTENCE} is open if chance picks the rows.
+ *
+ * <p>It takes apart the forms that {@link ChanceInWrites} and {@link ChanceInCode} know, and gives
+ * each part to an {@link Analysis} of its own. A part that has any chance in it opens all that it
+ * writes.
+ */
+public final class Chance {
+  /** The doubts whose causes are in the statement's text, or in the code that it reaches. */
+  public static final Set<Doubt> TRACEABLE =
+      EnumSet.of(
+          Doubt.VOLATILE,
+          Doubt.SERVER_STATE,
+          Doubt.MATERIALIZED,
+          Doubt.ARBITRARY,
+          Doubt.SKIPS_LOCKED,
+          Doubt.GENERATED,
+          Doubt.CURRENT_VALUE);
+
+  final Schema schema;
+  final Effects effects;
+  final ChanceInWrites writes = new ChanceInWrites(this);
+  final ChanceInCode code = new ChanceInCode(this);
+
+  /** The open columns of sources that do not hold what their tables store, such as variables. */
+  final Map<Source, Long> inputs = new HashMap<>();
+
+  /** The open columns of subqueries. */
+  final Map<Source, Set<String>> openNames = new HashMap<>();
+
+  private final Map<Table, Long> open;
+  private final Set<Doubt> doubts;
+  private final Set<List<Object>> followed = new HashSet<>();
+
+  private Chance(Schema schema, Effects effects, Set<Doubt> doubts, Map<Table, Long> unknown) {
+    this.schema = schema;
+    this.effects = effects;
+    this.doubts = doubts;
+    open = new HashMap<>(unknown);
+  }
+
+  /**
+   * Each table's open columns.
+   *
+   * @param doubts the execution's, all of them {@link #TRACEABLE}
+   * @param unknown the columns whose generated values were not recorded
+   */
+  static Map<Table, Long> of(
+      Schema schema, Effects effects, Set<Doubt> doubts, Map<Table, Long> unknown) {
+    return DeepStack.call(new Chance(schema, effects, doubts, unknown)::find);
+  }
+
+  /** Whether only the statement's own command writes to a table, and so each row at most once. */
+  static boolean writesOnce(Effects effects, Table table) {
+    List<Effects.Access> writes =
+        effects.accesses.stream().filter(it -> it.table() == table && it.changes() != 0).toList();
+    return writes.size() == 1 && writes.getFirst().own();
+  }
+
+  /** Code may read what the statement has written, so it is followed until no more is opened. */
+  private Map<Table, Long> find() {
+    List<Code.Step> steps = schema.parser.statements(effects.command.text()).steps();
+    boolean chooses = doubts.contains(Doubt.ARBITRARY) || doubts.contains(Doubt.SKIPS_LOCKED);
+    for (Map<Table, Long> before = null; !open.equals(before); ) {
+      before = Map.copyOf(open);
+      followed.clear();
+      for (Effects.Generated value :
+          drawsDiffer() ? effects.generated : Set.<Effects.Generated>of()) {
+        if (value.table() != null) {
+          open(value.table(), value.table().maskOrAll(List.of(value.column())));
+        }
+      }
+      for (Code.Step step : steps) {
+        var scope = new Scope(Scope.Context.CLIENT);
+        if (!(step.command() instanceof Command.Execute(var arguments))) {
+          follow(step.command(), scope, chooses);
+        } else if (isIn(scope, chooses, it -> it.terms.all(arguments, scope))) {
+          openAllWrittenBy(effects);
+        }
+      }
+    }
+    return open;
+  }
+
+  /**
+   * Opens what a command writes, and tells whether chance decides which rows that is.
+   *
+   * @param byChance whether chance decides if it runs, how often, or in which order
+   */
+  boolean follow(Command command, Scope scope, boolean byChance) {
+    if (writes.knows(command)) {
+      return writes.follow(command, scope.inner(), byChance);
+    }
+    if (code.followCall(command, scope, byChance)) {
+      return false;
+    }
+    if (!(command instanceof Command.Query query)) {
+      return isIn(scope, byChance, it -> it.run(command, scope, Locking.NONE));
+    }
+    Scope level = scope.inner();
+    boolean picks = followWith(query.with(), level, byChance);
+    var rest =
+        new Command.Query(
+            new Command.With(false, List.of()),
+            query.body(),
+            query.order(),
+            query.limits(),
+            query.cutsTies(),
+            query.locking());
+    boolean depends = isIn(level, byChance || picks, it -> it.run(rest, level, Locking.NONE));
+    return picks || (depends && !ChanceInCode.isExpression(query));
+  }
+
+  /** Whether there is chance in any of the queries. All that follows such a one may read it. */
+  boolean followWith(Command.With with, Scope scope, boolean byChance) {
+    if (with.recursive()) {
+      return isIn(scope, byChance, it -> it.queries.with(with, scope));
+    }
+    boolean depends = false;
+    for (Command.NamedQuery named : with.queries()) {
+      depends |= follow(named.query(), scope, byChance || depends);
+      var alone = new Command.With(false, List.of(named));
+      depends |= decides(scope, it -> it.queries.with(alone, scope));
+    }
+    return depends;
+  }
+
+  /** Whether a part depends on chance. If so, or if it runs by chance, what it writes is opened. */
+  boolean isIn(Scope scope, boolean byChance, Consumer<Analysis> part) {
+    Effects found = analyse(scope, part);
+    boolean depends = dependsOnChance(found, scope);
+    if (depends || byChance) {
+      openAllWrittenBy(found);
+    }
+    return depends;
+  }
+
+  /** As {@link #isIn}, for a part whose writes are followed by themselves. */
+  boolean decides(Scope scope, Consumer<Analysis> part) {
+    return dependsOnChance(analyse(scope, part), scope);
+  }
+
+  long openIn(Table table) {
+    return open.getOrDefault(table, 0L);
+  }
+
+  void open(Table table, long columns) {
+    if (columns != 0) {
+      open.merge(table, columns, (a, b) -> a | b);
+    }
+  }
+
+  /** False if the same has been followed already in this round, as in recursion. */
+  boolean isNew(Object... key) {
+    return followed.add(List.of(key));
+  }
+
+  private Effects analyse(Scope scope, Consumer<Analysis> part) {
+    for (Source source : sources(scope)) {
+      source.used = 0;
+      source.usedNames.clear();
+    }
+    var analysis = new Analysis(schema);
+    part.accept(analysis);
+    return analysis.effects;
+  }
+
+  private boolean dependsOnChance(Effects part, Scope scope) {
+    boolean nested = scope.context.nested();
+    return !part.doubts.isEmpty()
+        || usesOpenDraws(part)
+        || sources(scope).stream().anyMatch(this::usesOpenName)
+        || sources(scope).stream().anyMatch(it -> (it.used & openIn(it, nested)) != 0)
+        || ((nested || part.manySnapshots)
+            && part.accesses.stream().anyMatch(it -> (it.uses() & openIn(it.table())) != 0));
+  }
+
+  /** The client's own statement does not see what it writes. */
+  private long openIn(Source source, boolean nested) {
+    return inputs.getOrDefault(source, nested && source.table != null ? openIn(source.table) : 0);
+  }
+
+  /** A name that is no column stands for the whole row. */
+  private boolean usesOpenName(Source source) {
+    Set<String> names = openNames.get(source);
+    return names != null
+        && source.usedNames.stream().anyMatch(it -> names.contains(it) || !source.has(it));
+  }
+
+  private boolean usesOpenDraws(Effects part) {
+    boolean asks = !part.asksBeforeDrawing.isEmpty() || !part.asksAfterDrawing.isEmpty();
+    return (asks && (drawsDiffer() || effects.generated.stream().anyMatch(this::isOpen)))
+        || part.generated.stream().anyMatch(this::isOpen);
+  }
+
+  private boolean isOpen(Effects.Generated value) {
+    Table table = value.table();
+    return table == null
+        ? drawsDiffer()
+        : (openIn(table) & table.maskOrAll(List.of(value.column()))) != 0;
+  }
+
+  /** Recorded values go to other rows once chance picks any. */
+  private boolean drawsDiffer() {
+    return doubts.contains(Doubt.GENERATED)
+        || doubts.contains(Doubt.CURRENT_VALUE)
+        || open.values().stream().anyMatch(columns -> (columns & Table.EXISTENCE) != 0);
+  }
+
+  private void openAllWrittenBy(Effects part) {
+    part.accesses.stream()
+        .filter(it -> it.changes() != 0)
+        .forEach(it -> open(it.table(), Table.ALL));
+  }
+
+  private static List<Source> sources(Scope scope) {
+    return scope.levels().stream().flatMap(level -> level.sources.stream()).toList();
+  }
+}

@@ -1,0 +1,276 @@
+package reprise.postgres.objects;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import reprise.postgres.syntax.Command;
+import reprise.postgres.syntax.Command.Change;
+import reprise.postgres.syntax.Command.Insert;
+import reprise.postgres.syntax.Command.Locking;
+import reprise.postgres.syntax.Expr;
+import reprise.postgres.syntax.From;
+import reprise.postgres.text.Tokens;
+
+/** Follows {@link Chance} through an INSERT, an UPDATE or a DELETE, column by column. */
+record ChanceInWrites(Chance chance) {
+  private static final long UUID = 2950;
+
+  boolean knows(Command command) {
+    return switch (command) {
+      case Insert insert -> isPlain(insert.target());
+      case Change change -> change.kind() != Change.Kind.MERGE && isPlain(change.target());
+      default -> false;
+    };
+  }
+
+  /** Returns whether chance picks its rows. */
+  boolean follow(Command command, Scope scope, boolean byChance) {
+    return command instanceof Insert insert
+        ? insert(insert, scope, byChance)
+        : change((Change) command, scope, byChance);
+  }
+
+  private boolean isPlain(From.Relation target) {
+    Table table = chance.schema.table(target.name());
+    return !table.parts.isEmpty() && !table.hasKind("v");
+  }
+
+  private boolean change(Change change, Scope scope, boolean byChance) {
+    boolean picks = chance.followWith(change.with(), scope, byChance) || byChance;
+    picks |=
+        chance.isIn(scope, picks, it -> it.sources.table(change.target(), scope, Locking.NONE));
+    picks |= new ChanceInFrom(chance, scope, picks).follow(change.from(), change.where());
+    Table table = Objects.requireNonNull(scope.sources.getFirst().table);
+    if (picks) {
+      scope.sources.stream().skip(1).forEach(joined -> chance.inputs.put(joined, Table.ALL));
+    }
+    long open = assigned(change.assignments(), table, scope, picks);
+    long stored = scope.context.nested() ? chance.openIn(table) : 0;
+    if (change.kind() == Change.Kind.DELETE) {
+      picks |= write(table, Catalog.Trigger.DELETE, Table.ALL, stored, stored, picks);
+    } else {
+      picks |= update(table, change.assignments(), stored, stored | open, picks);
+    }
+    // Whichever rows the client's one write picks, it gives each the values that production did.
+    boolean alone = !scope.context.nested() && Chance.writesOnce(chance.effects, table);
+    chance.open(table, !picks ? 0 : alone ? Table.EXISTENCE : Table.ALL);
+    returning(change.returning(), scope, picks);
+    return picks;
+  }
+
+  private boolean insert(Insert insert, Scope scope, boolean byChance) {
+    Table table = chance.schema.table(insert.target().name());
+    var insertion = new Insertion(insert, table);
+    boolean picks = byChance && (scope.context.nested() || insertion.isFromQuery());
+    picks |= chance.followWith(insert.with(), scope, byChance);
+    long open = picks ? Table.ALL : 0;
+    Command query = insert.rows();
+    if (query != null && insertion.isFromQuery()) {
+      open |= selected(query, insertion, scope.inner(), picks);
+    }
+    for (List<Expr> row : insertion.rows) {
+      open |= values(row, insertion, scope, picks || byChance);
+    }
+    for (Catalog.Column column : table.filled()) {
+      if (!column.derived() && insertion.mayOmit(column.name())) {
+        open |= filled(table, column, open == Table.ALL);
+      }
+    }
+    picks = (open & Table.EXISTENCE) != 0;
+    picks |= write(table, Catalog.Trigger.INSERT, 0, 0, open, picks || byChance);
+    picks |= conflict(insert, table, scope, picks || byChance);
+    chance.open(table, picks ? Table.ALL : 0);
+    returning(insert.returning(), scope, picks);
+    return picks;
+  }
+
+  /** Returns whether chance decides which rows conflict. New UUIDs are not expected to. */
+  private boolean conflict(Insert insert, Table table, Scope scope, boolean byChance) {
+    boolean picks =
+        chance.isIn(scope, byChance, it -> it.sources.table(insert.target(), scope, Locking.NONE));
+    Source target = scope.sources.getFirst();
+    target.aliases.add("excluded");
+    long stored = chance.openIn(table);
+    chance.inputs.put(target, stored);
+    picks |= chance.isIn(scope, byChance, it -> it.terms.all(insert.conditions(), scope));
+    if (insert.onConflict() != Command.OnConflict.FAIL) {
+      picks |=
+          byChance
+              || (stored & table.identityMask() & ~table.maskWhere(it -> it.type() == UUID)) != 0;
+    }
+    if (insert.onConflict() == Command.OnConflict.UPDATE) {
+      long open = assigned(insert.assignments(), table, scope, picks || byChance);
+      picks |= update(table, insert.assignments(), stored, stored | open, picks || byChance);
+    }
+    return picks;
+  }
+
+  /** The open columns of a query's rows. */
+  private long selected(Command rows, Insertion insertion, Scope scope, boolean byChance) {
+    if (!(rows instanceof Command.Query query
+        && query.body() instanceof Command.Select select
+        && ChanceInFrom.showsEachRow(select))) {
+      return chance.isIn(scope, byChance, it -> it.run(rows, scope, Locking.NONE)) ? Table.ALL : 0;
+    }
+    List<Expr> values = select.targets().stream().map(Command.Target::value).toList();
+    boolean picks = chance.followWith(query.with(), scope, byChance);
+    picks |=
+        new ChanceInFrom(chance, scope, byChance || picks).follow(select.from(), select.where());
+    for (List<Expr> clause : List.of(query.order(), query.limits(), select.distinctOn())) {
+      picks |= chance.isIn(scope, byChance || picks, it -> it.terms.all(clause, scope));
+    }
+    long open = values(values, insertion, scope, byChance || picks);
+    boolean decides = scope.sets != null || !query.limits().isEmpty();
+    return picks || (open != 0 && decides) ? Table.ALL : open;
+  }
+
+  private long values(List<Expr> row, Insertion insertion, Scope scope, boolean byChance) {
+    long open = 0;
+    for (int i = 0; i < row.size(); i++) {
+      // A column that is not known stands for any.
+      String column = i < insertion.columns.size() ? insertion.columns.get(i) : "";
+      open |= value(row.get(i), List.of(column), insertion.table, scope, byChance);
+    }
+    return open;
+  }
+
+  private long assigned(
+      List<Command.Assignment> assignments, Table table, Scope scope, boolean byChance) {
+    long open = 0;
+    for (Command.Assignment assignment : assignments) {
+      var parts = new ArrayList<>(assignment.subscripts());
+      parts.add(assignment.value());
+      for (Expr part : parts) {
+        open |= value(part, assignment.columns(), table, scope, byChance);
+      }
+      for (Catalog.Column column : table.filled()) {
+        if (assignment.value().equals(Expr.DEFAULT)
+            && assignment.columns().contains(column.name())) {
+          open |= filled(table, column, byChance);
+        }
+      }
+    }
+    return open;
+  }
+
+  private long value(Expr value, List<String> columns, Table table, Scope scope, boolean byChance) {
+    ValueType type = table.typeOf(columns.getFirst());
+    Consumer<Analysis> part =
+        it -> {
+          Term term = it.terms.of(value, scope);
+          it.terms.convert(term, type, scope);
+          if (byChance && term.is(ValueType.Trait.QUERY)) {
+            // It may read a WITH query that has the chance in it.
+            it.effects.doubts.add(Doubt.INHERITED);
+          }
+        };
+    return chance.isIn(scope, byChance, part) ? table.maskOrAll(columns) : 0;
+  }
+
+  /** A default that a replay is given production's values for is open only if those are unknown. */
+  private long filled(Table table, Catalog.Column column, boolean byChance) {
+    long mask = table.mask(List.of(column.name()));
+    if (chance.effects.generated.stream()
+        .anyMatch(it -> it.table() == table && it.column().equals(column.name()))) {
+      return chance.openIn(table) & mask;
+    }
+    var scope = new Scope(new Scope.Context(true, null, Set.of()));
+    return chance.isIn(scope, byChance, it -> it.routines.sql("SELECT " + column.fill(), null))
+        ? mask
+        : 0;
+  }
+
+  private void returning(Command.Returning returning, Scope scope, boolean byChance) {
+    returning
+        .targets()
+        .forEach(shown -> chance.isIn(scope, byChance, it -> it.terms.of(shown.value(), scope)));
+  }
+
+  private boolean update(
+      Table table, List<Command.Assignment> assignments, long old, long row, boolean byChance) {
+    long changed =
+        table.maskOrAll(assignments.stream().flatMap(it -> it.columns().stream()).toList())
+            | new Triggers(chance.schema, table).assigned(Catalog.Trigger.UPDATE);
+    boolean picks = write(table, Catalog.Trigger.UPDATE, changed, old, row, byChance);
+    if ((chance.openIn(table) & changed & table.keyMask()) != 0) {
+      // The row under a key may then be another one.
+      chance.open(table, Table.ALL);
+    }
+    return picks;
+  }
+
+  /**
+   * Follows a row through its table's triggers and foreign keys. Returns whether chance decides if
+   * it is written.
+   *
+   * @param changed the columns that it writes, if other rows may refer to it
+   * @param old the open columns of the row that it finds
+   * @param row those of the row that it leaves
+   */
+  private boolean write(
+      Table table, int event, long changed, long old, long row, boolean byChance) {
+    if (!chance.isNew(table, event, changed, old, row, byChance)) {
+      return (chance.openIn(table) & Table.EXISTENCE) != 0;
+    }
+    List<Catalog.Trigger> triggers =
+        table.all(Catalog.Relation::triggers).stream().filter(it -> it.is(event)).toList();
+    List<Catalog.Trigger> before =
+        triggers.stream()
+            .filter(it -> it.is(Catalog.Trigger.BEFORE))
+            .sorted(Comparator.comparing(ChanceInWrites::nameOf))
+            .toList();
+    for (Catalog.Trigger trigger : before) {
+      row |= chance.code.fire(table, trigger, old, row, byChance);
+    }
+    row |= derived(table, row);
+    chance.open(table, row);
+    boolean picks = (row & Table.EXISTENCE) != 0;
+    for (Catalog.Trigger trigger : triggers) {
+      if (!before.contains(trigger)) {
+        chance.code.fire(table, trigger, old, row, byChance || picks);
+      }
+    }
+    for (Table.Child child : changed == 0 ? List.<Table.Child>of() : table.children) {
+      cascade(table, child, event, changed, row, byChance || picks);
+    }
+    return picks;
+  }
+
+  private void cascade(
+      Table parent, Table.Child child, int event, long changed, long row, boolean byChance) {
+    List<String> names = child.key().parentColumns();
+    long referenced = names.isEmpty() ? Table.ALL : parent.maskOrAll(names);
+    if (!child.key().acts() || (changed & referenced) == 0) {
+      return;
+    }
+    Table table = child.table();
+    long key = table.maskOrAll(child.key().columns());
+    long stored = chance.openIn(table);
+    boolean picks = byChance || (row & referenced) != 0 || (stored & key) != 0;
+    picks |= write(table, Catalog.Trigger.UPDATE, key, stored, stored, picks);
+    if (event == Catalog.Trigger.DELETE) {
+      picks |= write(table, event, Table.ALL, stored, stored, picks);
+    }
+    chance.open(table, picks ? Table.ALL : 0);
+  }
+
+  /** Triggers fire in the order of their names. */
+  private static String nameOf(Catalog.Trigger trigger) {
+    Tokens sql = Tokens.of(trigger.definition());
+    return sql.name(sql.find(0, Set.of("trigger")) + 1);
+  }
+
+  /** The generated columns that are computed from open ones. */
+  private static long derived(Table table, long open) {
+    return table.maskWhere(
+        column -> {
+          Tokens sql = Tokens.of(column.derived() ? column.fill() : "");
+          return (table.mask(IntStream.range(0, sql.size()).mapToObj(sql::name).toList()) & open)
+              != 0;
+        });
+  }
+}

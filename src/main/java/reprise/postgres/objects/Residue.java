@@ -1,0 +1,66 @@
+package reprise.postgres.objects;
+
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import reprise.postgres.text.TemporaryRoutine;
+import reprise.postgres.text.Tokens;
+
+/** What a statement may leave in its session, or expect to find there. */
+public record Residue(Footprint footprint) {
+  /** Whether it may take an advisory lock that outlasts its transaction. */
+  public boolean keepsLock() {
+    return footprint.effects.keepsAdvisoryLocks;
+  }
+
+  /** Whether it calls {@code set_config}, and does the same whenever it is run. */
+  public boolean onlySets() {
+    Effects effects = footprint.effects;
+    return effects.command.has("set_config", "(")
+        && footprint.doubts.isEmpty()
+        && effects.accesses.isEmpty()
+        && effects.generated.isEmpty()
+        && !(effects.readsSession() || effects.readsClock || effects.peeksAtSequences)
+        && !(effects.notifies || effects.usesAdvisoryLocks() || effects.manySnapshots);
+  }
+
+  /** The table that it makes, if it is a CREATE TEMPORARY TABLE with an unqualified name. */
+  public Optional<String> temporaryTable() {
+    Tokens sql = footprint.effects.command;
+    int table = sql.find(0, Set.of("table"));
+    int name = table + (sql.is(table + 1, "if", "not", "exists") ? 4 : 1);
+    return sql.is(0, "create")
+            && Definitions.makesTemporary(sql.slice(0, Math.min(table, 3)))
+            && table <= 3
+            && !sql.is(name + 1, ".")
+        ? Optional.of(sql.name(name))
+        : Optional.empty();
+  }
+
+  /** Whether it defines or drops a routine that only its session sees. */
+  public boolean changesTemporaryRoutine() {
+    Tokens sql = footprint.effects.command;
+    return TemporaryVersions.isOne(sql) || TemporaryRoutine.areDroppedBy(sql);
+  }
+
+  /** The sequences whose {@code currval} it may set. An empty name may be any. */
+  public Set<String> drawsFrom() {
+    if (footprint.values.drewKnown.isEmpty()) {
+      return Set.of();
+    }
+    var sequences = new HashSet<>(footprint.values.drewKnown.keySet());
+    sequences.add(CurrentValues.LAST);
+    return sequences;
+  }
+
+  /** Those whose {@code currval} it asks for. */
+  public Set<String> asksFor() {
+    Effects effects = footprint.effects;
+    if (effects.asksAfterDrawing.isEmpty()) {
+      return effects.asksBeforeDrawing;
+    }
+    var sequences = new HashSet<>(effects.asksBeforeDrawing);
+    sequences.addAll(effects.asksAfterDrawing);
+    return sequences;
+  }
+}

@@ -1,0 +1,35 @@
+package reprise.postgres.ordering;
+
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import reprise.postgres.objects.Footprint;
+
+/** Finds the channels on which a replay may send other payloads than production did. */
+final class ChanceChannels {
+  private static final int MAX_CHANNELS = 1000;
+  private static final int MAX_STATEMENTS = 100;
+
+  /** By channel, the texts of the statements in doubt that notify on it. */
+  final Map<String, Set<String>> statements = new TreeMap<>();
+
+  void note(Action action, boolean inDoubt) {
+    Footprint footprint = action.footprint;
+    if (!footprint.effects.notifies() || action.failed() || !action.transaction.committed) {
+      return;
+    }
+    boolean doubted = inDoubt || !footprint.values.unknown.isEmpty();
+    if (!doubted && !footprint.effects.channels.hasChanceInPayload()) {
+      return;
+    }
+    for (String channel : footprint.channels()) {
+      if (statements.size() < MAX_CHANNELS || statements.containsKey(channel)) {
+        Set<String> texts = statements.computeIfAbsent(channel, _ -> new TreeSet<>());
+        if (doubted && texts.size() < MAX_STATEMENTS) {
+          texts.add(action.call.statement.text());
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,233 @@
+package reprise.postgres.ordering;
+
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Call;
+import reprise.model.Request;
+import reprise.postgres.cuts.CutIndexWriter;
+import reprise.postgres.cuts.SessionChange;
+import reprise.postgres.cuts.Span;
+import reprise.postgres.objects.Catalog;
+import reprise.postgres.objects.Effects;
+import reprise.postgres.objects.Footprint;
+import reprise.postgres.objects.Residue;
+import reprise.postgres.objects.Schema;
+import reprise.postgres.replay.Directions;
+import reprise.postgres.rows.RowIndex;
+import reprise.postgres.text.Tokens;
+import reprise.postgres.text.Verb;
+
+/**
+ * Follows each session's steps, and notes what slices need to know. A cut is kept away from what a
+ * session has and cannot take along. What row changes do not show rules out all cuts.
+ */
+final class CutSurvey {
+  private static final String SEQUENCE_EXHAUSTED = "2200H";
+
+  private final Schema schema;
+  private final RowIndex rows;
+  private final CutIndexWriter index;
+  private final Set<String> undecoded;
+  private final Map<Client, Session> sessions = new HashMap<>();
+
+  CutSurvey(Schema schema, RowIndex rows, CutIndexWriter index) {
+    this.schema = schema;
+    this.rows = rows;
+    this.index = index;
+    undecoded =
+        schema.catalog().relations().stream()
+            .filter(it -> it.kind().equals("r"))
+            .map(Catalog.Relation::qualified)
+            .filter(it -> !rows.keys.tables().containsKey(it))
+            .collect(Collectors.toSet());
+  }
+
+  /** A session's steps must come in their order. */
+  void take(Step step, long place) {
+    if (!index.isRefused()) {
+      sessions.computeIfAbsent(step.client, Session::new).take(step, place);
+    }
+  }
+
+  void noteEmpty(long place) {
+    index.noteEmpty(place);
+  }
+
+  private final class Session {
+    private final Client client;
+
+    /** What it has that cannot be copied, each with the first place of its transaction. */
+    private final Map<String, Long> held = new HashMap<>(0);
+
+    /** The same for its latest draw from each sequence. */
+    private final Map<String, Long> draws = new HashMap<>(0);
+
+    private final Set<String> temporaryTables = new HashSet<>(0);
+    private @Nullable Transaction open;
+    private long first;
+    private long opening;
+    private long commit;
+    private long last;
+    private boolean rolledBack;
+
+    Session(Client client) {
+      this.client = client;
+    }
+
+    void take(Step step, long place) {
+      Transaction transaction = step.transaction;
+      if (!Objects.equals(transaction, open)) {
+        if (open != null) {
+          end(open);
+        }
+        open = transaction;
+        first = place;
+        opening = 0;
+        commit = place;
+      }
+      last = place;
+      rolledBack = step.directions.action == Directions.Action.ROLL_BACK;
+      opening = opening == 0 && step.kind != Request.Kind.AUXILIARY ? place : opening;
+      switch (step.directions.action) {
+        // A statement outside a block commits by itself.
+        case RUN, COMMIT -> commit = place;
+        case CONNECT -> note(step, SessionChange.Kind.CONNECT);
+        case DISCONNECT -> {
+          note(step, SessionChange.Kind.DISCONNECT);
+          held.forEach((what, since) -> index.pin(since, place, what));
+          sessions.remove(client);
+        }
+        default -> {}
+      }
+    }
+
+    private void note(Step step, SessionChange.Kind kind) {
+      var call = new Call(step.statement, step.arguments, step.directions.encode());
+      index.add(new SessionChange(last, client.id, kind, "", call));
+    }
+
+    private void end(Transaction transaction) {
+      long xid = wrote(transaction) && rows.has(transaction.xid) ? transaction.xid : 0;
+      index.add(new Span(client.id, first, Math.max(first, opening), commit, last, xid));
+      if (!transaction.stray) {
+        transaction.actions.stream().filter(it -> !it.tooLate).forEach(this::follow);
+      }
+    }
+
+    /** One that was open at the capture's end has been rolled back. */
+    private boolean wrote(Transaction transaction) {
+      return transaction.committed && transaction.xid != 0 && !rolledBack;
+    }
+
+    private void follow(Action action) {
+      var residue = new Residue(action.footprint);
+      Effects effects = action.footprint.effects;
+      boolean wrote = wrote(action.transaction);
+      followSequences(action, residue);
+      if (residue.keepsLock()) {
+        hold("an advisory lock");
+      } else if (effects.takesAdvisoryLocks()) {
+        index.pin(first, last, "an advisory lock");
+      }
+      if (action.unseenWork() == Ledger.Unseen.WRITES_ROWS) {
+        refuse(action, "may have written rows in transactions of its own");
+      } else if (effects.isOpaque() && wrote && !action.isSkipped()) {
+        refuse(
+            action, "runs code that cannot be followed, and may change more than row changes show");
+      } else if (effects.isOpaque()) {
+        hold("run code that cannot be followed");
+      }
+      if (action.failed() || action.isSkipped()) {
+        return;
+      }
+      if (wrote && action.verb == Verb.SCHEMA) {
+        followDefinition(action, residue);
+      }
+      for (Footprint.Cells cells :
+          wrote && !undecoded.isEmpty() ? action.footprint.changes : List.<Footprint.Cells>of()) {
+        if (!Collections.disjoint(schema.table(cells.rows().table()).qualifiedNames(), undecoded)) {
+          refuse(
+              action,
+              "writes to %s, which is unlogged, was altered or has triggers that always fire"
+                  .formatted(cells.rows().table()));
+        }
+      }
+      Optional<SessionChange> change = SessionChanges.of(action, first);
+      change.ifPresent(index::add);
+      if (change
+          .map(it -> SessionChanges.mayBeUndone(action, it))
+          .orElse(effects.changesSession())) {
+        hold("a setting or a sequence's value that cannot be set again");
+      }
+      if (effects.command().is(0, "declare") && effects.command().has("with", "hold")) {
+        hold("a cursor WITH HOLD");
+      }
+    }
+
+    private void followSequences(Action action, Residue residue) {
+      if (action.call.outcome.sqlState().equals(SEQUENCE_EXHAUSTED)) {
+        refuse(action, "found a sequence used up, and row changes do not have sequences");
+      }
+      for (String asked : residue.asksFor()) {
+        draws.forEach(
+            (sequence, since) -> {
+              if (sequence.equals(asked) || sequence.isEmpty() || asked.isEmpty()) {
+                index.pin(since, first, "drawn a value that it asks for later");
+              }
+            });
+      }
+      // A statement that wrote no row may not have drawn.
+      boolean drew = !action.failed() && action.call.outcome.rowCount() > 0;
+      residue.drawsFrom().forEach(it -> draws.merge(it, first, drew ? Math::max : Math::min));
+    }
+
+    private void followDefinition(Action action, Residue residue) {
+      Tokens sql = action.footprint.effects.command();
+      Optional<String> made = residue.temporaryTable();
+      String dropped = sql.name(sql.is(2, "if", "exists") ? 4 : 2);
+      if (residue.changesTemporaryRoutine()) {
+        hold("a temporary routine");
+      } else if (made.isPresent()) {
+        if (!sql.has("on", "commit", "drop")) {
+          hold(temporary(made.get()));
+          if (!action.transaction.rollsBackTo) {
+            temporaryTables.add(made.get());
+          }
+        }
+      } else if (sql.is(0, "drop", "table")
+          && !sql.hasAny(Set.of(",", "."))
+          && !action.transaction.rollsBackTo
+          && temporaryTables.remove(dropped)) {
+        index.pin(
+            Objects.requireNonNull(held.remove(temporary(dropped))), last, temporary(dropped));
+      } else {
+        refuse(action, "changes the schema or empties a table, which row changes cannot repeat");
+      }
+    }
+
+    private static String temporary(String table) {
+      return "the temporary table " + table;
+    }
+
+    private void hold(String what) {
+      held.putIfAbsent(what, first);
+    }
+
+    private void refuse(Action action, String why) {
+      Tokens sql = action.footprint.effects.command();
+      if (!index.isRefused()) {
+        index.refuse(
+            "a statement of session %d that begins with \"%s\" %s"
+                .formatted(client.id, sql.name(0), why));
+      }
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package reprise.postgres.ordering;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import reprise.postgres.objects.Catalog;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.raw.SessionState;
+import reprise.postgres.replay.SessionSetup;
+import reprise.postgres.text.Durations;
+import reprise.postgres.text.SetCommand;
+import reprise.postgres.text.Tokens;
+import reprise.postgres.text.Verb;
+import reprise.sqltext.Token;
+
+/**
+ * Finds the statements whose code may have caught a lock timeout, on a lock that a replay need not
+ * have. A session's shortest timeout so far counts, since a rollback or a RESET may bring it back.
+ */
+final class LockTimeouts {
+  private static final String NAME = "lock_timeout";
+
+  /** Stands for a value that is computed. */
+  private static final String SHORTEST = "1ms";
+
+  private final Catalog catalog;
+  private final Map<String, String> serverDefaults;
+
+  LockTimeouts(Catalog catalog, Map<String, String> serverDefaults) {
+    this.catalog = catalog;
+    this.serverDefaults = serverDefaults;
+  }
+
+  /** Takes a session's next statement. Returns whether it may have caught a timeout. */
+  boolean follow(Action action) {
+    Client client = action.transaction.client;
+    Exchange call = action.call;
+    Tokens sql = action.footprint.effects.command();
+    SetCommand.of(sql)
+        .filter(it -> it.name().equals(NAME))
+        .flatMap(SetCommand::value)
+        .ifPresent(value -> note(client, value));
+    for (int i = 0; i < sql.size(); i++) {
+      if (sql.is(i, "set_config", "(")) {
+        List<Tokens> given = sql.inside(i + 1).split(",");
+        if (given.size() > 1 && valueOf(given.get(0), call).orElse("").equalsIgnoreCase(NAME)) {
+          note(client, valueOf(given.get(1), call).orElse(SHORTEST));
+        }
+      }
+    }
+    if (action.verb == Verb.SAVEPOINT || !action.footprint.effects.maySubcommit()) {
+      return false;
+    }
+    long millis = Math.max(call.outcome.micros(), call.end - call.start) / 1000;
+    return millis >= client.shortestLockTimeout
+        || initial(client.state).map(LockTimeouts::limit).anyMatch(it -> millis >= it);
+  }
+
+  private Stream<String> initial(SessionState state) {
+    String user = state.user().isEmpty() ? catalog.user() : state.user();
+    return Stream.concat(
+        catalog.settings().stream()
+            .filter(it -> it.name().equals(NAME) && (it.role().isEmpty() || it.role().equals(user)))
+            .map(Catalog.Setting::value),
+        Stream.of(serverDefaults, SessionSetup.askedFor(state), state.settings())
+            .map(it -> it.getOrDefault(NAME, "0")));
+  }
+
+  private static void note(Client client, String value) {
+    client.shortestLockTimeout = Math.min(client.shortestLockTimeout, limit(value));
+  }
+
+  private static long limit(String value) {
+    long millis = Durations.millis(value);
+    return millis == 0 ? Long.MAX_VALUE : millis;
+  }
+
+  /** That of a string or a parameter, with or without a cast. */
+  private static Optional<String> valueOf(Tokens argument, Exchange call) {
+    if (argument.size() != 1 && !(argument.size() == 3 && argument.is(1, "::"))) {
+      return Optional.empty();
+    } else if (argument.is(0, Token.Kind.STRING)) {
+      return Optional.of(argument.string(0));
+    }
+    for (int i = 0; i < call.arguments.size(); i++) {
+      if (argument.get(0).text().equals("$" + (i + 1))) {
+        return Optional.ofNullable(call.arguments.get(i)).map(it -> new String(it, ISO_8859_1));
+      }
+    }
+    return Optional.empty();
+  }
+}

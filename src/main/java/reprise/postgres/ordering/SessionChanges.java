@@ -1,0 +1,103 @@
+package reprise.postgres.ordering;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import reprise.model.Call;
+import reprise.postgres.cuts.SessionChange;
+import reprise.postgres.cuts.SessionChange.Kind;
+import reprise.postgres.objects.Residue;
+import reprise.postgres.replay.Directions;
+import reprise.postgres.text.Tokens;
+import reprise.postgres.text.Verb;
+import reprise.sqltext.Token;
+
+/** Finds the statements that a slice can repeat to give a session its state. */
+final class SessionChanges {
+  private SessionChanges() {}
+
+  /** For a statement that succeeded. {@code place} is its transaction's first. */
+  static Optional<SessionChange> of(Action action, long place) {
+    Tokens sql = action.footprint.effects.command();
+    if (action.call.statement.text().isEmpty()) {
+      return Optional.empty();
+    } else if (sql.is(0, "prepare")) {
+      return change(action, place, Kind.PREPARE, sql.name(1));
+    } else if (sql.is(0, "discard", "all")) {
+      return change(action, place, Kind.DEALLOCATE_ALL, "discard");
+    } else if (sql.is(0, "deallocate")) {
+      String name = sql.name(sql.size() - (sql.is(sql.size() - 1, ";") ? 2 : 1));
+      return change(
+          action, place, name.equals("all") ? Kind.DEALLOCATE_ALL : Kind.DEALLOCATE, name);
+    }
+    Kind set = action.transaction.committed ? Kind.SET : Kind.SET_AND_ROLL_BACK;
+    if (action.verb == Verb.QUERY && new Residue(action.footprint).onlySets()) {
+      return change(action, place, set, nameOf(action, sql.text(), valuesIn(sql)));
+    }
+    if (action.verb != Verb.SESSION || !sql.isAny(0, Set.of("set", "reset")) || isPassing(action)) {
+      return Optional.empty();
+    }
+    int value = sql.find(0, Set.of("=", "to"));
+    return change(
+        action,
+        place,
+        set,
+        value < sql.size() ? sql.slice(0, value).text() : nameOf(action, sql.text(), Set.of()));
+  }
+
+  /** Whether a rollback to a savepoint could make a difference to what the change leaves. */
+  static boolean mayBeUndone(Action action, SessionChange change) {
+    return change.kind() == Kind.SET
+        && action.transaction.rollsBackTo
+        && !action.footprint.effects.command().is(0, "set", "local");
+  }
+
+  /**
+   * Even a SET LOCAL leaves a custom setting defined, so that it reads as empty and not as null.
+   */
+  private static boolean isPassing(Action action) {
+    Tokens sql = action.footprint.effects.command();
+    return sql.is(1, "constraints")
+        || sql.has("transaction_read_only")
+        || (sql.is(1, "local") && !sql.is(3, ".") && !sql.name(2).contains("."));
+  }
+
+  /** The parameters that serve only as the value of a {@code set_config}. */
+  private static Set<String> valuesIn(Tokens sql) {
+    var values = new HashSet<String>();
+    boolean plain = sql.repeatedParameters().isEmpty();
+    for (int i = 0; plain && i < sql.size(); i++) {
+      if (sql.is(i, "set_config", "(")) {
+        sql.inside(i + 1).split(",").stream()
+            .skip(1)
+            .limit(1)
+            .filter(it -> it.size() == 1 && it.is(0, Token.Kind.PARAMETER))
+            .forEach(it -> values.add(it.get(0).text()));
+      }
+    }
+    return values;
+  }
+
+  private static String nameOf(Action action, String text, Set<String> ignoredParameters) {
+    var name = new StringBuilder(text);
+    for (int i = 0; i < action.call.arguments.size(); i++) {
+      byte[] argument = action.call.arguments.get(i);
+      if (!ignoredParameters.contains("$" + (i + 1))) {
+        name.append('\n').append(argument == null ? "" : "=" + new String(argument, ISO_8859_1));
+      }
+    }
+    return name.toString();
+  }
+
+  private static Optional<SessionChange> change(Action action, long place, Kind kind, String name) {
+    var directions = new Directions(Directions.Action.RUN);
+    directions.describeAs(action.call);
+    if (kind == Kind.SET_AND_ROLL_BACK) {
+      directions.flags.add(Directions.Flag.BEGIN_READ_COMMITTED);
+    }
+    var call = new Call(action.call.statement, action.call.arguments, directions.encode());
+    return Optional.of(new SessionChange(place, action.transaction.client.id, kind, name, call));
+  }
+}

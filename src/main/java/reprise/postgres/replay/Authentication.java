@@ -1,0 +1,85 @@
+package reprise.postgres.replay;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import reprise.postgres.base.LoginRule;
+import reprise.postgres.base.Role;
+import reprise.postgres.base.Shell;
+import reprise.postgres.server.Database;
+
+/**
+ * Finds the changes to how clients authenticate. A capture holds no credentials, so a replay can
+ * test none of them.
+ */
+final class Authentication {
+  /** Each row has whom it concerns, or nobody for all, its name in words, and a hash. */
+  private static final String OF_ANY_USER =
+      """
+      SELECT '' AS whose, 'the setting ' || name AS what, sha256(convert_to(setting, 'UTF8')) AS hash
+      FROM pg_settings WHERE name ~ '^(ssl|krb_)' AND context <> 'internal'
+      """;
+
+  private static final String OF_A_SUPERUSER =
+      """
+      UNION ALL
+      SELECT rolname, 'the password of ' || rolname, sha256(convert_to(coalesce(rolpassword, ''), 'UTF8'))
+      FROM pg_authid WHERE rolname <> session_user
+      UNION ALL
+      SELECT '', 'pg_hba.conf', sha256(convert_to(ARRAY(
+        SELECT (type, database, user_name, address, netmask, auth_method, options)::text
+        FROM pg_hba_file_rules WHERE type <> 'local')::text, 'UTF8'))
+      UNION ALL
+      SELECT '', 'the file of ' || name, sha256(coalesce(pg_read_binary_file(setting, 0, 1 << 24, true), ''))
+      FROM pg_settings WHERE name ~ '^(ident|ssl_(ca|cert|crl))_file$' AND setting <> ''
+        AND (name = 'ident_file' OR current_setting('ssl')::boolean)
+      """;
+
+  private Authentication() {}
+
+  /** Keeps how a restore found them. */
+  static void keep(Database database) {
+    database.execute("CREATE TABLE reprise.restored_authentication AS " + query(database));
+  }
+
+  /** In words. {@code users} are those whom the replay's sessions become. */
+  static List<String> changes(Database database, Shell production, Set<String> users) {
+    var changes =
+        new ArrayList<>(
+            database.column(
+                ("SELECT what FROM reprise.restored_authentication old JOIN (%s) AS new USING"
+                        + " (whose, what) WHERE old.hash <> new.hash AND (whose = '' OR whose = ANY"
+                        + " (?)) ORDER BY 1")
+                    .formatted(query(database)),
+                (Object) users.toArray(String[]::new)));
+    List<LoginRule> before = production.loginRules();
+    if (before != null) {
+      List<String> names =
+          List.of(database.text("TABLE reprise.production"), database.url().database());
+      for (List<LoginRule> after : LoginRule.all(database).stream().toList()) {
+        production.accounts().stream()
+            // That user's logins are the replay's own.
+            .filter(it -> users.contains(it.name()) && !it.name().equals(database.url().user()))
+            .filter(it -> asksMore(rulesFor(it, before, names), rulesFor(it, after, names)))
+            .forEach(it -> changes.add("the methods that pg_hba.conf has for " + it.name()));
+      }
+    }
+    return changes.isEmpty()
+        ? List.of()
+        : List.of(
+            "a replay logs in as the test URL's user only, so it cannot judge these changes: "
+                + String.join(", ", changes));
+  }
+
+  private static List<LoginRule> rulesFor(Role user, List<LoginRule> all, List<String> databases) {
+    return all.stream().filter(it -> it.mayApply(user, databases)).toList();
+  }
+
+  private static boolean asksMore(List<LoginRule> before, List<LoginRule> after) {
+    return after.isEmpty() || !after.stream().allMatch(it -> it.asksNoMoreThan(before));
+  }
+
+  private static String query(Database database) {
+    return OF_ANY_USER + (database.isSuperuser() ? OF_A_SUPERUSER : "");
+  }
+}

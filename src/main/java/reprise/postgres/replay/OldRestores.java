@@ -1,0 +1,76 @@
+package reprise.postgres.replay;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reprise.model.Failure;
+import reprise.postgres.base.Restore;
+import reprise.postgres.server.Database;
+import reprise.postgres.server.ServerUrl;
+import reprise.runtime.Cluster;
+import reprise.runtime.Node;
+
+/** Drops databases that Reprise has made, which it knows by their comments. It ends no session. */
+public final class OldRestores {
+  private static final Logger LOG = LoggerFactory.getLogger(OldRestores.class);
+  private static final String IN_USE =
+      "SELECT FROM pg_stat_activity WHERE datname = ? AND usename IS NOT NULL";
+
+  /** The URLs of those that are gone, and why others are not. */
+  public record Swept(List<String> dropped, List<String> left) {}
+
+  private final Swept swept = new Swept(new ArrayList<>(), new ArrayList<>());
+
+  private OldRestores() {}
+
+  /** Drops all of the cluster's but the test database. A cluster of stores has none. */
+  public static Swept clean(Cluster cluster) {
+    var old = new OldRestores();
+    var restored = new Restored(cluster);
+    if (cluster.postgresUrls().containsKey(Node.Side.TEST)) {
+      old.clean(ServerUrl.of(cluster, Node.Side.TEST), restored::older);
+      for (Cluster other : cluster.testDatabases().stream().skip(1).toList()) {
+        old.clean(ServerUrl.of(other, Node.Side.TEST), new Restored(other)::all);
+      }
+    }
+    ControlServer.urlOf(cluster).ifPresent(url -> old.clean(url, restored::all));
+    return old.swept;
+  }
+
+  /** Makes room for a restore. It keeps what the user restored, and may have changed by hand. */
+  static void makeRoom(Database server, Restored restored) {
+    var old = new OldRestores();
+    old.drop(server, restored.spent(server));
+    old.swept.dropped.forEach(
+        url -> LOG.warn("dropped {}, which an earlier command had left", url));
+    old.swept.left.forEach(why -> LOG.warn("an old database is not dropped: {}", why));
+  }
+
+  private void clean(ServerUrl url, Function<Database, List<String>> unwanted) {
+    try (var server = new Database(url)) {
+      drop(server, unwanted.apply(server));
+    } catch (Failure failure) {
+      swept.left.add(Failure.describe(failure));
+    }
+  }
+
+  private void drop(Database server, List<String> complete) {
+    var names = new ArrayList<>(complete);
+    names.addAll(Restore.abandoned(server));
+    for (String name : names) {
+      ServerUrl url = server.url().withDatabase(name);
+      try {
+        if (server.rows(IN_USE, name).isEmpty()) {
+          server.execute("DROP DATABASE IF EXISTS " + Database.quote(name));
+          swept.dropped.add(url.toString());
+        } else {
+          swept.left.add(url + " is in use");
+        }
+      } catch (Failure failure) {
+        swept.left.add(Failure.describe(failure));
+      }
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package reprise.postgres.replay;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import reprise.model.Failure;
+import reprise.postgres.base.SearchPaths;
+import reprise.postgres.cuts.CutIndex;
+import reprise.postgres.cuts.NetChanges;
+import reprise.postgres.rows.Edit;
+import reprise.postgres.rows.RowChange;
+import reprise.postgres.rows.RowIndex;
+import reprise.postgres.server.Database;
+
+/** Takes a restored base from cut to cut, by production's row changes. */
+final class RollForward {
+  /** A batch ends between transactions, where no two rows share a unique key. */
+  private static final int BATCH_CHARACTERS = 8 << 20;
+
+  /** How many transactions it has applied. */
+  long commits;
+
+  private final Database database;
+  private final String folder;
+  private final CutIndex index;
+  private final RowIndex rows;
+  private final Map<String, NetChanges> tables = new HashMap<>();
+
+  /** The changes of tables whose updates give whole rows in place of keys. */
+  private final List<RowChange> keyless = new ArrayList<>();
+
+  private long position = 1;
+  private long size;
+
+  RollForward(Database database, String folder, CutIndex index, RowIndex rows) {
+    this.database = database;
+    this.folder = folder;
+    this.index = index;
+    this.rows = rows;
+    database.execute(
+        "SET default_transaction_read_only = off; SET synchronous_commit = off;"
+            + " SET session_replication_role = replica");
+    RowFunctions.install(database, folder);
+    RowFunctions.waiveChecks(database, new AsRestored(database));
+  }
+
+  void to(long cut) {
+    index.commits(position, cut).forEachOrdered(this::take);
+    flush();
+    position = cut;
+  }
+
+  private void take(long xid) {
+    commits++;
+    for (RowChange change : NetChanges.changesOf(xid, rows)) {
+      String table = change.table();
+      if (rows.keys.isUnique(table) || rows.keys.of(table, Map.of()).isEmpty()) {
+        tables.computeIfAbsent(table, _ -> new NetChanges(table, rows.keys)).add(change);
+      } else {
+        keyless.add(change);
+      }
+      size += change.size();
+    }
+    if (size >= BATCH_CHARACTERS) {
+      flush();
+    }
+  }
+
+  private void flush() {
+    database.execute(
+        "SELECT set_config('reprise.applying', 'on', false), set_config('search_path', concat_ws(', ', 'pg_catalog', %s), false)"
+            .formatted(SearchPaths.EVERY_SCHEMA));
+    tables.values().forEach(it -> it.applyTo(database));
+    database.execute("SET search_path = pg_catalog");
+    for (byte[] edits : keyless.isEmpty() ? List.<byte[]>of() : Edit.inSteps(keyless, rows.keys)) {
+      if (database
+          .rows("SELECT WHERE reprise.apply(?, 'CUT', ?::bytea)", folder, RowFunctions.bytea(edits))
+          .isEmpty()) {
+        throw Failure.failed(
+            "production's rows could not be applied: "
+                + database.text("SELECT min(problem) FROM reprise.applied"));
+      }
+    }
+    tables.clear();
+    keyless.clear();
+    size = 0;
+  }
+}

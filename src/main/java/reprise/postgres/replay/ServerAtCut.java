@@ -1,0 +1,47 @@
+package reprise.postgres.replay;
+
+import java.util.concurrent.CompletableFuture;
+import reprise.capture.Manifest;
+import reprise.model.Done;
+import reprise.replay.Cut;
+import reprise.replay.TestDatabase;
+import reprise.runtime.Progress;
+
+/** The test server, with a cut in the place of the base. */
+record ServerAtCut(TestServer server, ServerSlicer slicer, Cut start) implements TestDatabase {
+  @Override
+  public CompletableFuture<Done> restore(Manifest capture, Progress progress) {
+    return slicer.restore(capture, start, progress);
+  }
+
+  @Override
+  public CompletableFuture<Done> checkReady(Manifest capture) {
+    return server.checkReady(capture);
+  }
+
+  @Override
+  public CompletableFuture<String> beginAttempt(
+      Manifest capture, String run, boolean first, String fault) {
+    return server.beginAttempt(capture, run, first, fault, start);
+  }
+
+  @Override
+  public boolean canRepeat() {
+    return server.canRepeat();
+  }
+
+  @Override
+  public CompletableFuture<Done> forgetBelow(String attempt, long position) {
+    return server.forgetBelow(attempt, position);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> vouchesForMismatches(Manifest capture, String attempt) {
+    return server.vouchesForMismatches(capture, attempt);
+  }
+
+  @Override
+  public CompletableFuture<FinalState> finish(Manifest capture, String run, String attempt) {
+    return server.finish(capture, run, attempt);
+  }
+}

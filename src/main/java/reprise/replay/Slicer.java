@@ -1,0 +1,52 @@
+package reprise.replay;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import reprise.capture.Manifest;
+import reprise.model.Done;
+import reprise.model.TableDigests;
+import reprise.runtime.Progress;
+
+/** What a test database does for slices. */
+public interface Slicer {
+  /** For each position, the nearest at or before it at which a slice can begin. */
+  CompletableFuture<List<Long>> allowedCuts(Manifest capture, List<Long> positions);
+
+  /**
+   * Production's state before each of these requests, in the same order, and then at any other
+   * {@link Cut#comparedAt}. It reads all of the capture's rows once, however many are asked for.
+   *
+   * <p>It is refused if the capture has no row changes. It fails if they do not lead to
+   * production's final digests.
+   */
+  CompletableFuture<List<Cut>> cuts(Manifest capture, List<Long> positions, Progress progress);
+
+  /**
+   * The database with a cut in the place of the base, for restores, {@link TestDatabase#checkReady}
+   * and the first attempt. Another state than the cut's then fails, and is not refused.
+   *
+   * @param known cuts that the database may hold. From an earlier one it may move on by net
+   *     changes.
+   */
+  TestDatabase startingAt(Cut cut, List<Cut> known);
+
+  /** As {@link TestDatabase#finish}, with the digests to compare with {@code end}'s. */
+  CompletableFuture<TestDatabase.FinalState> finishSlice(
+      Manifest capture, String run, String attempt, Cut end);
+
+  /**
+   * One whose slices stop at their cuts to have their rows compared, and then run a tail that they
+   * take back. It gives no digests at the finish.
+   */
+  interface Rewinding extends Slicer {
+    /** What the database holds now, in the form of {@link Cut#digests}. */
+    CompletableFuture<TableDigests> digests();
+
+    /**
+     * After a slice has finished, tries to put the rows that these commits wrote back as they were
+     * at the last {@link #digests}. It may miss some, so the next restore must check.
+     */
+    CompletableFuture<Done> rewind(String run, Collection<byte[]> commits);
+  }
+}

@@ -1,0 +1,27 @@
+package reprise.replay.agent;
+
+import org.jspecify.annotations.Nullable;
+import reprise.run.StatementName;
+
+/** A statement's text, as an agent knows it. */
+final class Shape {
+  final long hash;
+  final String text;
+
+  /** The round of {@link ShapeNames} in which the text was last sent. */
+  long sentIn = -1;
+
+  private @Nullable StatementName name;
+
+  Shape(long hash, String text) {
+    this.hash = hash;
+    this.text = text;
+  }
+
+  StatementName name() {
+    if (name == null) {
+      name = StatementName.of(text);
+    }
+    return name;
+  }
+}

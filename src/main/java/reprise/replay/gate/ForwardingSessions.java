@@ -1,0 +1,51 @@
+package reprise.replay.gate;
+
+import java.util.List;
+import java.util.function.LongSupplier;
+import reprise.capture.ChangeWriter;
+import reprise.plan.format.Step;
+import reprise.replay.ReplayBackend;
+
+/** Passes every call on, so that a wrapper cannot forget one. */
+abstract class ForwardingSessions implements ReplayBackend.Sessions {
+  private final ReplayBackend.Sessions database;
+
+  ForwardingSessions(ReplayBackend.Sessions database) {
+    this.database = database;
+  }
+
+  @Override
+  public ReplayBackend.Session open(long session) {
+    return database.open(session);
+  }
+
+  @Override
+  public void follow(LongSupplier frontier) {
+    database.follow(frontier);
+  }
+
+  @Override
+  public void prefetch(Step.Work work) {
+    database.prefetch(work);
+  }
+
+  @Override
+  public void hurryCommits() {
+    database.hurryCommits();
+  }
+
+  @Override
+  public void keepChanges(ChangeWriter writer) {
+    database.keepChanges(writer);
+  }
+
+  @Override
+  public List<String> outOfReach() {
+    return database.outOfReach();
+  }
+
+  @Override
+  public void close() {
+    database.close();
+  }
+}

@@ -1,0 +1,107 @@
+package reprise.run;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+import reprise.model.Codec;
+import reprise.model.Done;
+import reprise.runtime.Futures;
+
+/**
+ * The checkpoints of one run or try, up to one of them. Later ones are no part of it.
+ *
+ * @param head the key of its last checkpoint
+ * @param from no request below this is judged in it
+ */
+record Chain(String run, String head, long from) {
+  private static final Codec<Chain> CODEC =
+      new Codec<>(
+          (chain, out) -> out.string(chain.run).string(chain.head).varint(chain.from),
+          in -> new Chain(in.string(), in.string(), in.varint()));
+
+  static final Codec<List<Chain>> LIST =
+      new Codec<>((chains, out) -> out.list(chains, CODEC), in -> in.list(CODEC));
+
+  /** Empty if the folder has no checkpoint yet. */
+  static CompletableFuture<Optional<Chain>> latest(RunFolder folder, long from) {
+    return folder
+        .lastKey(RunFolder.CHECKPOINTS)
+        .thenApply(key -> key.map(head -> new Chain(folder.run(), head, from)));
+  }
+
+  /** The chains that a run has left behind, and whose differences it still reports. */
+  static CompletableFuture<List<Chain>> abandoned(RunFolder folder) {
+    return folder.last(RunFolder.ABANDONED, LIST).thenApply(found -> found.orElse(List.of()));
+  }
+
+  /** Those, and the folder's latest chain if it has a difference. */
+  static CompletableFuture<List<Chain>> allThatDiffer(RunFolder folder, long from) {
+    return latest(folder, from)
+        .thenCompose(
+            latest ->
+                latest.isEmpty()
+                    ? completedFuture(latest)
+                    : latest
+                        .get()
+                        .standing(folder)
+                        .thenApply(at -> latest.filter(_ -> differs(at))))
+        .thenCombine(
+            abandoned(folder),
+            (latest, earlier) ->
+                Stream.concat(earlier.stream(), latest.stream()).distinct().toList());
+  }
+
+  private static boolean differs(Checkpoint.Standing standing) {
+    return standing.counts().mismatches() > 0 || !tablesOf(standing).isEmpty();
+  }
+
+  static List<String> tablesOf(Checkpoint.Standing standing) {
+    return Objects.requireNonNullElse(standing.differingAtCut(), List.of());
+  }
+
+  /** In these methods, {@code any} is any run's folder in the vault. */
+  CompletableFuture<Checkpoint.Standing> standing(RunFolder any) {
+    return read(any, head).thenApply(entry -> entry.checkpoint().standing());
+  }
+
+  CompletableFuture<RunFolder.Entry> read(RunFolder any, String key) {
+    return any.named(run).get(key, RunFolder.Entry.CODEC);
+  }
+
+  /** The keys come oldest first. */
+  CompletableFuture<Deque<String>> keysWithFindings(RunFolder any) {
+    var keys = new ArrayDeque<String>();
+    return walkBack(
+            any,
+            (key, checkpoint) -> {
+              if (!checkpoint.findings().isEmpty()) {
+                keys.addFirst(key);
+              }
+              return checkpoint.standing().counts().mismatches() > 0;
+            })
+        .thenApply(_ -> keys);
+  }
+
+  /** Visits the checkpoints from the head on, for as long as the visitor returns true. */
+  CompletableFuture<Done> walkBack(RunFolder any, BiPredicate<String, Checkpoint> visitor) {
+    String[] next = {head};
+    return Futures.repeat(
+        () ->
+            next[0].isEmpty()
+                ? completedFuture(false)
+                : read(any, next[0])
+                    .thenApply(
+                        entry -> {
+                          String key = next[0];
+                          next[0] = entry.parent();
+                          return visitor.test(key, entry.checkpoint());
+                        }));
+  }
+}

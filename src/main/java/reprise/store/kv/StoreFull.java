@@ -1,0 +1,23 @@
+package reprise.store.kv;
+
+import reprise.model.Failure;
+
+/** The errors of work for whose rows a store node has no room. */
+public final class StoreFull {
+  public static final String MESSAGE = "the store is full: a node's rows take half its heap";
+
+  private StoreFull() {}
+
+  /** The commit has had no effect, and never will. */
+  public static Failure ofCommit() {
+    return Failure.badInput(MESSAGE + ". Delete rows, or raise the store nodes' heap_mib");
+  }
+
+  public static Failure ofReplay() {
+    return Failure.refused(MESSAGE + ". Raise the test store nodes' heap_mib");
+  }
+
+  public static boolean is(Throwable error) {
+    return Failure.describe(error).startsWith(MESSAGE);
+  }
+}

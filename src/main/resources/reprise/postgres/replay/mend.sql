@@ -1,0 +1,252 @@
+-- Compares what a client's statement wrote with production's row changes. It builds on rows.sql.
+-- Texts come and go in hexadecimal, since the session has its client's encoding.
+
+-- One row for each statement whose writes differed from production's. See MendFindings.java.
+CREATE TABLE IF NOT EXISTS reprise.mended (request bigint, tables text, tested boolean, change text, problem text);
+-- Writing a row here tells a savepoint its transaction ID.
+CREATE UNLOGGED TABLE IF NOT EXISTS reprise.tries ();
+TRUNCATE reprise.mended, reprise.tries;
+
+-- How many rows of these tables and their heirs this session has written, or null if it does not count.
+CREATE OR REPLACE FUNCTION reprise.written(tables bytea) RETURNS bigint LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN (WITH RECURSIVE tree (part) AS (
+      SELECT to_regclass(name)::oid FROM jsonb_array_elements_text(convert_from(tables, 'UTF8')::jsonb) AS name
+      UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = part)
+    SELECT sum(pg_stat_get_xact_tuples_inserted(part) + pg_stat_get_xact_tuples_updated(part)
+      + pg_stat_get_xact_tuples_deleted(part))
+    FROM tree WHERE current_setting('track_counts')::boolean);
+END $$;
+
+CREATE OR REPLACE FUNCTION reprise.names(list jsonb) RETURNS text[] LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN ARRAY(SELECT jsonb_array_elements_text(list));
+END $$;
+
+-- Whether an edit's row has a key that a replay gives it too.
+CREATE OR REPLACE FUNCTION reprise.has_key(edit jsonb) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN (edit->'unique')::boolean AND NOT ((edit->'check'->'steady')::boolean
+    AND edit->'check'->'left' ?| reprise.names(edit->'check'->'open'));
+END $$;
+
+-- The hashes of the large values that an update left as they were, in the row with that key.
+CREATE OR REPLACE FUNCTION reprise.kept(edit jsonb, key jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN (SELECT jsonb_object_agg(c.key, encode(sha256(convert_to(c.value::text, 'UTF8')), 'hex'))
+    FROM reprise.find((edit->>'table')::regclass, key, true, reprise.names(edit->'check'->'kept')) AS r,
+      jsonb_each(r.cells) AS c);
+END $$;
+
+-- The columns in which two rows differ.
+CREATE OR REPLACE FUNCTION reprise.differing(own jsonb, theirs jsonb) RETURNS text[] LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN ARRAY(SELECT key FROM jsonb_each(own) WHERE value IS DISTINCT FROM theirs->key ORDER BY key);
+END $$;
+
+-- Both values of the first such columns, in words.
+CREATE OR REPLACE FUNCTION reprise.contrast(own jsonb, theirs jsonb) RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN (SELECT string_agg(format('%s = %s for production''s %s', name,
+      coalesce(left(own->>name, 120), 'NULL'), coalesce(left(theirs->>name, 120), 'NULL')), ', ')
+    FROM unnest((reprise.differing(own, theirs))[:5]) AS name);
+END $$;
+
+-- The rows that this transaction has written since the savepoint. No index finds them, and new rows mostly
+-- lie at a table's end, so it is read backwards until that many are found, or else its last 144 blocks.
+CREATE OR REPLACE FUNCTION reprise.new_rows(relation regclass, columns text[], savepoint xid, wanted int,
+  whole boolean) RETURNS jsonb[] LANGUAGE plpgsql AS $$
+DECLARE
+  low bigint := pg_relation_size(relation) / current_setting('block_size')::int;
+  span bigint := 16;
+  newest bigint := pg_current_xact_id()::text::bigint + age(pg_current_xact_id()::xid);
+  part jsonb[];
+  found jsonb[] := '{}';
+BEGIN
+  WHILE low > 0 AND cardinality(found) < wanted AND (whole OR span <= 128) LOOP
+    EXECUTE format('SELECT array_agg(jsonb_object($1, ARRAY[%s]::text[])) FROM ONLY %s WHERE ctid >= $2 AND ctid < $3'
+        ' AND CASE WHEN age(xmin) <= $4 THEN pg_xact_status(($5 - age(xmin))::text::xid8) = ''in progress'' END',
+      (SELECT string_agg(format('reprise.printed(%I)', name), ',') FROM unnest(columns) AS name), relation)
+    INTO part
+    USING columns, format('(%s,0)', greatest(0, low - span))::tid, format('(%s,0)', low)::tid, age(savepoint), newest;
+    found := found || part;
+    low := low - span;
+    span := span * 8;
+  END LOOP;
+  RETURN found;
+END $$;
+
+-- A row that the first list has more often than the second, without the ignored columns.
+CREATE OR REPLACE FUNCTION reprise.surplus(these jsonb[], those jsonb[], ignored text[]) RETURNS jsonb
+LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN (SELECT cells - ignored FROM unnest(these) AS cells
+    EXCEPT ALL SELECT cells - ignored FROM unnest(those) AS cells ORDER BY 1 LIMIT 1);
+END $$;
+
+-- What the comparison of one row, or of one table's rows, finds. Its kinds are those of Mending.Found.
+DO $$ BEGIN
+  CREATE TYPE reprise.finding AS (kind text, words text, patch jsonb);
+EXCEPTION WHEN duplicate_object THEN
+END $$;
+
+CREATE OR REPLACE FUNCTION reprise.compare_row(edit jsonb, before jsonb) RETURNS reprise.finding
+LANGUAGE plpgsql AS $$
+DECLARE
+  key jsonb := edit->'check'->'left';
+  open text[] := reprise.names(edit->'check'->'open');
+  own record := reprise.find((edit->>'table')::regclass, key, true, reprise.columns_of(edit));
+  place text := format('the row %s of %s', key, edit->>'table');
+  rewritten text[] := '{}';
+BEGIN
+  IF (CASE edit->>'kind' WHEN 'delete' THEN own.place IS NOT NULL OR before->'missing' @> (edit->'position')
+      ELSE (own.age <= age((before->>'savepoint')::xid)) IS NOT TRUE END) THEN
+    RETURN (CASE WHEN (edit->'check'->'steady')::boolean THEN 'WRONG' ELSE 'OTHER_ROWS' END,
+      format('it did not %s %s', edit->>'kind', place), NULL::jsonb);
+  END IF;
+  IF before->'kept' ? concat(edit->'table', edit->'key') THEN
+    rewritten := reprise.differing(reprise.kept(edit, key), before->'kept'->concat(edit->'table', edit->'key'));
+  END IF;
+  IF reprise.differing(own.cells - open, edit->'row') <> '{}' THEN
+    RETURN ('WRONG'::text, format('it wrote %s, in %s', reprise.contrast(own.cells - open, edit->'row'), place),
+      NULL::jsonb);
+  ELSIF rewritten <> '{}' THEN
+    RETURN (CASE WHEN rewritten <@ open THEN 'OTHER_ROWS' ELSE 'WRONG' END,
+      format('it changed %s, which production left unchanged, in %s', array_to_string(rewritten, ', '), place),
+      NULL::jsonb);
+  ELSIF reprise.differing(own.cells, edit->'row') <> '{}' THEN
+    RETURN ('PATCHED'::text, format('it wrote %s, in %s', reprise.contrast(own.cells, edit->'row'), place),
+      jsonb_build_object('edit', edit, 'place', own.place, 'columns', reprise.differing(own.cells, edit->'row')));
+  END IF;
+  RETURN ('SAME'::text, ''::text, NULL::jsonb);
+END $$;
+
+-- Compares one table's rows that have no key, or a made-up one, as multisets.
+CREATE OR REPLACE FUNCTION reprise.compare_rows(edits jsonb[], before jsonb) RETURNS reprise.finding
+LANGUAGE plpgsql AS $$
+DECLARE
+  relation text := edits[1]->>'table';
+  steady boolean := edits[1]->'check'->'steady';
+  columns text[] := reprise.columns_of(edits[1]);
+  computed text[] := ARRAY(SELECT jsonb_object_keys((edits[1]->'row') - columns));
+  theirs jsonb[] := ARRAY(SELECT (edit->'row') - computed FROM unnest(edits) AS edit);
+  own jsonb[];
+  ignored text[] := reprise.names(edits[1]->'check'->'open');
+  extra jsonb;
+  lacking jsonb;
+BEGIN
+  IF NOT steady AND EXISTS (SELECT FROM unnest(edits) AS edit WHERE edit->>'kind' <> 'insert') THEN
+    RETURN ('OTHER_ROWS'::text, format('its rows of %s have no key to compare them by', relation), NULL::jsonb);
+  END IF;
+  own := reprise.new_rows(relation::regclass, columns, (before->>'savepoint')::xid, cardinality(edits), steady);
+  FOR pass IN 1..2 LOOP
+    extra := reprise.surplus(own, theirs, ignored);
+    lacking := reprise.surplus(theirs, own, ignored);
+    IF coalesce(extra, lacking) IS NOT NULL THEN
+      RETURN (CASE WHEN steady AND pass = 1 THEN 'WRONG' ELSE 'OTHER_ROWS' END,
+        CASE WHEN extra IS NULL THEN format('it did not write a row %s of %s', left(lacking::text, 400), relation)
+          WHEN lacking IS NULL THEN format('it wrote a further row %s of %s', left(extra::text, 400), relation)
+          ELSE format('it wrote %s, in a row of %s', reprise.contrast(extra, lacking), relation) END, NULL::jsonb);
+    END IF;
+    ignored := '{}';
+  END LOOP;
+  RETURN ('SAME'::text, ''::text, NULL::jsonb);
+END $$;
+
+-- Gives what reprise.mend needs to know of the time before the statement. It runs under the statement's savepoint.
+CREATE OR REPLACE FUNCTION reprise.before_mending(key text, edits bytea, tables bytea) RETURNS text
+LANGUAGE plpgsql SECURITY DEFINER AS $$
+DECLARE
+  savepoint text;
+  found jsonb;
+BEGIN
+  PERFORM reprise.require_key(key);
+  INSERT INTO reprise.tries DEFAULT VALUES RETURNING xmin::text INTO savepoint;
+  BEGIN
+    SELECT jsonb_build_object('written', reprise.written(tables),
+      'missing', coalesce(jsonb_agg(edit->'position') FILTER (WHERE reprise.note_old_row(edit) IS NULL), '[]'),
+      'kept', jsonb_object_agg(concat(edit->'table', edit->'key'), reprise.kept(edit, edit->'key'))
+        FILTER (WHERE edit->'check'->'kept' <> '[]'))
+    INTO found FROM jsonb_array_elements(convert_from(edits, 'UTF8')::jsonb) AS edit
+    WHERE edit->>'kind' <> 'insert' AND (edit->'unique')::boolean AND (edit->'check'->'first')::boolean;
+  EXCEPTION WHEN OTHERS THEN
+    found := jsonb_build_object('problem', SQLERRM);
+  END;
+  RETURN encode(convert_to((found || jsonb_build_object('savepoint', savepoint))::text, 'UTF8'), 'hex');
+END $$;
+
+-- The edits, where chance picks the rows of a partition if an open column may be in its key.
+CREATE OR REPLACE FUNCTION reprise.with_routing(list jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  routed text[] := ARRAY(
+    SELECT name FROM (SELECT DISTINCT edit->>'table' AS name, edit->'check'->'open' AS open
+      FROM jsonb_array_elements(list) AS edit) AS tables
+    WHERE open <> '[]' AND EXISTS (
+      SELECT FROM pg_partition_ancestors(to_regclass(name)) JOIN pg_partitioned_table ON partrelid = relid
+        JOIN pg_attribute ON attrelid = relid
+      WHERE 0 = ANY (partattrs) OR attnum = ANY (partattrs) AND open ? attname));
+BEGIN
+  RETURN CASE WHEN routed = '{}' THEN list ELSE (
+    SELECT jsonb_agg(CASE WHEN edit->>'table' = ANY (routed) THEN jsonb_set(edit, '{check,steady}', 'false') ELSE edit END)
+    FROM jsonb_array_elements(list) AS edit) END;
+END $$;
+
+-- The gravest finding about a statement's writes, and the patches for the values that depend on chance.
+CREATE OR REPLACE FUNCTION reprise.compare_write(list jsonb, written bigint, before jsonb, counted boolean)
+RETURNS reprise.finding LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN (WITH edits AS (
+      SELECT edit, place, reprise.has_key(edit) AS keyed FROM jsonb_array_elements(list) WITH ORDINALITY AS e (edit, place)
+      WHERE edit->'check'->'left' <> 'null'),
+    findings AS MATERIALIZED (
+      SELECT reprise.compare_row(edit, before) AS it, place FROM edits WHERE keyed
+      UNION ALL
+      SELECT reprise.compare_rows(array_agg(edit), before), min(place) FROM edits WHERE NOT keyed GROUP BY edit->>'table'
+      UNION ALL
+      SELECT (CASE WHEN written = jsonb_array_length(list) THEN 'SAME'
+          WHEN counted AND written IS NOT NULL THEN 'WRONG' ELSE 'OTHER_ROWS' END,
+        format('the number of rows that it wrote is %s, for production''s %s', coalesce(written::text, 'unknown'),
+          jsonb_array_length(list)), NULL)::reprise.finding, NULL)
+    SELECT ((it).kind, (it).words, (SELECT jsonb_agg((it).patch) FROM findings WHERE (it).kind = 'PATCHED'))::reprise.finding
+    FROM (SELECT it FROM findings ORDER BY array_position('{WRONG,OTHER_ROWS,PATCHED,SAME}', (it).kind), place LIMIT 1)
+      AS gravest);
+END $$;
+
+-- Compares what a statement has just written with the edits. Only if it has written those very rows, and all
+-- else in them is the same, the values that depend on chance are replaced. With `counted`, chance picks no row.
+CREATE OR REPLACE FUNCTION reprise.mend(key text, edits bytea, tables bytea, earlier bytea, counted boolean,
+  OUT kind text, OUT words text, OUT steady boolean) LANGUAGE plpgsql SECURITY DEFINER AS $$
+DECLARE
+  usual text := current_setting('session_replication_role');
+  list jsonb := reprise.with_routing(convert_from(edits, 'UTF8')::jsonb);
+  before jsonb := convert_from(earlier, 'UTF8');
+  found reprise.finding;
+BEGIN
+  PERFORM reprise.require_key(key);
+  steady := NOT list @> '[{"check": {"steady": false}}]' AND list <> '[]';
+  BEGIN
+    IF before ? 'problem' THEN
+      RAISE USING MESSAGE = before->>'problem';
+    END IF;
+    found := reprise.compare_write(list, reprise.written(tables) - (before->>'written')::bigint, before, counted);
+    IF found.kind = 'PATCHED' THEN
+      PERFORM reprise.turn_triggers_off(list);
+      PERFORM reprise.set_columns(patch->'edit', (patch->>'place')::tid, reprise.names(patch->'columns'))
+      FROM jsonb_array_elements(found.patch) AS patch;
+      PERFORM set_config('session_replication_role', usual, true);
+    END IF;
+    kind := found.kind;
+  EXCEPTION WHEN OTHERS THEN
+    -- A patch can meet a unique value that a later one would have freed.
+    kind := CASE WHEN found.kind IS NULL THEN 'UNCOMPARED' ELSE 'OTHER_ROWS' END;
+    found.words := coalesce(found.words, SQLERRM);
+  END;
+  words := encode(convert_to(found.words, 'UTF8'), 'hex');
+END $$;
+
+CREATE OR REPLACE FUNCTION reprise.note_mended(key text, mended bytea) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER AS $$
+BEGIN
+  PERFORM reprise.require_key(key);
+  INSERT INTO reprise.mended SELECT * FROM jsonb_populate_record(NULL::reprise.mended, convert_from(mended, 'UTF8')::jsonb);
+END $$;

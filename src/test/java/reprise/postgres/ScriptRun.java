@@ -1,0 +1,150 @@
+package reprise.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Supplier;
+import reprise.harness.Ran;
+import reprise.model.Failure;
+import reprise.postgres.Script.Section;
+import tools.jackson.databind.JsonNode;
+
+/** A script's capture, and its replays. */
+final class ScriptRun {
+  /** The script's own SQL failed, or a command refused, so there is no verdict to judge. */
+  static final class SetUpFailure extends AssertionError {
+    SetUpFailure(String message, Throwable cause) {
+      super(message, cause);
+    }
+  }
+
+  private final ScriptRig servers;
+  private final Rig rig;
+  private final Script script;
+
+  /** The errors that clients got, by SQLSTATE. */
+  private final Map<String, String> errors = new ConcurrentSkipListMap<>();
+
+  private final String capture;
+  private Ran unchanged;
+
+  ScriptRun(ScriptRig servers, Script script) {
+    this.servers = servers;
+    this.rig = servers.rig;
+    this.script = script;
+    capture = rig.newName();
+  }
+
+  /** Captures, and expects of each replay what the script says. */
+  void check() throws Exception {
+    setUp(() -> servers.prepare(script));
+    expectUnlessRefused(rig.cluster.run("capture", "start", capture));
+    Ran stop;
+    try {
+      setUp(this::runClients);
+    } finally {
+      stop = rig.cluster.run("capture", "stop", capture);
+    }
+    expectUnlessRefused(stop);
+    for (Script replay : script.replays()) {
+      expect(replay, replay(replay));
+    }
+  }
+
+  private void runClients() throws Exception {
+    for (Section section : script.all("clients")) {
+      rig.clients(
+          Integer.parseInt(section.words().getFirst()),
+          (_, number) -> {
+            try (var client = new ScriptClient(servers, section, number, errors)) {
+              client.run();
+            }
+          });
+    }
+    assertThat(errors.keySet()).as("" + errors).isSubsetOf(script.allowedErrors());
+  }
+
+  private static void expectUnlessRefused(Ran command) {
+    if (command.exitCode() == Failure.Kind.REFUSED.exitCode) {
+      throw new SetUpFailure(command.toString(), null);
+    }
+    command.expect(0);
+  }
+
+  private static void setUp(Rig.Work step) {
+    try {
+      step.run();
+    } catch (Exception | AssertionError failure) {
+      throw new SetUpFailure(failure.getMessage(), failure);
+    }
+  }
+
+  private Ran replay(Script part) {
+    var flags = new ArrayList<>(part.has("accept") ? acceptAll() : List.of());
+    if (part.has("test-server")) {
+      setUp(() -> ScriptRig.execute(rig.test, part.text("test-server")));
+    }
+    if (part.has("test")) {
+      expectUnlessRefused(rig.cluster.run("restore", capture));
+      setUp(() -> rig.cluster.psql(Rig.TEST_GATEWAY, servers.asOwner(part.text("test"))).expect(0));
+      flags.add("--no-restore");
+    }
+    Ran replay = rig.replay(capture, flags.toArray(String[]::new));
+    if (unchanged == null && !part.has("test") && !part.has("test-server")) {
+      unchanged = replay;
+    }
+    return replay;
+  }
+
+  private List<String> acceptAll() {
+    if (unchanged == null) {
+      unchanged = rig.replay(capture);
+      expectQuiet(script.name() + ", unchanged", unchanged);
+    }
+    JsonNode list = unchanged.json().path("undecidable_list");
+    return list.isString() ? List.of("--accept", list.asString()) : List.of();
+  }
+
+  private void expectQuiet(String name, Ran replay) {
+    expectVerdict(name, replay, "consistent|inconclusive");
+    JsonNode result = replay.json();
+    assertThat(result.get("mismatches").asLong()).as(account(name, replay)).isZero();
+    assertThat(result.get("final_state").asString())
+        .as(account(name, replay))
+        .isIn("equal", "different");
+  }
+
+  private void expectVerdict(String name, Ran replay, String verdicts) {
+    assertThat(replay.out()).as(name + replay.err()).contains("verdict");
+    assertThat(replay.json().get("verdict").asString()).as(account(name, replay)).matches(verdicts);
+  }
+
+  private Supplier<String> account(String name, Ran replay) {
+    return () ->
+        name + replay.out() + (replay.json().hasNonNull("run") ? rig.mismatches(replay) : "");
+  }
+
+  private void expect(Script part, Ran replay) {
+    String name = part.name();
+    if (part.verdicts().equals("quiet")) {
+      expectQuiet(name, replay);
+    } else {
+      expectVerdict(name, replay, part.verdicts());
+    }
+    JsonNode result = replay.json();
+    for (String reason : part.lines("says")) {
+      assertThat(result.get("reason").asString()).as(name).contains(reason);
+    }
+    if (part.has("shows")) {
+      String report = rig.cluster.json("report", result.get("run").asString()).toString();
+      assertThat(report).as(name).contains(part.lines("shows"));
+    }
+    for (String count : part.words("counts")) {
+      String field = count.substring(0, count.indexOf('='));
+      assertThat(field + "=" + result.get(field)).as(name + replay.out()).isEqualTo(count);
+    }
+  }
+}

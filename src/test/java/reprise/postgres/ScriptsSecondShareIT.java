@@ -1,8 +1,0 @@
-package reprise.postgres;
-
-class ScriptsSecondShareIT extends ScriptRuns {
-  @Override
-  int share() {
-    return 1;
-  }
-}

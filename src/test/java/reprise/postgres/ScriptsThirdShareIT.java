@@ -1,8 +1,0 @@
-package reprise.postgres;
-
-class ScriptsThirdShareIT extends ScriptRuns {
-  @Override
-  int share() {
-    return 2;
-  }
-}

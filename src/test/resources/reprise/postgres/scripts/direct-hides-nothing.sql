@@ -1,0 +1,50 @@
+-- No capture has the statements of a job past the gateways, so it may have used any change.
+\with row-changes
+\servers
+CREATE ROLE job;
+\schema
+CREATE FUNCTION fee() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 5';
+CREATE FUNCTION tax() RETURNS int LANGUAGE sql AS 'SELECT 1';
+CREATE TABLE depot (id int PRIMARY KEY);
+CREATE TABLE parcel (id int PRIMARY KEY, depot int, cents int DEFAULT fee());
+\clients 1 1
+@direct INSERT INTO parcel VALUES (tax(), 99)
+TABLE parcel
+\expect consistent
+\says
+did not run the statements that passed no gateway
+\again
+\test
+CREATE OR REPLACE FUNCTION fee() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 500'
+\expect inconclusive
+\says
+may use the routine public.fee()
+\again
+\test
+CREATE OR REPLACE FUNCTION tax() RETURNS int LANGUAGE sql AS 'SELECT 2'
+\expect inconclusive
+\says
+may use the routine public.tax()
+\again
+\test
+ALTER TABLE parcel ADD FOREIGN KEY (depot) REFERENCES depot
+\expect inconclusive
+\says
+may use the constraint parcel.parcel_depot_fkey
+\again
+\test
+DO $$ BEGIN EXECUTE format('ALTER DATABASE %I SET transform_null_equals = on', current_database()); END $$
+\expect inconclusive
+\says
+may use transform_null_equals is on
+\again
+\test
+CREATE INDEX ON parcel (depot); CREATE TABLE unrelated (id serial PRIMARY KEY); GRANT SELECT ON parcel TO PUBLIC;
+DO $$ BEGIN EXECUTE format('ALTER DATABASE %I SET work_mem = 65536', current_database()); END $$
+\expect consistent
+\again
+\test
+ALTER ROLE job SET timezone = 'Asia/Tokyo'
+\expect inconclusive
+\says
+may use the role job
