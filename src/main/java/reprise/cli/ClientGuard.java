@@ -18,7 +18,7 @@ import reprise.runtime.RpcClient;
 
 /** Keeps {@code down} from cutting production's clients off. */
 record ClientGuard(ClusterFolder folder) {
-  private static final Duration PATIENCE = Duration.ofSeconds(2);
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
 
   /** A session counts until its gateway has heard of its end. */
   private static final Duration LEAVING = Duration.ofMillis(300);
@@ -71,7 +71,7 @@ record ClientGuard(ClusterFolder folder) {
             (count, error) -> {
               if (error != null) {
                 return Optional.of(gateway.name() + " does not answer and may have clients")
-                    .filter(_ -> !StatusCommand.isRefusal(error));
+                    .filter(_ -> !RpcClient.isRefusal(error));
               }
               return Optional.of(
                       "%s has %d client session%s"
@@ -81,6 +81,8 @@ record ClientGuard(ClusterFolder folder) {
   }
 
   private static CompletableFuture<Integer> sessions(RpcClient gateway) {
-    return gateway.call(NodeStatus.DETAIL, Done.DONE, PATIENCE).thenApply(FrontDoor::sessionsIn);
+    return gateway
+        .callPatiently(NodeStatus.DETAIL, Done.DONE, PATIENCE)
+        .thenApply(FrontDoor::sessionsIn);
   }
 }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
+import reprise.capture.CaptureSource;
 import reprise.cli.ClusterCommand.Context;
 import reprise.gateway.Drain;
 import reprise.host.deploy.Deployment;
@@ -17,7 +18,7 @@ import reprise.runtime.RpcClient;
 
 @Command(name = "drain", description = "Retire a gateway as its sessions end, without a gap.")
 final class DrainCommand extends BaseCommand {
-  private static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final Duration PATIENCE = Duration.ofSeconds(CaptureSource.PATIENCE_SECONDS);
   private static final Duration INTERVAL = Duration.ofMillis(200);
 
   record Drained(String drained) {}
@@ -46,7 +47,7 @@ final class DrainCommand extends BaseCommand {
     return Futures.repeat(
         () ->
             client
-                .call(Drain.METHOD, Done.DONE, PATIENCE)
+                .callPatiently(Drain.METHOD, Done.DONE, PATIENCE)
                 .thenCompose(
                     drain -> {
                       context

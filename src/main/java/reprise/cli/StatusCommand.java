@@ -93,15 +93,11 @@ final class StatusCommand extends BaseCommand {
                 line(deployment, node, State.RUNNING, status.pid(), status.dir(), detail))
         .exceptionally(
             error -> {
-              State state = pid == null && isRefusal(error) ? State.STOPPED : State.UNRESPONSIVE;
+              State state =
+                  pid == null && RpcClient.isRefusal(error) ? State.STOPPED : State.UNRESPONSIVE;
               return line(deployment, node, state, pid, dir, Failure.describe(error));
             })
         .whenComplete((_, _) -> client.close());
-  }
-
-  /** Whether a call failed because nothing listens on the node's port. */
-  static boolean isRefusal(Throwable error) {
-    return Failure.describe(error).contains("refused");
   }
 
   private static CompletableFuture<String> detail(RpcClient client) {

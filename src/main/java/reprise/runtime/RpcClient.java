@@ -12,14 +12,15 @@ import reprise.model.ByteWriter;
 import reprise.model.Failure;
 
 /**
- * Calls one {@link RpcServer}, and connects whenever it has to. It never repeats a message. Those
- * on one connection arrive in order, but an old connection's may arrive after a new one's. A call
- * that times out or loses its connection fails as {@link Failure.Kind#UNREACHABLE}.
+ * Calls one {@link RpcServer}, and connects whenever it has to. A call sends its message once.
+ * Those on one connection arrive in order, but an old connection's may arrive after a new one's. A
+ * call that times out or loses its connection fails as {@link Failure.Kind#UNREACHABLE}.
  */
 public final class RpcClient {
   public static final String OTHER_BUILD = "runs another build of Reprise";
 
   private static final Duration SWEEP = Duration.ofMillis(50);
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
 
   /**
    * A connection that is this silent when a call times out is replaced. One that is still being
@@ -55,6 +56,37 @@ public final class RpcClient {
       reply.completeExceptionally(tooLarge);
     }
     return reply;
+  }
+
+  /**
+   * Waits this long for a peer that is slow or cut off, and repeats the message if its connection
+   * is lost meanwhile. It fails at once if the peer {@linkplain #isRefusal does not run}.
+   */
+  public <Q, R> CompletableFuture<R> callPatiently(
+      Method<Q, R> method, Q request, Duration patience) {
+    long deadline = env.nanoTime() + patience.toNanos();
+    return call(method, request, patience)
+        .exceptionallyCompose(
+            error -> {
+              Duration left = Duration.ofNanos(deadline - env.nanoTime()).minus(RETRY_PAUSE);
+              return isSilence(error) && left.compareTo(RETRY_PAUSE) > 0
+                  ? Futures.sleep(env, RETRY_PAUSE)
+                      .thenCompose(_ -> callPatiently(method, request, left))
+                  : CompletableFuture.failedFuture(error);
+            });
+  }
+
+  /** Whether a call failed because nothing listens on the peer's port. */
+  public static boolean isRefusal(Throwable error) {
+    return Failure.is(Failure.Kind.UNREACHABLE, error)
+        && Failure.describe(error).contains("onnection refused");
+  }
+
+  /** Whether a call failed in a way that says nothing about the peer. */
+  public static boolean isSilence(Throwable error) {
+    return Failure.is(Failure.Kind.UNREACHABLE, error)
+        && !isRefusal(error)
+        && !Failure.describe(error).endsWith(OTHER_BUILD);
   }
 
   /** Sends a message that gets no reply, and may be lost. */

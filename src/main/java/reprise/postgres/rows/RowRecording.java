@@ -4,10 +4,10 @@ import java.time.Duration;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reprise.capture.CaptureSource;
 import reprise.model.Failure;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.OffLoop;
-import reprise.runtime.Futures;
 import reprise.runtime.RpcClient;
 import reprise.vault.Vault;
 
@@ -16,7 +16,7 @@ public record RowRecording(OffLoop loop, Vault vault, RpcClient gateway, String 
   private static final Logger LOG = LoggerFactory.getLogger(RowRecording.class);
   private static final String BEGUN = "postgres/rows/begun";
   private static final Duration FOR_WRITERS = Duration.ofSeconds(20);
-  private static final Duration ANSWER = Duration.ofSeconds(10);
+  private static final Duration ANSWER = Duration.ofSeconds(CaptureSource.PATIENCE_SECONDS);
 
   /** Comes before the capture's first snapshot, and holds up no client. */
   public void begin(Database database, Duration patience) {
@@ -29,7 +29,7 @@ public record RowRecording(OffLoop loop, Vault vault, RpcClient gateway, String 
         loop.call(
             () ->
                 gateway
-                    .call(RowRecorder.START, start, ANSWER.plusMillis(millis))
+                    .callPatiently(RowRecorder.START, start, ANSWER.plusMillis(millis))
                     .exceptionally(Failure::describe));
     if (why.isEmpty()) {
       loop.put(vault, folder, BEGUN, new byte[0]);
@@ -56,14 +56,7 @@ public record RowRecording(OffLoop loop, Vault vault, RpcClient gateway, String 
     try {
       RowLog.Seal seal = null;
       while (seal == null) {
-        seal =
-            loop.call(
-                    () ->
-                        Futures.retry(
-                            loop.env(),
-                            ANSWER,
-                            () -> gateway.call(RowRecorder.SEAL, folder, ANSWER)))
-                .seal();
+        seal = loop.call(() -> gateway.callPatiently(RowRecorder.SEAL, folder, ANSWER)).seal();
       }
       return seal;
     } catch (Failure failure) {

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import reprise.capture.CaptureSource;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.postgres.proxy.Control;
@@ -35,12 +36,23 @@ final class Gateways {
 
   private final OffLoop loop;
   private final Map<String, RpcClient> clients = new LinkedHashMap<>();
+  private Duration patience = Duration.ofSeconds(CaptureSource.PATIENCE_SECONDS);
 
   Gateways(Env env, Cluster cluster) {
     loop = new OffLoop(env);
     for (Node node : cluster.nodes(Node.Role.GATEWAY, Node.Side.PRODUCTION)) {
       clients.put(node.name(), new RpcClient(env, node.control()));
     }
+  }
+
+  /** Limits each wait for a gateway that is slow. */
+  void waitAtMost(Duration time) {
+    patience = time.compareTo(PATIENCE) > 0 ? time : PATIENCE;
+  }
+
+  /** Returns once each has answered. */
+  void callRoll() {
+    all(Control.FOLDER, Done.DONE);
   }
 
   /** Returns once the gateways have asked their sessions, or have taken too long over it. */
@@ -66,19 +78,20 @@ final class Gateways {
 
   /** Returns the name of each gateway's stream once a snapshot may be taken. */
   List<String> hold(String folder) {
-    return all(Control.HOLD, folder);
+    return inThePause(Control.HOLD, folder);
   }
 
   void record(Control.Start start) {
-    all(Control.RECORD, start);
+    inThePause(Control.RECORD, start);
   }
 
-  /** Has those that can be reached follow the server's log. */
+  /** Has them follow the server's log. */
   void watch(String folder) {
     String leader = names().iterator().next();
-    each(
+    all(
         (name, client) ->
-            client.call(Watch.START, new Watch.Start(folder, name.equals(leader)), ANSWER));
+            client.callPatiently(
+                Watch.START, new Watch.Start(folder, name.equals(leader)), patience));
   }
 
   /** The first gateway records them. */
@@ -94,6 +107,11 @@ final class Gateways {
   /** Tells those that can be reached. A hold ends by itself. */
   void abandon(String folder) {
     each((_, client) -> client.call(Control.ABANDON, folder, ANSWER));
+  }
+
+  /** Returns once each has let go of a try, so that the next may use the same folder. */
+  void reset(String folder) {
+    all(Control.ABANDON, folder);
   }
 
   /**
@@ -144,20 +162,29 @@ final class Gateways {
     return micros + Drift.bothWays(micros);
   }
 
+  /** Clients wait meanwhile, so silence ends the try. The next one waits for the gateway. */
+  private <Q, R> List<R> inThePause(Method<Q, R> method, Q request) {
+    try {
+      return all((_, client) -> client.call(method, request, ANSWER));
+    } catch (Failure failure) {
+      throw RpcClient.isSilence(failure) ? new Overtaken(Failure.describe(failure)) : failure;
+    }
+  }
+
   private <Q, R> List<R> all(Method<Q, R> method, Q request) {
+    return all((_, client) -> client.callPatiently(method, request, patience));
+  }
+
+  private <R> List<R> all(BiFunction<String, RpcClient, CompletableFuture<R>> call) {
     var answers = new LinkedHashMap<String, CompletableFuture<R>>();
     clients.forEach(
-        (name, client) ->
-            answers.put(name, loop.start(() -> client.call(method, request, ANSWER))));
+        (name, client) -> answers.put(name, loop.start(() -> call.apply(name, client))));
     var all = new ArrayList<R>();
     answers.forEach(
         (name, answer) -> {
           try {
             all.add(OffLoop.await(answer));
           } catch (Failure failure) {
-            if (failure.kind == Failure.Kind.UNREACHABLE && recordings().containsKey(name)) {
-              throw new Overtaken("this command or " + name + " stood still for a while");
-            }
             throw new Failure(failure.kind, name + ": " + failure.getMessage());
           }
         });

@@ -52,6 +52,7 @@ public final class Production implements CaptureSource {
   @Override
   public void waitAtMost(Duration time) {
     patience = time;
+    gateways.waitAtMost(time);
   }
 
   @Override

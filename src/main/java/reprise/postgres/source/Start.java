@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -79,6 +80,7 @@ final class Start {
     Database database = reader.present();
     requireFit(database);
     Dump.requireEveryRow(database);
+    gateways.callRoll();
     followLog(database);
     if (rowChanges) {
       gateways.rowChanges(vault, folder).begin(database, patience);
@@ -137,6 +139,8 @@ final class Start {
       OffLoop.await(begun.resumed);
     } catch (Failure failure) {
       throw Control.mayPass(failure) ? new Overtaken(Failure.describe(failure)) : failure;
+    } catch (CompletionException error) {
+      throw error.getCause() instanceof Overtaken overtaken ? overtaken : error;
     }
   }
 
@@ -187,6 +191,7 @@ final class Start {
         }
         LOG.warn("trying again: {}", failure.getMessage());
         reader.thaw();
+        gateways.reset(folder);
         loop.call(() -> Futures.sleep(loop.env(), BETWEEN_PAUSES));
         gateways.survey(survey);
       }
