@@ -34,8 +34,12 @@ final class TestServerChange {
             });
   }
 
-  /** Stops this machine's test gateways that were started with another URL or password. */
-  static void stopOutdatedGateways(Deployment deployment) {
+  /**
+   * Stops this machine's test gateways that were started with another URL or password.
+   *
+   * @param changed whether those have just changed, so that a silent gateway has the old ones
+   */
+  static void stopOutdatedGateways(Deployment deployment, boolean changed) {
     var processes = new NodeProcesses(deployment.folder(), deployment.settings());
     List<Node> running =
         deployment.cluster().nodes(Node.Role.GATEWAY).stream()
@@ -49,7 +53,8 @@ final class TestServerChange {
         CommandLoop.run(
                 deployment,
                 context ->
-                    Futures.all(running.stream().map(it -> ifOutdated(context, it)).toList()))
+                    Futures.all(
+                        running.stream().map(it -> ifOutdated(context, it, changed)).toList()))
             .stream()
             .flatMap(Optional::stream)
             .toList();
@@ -66,11 +71,13 @@ final class TestServerChange {
     }
   }
 
-  private static CompletableFuture<Optional<Node>> ifOutdated(Context context, Node gateway) {
+  private static CompletableFuture<Optional<Node>> ifOutdated(
+      Context context, Node gateway, boolean changed) {
     String current = ServerInUse.of(context.cluster().seenBy(gateway));
     return new RpcClient(context.env(), gateway.control())
         .call(ServerInUse.METHOD, Done.DONE, PATIENCE)
         .handle(
-            (used, _) -> Optional.of(gateway).filter(_ -> used != null && !used.equals(current)));
+            (used, _) ->
+                Optional.of(gateway).filter(_ -> used == null ? changed : !used.equals(current)));
   }
 }

@@ -125,7 +125,9 @@ final class UpCommand extends BaseCommand {
     try (var _ =
         PidLock.acquire(folder.changeLock(), LOCK_PATIENCE, "another `reprise up` is under way")) {
       boolean grows = folder.hasSettings() && layout.addsTestDatabases(folder.settings());
-      if (moves || ((newControl != null || !newTests.isEmpty()) && folder.hasSettings())) {
+      boolean changesServer =
+          moves || ((newControl != null || !newTests.isEmpty()) && folder.hasSettings());
+      if (changesServer) {
         TestServerChange.requireNoReplay(folder.load());
       }
       layout.applyTo(folder);
@@ -134,7 +136,7 @@ final class UpCommand extends BaseCommand {
         folder.setControlServer(newControl);
       }
       Deployment deployment = folder.load();
-      TestServerChange.stopOutdatedGateways(deployment);
+      TestServerChange.stopOutdatedGateways(deployment, changesServer);
       if (grows) {
         // An agent knows only the test databases that there were when it started.
         new NodeProcesses(folder, deployment.settings())

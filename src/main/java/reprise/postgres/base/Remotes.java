@@ -1,9 +1,11 @@
 package reprise.postgres.base;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.postgres.objects.Catalog;
@@ -18,6 +20,10 @@ public final class Remotes {
   static final String BUILDING = "reprise.building";
 
   private static final Logger LOG = LoggerFactory.getLogger(Remotes.class);
+
+  private static final String WRAPPERS =
+      "SELECT format('ALTER FOREIGN DATA WRAPPER %I NO HANDLER', fdwname)"
+          + " FROM pg_foreign_data_wrapper WHERE fdwhandler <> 0";
 
   private final Database database;
   private final Set<String> trusted;
@@ -38,25 +44,49 @@ public final class Remotes {
    */
   void cut() {
     database.muteEventTriggers();
-    database
-        .column(
-            "SELECT format('ALTER FOREIGN DATA WRAPPER %I NO HANDLER', fdwname)"
-                + " FROM pg_foreign_data_wrapper WHERE fdwhandler <> 0")
-        .forEach(database::execute);
+    database.column(WRAPPERS).forEach(database::execute);
     for (List<String> routine :
-        database.rows(
-            Database.script(Remotes.class, "cut-off.sql"),
-            "^(" + Outside.REMOTE_ROUTINES.pattern() + ")$",
-            unknownCompiledCode().toArray(String[]::new),
-            Outside.SAFE_LANGUAGES.toArray(String[]::new),
-            trusted.toArray(String[]::new),
-            BUILDING,
-            CUT_OFF)) {
+        database.rows(routines(trusted, "NULL", array(unknownCompiledCode())))) {
       database.execute(routine.get(0));
       if (routine.get(2).equals("i")) {
         immutable.add(routine.get(1));
       }
     }
+  }
+
+  /**
+   * Has the server do the same to all that a replay makes. A user who may make no event trigger may
+   * make no such code either.
+   */
+  public static void cutInReplays(Database database, Set<String> trusted) {
+    String script =
+        Database.script(Remotes.class, "cut-off-later.sql")
+            .replace("{catalog}", Database.literal(Database.script(Catalog.class, "catalog.sql")))
+            .replace("{wrappers}", Database.literal(WRAPPERS))
+            .replace("{routines}", Database.literal(routines(trusted, "$1", "$2")));
+    database.execute(
+        "DO "
+            + Database.literal(
+                "BEGIN EXECUTE %s; EXCEPTION WHEN insufficient_privilege THEN END"
+                    .formatted(Database.literal(script))));
+  }
+
+  /** {@code among} and {@code unknown} are SQL. */
+  private static String routines(Set<String> trusted, String among, String unknown) {
+    return Database.script(Remotes.class, "cut-off.sql")
+        .replace("{remote}", Database.literal("^(" + Outside.REMOTE_ROUTINES.pattern() + ")$"))
+        .replace("{safe}", array(Outside.SAFE_LANGUAGES))
+        .replace("{building}", Database.literal(BUILDING))
+        .replace("{reason}", Database.literal(CUT_OFF))
+        .replace("{among}", among)
+        .replace("{trusted}", array(trusted))
+        .replace("{unknown}", unknown);
+  }
+
+  private static String array(Collection<String> names) {
+    return names.stream()
+        .map(Database::literal)
+        .collect(Collectors.joining(", ", "ARRAY[", "]::text[]"));
   }
 
   /** Most databases have no compiled code of their own, and are spared reading the catalog. */

@@ -120,6 +120,11 @@ public final class Attempt implements ReplayBackend.Sessions {
   final Ticket ticket;
   final Divergence divergence;
 
+  /**
+   * Whether a session has found the gateway's URL to lead to the database that the run prepared.
+   */
+  boolean hasRightDatabase;
+
   /** Complete before any session has logged in. */
   private final CompletableFuture<Optional<Migration>> migration;
 

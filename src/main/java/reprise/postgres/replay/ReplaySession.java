@@ -250,7 +250,27 @@ final class ReplaySession implements ReplayBackend.Session {
               if (closed) {
                 link.close();
               }
-              return setUp(link, SessionSetup.statements(whole, attempt.ticket.databaseName()));
+              List<String> statements =
+                  SessionSetup.statements(whole, attempt.ticket.databaseName());
+              return attempt.hasRightDatabase
+                  ? setUp(link, statements)
+                  : requireRightDatabase(link).thenCompose(_ -> setUp(link, statements));
+            });
+  }
+
+  private CompletableFuture<Void> requireRightDatabase(Connection link) {
+    var answer = new Answer(Pipe.UNHEARD);
+    link.send(StandIns.UNPREPARED, List.of(), answer);
+    return link.finish(answer::noteError)
+        .answered
+        .thenAccept(
+            _ -> {
+              if (!answer.tag.equals("SELECT 0")) {
+                throw Failure.failed(
+                    "a test gateway uses another test server than this command: run `reprise up`"
+                        + " with the same test URL on each gateway's machine, and replay again");
+              }
+              attempt.hasRightDatabase = true;
             });
   }
 
@@ -276,6 +296,7 @@ final class ReplaySession implements ReplayBackend.Session {
 
   private CompletableFuture<Outcome> conclude(
       Connection link, Directions directions, Outcome expected, Outcome outcome, Answer answer) {
+    Fences.requireUntouched(link.owner.position(), answer.errorFields());
     switch (directions.action) {
       case TRY, LAST_TRY -> {
         outcome = matched != null ? matched : outcome;

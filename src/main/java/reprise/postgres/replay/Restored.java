@@ -13,7 +13,8 @@ import reprise.runtime.Cluster;
 
 /**
  * The databases that a cluster's restores have made on a test server, which other clusters may
- * share. A comment marks one as complete, and the newest complete one is the test database.
+ * share. A comment marks one as complete, and the newest complete one is the test database. One
+ * that the user has renamed is the user's.
  */
 public final class Restored {
   private static final int MAX_NAME_CHARS = 30;
@@ -56,6 +57,7 @@ public final class Restored {
         """
         SELECT datname FROM pg_database, shobj_description(oid, 'pg_database') AS comment
         WHERE starts_with(comment, ?) AND comment LIKE '%' || ?
+          AND datname ~ '^reprise_.*_[0-9]{8}_[0-9]{6}_[0-9]{3}$'
         ORDER BY right(datname, 19) DESC
         """,
         mark, ending);

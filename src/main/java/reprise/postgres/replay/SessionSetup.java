@@ -16,6 +16,7 @@ import reprise.postgres.server.Database;
 import reprise.postgres.server.ServerUrl;
 import reprise.postgres.text.DatabaseName;
 import reprise.postgres.text.Repeatable;
+import reprise.postgres.text.SessionUser;
 import reprise.postgres.text.Tokens;
 import reprise.sqltext.Lexer;
 
@@ -115,6 +116,7 @@ public final class SessionSetup {
       startup.put("synchronous_commit", "off");
     }
     startup.put("reprise.run", ticket.run());
+    startup.put("reprise.login", state.user().isEmpty() ? ticket.user() : state.user());
     return startup;
   }
 
@@ -167,9 +169,7 @@ public final class SessionSetup {
 
   /** Whether a statement takes the connection back to the user who logged it in. */
   static boolean resetsUser(Tokens sql) {
-    return sql.is(0, "discard", "all")
-        || sql.is(0, "reset", "session", "authorization")
-        || (sql.is(0, "set") && sql.has("authorization", "default"));
+    return sql.is(0, "discard", "all") || SessionUser.isResetBy(sql);
   }
 
   private static String setAgainIfRestricted(String name) {

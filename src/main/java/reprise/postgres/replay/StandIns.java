@@ -16,6 +16,11 @@ final class StandIns {
   private static final String OURS =
       "nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'reprise')";
 
+  /** Gives a row in any database but the one that the session's run prepared, such as a copy. */
+  static final String UNPREPARED =
+      "SELECT WHERE pg_catalog.obj_description(pg_catalog.to_regnamespace('reprise'),"
+          + " 'pg_namespace') IS DISTINCT FROM pg_catalog.current_setting('reprise.run')";
+
   private final Database database;
   private final DatabaseName name;
 
@@ -56,6 +61,7 @@ final class StandIns {
     database.muteEventTriggers();
     database.execute("BEGIN READ WRITE; SET LOCAL check_function_bodies = off");
     database.execute(Database.script(StandIns.class, "stand-ins.sql"));
+    Fences.install(database);
     defaults.install();
     Identities.convert(database, replaced);
     standIns.code();
@@ -64,6 +70,7 @@ final class StandIns {
     LiftedChecks.rewrite(database, check -> Repeatable.rewrite(check, standIns.name));
     standIns.guards(run);
     restored.noteStandIns();
+    database.execute("COMMENT ON SCHEMA reprise IS " + Database.literal(run));
     database.execute(
         "TRUNCATE reprise.foreign_writes; ALTER SEQUENCE reprise.extra_draw RESTART; COMMIT");
   }
@@ -74,7 +81,8 @@ final class StandIns {
         SELECT pg_get_functiondef(p.oid)
         FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
           JOIN pg_language l ON l.oid = prolang
-        WHERE lanname IN ('sql', 'plpgsql') AND prokind IN ('f', 'p') AND
+        WHERE lanname IN ('sql', 'plpgsql') AND prokind IN ('f', 'p')
+          AND pg_has_role(proowner, 'USAGE') AND
         """
             + OURS);
     rewrite(

@@ -26,6 +26,7 @@ import reprise.postgres.base.Archive;
 import reprise.postgres.base.Beginning;
 import reprise.postgres.base.Dump;
 import reprise.postgres.base.Needs;
+import reprise.postgres.base.Remotes;
 import reprise.postgres.base.Restore;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.objects.Schema;
@@ -202,6 +203,7 @@ public final class TestServer implements TestDatabase {
     var replaced = new ReplacedValues(asRestored, production, test, settings);
     var columnDefaults = new ColumnDefaults(database, production, test, replaced);
     StandIns.install(database, asRestored, columnDefaults, replaced, run);
+    Remotes.cutInReplays(database, trusted);
     Optional<RowUse> rows = RowUse.read(loop, vault, capture.folder());
     rows.ifPresent(_ -> RowFunctions.install(database, capture.folder()));
     rows.filter(it -> it.strays() > 0)
@@ -391,9 +393,7 @@ public final class TestServer implements TestDatabase {
       ControlServer.requireVersionOf(captured, server);
       ControlServer.requireSettingsOf(captured, production, server);
     }
-    if (url.address().equals(production.address()) || isProduction(server, capture)) {
-      throw Failure.refused("the test URL leads to production's own server: " + url);
-    }
+    ProductionServer.requireOther(server, production, capture.opening().database());
     Needs needs = Needs.read(loop, vault, capture.folder());
     long allowed = server.number("SELECT current_setting('max_connections')::int");
     if (allowed < needs.connections()) {
@@ -429,21 +429,6 @@ public final class TestServer implements TestDatabase {
             "the capture has %d sessions at once, and the open-file limit of %s leaves room for %d: raise it"
                 .formatted(sessions, gateway.name(), capacity));
       }
-    }
-  }
-
-  /**
-   * A physical copy shares its source's identifier, but not its start time. Production may have
-   * been restarted since the capture, so a match on the first alone is put to production itself.
-   */
-  private boolean isProduction(Database server, Manifest capture) {
-    String identity = server.serverIdentity();
-    String captured = capture.opening().database();
-    if (!identity.startsWith(captured.substring(0, captured.indexOf('/') + 1))) {
-      return false;
-    }
-    try (var live = new Database(production)) {
-      return identity.equals(captured) || identity.equals(live.serverIdentity());
     }
   }
 }

@@ -18,7 +18,12 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
@@ -59,6 +64,7 @@ public final class Database implements AutoCloseable {
 
   private static final String IDLE_SESSION_TIMEOUT = "57P05";
   private static final int LOGIN_TRIES = 3;
+  private static final int LOGIN_SECONDS = 5;
 
   private final ServerUrl url;
   private final Connection connection;
@@ -79,6 +85,19 @@ public final class Database implements AutoCloseable {
       connection = logIn(target, properties);
     } catch (SQLException error) {
       throw failure(error);
+    }
+  }
+
+  /** For a server that the work can do without. If it is away, {@code failed} is told why. */
+  public static Optional<Database> ifAnswering(ServerUrl url, Consumer<String> failed) {
+    var login = CompletableFuture.supplyAsync(() -> new Database(url), Thread::startVirtualThread);
+    try {
+      return Optional.of(login.copy().orTimeout(LOGIN_SECONDS, TimeUnit.SECONDS).join());
+    } catch (CompletionException error) {
+      login.thenAccept(Database::close);
+      failed.accept(
+          error.getCause() instanceof Failure it ? Failure.describe(it) : url + " is silent");
+      return Optional.empty();
     }
   }
 
@@ -221,7 +240,8 @@ public final class Database implements AutoCloseable {
   /** Keeps a restored database's event triggers from seeing Reprise's own changes to it. */
   public void muteEventTriggers() {
     execute(
-        "SELECT set_config('session_replication_role', 'replica', false) FROM pg_event_trigger");
+        "SELECT set_config('session_replication_role', 'replica', false) FROM pg_event_trigger"
+            + " WHERE evtname <> 'reprise_cut_off'");
   }
 
   /** Where the server's log ends. */

@@ -1,12 +1,7 @@
 package reprise.postgres.source;
 
-import java.util.Optional;
 import java.util.TreeSet;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -29,7 +24,6 @@ import reprise.vault.Vault;
  */
 record Rehearsal(OffLoop loop, Vault vault, ServerUrl test) {
   private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
-  private static final int LOGIN_SECONDS = 5;
 
   /** A syntax error at the name of the failing entry's own schema, object or owner. */
   private static final Pattern RESERVED_NAME =
@@ -37,7 +31,7 @@ record Rehearsal(OffLoop loop, Vault vault, ServerUrl test) {
 
   /** A capture needs no test server, so one that is away or not set up only gets a warning. */
   void run(String folder, CaptureSource.Opening opening) {
-    connect(Rehearsal::skip)
+    Database.ifAnswering(test, Rehearsal::skip)
         .ifPresent(
             server -> {
               try (server) {
@@ -48,7 +42,7 @@ record Rehearsal(OffLoop loop, Vault vault, ServerUrl test) {
 
   /** Whether statements can be mended there. A server that is away is expected to allow it. */
   boolean allowsMending() {
-    try (Database server = connect(_ -> {}).orElse(null)) {
+    try (Database server = Database.ifAnswering(test, _ -> {}).orElse(null)) {
       if (server == null || RowUse.isAllowedOn(server)) {
         return true;
       }
@@ -97,19 +91,6 @@ record Rehearsal(OffLoop loop, Vault vault, ServerUrl test) {
     return message.contains("syntax error")
         ? ". If pg_dump is newer than that server, put an older one first on the PATH"
         : "";
-  }
-
-  private Optional<Database> connect(Consumer<String> failed) {
-    try {
-      return Optional.of(
-          CompletableFuture.supplyAsync(() -> new Database(test), Thread::startVirtualThread)
-              .orTimeout(LOGIN_SECONDS, TimeUnit.SECONDS)
-              .join());
-    } catch (CompletionException error) {
-      failed.accept(
-          error.getCause() instanceof Failure it ? Failure.describe(it) : test + " is silent");
-      return Optional.empty();
-    }
   }
 
   private static void skip(String why) {

@@ -63,10 +63,13 @@ public record DatabaseName(
         && (set == 0 || sql.isAny(set - 1, Tokens.BEFORE_COMMAND));
   }
 
-  /** Whether the token calls the server's function that can do the same. */
-  boolean mayDropRoleByName(Tokens sql, int index) {
-    return borrowsRoles
-        && sql.is(index, "set_config", "(")
+  /** Whether the token calls the server's function that can lead to the test URL's user. */
+  boolean mayChangeUserByName(Tokens sql, int index) {
+    return known()
+        && sql.is(index + 1, "(")
+        && (borrowsRoles
+            ? sql.name(index).equals("set_config")
+            : SessionUser.mayBeSetAt(sql, index))
         && sql.inside(index + 1).split(",").size() == 3;
   }
 

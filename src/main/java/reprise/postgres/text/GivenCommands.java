@@ -14,7 +14,7 @@ public final class GivenCommands {
   private static final Set<String> BEFORE_QUERY = Tokens.words("query in for");
   private static final Set<String> JOIN_TEXT = Tokens.words("format concat");
   private static final Set<String> ASSIGN_OR_END = Tokens.words("= default ;");
-  private static final Set<String> AFTER_TEXT = Tokens.words("; into using loop");
+  static final Set<String> AFTER_TEXT = Tokens.words("; into using loop");
 
   private GivenCommands() {}
 
@@ -44,7 +44,7 @@ public final class GivenCommands {
   }
 
   /** Where the expression of each EXECUTE begins. */
-  private static IntStream starts(Tokens body) {
+  static IntStream starts(Tokens body) {
     return IntStream.range(1, body.size() + 1)
         .filter(
             at ->
@@ -54,7 +54,7 @@ public final class GivenCommands {
   }
 
   /** Whether it is one string, or a format that takes only literals. */
-  private static boolean spellsAll(Tokens body, int at) {
+  static boolean spellsAll(Tokens body, int at) {
     if (body.is(at, "format", "(")) {
       return body.is(at + 2, Token.Kind.STRING)
           && body.is(at + 3, ",")

@@ -2,6 +2,7 @@ package reprise.postgres.text;
 
 import java.util.Locale;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import reprise.sqltext.Token;
@@ -40,6 +41,32 @@ public final class Outside {
   private static final Set<String> STREAMS = Tokens.words("stdin stdout");
 
   private Outside() {}
+
+  /**
+   * The same rules as one of the server's own regular expressions, for a command that is known only
+   * as it runs. It expects no comments and no double quotes.
+   */
+  public static String asPattern() {
+    String command =
+        String.join(
+            "|",
+            "%s\\s+%s\\M".formatted(anyOf(CHANGES), anyOf(SERVER_OBJECTS)),
+            "(drop|reassign)\\s+owned\\M|copy\\s",
+            "(grant|revoke)\\s((?!\\mon\\M)[^;])*(;|$)");
+    return String.join(
+        "|",
+        "(^|[;'$]|\\m(begin|then|else|loop))\\s*(%s)".formatted(command),
+        "\\m(grant|revoke|comment|label)\\M[^;]*\\mon\\s+%s\\s+(?!(to|from)\\M)"
+            .formatted(anyOf(SHARED_TARGETS)),
+        "\\m(%s)\\s*\\(".formatted(SERVER_ROUTINES.pattern().replace(".*", "\\w*")),
+        "\\m(update|into|delete\\s+from)\\s+(only\\s+)?(pg_catalog\\s*\\.\\s*)?%s\\M"
+            .formatted(anyOf(SHARED_CATALOGS)),
+        "\\mdo\\M.*\\mlanguage\\s+'?(?!%s\\M)pl".formatted(anyOf(SAFE_LANGUAGES)));
+  }
+
+  private static String anyOf(Set<String> words) {
+    return "(?:" + String.join("|", new TreeSet<>(words)) + ")";
+  }
 
   /** Whether a statement does so itself, or in a string that it runs as code. */
   public static boolean isReachedBy(Tokens sql) {

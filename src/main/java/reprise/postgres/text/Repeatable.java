@@ -60,6 +60,7 @@ public final class Repeatable {
       String replacement;
       if (isBody(sql, i) || database.isParsed(sql, i)) {
         String code = rewrite(sql.string(i), database, standIns && isBody(sql, i));
+        code = standIns && isBody(sql, i) && database.known() ? FencedCode.of(sql, code) : code;
         replacement = code.equals(sql.string(i)) ? null : dollarQuoted(code);
       } else if (database.qualifies(sql, i)) {
         last++;
@@ -83,7 +84,7 @@ public final class Repeatable {
                     sql.slice(i + 1, last + 1).canonical());
       } else if (readsClock(sql, i)
           || (sql.is(i, "nextval", "(") && !sql.namesRelation(i))
-          || database.mayDropRoleByName(sql, i)
+          || database.mayChangeUserByName(sql, i)
           || (database.known() && sql.is(i, "has_database_privilege", "("))) {
         first -= sql.is(i - 2, "pg_catalog", ".") ? 2 : 0;
         replacement = sql.is(first - 1, ".") ? null : "reprise." + token.name();

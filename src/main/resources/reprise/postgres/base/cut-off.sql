@@ -1,16 +1,17 @@
 -- Notes the routines to cut off, and gives each one's replacement, name and volatility.
-WITH given (remote, unknown, safe, trusted, building, reason) AS (
-  SELECT ?::text, ?::text[], ?::text[], ?::text[], ?::text, ?::text
+WITH given (remote, unknown, safe, trusted, building, reason, among) AS (
+  SELECT {remote}, {unknown}, {safe}, {trusted}, {building}, {reason}, {among}::oid[]
 ), cut AS (
   INSERT INTO reprise.cut_off SELECT p.oid::regprocedure, pg_get_functiondef(p.oid)
   FROM given, pg_proc p JOIN pg_language l ON l.oid = prolang
-  WHERE lanname = 'c' AND proname ~ remote AND proname NOT LIKE '%validator'
+  WHERE (among IS NULL OR p.oid = ANY (among)) AND (lanname = 'c' AND proname ~ remote AND proname NOT LIKE '%validator'
     OR (lanname <> ALL (safe)
         OR lanname = 'c' AND p.oid >= 16384 AND prokind <> 'w' AND proname = ANY (unknown)
           AND NOT ('{internal, cstring, "\"any\""}'::regtype[]::oid[] && (proargtypes::oid[] || prorettype)))
       AND NOT trusted && (ARRAY[proname, lanname] || ARRAY(
         SELECT extname FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
-        WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e'))::text[]
+        WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e'))::text[])
+  ON CONFLICT (routine) DO UPDATE SET definition = excluded.definition
   RETURNING routine
 )
 SELECT format('CREATE OR REPLACE %s %s.%I(%s) %s %s LANGUAGE plpgsql AS %L',

@@ -32,16 +32,6 @@ CREATE OR REPLACE FUNCTION reprise."session_user"() RETURNS name LANGUAGE sql ST
   SELECT coalesce(pg_catalog.current_setting('reprise.borrowed', true)::name, session_user)
 $$;
 
--- Dropping its role leads back to that user's.
-CREATE OR REPLACE FUNCTION reprise.set_config(text, text, boolean) RETURNS text LANGUAGE plpgsql AS $$
-BEGIN
-  IF pg_catalog.lower($1) = 'role' AND $2 = 'none' THEN
-    PERFORM pg_catalog.set_config($1, coalesce(pg_catalog.current_setting('reprise.borrowed', true), $2), $3);
-    RETURN $2;
-  END IF;
-  RETURN pg_catalog.set_config($1, $2, $3);
-END $$;
-
 -- A question about production's database is one about this one.
 DO $$
 DECLARE

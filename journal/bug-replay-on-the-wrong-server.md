@@ -1,0 +1,13 @@
+# A replay ran on the wrong server
+
+Found by independent model-run tests of the operator's tools.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| After production moved to the former test server, an old capture was replayed there. | Production was asked who it is only if the test server resembled the captured one. | It is always asked, and both hosts' names are resolved. | `operations/replay-runs-on-the-new-production` |
+| After `up --test COPY`, requests went to the former server, and a changed copy was `consistent`. | `up` took a silent gateway for a current one, and a run named only a database. | A change of URL stops silent gateways too. A run marks its database, and each gateway looks for the mark before its first session. | `operator/replay-runs-on-the-former-test-server` |
+| A renamed restore made every later one fail. | A time was parsed out of its name. | A renamed database is the user's. | `operations/renamed-test-database-breaks-restore` |
+
+The mark is not the server's identity, which changes with a restart. The first check used a blocking connection, which would not have waited for a server that is away.
+
+Cost: a login to production for each restore and replay, or 5 s if it is silent. A replay still needs no production.

@@ -1,0 +1,116 @@
+package reprise.postgres.text;
+
+import java.util.Locale;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import reprise.sqltext.Token;
+
+/**
+ * Leads a routine's or a DO block's code past the test database's fences, which stop at run time
+ * what no reading of a statement foresees.
+ */
+final class FencedCode {
+  private static final String REFUSE = "reprise.refuse_outside()";
+
+  private final String text;
+  private final Tokens code;
+
+  /** By where they begin: what replaces a stretch of the text, which may be empty. */
+  private final TreeMap<Integer, Edit> edits = new TreeMap<>();
+
+  private record Edit(int end, String replacement) {}
+
+  private FencedCode(String text) {
+    this.text = text;
+    code = Tokens.of(text);
+  }
+
+  /** {@code body} is that of the statement. It stays as it is after an earlier rewrite. */
+  static String of(Tokens statement, String body) {
+    int word = statement.find(0, Set.of("language"));
+    String language =
+        word < statement.size()
+            ? statement.name(word + 1) + statement.string(word + 1).toLowerCase(Locale.ROOT)
+            : "plpgsql";
+    if (!language.equals("plpgsql") && !language.equals("sql")) {
+      return body;
+    }
+    var fenced = new FencedCode(body);
+    fenced.replaceChangesOfUser();
+    if (language.equals("plpgsql")) {
+      fenced.checkDynamicSql();
+    }
+    if (Outside.isInCode(body) && !body.contains(REFUSE)) {
+      fenced.refuse(language);
+    }
+    return fenced.edited();
+  }
+
+  /** No statement that is known to reach such code is replayed, but dynamic SQL may call it. */
+  private void refuse(String language) {
+    if (language.equals("sql")) {
+      prefix(0, "SELECT " + REFUSE + "; ");
+      return;
+    }
+    IntStream.range(0, code.size())
+        .filter(i -> code.is(i, "begin"))
+        .findFirst()
+        .ifPresent(i -> prefix(code.get(i).end(), " IF " + REFUSE + " THEN END IF;"));
+  }
+
+  private void checkDynamicSql() {
+    GivenCommands.starts(code)
+        .filter(at -> !code.is(at, "reprise", ".", "checked") && !code.is(at, "on"))
+        .filter(at -> !GivenCommands.spellsAll(code, at) || mayChangeUser(at))
+        .forEach(
+            at -> {
+              int end = code.find(at, GivenCommands.AFTER_TEXT);
+              if (end > at) {
+                // The expression may have a FROM clause.
+                prefix(code.get(at).start(), " reprise.checked((SELECT ");
+                prefix(code.get(end - 1).end(), ")::pg_catalog.text) ");
+              }
+            });
+  }
+
+  private boolean mayChangeUser(int at) {
+    String command = code.string(code.is(at, Token.Kind.STRING) ? at : at + 2);
+    return command.matches("(?is).*(authorization|set_config|\\bdo\\b).*");
+  }
+
+  private void replaceChangesOfUser() {
+    for (int i = 0; i < code.size(); i++) {
+      if ((i == 0 || code.isAny(i - 1, Tokens.BEFORE_COMMAND))
+          && code.isAny(i, Set.of("set", "reset"))) {
+        Tokens command = code.slice(i, code.find(i, Set.of(";")));
+        SessionUser.of(command)
+            .map(
+                it ->
+                    "CALL reprise.become(%s, %s)"
+                        .formatted(it.name().map(FencedCode::literal).orElse("NULL"), it.local()))
+            .ifPresent(
+                call ->
+                    edits.put(
+                        command.get(0).start(), new Edit(command.list().getLast().end(), call)));
+      }
+    }
+  }
+
+  private void prefix(int position, String words) {
+    edits.merge(
+        position,
+        new Edit(position, words),
+        (old, _) -> new Edit(old.end, words + old.replacement));
+  }
+
+  private String edited() {
+    var out = new StringBuilder(text);
+    edits.descendingMap().forEach((start, edit) -> out.replace(start, edit.end, edit.replacement));
+    return out.toString();
+  }
+
+  private static String literal(String value) {
+    return "E'" + value.replace("\\", "\\\\").replace("'", "''") + "'";
+  }
+}
