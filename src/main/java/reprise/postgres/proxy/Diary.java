@@ -35,6 +35,9 @@ final class Diary {
   private long busySince = Long.MAX_VALUE;
   private long syncedAt;
 
+  /** No later than when the server can have ended the session. */
+  private long endsAfter;
+
   /** Those that have come since the last statement ended. */
   private long notices = Raised.NONE;
 
@@ -45,6 +48,7 @@ final class Diary {
     this.recording = recording;
     this.session = session;
     unrun = new UnrunStatements(recording, this);
+    endsAfter = recording.now();
     recording.join(this);
   }
 
@@ -101,10 +105,11 @@ final class Diary {
     }
   }
 
-  /** The recording ends while the session is busy. What commits as it goes has left its trace. */
+  /** The recording ends while the session is busy. Others may have met its locks or commits. */
   void cutOff() {
     Execution statement = running.get();
-    if (statement != null && statement.verb().commitsUnseen()) {
+    if (statement != null && (statement.verb().commitsUnseen() || statement.verb().isProbed())) {
+      appendLast();
       recording.append(statement.unanswered());
     }
   }
@@ -178,9 +183,18 @@ final class Diary {
     busySince = Long.MAX_VALUE;
   }
 
-  void close() {
+  /** Notes that a Terminate goes to the server now. */
+  void terminating() {
+    endsAfter = recording.now();
+    busySince = Math.min(busySince, endsAfter);
+  }
+
+  /** A session that has not {@code ended} goes on unrecorded. */
+  void close(boolean ended) {
     appendLast();
-    recording.append(newExchange(Exchange.Type.GOODBYE));
+    Exchange goodbye = newExchange(Exchange.Type.GOODBYE);
+    goodbye.closing = ended ? endsAfter : 0;
+    recording.append(goodbye);
     recording.leave(this);
   }
 

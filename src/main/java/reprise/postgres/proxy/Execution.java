@@ -17,6 +17,7 @@ import reprise.postgres.text.Verb;
 /** Runs one recorded statement between its probes, from its Bind to its last reply. */
 final class Execution {
   private static final String ABORTED = "25P02";
+  private static final String MAY_NOT_COMMIT = "2D000";
 
   final Shapes.Shape shape;
   private final Tap tap;
@@ -237,12 +238,14 @@ final class Execution {
     record.arguments = exchange.arguments;
     record.end = tap.recording.now();
     record.set(Exchange.Flag.ABANDONED, true);
-    transcript.complete(record, OutcomeBuilder.failed("08006", "", micros()), shape.secret());
+    Outcome outcome = OutcomeBuilder.failed("08006", "", micros());
+    transcript.complete(record, outcome, tap.secrets.follow(shape, outcome));
     return record;
   }
 
   /** The server went away before it had answered. */
   void lose() {
+    exchange.type = Exchange.Type.STATEMENT;
     exchange.set(Exchange.Flag.ABANDONED, true);
     finish(OutcomeBuilder.failed("08006", "the connection was lost", micros()));
   }
@@ -439,6 +442,10 @@ final class Execution {
       exchange.set(Exchange.Flag.ABANDONED, true);
     }
     Outcome outcome = ResultDigest.failure(error, micros());
+    if (bound && executed && shape.mayCommit() && !diary.inBlock) {
+      // The server skips the probe that would tell.
+      requireSameTransaction(outcome.sqlState().equals(MAY_NOT_COMMIT));
+    }
     if (shape.runsWhenAborted() && outcome.sqlState().equals(ABORTED)) {
       // Its portal is from before the failure. Bound afresh, as in a replay, it would run.
       tap.release(this);

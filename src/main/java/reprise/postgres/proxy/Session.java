@@ -346,7 +346,7 @@ final class Session {
 
   private void dropTap() {
     if (tap != null) {
-      tap.leave();
+      tap.leave(over.isDone());
       tap = null;
     }
   }
@@ -460,8 +460,8 @@ final class Session {
 
     @Override
     public void closed() {
-      dropTap();
       over.complete(Done.DONE);
+      dropTap();
       waiting.clear();
       client.wire().close();
       worker.ended(Session.this);

@@ -160,13 +160,13 @@ final class Tap {
     take(new Piece(frame, Piece.Audience.CLIENT));
   }
 
-  /** The session has ended, or goes on unrecorded. */
-  void leave() {
+  /** The session has ended, or else goes on unrecorded. */
+  void leave(boolean ended) {
     Execution unanswered = running != null || binding == null ? running : binding.execution;
     if (unanswered != null) {
       unanswered.lose();
     }
-    diary.close();
+    diary.close(ended);
   }
 
   /** Stands for a request that is no statement, so that its failure is recorded. */
@@ -313,6 +313,10 @@ final class Tap {
         diary.syncing();
         lastSync = piece.audience() == Piece.Audience.CLIENT ? CLIENT_SYNC : piece;
         pipe.send(frame, reply -> ready(piece, reply));
+      }
+      case 'X' -> {
+        diary.terminating();
+        pipe.send(frame, Pipe.UNHEARD);
       }
       case 'F' -> passUnrecorded(piece, "a client made a fast-path call, as for a large object");
       default -> pipe.send(frame, Pipe.UNHEARD);

@@ -136,7 +136,7 @@ public final class Exchange {
   /** After it had taken all its locks, and no later than the session's next start. */
   public long end;
 
-  /** No later than when the server began to end the transaction, if that ends here. */
+  /** No later than when the server began to end the transaction or session that ends here. */
   public long closing;
 
   /** Every transaction of this stream that began before this time is in earlier records. */
@@ -206,6 +206,10 @@ public final class Exchange {
     var goodbye = new Exchange(Type.GOODBYE, session);
     goodbye.start = Long.MAX_VALUE;
     return goodbye;
+  }
+
+  public boolean isCutOff() {
+    return start == Long.MAX_VALUE;
   }
 
   /** Whether its transaction goes on after it. */
