@@ -12,6 +12,7 @@ import reprise.host.Host;
 import reprise.host.LogRotation;
 import reprise.host.Monitor;
 import reprise.host.NodeFolder;
+import reprise.host.NodeLog;
 import reprise.host.PidLock;
 import reprise.host.deploy.ClusterFolder;
 import reprise.host.deploy.Deployment;
@@ -37,17 +38,18 @@ public final class NodeMain {
 
   /** The arguments are the cluster folder, the node's name and its polling time in µs. */
   public static void main(String[] arguments) {
+    NodeLog output = NodeLog.install();
     Logging.forNode();
     try {
       Deployment deployment = new ClusterFolder(Path.of(arguments[0])).load();
       var polling = Duration.of(Long.parseLong(arguments[2]), ChronoUnit.MICROS);
-      serve(deployment, deployment.settings().entry(arguments[1]), polling);
+      serve(deployment, deployment.settings().entry(arguments[1]), polling, output);
     } catch (RuntimeException error) {
-      exit(error);
+      exit(error, output);
     }
   }
 
-  private static void serve(Deployment deployment, NodeSettings entry, Duration polling) {
+  private static void serve(Deployment deployment, NodeSettings entry, Duration polling, NodeLog output) {
     Node node = entry.node();
     Path dir = deployment.folder().nodeFolder(entry);
     Path pidFile = deployment.folder().pidFiles().file(node.name());
@@ -59,7 +61,7 @@ public final class NodeMain {
         var folder = new NodeFolder(dir, deployment.secrets().clusterId(), node.name());
         var host = new Host(folder.data(), deployment.credentials(node), polling);
         var _ = new Monitor(host, node.http(), serving::isDone)) {
-      LogRotation.start(deployment.folder().logFile(node));
+      LogRotation.start(deployment.folder().logFile(node), output);
       log().info("starting {} as process {} in {}", node.name(), status.pid(), dir);
       start(host.startLoop("loop"), deployment, node, status)
           .whenComplete(
@@ -74,11 +76,11 @@ public final class NodeMain {
       if (node.role() == Node.Role.GATEWAY || node.role() == Node.Role.AGENT) {
         serving.thenRunAsync(Packing::link);
       }
-      exit(host.crashed().join());
+      exit(host.crashed().join(), output);
     }
   }
 
-  private static void exit(Throwable error) {
+  private static void exit(Throwable error, NodeLog output) {
     Throwable cause = Failure.unwrap(error);
     Halt halt = Halt.in(cause);
     if (halt != null) {
@@ -86,7 +88,9 @@ public final class NodeMain {
     } else if (!(cause instanceof Failure)) {
       log().error("stopping after an unexpected error", cause);
     }
-    Runtime.getRuntime().halt(Output.print(Output.replyTo(cause), false));
+    int exitCode = Output.print(Output.replyTo(cause), false);
+    output.drain();
+    Runtime.getRuntime().halt(exitCode);
   }
 
   /** Not a constant, which would be made before logging is set up. */

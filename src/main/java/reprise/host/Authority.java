@@ -10,11 +10,14 @@ import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
+import java.security.Signature;
+import java.security.cert.CertificateFactory;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Date;
+import java.util.stream.Stream;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -35,6 +38,7 @@ import reprise.model.Failure;
 /** A cluster's own certificate authority. */
 public final class Authority {
   private static final X500Name NAME = new X500Name("CN=Reprise cluster authority");
+  private static final String SIGNATURE = "SHA256withECDSA";
   private static final Duration AUTHORITY_LIFE = Duration.ofDays(20 * 365);
   private static final Duration HOST_LIFE = Duration.ofDays(5 * 365);
 
@@ -46,10 +50,11 @@ public final class Authority {
   /** Gives each host a new certificate. An existing authority is kept, so old ones stay valid. */
   public static void issue(Certificates files, Collection<String> hosts) {
     try {
-      PrivateKey authority =
-          Files.exists(files.certificate(Certificates.AUTHORITY))
-              ? readKey(files.key(Certificates.AUTHORITY))
-              : create(files);
+      boolean issuedBefore =
+          Stream.concat(Stream.of(Certificates.AUTHORITY), hosts.stream())
+              .flatMap(name -> Stream.of(files.certificate(name), files.key(name)))
+              .anyMatch(Files::exists);
+      PrivateKey authority = issuedBefore ? existing(files) : create(files);
       for (String host : hosts) {
         KeyPair keys = newKeys();
         boolean numeric = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
@@ -73,6 +78,29 @@ public final class Authority {
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
     save(files, Certificates.AUTHORITY, keys, certificate, keys.getPrivate());
     return keys.getPrivate();
+  }
+
+  /** The authority's key, once it is known to be the one that the nodes trust. */
+  private static PrivateKey existing(Certificates files)
+      throws IOException, GeneralSecurityException {
+    Path keyFile = files.key(Certificates.AUTHORITY);
+    Path certificateFile = files.certificate(Certificates.AUTHORITY);
+    PrivateKey key = readKey(keyFile);
+    if (!Files.exists(certificateFile)) {
+      throw Failure.badInput(
+          "the authority's certificate is not in " + certificateFile + ": copy it from any node, or empty that folder to begin a new authority");
+    }
+    var proof = Signature.getInstance(SIGNATURE);
+    proof.initSign(key);
+    byte[] signed = proof.sign();
+    try (var in = Files.newInputStream(certificateFile)) {
+      proof.initVerify(
+          CertificateFactory.getInstance("X.509").generateCertificate(in).getPublicKey());
+    }
+    if (!proof.verify(signed)) {
+      throw Failure.badInput(keyFile + " is not the key of " + certificateFile);
+    }
+    return key;
   }
 
   private static PrivateKey readKey(Path file) throws IOException {
@@ -110,7 +138,7 @@ public final class Authority {
       X509v3CertificateBuilder certificate,
       PrivateKey issuer)
       throws IOException, OperatorCreationException {
-    var signer = new JcaContentSignerBuilder("SHA256withECDSA").build(issuer);
+    var signer = new JcaContentSignerBuilder(SIGNATURE).build(issuer);
     PrivateFiles.write(files.key(name), pem(new JcaPKCS8Generator(keys.getPrivate(), null)));
     PrivateFiles.write(files.certificate(name), pem(certificate.build(signer)));
   }

@@ -2,13 +2,14 @@ package reprise.host;
 
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -21,31 +22,25 @@ public final class LogRotation {
 
   private LogRotation() {}
 
-  public static void start(Path log) {
-    Thread.ofPlatform()
-        .name("log-rotation")
-        .daemon()
-        .start(
-            () -> {
-              while (true) {
-                try {
-                  rotateIfFull(log);
-                } catch (IOException error) {
-                  LoggerFactory.getLogger(LogRotation.class).warn("cannot rotate: {}", "" + error);
-                }
-                LockSupport.parkNanos(INTERVAL.toNanos());
-              }
-            });
+  /** It rotates on the log's own thread, so no line falls between the copy and the cut. */
+  public static void start(Path file, NodeLog log) {
+    log.execute(
+        () -> {
+          try {
+            rotateIfFull(file);
+          } catch (IOException error) {
+            LoggerFactory.getLogger(LogRotation.class).warn("cannot rotate: {}", "" + error);
+          }
+          CompletableFuture.delayedExecutor(INTERVAL.toMillis(), MILLISECONDS)
+              .execute(() -> start(file, log));
+        });
   }
 
   static void rotateIfFull(Path log) throws IOException {
     if (log.toFile().length() >= LIMIT) {
-      // A PrintStream writes under its own lock, so no line falls between the copy and the cut.
-      synchronized (System.err) {
-        Files.copy(log, Path.of(log + ".1"), REPLACE_EXISTING);
-        try (var file = FileChannel.open(log, WRITE)) {
-          file.truncate(0);
-        }
+      Files.copy(log, Path.of(log + ".1"), REPLACE_EXISTING);
+      try (var file = FileChannel.open(log, WRITE)) {
+        file.truncate(0);
       }
     }
   }
