@@ -49,7 +49,8 @@ public final class NodeMain {
     }
   }
 
-  private static void serve(Deployment deployment, NodeSettings entry, Duration polling, NodeLog output) {
+  private static void serve(
+      Deployment deployment, NodeSettings entry, Duration polling, NodeLog output) {
     Node node = entry.node();
     Path dir = deployment.folder().nodeFolder(entry);
     Path pidFile = deployment.folder().pidFiles().file(node.name());

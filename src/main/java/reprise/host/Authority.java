@@ -88,7 +88,9 @@ public final class Authority {
     PrivateKey key = readKey(keyFile);
     if (!Files.exists(certificateFile)) {
       throw Failure.badInput(
-          "the authority's certificate is not in " + certificateFile + ": copy it from any node, or empty that folder to begin a new authority");
+          "the authority's certificate is not in "
+              + certificateFile
+              + ": copy it from any node, or empty that folder to begin a new authority");
     }
     var proof = Signature.getInstance(SIGNATURE);
     proof.initSign(key);

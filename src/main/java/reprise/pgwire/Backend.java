@@ -228,6 +228,13 @@ public sealed interface Backend extends Message {
       return new Report(error, fields);
     }
 
+    /** With the name of the routine that reported it. */
+    public Report from(String routine) {
+      var more = new LinkedHashMap<>(fields);
+      more.put('R', routine);
+      return new Report(error, more);
+    }
+
     public String sqlState() {
       return fields.getOrDefault('C', "XX000");
     }

@@ -40,7 +40,10 @@ public enum HeapShare {
   CUT_ROUND(2),
   CUT_LOAD(4),
 
-  /** The changes and sorts of a gateway's transactions. */
+  /** Parsed statements and their plans. */
+  PLANS(3),
+
+  /** The changes and sorts of a gateway's transactions, and what their sessions keep. */
   TRANSACTIONS(64),
   /** Rows that are on their way from the shards. */
   READS(8),
@@ -67,13 +70,14 @@ public enum HeapShare {
             REPLAY_TRANSACTIONS,
             REPLAY_READS,
             REPLAY_PAGES,
-            REPLAY_RESULTS));
+            REPLAY_RESULTS,
+            PLANS));
     requireFit(
         "a test store node in a restore",
         EnumSet.of(ROWS, REPLAY_ROWS, VERSIONS, KEYS, LOG, CACHE, CUT_KEYS, CUT_ROUND, CUT_LOAD));
     requireFit(
         "a gateway",
-        EnumSet.of(TRANSACTIONS, READS, UNSENT, CACHE, CAPTURED_REQUESTS, CAPTURED_CHANGES));
+        EnumSet.of(TRANSACTIONS, READS, UNSENT, CACHE, CAPTURED_REQUESTS, CAPTURED_CHANGES, PLANS));
   }
 
   private final int parts;

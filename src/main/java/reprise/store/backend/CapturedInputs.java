@@ -6,6 +6,8 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import reprise.model.Done;
+import reprise.runtime.Futures;
 import reprise.store.sql.Inputs;
 
 /**
@@ -35,5 +37,10 @@ final class CapturedInputs implements Inputs {
   public CompletableFuture<Long> nextValues(String sequence, int count) {
     long[] values = context.sequenceValues();
     return completedFuture(valuesUsed < values.length ? values[valuesUsed++] : -(long) count);
+  }
+
+  @Override
+  public CompletableFuture<Done> skipValues(String sequence, int count) {
+    return Futures.done();
   }
 }

@@ -20,11 +20,23 @@ import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.store.sql.Result;
 import reprise.store.sql.Settings;
+import reprise.store.sql.table.Memory;
 
 /** A logged-in client: takes its messages one at a time, no faster than it reads the answers. */
 final class Connection implements Wire.Handler {
+  /** The types of Query, FunctionCall and Sync. */
+  private static final String ANSWERED_WITH_READY = "QFS";
+
+  private static final char COPY_DATA = 'd';
+
   final Wire wire;
   final Session session;
+
+  /** For its large messages, its prepared statements and its portals. */
+  final Memory.Share memory;
+
+  /** The rows that its portals hold. */
+  long heldRowBytes;
 
   private final Env env;
   private final Runnable ended;
@@ -34,13 +46,16 @@ final class Connection implements Wire.Handler {
   private Map<String, String> reported = Map.of();
   private CompletableFuture<Done> drained = Futures.done();
   private @Nullable CopyReceiver copy;
+  private @Nullable LargeMessage arriving;
   private boolean answering;
   private boolean copyBusy;
   private boolean skippingToSync;
   private boolean behind;
   private boolean closed;
 
-  Connection(Env env, Wire wire, Session session, Backlog backlog, Runnable ended) {
+  Connection(
+      Env env, Wire wire, Session session, Backlog backlog, Memory.Share memory, Runnable ended) {
+    this.memory = memory;
     this.backlog = backlog;
     this.env = env;
     this.wire = wire;
@@ -52,7 +67,8 @@ final class Connection implements Wire.Handler {
   void start(Backend.KeyData key) {
     wire.handTo(this);
     wire.limitUnsent(Backlog.BEHIND_BYTES);
-    wire.limit(Wire.MAX_MESSAGE_BYTES);
+    wire.limit(LargeMessage.FROM_BYTES);
+    wire.limitInParts(Wire.MAX_MESSAGE_BYTES);
     wire.send(key);
     ready();
   }
@@ -90,15 +106,46 @@ final class Connection implements Wire.Handler {
 
   @Override
   public void message(Frame frame) {
+    if (arriving == null && frame.missingBytes() == 0) {
+      take(frame, () -> {});
+      return;
+    }
+    LargeMessage large = arriving == null ? new LargeMessage(frame, memory) : arriving;
+    arriving = large.add(frame) ? null : large;
+    if (arriving == null) {
+      Frame whole;
+      try {
+        whole = large.whole();
+      } catch (SqlError noRoom) {
+        large.release();
+        refuse(large.type, noRoom);
+        return;
+      }
+      take(whole, large::release);
+    }
+  }
+
+  private void take(Frame frame, Runnable done) {
     Frontend message = Frontend.parse(frame);
+    char type = frame.type();
     if (message == Frontend.Signal.TERMINATE) {
       wire.close();
     } else if (copy != null) {
       copyBusy = true;
-      then(copy.take(message), _ -> copyBusy = false);
+      then(copy.take(message), done, _ -> copyBusy = false);
     } else if (!skippingToSync || message == Frontend.Signal.SYNC) {
       answering = true;
-      then(answer(message, frame), error -> answered(message, error));
+      then(answer(message, frame), done, error -> answered(type, error));
+    } else {
+      done.run();
+    }
+  }
+
+  private void refuse(char type, SqlError why) {
+    if (copy != null) {
+      copy.abandon(why);
+    } else if (!skippingToSync && type != COPY_DATA) {
+      answered(type, why);
     }
   }
 
@@ -122,6 +169,7 @@ final class Connection implements Wire.Handler {
       copy.abandon(Session.clientLost());
     }
     session.close();
+    memory.close();
     drained.complete(Done.DONE);
     ended.run();
   }
@@ -135,17 +183,19 @@ final class Connection implements Wire.Handler {
     }
   }
 
-  private void answered(Frontend message, @Nullable Throwable error) {
-    boolean last =
-        message instanceof Frontend.Query
-            || message instanceof Frontend.FunctionCall
-            || message == Frontend.Signal.SYNC;
+  private void answered(char type, @Nullable Throwable error) {
+    boolean last = ANSWERED_WITH_READY.indexOf(type) >= 0;
     if (error != null) {
       if (!(Failure.unwrap(error) instanceof SqlError failure)) {
         throw new IllegalStateException("a session failed", error);
       }
       session.fail(failure);
-      wire.send(Backend.Report.error(failure.sqlState, failure.message()));
+      var report = Backend.Report.error(failure.sqlState, failure.message());
+      // By the name of PostgreSQL's routine, drivers know to prepare the statement again.
+      wire.send(
+          failure.message().equals(Portal.STALE_COLUMNS)
+              ? report.from("RevalidateCachedQuery")
+              : report);
     }
     skippingToSync = error != null && !last;
     if (last) {
@@ -154,14 +204,16 @@ final class Connection implements Wire.Handler {
     answering = false;
   }
 
-  private void then(CompletableFuture<?> work, Consumer<@Nullable Throwable> next) {
+  private void then(CompletableFuture<?> work, Runnable done, Consumer<@Nullable Throwable> next) {
     if (work.state() == CompletableFuture.State.SUCCESS) {
+      done.run();
       next.accept(null);
     } else {
       Futures.detach(
           env,
           work.handle(
               (_, error) -> {
+                done.run();
                 next.accept(error);
                 flow();
                 return Done.DONE;

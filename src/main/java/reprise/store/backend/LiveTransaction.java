@@ -1,6 +1,5 @@
 package reprise.store.backend;
 
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +19,7 @@ import reprise.store.sql.Description;
 import reprise.store.sql.Result;
 import reprise.store.sql.ResultColumn;
 import reprise.store.sql.RowSink;
+import reprise.store.sql.Settings;
 
 /**
  * A client's transaction: runs its requests one at a time, and records them if its snapshot falls
@@ -55,24 +55,31 @@ final class LiveTransaction {
   }
 
   /** Only a failure is a request: it ends the transaction as a failed statement would. */
-  CompletableFuture<Description> describe(Kind kind, Statement statement) {
+  CompletableFuture<Description> describe(Kind kind, Statement statement, boolean inBlock) {
     var request = new Running<Description>(kind, statement, List.of(), null, null);
-    return request.await(open.describe(statement, request.reads));
+    return request.await(open.describe(statement, inBlock, request.reads));
+  }
+
+  /** Only a failure is a request here too. */
+  CompletableFuture<?> takeSnapshotFor(Statement statement, List<byte @Nullable []> arguments) {
+    return open.snapshot() != null || open.aborted()
+        ? Futures.done()
+        : new Running<Snapshot>(Kind.READ, statement, arguments, null, null).await(open.begun());
   }
 
   CompletableFuture<Result> execute(
       Kind kind,
       Statement statement,
       List<byte @Nullable []> arguments,
-      ZoneId zone,
+      Settings settings,
       RowSink sink) {
-    NotedInputs inputs = inputs(zone);
+    NotedInputs inputs = inputs(settings);
     var request = new Running<Result>(kind, statement, arguments, inputs, sink);
     return request.await(open.execute(statement, arguments, inputs, request, request.reads));
   }
 
-  CompletableFuture<Copy> copy(Statement statement, ZoneId zone) {
-    NotedInputs inputs = inputs(zone);
+  CompletableFuture<Copy> copy(Statement statement, Settings settings) {
+    NotedInputs inputs = inputs(settings);
     var request = new Running<CopyIn>(Kind.WRITE, statement, List.of(), inputs, null);
     request.payload = Context.Payload.COPY;
     return request
@@ -131,8 +138,8 @@ final class LiveTransaction {
     return gateway.snapshot(recording -> snapshotsRecording = recording);
   }
 
-  private NotedInputs inputs(ZoneId zone) {
-    return new NotedInputs(gateway.storage, nowMicros, zone);
+  private NotedInputs inputs(Settings settings) {
+    return new NotedInputs(gateway.storage, nowMicros, settings);
   }
 
   /**

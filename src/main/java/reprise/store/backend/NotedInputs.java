@@ -4,8 +4,10 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.concurrent.CompletableFuture;
+import reprise.model.Done;
 import reprise.store.kv.Storage;
 import reprise.store.sql.Inputs;
+import reprise.store.sql.Settings;
 
 /**
  * A live statement's inputs. It notes those that were asked for, so that only they are captured.
@@ -13,15 +15,15 @@ import reprise.store.sql.Inputs;
 final class NotedInputs implements Inputs {
   private final Storage storage;
   private final long nowMicros;
-  private final ZoneId zone;
+  private final Settings settings;
   private final LongArrayList values = new LongArrayList();
   private boolean nowAsked;
   private boolean zoneAsked;
 
-  NotedInputs(Storage storage, long nowMicros, ZoneId zone) {
+  NotedInputs(Storage storage, long nowMicros, Settings settings) {
     this.storage = storage;
     this.nowMicros = nowMicros;
-    this.zone = zone;
+    this.settings = settings;
   }
 
   @Override
@@ -33,13 +35,12 @@ final class NotedInputs implements Inputs {
   @Override
   public ZoneId zone() {
     zoneAsked = true;
-    return zone;
+    return settings.zone();
   }
 
   @Override
   public CompletableFuture<Long> nextValues(String sequence, int count) {
-    return storage
-        .nextValues(sequence, count)
+    return draw(sequence, count)
         .thenApply(
             first -> {
               values.add((long) first);
@@ -47,8 +48,23 @@ final class NotedInputs implements Inputs {
             });
   }
 
+  @Override
+  public CompletableFuture<Done> skipValues(String sequence, int count) {
+    return draw(sequence, count).thenApply(_ -> Done.DONE);
+  }
+
+  private CompletableFuture<Long> draw(String sequence, int count) {
+    if (count == 0) {
+      return CompletableFuture.completedFuture(0L);
+    }
+    return settings.readOnly()
+        ? CompletableFuture.failedFuture(Outcomes.readOnly("nextval()"))
+        : storage.nextValues(sequence, count);
+  }
+
   /** The context of the request that has just ended. A COPY has one for each piece. */
   byte[] takeContext(int witness, Context.Payload payload, byte[] data) {
+    ZoneId zone = settings.zone();
     var context =
         new Context(
             nowAsked ? nowMicros : null,

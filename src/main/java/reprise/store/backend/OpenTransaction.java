@@ -51,8 +51,23 @@ final class OpenTransaction {
     return snapshot;
   }
 
-  CompletableFuture<Description> describe(Statement statement, List<Touch> reads) {
-    return statements().thenCompose(open -> open.describe(statement, reads));
+  /**
+   * Outside a block, a snapshot that is taken only for this is let go again, since the client has
+   * begun nothing yet. After a failure it stays, for the request that records the failure.
+   */
+  CompletableFuture<Description> describe(Statement statement, boolean inBlock, List<Touch> reads) {
+    boolean passing = snapshot == null && !inBlock;
+    return statements()
+        .thenCompose(open -> open.describe(statement, reads))
+        .thenApply(
+            description -> {
+              if (passing && !aborted && !ended) {
+                dropChanges();
+                release.accept(Objects.requireNonNull(snapshot));
+                snapshot = null;
+              }
+              return description;
+            });
   }
 
   CompletableFuture<Result> execute(

@@ -1,5 +1,6 @@
 package reprise.store.backend;
 
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,11 +16,20 @@ import reprise.store.kv.StoreFull;
 final class Outcomes {
   private static final Logger LOG = LoggerFactory.getLogger(Outcomes.class);
 
+  private static final String READ_ONLY = "25006";
+
+  /** These come from the gateway or the session's settings, and not from the data. */
+  private static final Set<String> NO_RESULTS = Set.of(SqlError.OUT_OF_MEMORY, READ_ONLY);
+
   private Outcomes() {}
 
   static SqlError aborted() {
     return new SqlError(
         "25P02", "current transaction is aborted, commands ignored until end of transaction block");
+  }
+
+  static SqlError readOnly(String what) {
+    return new SqlError(READ_ONLY, "cannot execute " + what + " in a read-only transaction");
   }
 
   static SqlError lostConflict() {
@@ -40,10 +50,10 @@ final class Outcomes {
     return OutcomeBuilder.failed(error.sqlState, error.message(), micros);
   }
 
-  /** The error as a statement's result, or null if the store or the heap failed to give one. */
+  /** The error as a statement's result, or null if its cause lies outside the data. */
   static @Nullable SqlError asResult(Throwable error) {
     return switch (Failure.unwrap(error)) {
-      case SqlError failure -> failure.sqlState.equals(SqlError.OUT_OF_MEMORY) ? null : failure;
+      case SqlError failure -> NO_RESULTS.contains(failure.sqlState) ? null : failure;
       case Failure _, OutOfMemoryError _ -> null;
       case Throwable bug -> {
         // Its message may quote a value.
@@ -56,8 +66,8 @@ final class Outcomes {
 
   /** What a client is told of an error that is no result. */
   static SqlError storeFailure(Throwable error) {
-    if (Failure.unwrap(error) instanceof SqlError outOfMemory) {
-      return outOfMemory;
+    if (Failure.unwrap(error) instanceof SqlError own) {
+      return own;
     } else if (Failure.unwrap(error) instanceof OutOfMemoryError) {
       return new SqlError(SqlError.OUT_OF_MEMORY, "out of memory");
     } else if (StoreFull.is(error)) {

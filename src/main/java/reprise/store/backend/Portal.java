@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -31,6 +30,11 @@ import reprise.store.sql.RowSink;
 final class Portal implements RowSink {
   static final int MAX_HELD_BYTES = 64 << 20;
 
+  /** What an array costs besides its bytes. */
+  private static final int ARRAY_BYTES = 24;
+
+  static final String STALE_COLUMNS = "cached plan must not change result type";
+
   final Parsed parsed;
   final Statement statement;
 
@@ -41,7 +45,7 @@ final class Portal implements RowSink {
   private final @Nullable List<ResultColumn> described;
   private final ArrayDeque<byte[]> held = new ArrayDeque<>(0);
   private long heldBytes;
-  private long heldElsewhere;
+  private long argumentBytes;
   private long wanted;
   private long sent;
   private boolean begun;
@@ -94,6 +98,40 @@ final class Portal implements RowSink {
     return description(described == null ? List.of() : described, statement.resultFormats());
   }
 
+  /** Counts its arguments until {@link #release}, or throws. */
+  void keep() {
+    long bytes = statement.text().length();
+    for (byte[] argument : arguments) {
+      bytes += ARRAY_BYTES + (argument == null ? 0 : argument.length);
+    }
+    connection.memory.reserve(bytes);
+    argumentBytes = bytes;
+  }
+
+  /** Gives its memory back. If its statement is still running, that keeps no more rows. */
+  void release() {
+    rest = Rest.IS_DROPPED;
+    dropHeld();
+    connection.memory.giveBack(argumentBytes);
+    argumentBytes = 0;
+  }
+
+  /** Call it at the Bind. */
+  CompletableFuture<?> open() {
+    return isUnstartedRead() ? session.open(statement, arguments) : Futures.done();
+  }
+
+  boolean isUnstartedRead() {
+    return running == null && parsed.kind() == Parsed.Kind.READ;
+  }
+
+  /** Runs it to its end before the client has asked for any row. */
+  CompletableFuture<?> runAhead() {
+    rest = Rest.IS_HELD;
+    running = session.execute(parsed, statement, arguments, this);
+    return running;
+  }
+
   /** Call it before each run. Only a portal that returns rows, or is empty, may run again. */
   void begin(String name) {
     if (begun && parsed.kind() != Parsed.Kind.EMPTY) {
@@ -112,7 +150,7 @@ final class Portal implements RowSink {
     wanted = maxRows > 0 && parsed.kind() != Parsed.Kind.COPY_OUT ? maxRows : Long.MAX_VALUE;
     while (wanted > 0 && !held.isEmpty()) {
       byte[] row = held.remove();
-      heldBytes -= row.length;
+      count(-1, -row.length);
       row(row, 0, row.length);
     }
     if (!held.isEmpty()) {
@@ -133,13 +171,11 @@ final class Portal implements RowSink {
   }
 
   /** Runs a suspended statement to its end. Its other rows are kept only if they may be fetched. */
-  CompletableFuture<?> finish(boolean keepRows, Collection<Portal> all) {
+  CompletableFuture<?> finish(boolean keepRows) {
     if (running == null || running.isDone()) {
       return Futures.done();
     }
-    heldElsewhere =
-        all.stream().filter(other -> other != this).mapToLong(other -> other.heldBytes).sum();
-    rest = keepRows ? Rest.IS_HELD : Rest.IS_DROPPED;
+    rest = keepRows && rest != Rest.IS_DROPPED ? Rest.IS_HELD : Rest.IS_DROPPED;
     resumed.complete(Done.DONE);
     return running;
   }
@@ -176,8 +212,7 @@ final class Portal implements RowSink {
     } else if (described == null) {
       wire.send(description(columns, List.of()));
     } else if (!described.equals(columns)) {
-      session.interrupt(
-          new SqlError(SqlError.NOT_SUPPORTED, "cached plan must not change result type"));
+      session.interrupt(new SqlError(SqlError.NOT_SUPPORTED, STALE_COLUMNS));
     }
   }
 
@@ -198,18 +233,37 @@ final class Portal implements RowSink {
     if (rest == Rest.IS_DROPPED) {
       return;
     }
-    held.add(Arrays.copyOfRange(body, offset, offset + length));
-    heldBytes += length;
-    if (heldBytes + heldElsewhere > MAX_HELD_BYTES) {
-      held.clear();
-      session.interrupt(
-          new SqlError(
-              SqlError.LIMIT_EXCEEDED,
-              "suspended portals have over "
-                  + (MAX_HELD_BYTES >> 20)
-                  + " MiB of rows left: fetch them or close the portals before the next"
-                  + " statement"));
+    try {
+      if (connection.heldRowBytes + length > MAX_HELD_BYTES) {
+        throw new SqlError(
+            SqlError.LIMIT_EXCEEDED,
+            "suspended portals have over "
+                + (MAX_HELD_BYTES >> 20)
+                + " MiB of rows left: fetch them or close the portals before the next statement");
+      }
+      count(1, length);
+      held.add(Arrays.copyOfRange(body, offset, offset + length));
+    } catch (SqlError noRoom) {
+      dropHeld();
+      session.interrupt(noRoom);
     }
+  }
+
+  private void dropHeld() {
+    count(-held.size(), -heldBytes);
+    held.clear();
+  }
+
+  /** Notes more held rows, which throws if there is no room, or fewer. */
+  private void count(int rows, long bytes) {
+    long weight = (long) rows * ARRAY_BYTES + bytes;
+    if (rows > 0) {
+      connection.memory.reserve(weight);
+    } else {
+      connection.memory.giveBack(-weight);
+    }
+    heldBytes += bytes;
+    connection.heldRowBytes += bytes;
   }
 
   @Override
@@ -222,6 +276,10 @@ final class Portal implements RowSink {
     }
     if (held.isEmpty()) {
       return connection.writable();
+    }
+    if (parsed.kind().writes()) {
+      // As in PostgreSQL, a write has run to its end by the time that its portal is suspended.
+      return Futures.done();
     }
     var suspension = new CompletableFuture<Done>();
     resumed = suspension;

@@ -10,6 +10,8 @@ import reprise.store.sql.ResultColumn;
 
 /** A statement that a client has parsed. */
 final class Prepared {
+  private static final int OVERHEAD_BYTES = 200;
+
   final Parsed parsed;
   final Description description;
 
@@ -25,6 +27,11 @@ final class Prepared {
 
   int size() {
     return latest.text().length();
+  }
+
+  /** About what it takes of the heap. */
+  long bytes() {
+    return OVERHEAD_BYTES + 2L * size() + 4L * description.parameterTypes().size();
   }
 
   /** The statement as a Bind message runs it. Equal formats give the same object again. */

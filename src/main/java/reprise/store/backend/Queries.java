@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,7 +33,7 @@ final class Queries {
   private final Wire wire;
   private final Session session;
   private final Map<String, Prepared> statements = new HashMap<>();
-  private final Map<String, Portal> portals = new HashMap<>();
+  private final Map<String, Portal> portals = new LinkedHashMap<>();
   private long statementChars;
 
   /** The portal that ran last. No other can be in the middle of its statement. */
@@ -62,12 +63,14 @@ final class Queries {
   }
 
   void dropPortals() {
+    portals.values().forEach(Portal::release);
     portals.clear();
     latest = null;
   }
 
   private CompletableFuture<?> query(String text) {
     forget("");
+    Optional.ofNullable(portals.remove("")).ifPresent(Portal::release);
     var batch = new ArrayDeque<Portal>(1);
     for (String sql : Lexer.statements(text)) {
       Template template = Template.of(sql);
@@ -113,6 +116,7 @@ final class Queries {
         .thenAccept(
             description -> {
               var prepared = new Prepared(parsed, parse.text(), description);
+              connection.memory.reserve(prepared.bytes());
               statements.put(name, prepared);
               statementChars += prepared.size();
               wire.send(Backend.Signal.PARSE_COMPLETE);
@@ -135,7 +139,10 @@ final class Queries {
             prepared.bind(bind),
             bind.arguments(),
             prepared.description.columns());
-    return drop(portals.put(name, portal)).thenRun(() -> wire.send(Backend.Signal.BIND_COMPLETE));
+    portal.keep();
+    return drop(portals.put(name, portal))
+        .thenCompose(_ -> unlessClosed(portal::open))
+        .thenRun(() -> wire.send(Backend.Signal.BIND_COMPLETE));
   }
 
   private CompletableFuture<?> describe(Frontend.Describe describe) {
@@ -198,7 +205,18 @@ final class Queries {
                 }
               });
     }
-    return finishLatest(true);
+    return kind.writes() ? finishAllReads() : finishLatest(true);
+  }
+
+  /** A portal that reads must not see what is written after its Bind, fetched from yet or not. */
+  private CompletableFuture<?> finishAllReads() {
+    CompletableFuture<?> finished = finishLatest(true);
+    for (Portal portal : portals.values()) {
+      if (portal.isUnstartedRead()) {
+        finished = finished.thenCompose(_ -> unlessClosed(portal::runAhead));
+      }
+    }
+    return finished;
   }
 
   private CompletableFuture<Optional<Result>> fetch(Portal portal, int maxRows) {
@@ -231,8 +249,7 @@ final class Queries {
     if (parsed.kind() == Parsed.Kind.DEALLOCATE && !parsed.name().isEmpty()) {
       forget(parsed.name());
     } else if (parsed.kind() == Parsed.Kind.DEALLOCATE || parsed.kind() == Parsed.Kind.DISCARD) {
-      statements.clear();
-      statementChars = 0;
+      List.copyOf(statements.keySet()).forEach(this::forget);
     }
     return parsed.kind() == Parsed.Kind.EMPTY
         ? Backend.Signal.EMPTY_QUERY
@@ -245,16 +262,23 @@ final class Queries {
   }
 
   private CompletableFuture<?> finishLatest(boolean keepRows) {
-    return latest == null ? Futures.done() : latest.finish(keepRows, portals.values());
+    return latest == null ? Futures.done() : latest.finish(keepRows);
   }
 
   private static CompletableFuture<?> drop(@Nullable Portal portal) {
-    return portal == null ? Futures.done() : portal.finish(false, List.of());
+    if (portal == null) {
+      return Futures.done();
+    }
+    portal.release();
+    return portal.finish(false);
   }
 
   private void forget(String name) {
     Prepared forgotten = statements.remove(name);
-    statementChars -= forgotten == null ? 0 : forgotten.size();
+    if (forgotten != null) {
+      statementChars -= forgotten.size();
+      connection.memory.giveBack(forgotten.bytes());
+    }
   }
 
   private void warnIf(boolean odd, String sqlState, String message) {

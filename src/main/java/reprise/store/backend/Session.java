@@ -104,8 +104,7 @@ public final class Session {
     if (parsed.kind().needsSnapshot()) {
       return forbids(parsed)
           ? refuse(parsed, statement, arguments)
-          : orRollback(
-              transaction().execute(kindOf(parsed), statement, arguments, settings.zone(), sink));
+          : orRollback(transaction().execute(kindOf(parsed), statement, arguments, settings, sink));
     }
     var result = new Result(parsed.tag(), false, 0);
     if (parsed.kind() == Parsed.Kind.ROLLBACK
@@ -127,17 +126,22 @@ public final class Session {
 
   CompletableFuture<Description> describe(Parsed parsed, Statement statement) {
     if (parsed.kind().needsSnapshot()) {
-      return orRollback(transaction().describe(kindOf(parsed), statement));
+      return orRollback(transaction().describe(kindOf(parsed), statement, inBlock));
     }
     List<ResultColumn> columns =
         parsed.kind() == Parsed.Kind.SHOW ? shownColumn(parsed) : List.of();
     return completedFuture(new Description(statement.parameterTypes(), columns));
   }
 
+  /** A portal that reads sees the data as of its Bind, so it takes the transaction's snapshot. */
+  CompletableFuture<?> open(Statement statement, List<byte @Nullable []> arguments) {
+    return orRollback(transaction().takeSnapshotFor(statement, arguments));
+  }
+
   CompletableFuture<LiveTransaction.Copy> copy(Parsed parsed, Statement statement) {
     return forbids(parsed)
         ? refuse(parsed, statement, List.of())
-        : orRollback(transaction().copy(statement, settings.zone()));
+        : orRollback(transaction().copy(statement, settings));
   }
 
   CompletableFuture<Result> copyPiece(LiveTransaction.Copy copy, byte[] data, boolean last) {
@@ -217,8 +221,7 @@ public final class Session {
 
   private <T> CompletableFuture<T> refuse(
       Parsed parsed, Statement statement, List<byte @Nullable []> arguments) {
-    var error =
-        new SqlError("25006", "cannot execute " + parsed.tag() + " in a read-only transaction");
+    SqlError error = Outcomes.readOnly(parsed.tag());
     transaction();
     fail(Request.Kind.WRITE, statement, arguments, error);
     return failedFuture(error);

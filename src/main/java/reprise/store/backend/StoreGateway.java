@@ -39,6 +39,7 @@ final class StoreGateway implements FrontDoor.Service {
   private final Sessions sessions;
   private final Scram scram;
   private final Backlog backlog;
+  private final Memory memory;
   private final Map<Integer, Cancellable> cancellable = new HashMap<>();
 
   record Seal(String folder, String incarnation) {}
@@ -54,12 +55,17 @@ final class StoreGateway implements FrontDoor.Service {
       Function<String, Tape> tapes) {
     this.env = env;
     this.incarnation = incarnation;
+    this.memory = memory;
     Clock clock = Clock.of(env);
     recordings = new Recordings(clock, tapes);
     backlog = new Backlog(HeapShare.UNSENT.of(env));
     var reads = new ReadQueue(env, HeapShare.READS.of(env), backlog);
     sessions =
-        new Sessions(storage, new SqlEngine(storage, memory, reads, true), clock, recordings);
+        new Sessions(
+            storage,
+            new SqlEngine(storage, memory, reads, HeapShare.PLANS.of(env), true),
+            clock,
+            recordings);
     scram = new Scram(password, env.random());
   }
 
@@ -102,6 +108,7 @@ final class StoreGateway implements FrontDoor.Service {
             client.wire(),
             sessions.open(client.session(), settings),
             backlog,
+            memory.new Share(),
             () -> {
               cancellable.remove(process);
               client.ended().run();

@@ -61,7 +61,9 @@ public final class StoreReplay {
     this.storage = storage;
     pressure = new ReplayPressure(memory, HeapShare.REPLAY_TRANSACTIONS.of(env));
     var reads = new ReadQueue(env, HeapShare.REPLAY_READS.of(env) / loops, pressure);
-    this.engine = new SqlEngine(new FaultInjector(storage), memory, reads, false);
+    this.engine =
+        new SqlEngine(
+            new FaultInjector(storage), memory, reads, HeapShare.PLANS.of(env) / loops, false);
     this.env = env;
     this.slowdown = new Slowdown(env);
   }

@@ -48,7 +48,7 @@ final class DeletePlan implements TablePlan {
     var writer = new RowWriter(access.table, returning, execution);
     return execution.resultAfter(
         new Scan(access, execution, Long.MAX_VALUE)
-            .forEach(
+            .forEachAtSinksPace(
                 page -> {
                   page.forEach(writer::delete);
                   return Futures.done();

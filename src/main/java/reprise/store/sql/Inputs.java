@@ -2,6 +2,7 @@ package reprise.store.sql;
 
 import java.time.ZoneId;
 import java.util.concurrent.CompletableFuture;
+import reprise.model.Done;
 
 /**
  * All that a statement depends on besides its snapshot and arguments. The engine asks only for what
@@ -16,4 +17,7 @@ public interface Inputs {
 
   /** Reserves {@code count} values of a sequence, and returns the first. */
   CompletableFuture<Long> nextValues(String sequence, int count);
+
+  /** Uses up values that no result shows, so a capture need not record them. */
+  CompletableFuture<Done> skipValues(String sequence, int count);
 }

@@ -34,7 +34,7 @@ final class Ordering {
 
   Ordering(Binder binder, List<Command.Ordering> items, Projection outputs, Scope scope) {
     for (Command.Ordering item : items) {
-      Node sorted = resolve(item.value(), outputs);
+      Node sorted = resolve(item.value(), outputs, binder.isInline());
       Expr key = binder.typed(sorted, scope);
       hidden |= !outputs.nodes.contains(sorted);
       Comparator<Object> ascending = Values.order(key.type());
@@ -68,7 +68,7 @@ final class Ordering {
   }
 
   /** A position or a name refers to the select list first. */
-  private static Node resolve(Node item, Projection outputs) {
+  private static Node resolve(Node item, Projection outputs, boolean inline) {
     if (item instanceof Node.Constant(Literal(PgType type, Object value))) {
       if (type != PgType.INT4 || !(value instanceof Long position)) {
         throw new SqlError(SqlError.SYNTAX, "non-integer constant in ORDER BY");
@@ -92,7 +92,10 @@ final class Ordering {
           && (value.column() < 0
               || value.column() != other.column()
               || !value.declared().equals(other.declared()))) {
-        throw new SqlError(SqlError.AMBIGUOUS_COLUMN, "ORDER BY \"" + name + "\" is ambiguous");
+        // Two expressions can differ in no more than which parameters stand for equal literals.
+        throw inline && value.column() < 0 && other.column() < 0
+            ? SqlError.unsupported("ORDER BY \"" + name + "\", which names several expressions,")
+            : new SqlError(SqlError.AMBIGUOUS_COLUMN, "ORDER BY \"" + name + "\" is ambiguous");
       }
     }
     return first < 0 ? item : outputs.nodes.get(first);

@@ -64,6 +64,15 @@ final class Scan {
     return notesAllAtOnce ? all : execution.readAllIfFails(access.table, all);
   }
 
+  /** As {@link #forEach}, but it reads on only once the sink has taken the rows so far. */
+  CompletableFuture<Done> forEachAtSinksPace(Action action) {
+    return forEach(
+        page ->
+            hasMore()
+                ? action.take(page).thenCompose(_ -> execution.sink.ready())
+                : action.take(page));
+  }
+
   boolean hasMore() {
     return wanted > 0 && (resumeAt != null || nextPrefix < prefixes.size());
   }

@@ -2,22 +2,16 @@ package reprise.store.sql;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
 import reprise.model.Touch;
-import reprise.pgtypes.PgType;
 import reprise.pgtypes.SqlError;
 import reprise.runtime.Futures;
 import reprise.store.sql.expr.Binder;
-import reprise.store.sql.expr.Draws;
-import reprise.store.sql.expr.Scope;
 import reprise.store.sql.syntax.Command;
-import reprise.store.sql.syntax.Literal;
-import reprise.store.sql.syntax.Node;
 import reprise.store.sql.syntax.Parser;
 import reprise.store.sql.table.Catalog;
 import reprise.store.sql.table.Column;
@@ -115,23 +109,14 @@ final class SchemaChange {
   private Column checkDefault(Column column) {
     var binder = new Binder(transaction.catalog(), List.of(), false);
     try {
-      binder.stored(new Node.Default(), column, Scope.of("DEFAULT", null, "").with(new Draws()));
+      Defaults.bind(binder, column);
     } finally {
       binder.namesUsed().forEach(this::find);
     }
     if (!binder.parameterTypes().isEmpty()) {
       throw new SqlError(SqlError.UNDEFINED_PARAMETER, "a default cannot have parameters");
     }
-    PgType type = column.declared().type();
-    if (type != PgType.TIMESTAMPTZ
-        || column.defaultSql() == null
-        || !(Parser.expression(column.defaultSql())
-            instanceof Node.Constant(Literal(_, byte[] text)))) {
-      return column;
-    }
-    byte[] inUtc = type.toText(type.fromText(text, execution.frame.zone), () -> ZoneOffset.UTC);
-    return new Column(
-        column.name(), column.declared(), column.notNull(), quote(new String(inUtc, UTF_8), "'"));
+    return Defaults.withFixedInstants(column, transaction.catalog(), execution.frame.zone);
   }
 
   /** PostgreSQL's choice: table_column_seq, cut to fit, with a number if that is taken. */
@@ -176,19 +161,39 @@ final class SchemaChange {
   }
 
   private CompletableFuture<Done> drop(Command.Drop drop) {
+    Catalog before = transaction.catalog();
+    var sequences = new ArrayList<String>();
     for (String name : drop.names().stream().distinct().toList()) {
       if (find(name) == null && drop.ifExists()) {
         continue;
       }
       if (!drop.sequences()) {
         table(name);
-        ownedBy(name).forEach(sequence -> transaction.define(sequence.name(), null));
+        for (Sequence sequence : ownedBy(name)) {
+          transaction.define(sequence.name(), null);
+          sequences.add(sequence.name());
+        }
       } else if (!transaction.catalog().require(name, Sequence.class).owner().isEmpty()) {
         throw new SqlError("2BP01", "cannot drop sequence " + name + ": a column depends on it");
+      } else {
+        sequences.add(name);
       }
       transaction.define(name, null);
     }
+    if (drop.cascades()) {
+      sequences.forEach(sequence -> requireUnused(sequence, before));
+    }
     return Futures.done();
+  }
+
+  /** CASCADE would have to drop the defaults that name the sequence. */
+  private void requireUnused(String sequence, Catalog before) {
+    execution.read(Touch.wholeTable(Touch.Mode.READ, Touch.EVERY_TABLE));
+    if (transaction.catalog().tables().stream()
+        .flatMap(table -> table.columns().stream())
+        .anyMatch(column -> Defaults.uses(column, sequence, before))) {
+      throw SqlError.unsupported("CASCADE to a default that names the sequence " + sequence);
+    }
   }
 
   private CompletableFuture<Done> truncate(Command.Truncate truncate) {

@@ -199,7 +199,11 @@ final class SelectPlan implements TablePlan {
     private CompletableFuture<Done> send(List<Match> page) {
       int skipped = (int) Math.min(skip, page.size());
       skip -= skipped;
-      CompletableFuture<Done> reserved = draws.reserve(frame, page.size() - skipped);
+      CompletableFuture<Done> reserved =
+          Futures.then(
+              draws.skip(frame, skipped, i -> page.get(i).values()),
+              _ ->
+                  draws.reserve(frame, page.size() - skipped, i -> page.get(skipped + i).values()));
       return Futures.succeeded(reserved)
           ? emit(page, skipped)
           : reserved.thenCompose(_ -> emit(page, skipped));

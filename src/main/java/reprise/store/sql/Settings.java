@@ -51,7 +51,7 @@ public final class Settings {
           text("lock_timeout", "0"),
           toggle("default_transaction_read_only"),
           toggle("transaction_read_only"),
-          fixed("client_encoding", "UTF8", "utf-?8|unicode|sql_ascii"),
+          fixed("client_encoding", "UTF8", "utf8|unicode|sqlascii"),
           fixed("DateStyle", "ISO, MDY", "iso(, ?(mdy|dmy|ymd))?"),
           fixed("standard_conforming_strings", "on", ON),
           fixed("bytea_output", "hex", "hex"),
@@ -139,7 +139,9 @@ public final class Settings {
       return value;
     }
     Known known = known(key);
-    if (!known.accepted.matcher(value).matches()) {
+    // PostgreSQL ignores all but the letters and digits of an encoding's name.
+    String bare = key.equals("client_encoding") ? value.replaceAll("\\P{Alnum}", "") : value;
+    if (!known.accepted.matcher(bare).matches()) {
       throw SqlError.unsupported(known.name + " = " + value);
     }
     return switch (known.use) {

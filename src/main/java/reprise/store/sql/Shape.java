@@ -2,6 +2,7 @@ package reprise.store.sql;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Touch;
 import reprise.pgtypes.PgType;
@@ -16,6 +17,9 @@ import reprise.store.sql.table.Table;
 /** A statement's text, parsed, with its plans for the latest catalogs and parameter types. */
 final class Shape {
   private static final int MAX_PLANS = 8;
+  private static final int OVERHEAD_BYTES = 500;
+  private static final int BYTES_PER_CHAR = 8;
+  private static final int BYTES_PER_NODE = 100;
 
   /** A plan is many times the size of its text, so a longer text keeps only one. */
   static final int LONG_TEXT = 2000;
@@ -42,12 +46,16 @@ final class Shape {
   private final List<Compiled> plans = new ArrayList<>(1);
 
   private final int maxPlans;
+  private final LongConsumer weigh;
 
-  Shape(String sql, SharedPlans shared) {
+  /** {@code weigh} is told about how many bytes it takes, and later each of its plans. */
+  Shape(String sql, SharedPlans shared, LongConsumer weigh) {
+    this.weigh = weigh;
     this.sql = sql;
     this.shared = shared;
     maxPlans = sql.length() > LONG_TEXT ? 1 : MAX_PLANS;
     command = Parser.statement(sql);
+    weigh.accept(OVERHEAD_BYTES + (long) BYTES_PER_CHAR * sql.length());
     parsed =
         switch (command) {
           case Command.Session(Parsed session) -> session;
@@ -107,6 +115,7 @@ final class Shape {
     } finally {
       binder.namesUsed().reversed().forEach(name -> used.add(Catalog.definition(name)));
     }
+    weigh.accept(OVERHEAD_BYTES + (long) BYTES_PER_NODE * binder.nodes());
     return new Compiled(
         catalog.version, inline, given, plan, binder.program, binder.parameterTypes(), used);
   }

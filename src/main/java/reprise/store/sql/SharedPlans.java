@@ -36,6 +36,10 @@ final class SharedPlans {
   /** The plan that was made first for a form. */
   private record First(Table table, TablePlan plan, Compiled compiled) {}
 
+  void clear() {
+    plans.clear();
+  }
+
   /** {@code table} is the statement's own. */
   Compiled compile(
       String sql,

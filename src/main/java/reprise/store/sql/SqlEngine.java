@@ -1,13 +1,16 @@
 package reprise.store.sql;
 
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Statement;
 import reprise.model.Touch;
+import reprise.runtime.HeapShare;
 import reprise.store.kv.Prefetcher;
 import reprise.store.kv.RowSource;
 import reprise.store.kv.Snapshot;
@@ -20,10 +23,6 @@ import reprise.store.sql.table.Workspace;
 
 /** Parses and plans each shape once. An engine and its transactions belong to one event loop. */
 public final class SqlEngine {
-  /** Shapes are weighed in characters of text, plus a share for what every shape holds. */
-  private static final long MAX_SHAPE_WEIGHT = 4 << 20;
-
-  private static final int SHAPE_OVERHEAD = 200;
   private static final int MAX_CATALOGS = 16;
   private static final int MAX_RECENT = 1 << 13;
 
@@ -32,10 +31,11 @@ public final class SqlEngine {
   private final ReadQueue readQueue;
   private final boolean stamps;
 
-  /** In order of use. */
-  private final LinkedHashMap<String, Shape> shapes = new LinkedHashMap<>(1024, 0.5f, true);
+  private final Map<String, Shape> shapes = new HashMap<>(1024, 0.5f);
+  private final long planLimit;
 
-  private long shapeWeight;
+  /** What has been parsed and planned since the caches were last emptied. */
+  private long planBytes;
 
   /** By schema timestamp, in order of use. */
   private final LinkedHashMap<Long, CompletableFuture<Catalog>> catalogs =
@@ -52,11 +52,18 @@ public final class SqlEngine {
   record Bound(Plan plan, Frame frame) {}
 
   public SqlEngine(RowSource storage, Memory memory) {
-    this(storage, memory, ReadQueue.unlimited(), true);
+    this(
+        storage,
+        memory,
+        ReadQueue.unlimited(),
+        HeapShare.PLANS.of(Runtime.getRuntime().maxMemory()),
+        true);
   }
 
   /** Unless it {@code stamps}, statements tell of their reads only under a planted fault. */
-  public SqlEngine(RowSource storage, Memory memory, ReadQueue readQueue, boolean stamps) {
+  public SqlEngine(
+      RowSource storage, Memory memory, ReadQueue readQueue, long planLimit, boolean stamps) {
+    this.planLimit = planLimit;
     this.stamps = stamps;
     this.readQueue = readQueue;
     this.storage = storage;
@@ -134,14 +141,21 @@ public final class SqlEngine {
   Shape shape(String sql) {
     Shape shape = shapes.get(sql);
     if (shape == null) {
-      shape = new Shape(sql, sharedPlans);
+      shape = new Shape(sql, sharedPlans, this::makeRoom);
       shapes.put(sql, shape);
-      shapeWeight += sql.length() + SHAPE_OVERHEAD;
-      while (shapeWeight > MAX_SHAPE_WEIGHT) {
-        shapeWeight -= shapes.pollFirstEntry().getKey().length() + SHAPE_OVERHEAD;
-      }
     }
     return shape;
+  }
+
+  /** The three caches share their plans, so they are emptied together. */
+  private void makeRoom(long bytes) {
+    if (planBytes + bytes > planLimit) {
+      shapes.clear();
+      recent.clear();
+      sharedPlans.clear();
+      planBytes = 0;
+    }
+    planBytes += bytes;
   }
 
   /** Transactions share one load of each version. If it fails, each tries its own snapshot. */

@@ -61,14 +61,15 @@ final class UpdatePlan implements TablePlan {
     var writer = new RowWriter(access.table, returning, execution);
     var scan = new Scan(access, execution, Long.MAX_VALUE);
     CompletableFuture<Done> updated =
-        scan.forEach(
+        scan.forEachAtSinksPace(
             page -> {
               if (assignments.changeKey && scan.hasMore()) {
                 // A row that moves ahead of the scan must not be found again.
                 scan.freeze();
               }
               return Futures.then(
-                  draws.reserve(frame, page.size()), _ -> update(page, writer, frame));
+                  draws.reserve(frame, page.size(), i -> page.get(i).values()),
+                  _ -> update(page, writer, frame));
             });
     return execution.resultAfter(
         assignments.changeKey ? orderingUnseenKeys(updated, execution) : updated, "UPDATE");

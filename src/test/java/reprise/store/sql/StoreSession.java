@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import reprise.model.ByteReader;
+import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.model.Statement;
 import reprise.model.Touch;
@@ -67,6 +68,11 @@ class StoreSession implements Inputs {
     CompletableFuture<Long> first = storage.nextValues(sequence, count);
     counters.put(sequence, first.join() + count - 1);
     return first;
+  }
+
+  @Override
+  public CompletableFuture<Done> skipValues(String sequence, int count) {
+    return nextValues(sequence, count).thenApply(_ -> Done.DONE);
   }
 
   void begin() {

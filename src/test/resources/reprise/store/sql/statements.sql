@@ -232,3 +232,20 @@ copy (select name, n from t order by id) to stdout (format csv, header true)
 copy t to stdout (delimiter 'ab')
 copy t to stdout (delimiter 'a')
 copy missing to stdout
+
+-- Sequence values are drawn just where PostgreSQL draws them.
+create table drawn (id int primary key, n numeric, c char(4))
+insert into drawn values (1, 1.0, 'a'), (2, null, 'a '), (3, 1.00, null), (4, null, null)
+create sequence drawing
+select nextval('drawing') from drawn order by id limit 1 offset 2
+select nextval('drawing') from drawn order by id desc offset 9
+select coalesce(n, nextval('drawing')), nextval('drawing') from drawn order by id
+select id > 2 or nextval('drawing') > 0, id > 1 and nextval('drawing') > 0 from drawn order by id
+insert into drawn values (coalesce(9, nextval('drawing'))), (coalesce(null, nextval('drawing'))) returning id
+update drawn set n = coalesce(n, nextval('drawing')) where id < 5 returning id, n
+select nextval('drawing')
+select max(n), min(n), max(c), min(c) from drawn where id in (1, 3)
+select char 'abc', character 'ab ', 'abc'::char
+create table owner (id serial, other bigint default nextval('drawing'))
+drop table owner cascade
+drop sequence drawing cascade

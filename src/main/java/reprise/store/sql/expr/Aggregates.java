@@ -64,7 +64,10 @@ public final class Aggregates {
           case "min" -> BinaryOperator.minBy(Values.order(type));
           default -> BinaryOperator.maxBy(Values.order(type));
         };
-    folds.add(new Fold(slot, casts.convert(argument, type), combine));
+    // Of equal values, PostgreSQL keeps the last numeric, whose scale shows, and the first char.
+    BinaryOperator<Object> fold =
+        type == PgType.NUMERIC ? (state, value) -> combine.apply(value, state) : combine;
+    folds.add(new Fold(slot, casts.convert(argument, type), fold));
     return Expr.variable(TypeName.of(type), -1, frame -> frame.slots[slot]);
   }
 }

@@ -58,6 +58,16 @@ public final class Binder {
     return namesUsed;
   }
 
+  /** How many parts the expressions bound so far have. */
+  public int nodes() {
+    return nodes;
+  }
+
+  /** Whether the parameters stand for literals, so that two of them may be the same. */
+  public boolean isInline() {
+    return inline;
+  }
+
   /** Call it once all expressions are bound. */
   public List<PgType> parameterTypes() {
     return inline ? declared : parameters.resolved();
@@ -131,8 +141,11 @@ public final class Binder {
         yield program.computed(
             Logic.BOOLEAN, value.constant(), frame -> value.value(frame) == null);
       }
-      case Node.In(Node operand, List<Node> items) ->
-          logic.in(bind(operand, scope), bindAll(items, scope));
+      case Node.In(Node operand, List<Node> items) -> {
+        // It evaluates its operand any number of times, and so cannot reserve for a nextval.
+        Scope inner = scope.withoutDraws();
+        yield logic.in(bind(operand, inner), bindAll(items, inner));
+      }
       case Node.Cast(Node operand, TypeName type) -> casts.explicit(bind(operand, scope), type);
     };
   }
@@ -280,7 +293,7 @@ public final class Binder {
     Sequence sequence = relation(Parser.relation(name), Sequence.class);
     Draws draws = scope.draws();
     if (draws == null) {
-      throw SqlError.unsupported("nextval in " + scope.clause());
+      throw SqlError.unsupported("nextval in this part of " + scope.clause());
     }
     return draws.add(sequence, program);
   }

@@ -6,6 +6,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import reprise.pgtypes.PgType;
+import reprise.pgtypes.SqlError;
 import reprise.store.sql.Inputs;
 import reprise.store.sql.syntax.Node;
 import reprise.store.sql.syntax.TypeName;
@@ -30,6 +31,18 @@ public final class Program {
   private int slots;
 
   private int guard = NO_GUARD;
+
+  /** The operands that can keep the one now being bound from being evaluated, outermost first. */
+  private final List<Decider> deciders = new ArrayList<>();
+
+  private int draws;
+
+  private record Decider(Expr operand, Predicate<Object> decides, boolean draws) {
+    boolean holds(Frame frame) {
+      Object value = operand.value(frame);
+      return value != null && decides.test(value);
+    }
+  }
 
   Program() {}
 
@@ -73,25 +86,38 @@ public final class Program {
   List<Expr> shortCircuit(
       List<Node> operands, Function<Node, Expr> bind, Predicate<Object> decides) {
     int outer = guard;
+    int outerDeciders = deciders.size();
     var bound = new ArrayList<Expr>(operands.size());
     for (Node node : operands) {
+      int drawsBefore = draws;
       Expr operand = bind.apply(node);
+      var decider = new Decider(operand, decides, draws > drawsBefore);
+      deciders.add(decider);
       bound.add(operand);
       if (operand.constant()) {
         int earlier = guard;
         guard = newSlot();
         Expr.Code decided =
-            frame -> {
-              Object value = operand.value(frame);
-              return value != null && decides.test(value)
-                  ? value
-                  : earlier == NO_GUARD ? null : frame.slots[earlier];
-            };
+            frame ->
+                decider.holds(frame) ? decider : earlier == NO_GUARD ? null : frame.slots[earlier];
         prologue.add(new Step(guard, decided, NO_GUARD));
       }
     }
     guard = outer;
+    deciders.subList(outerDeciders, deciders.size()).clear();
     return bound;
+  }
+
+  /** Notes a nextval where binding now is. Returns whether evaluating a row gets to it. */
+  Predicate<Frame> draw() {
+    draws++;
+    List<Decider> before = List.copyOf(deciders);
+    if (before.stream().anyMatch(Decider::draws)) {
+      throw SqlError.unsupported("a nextval that another one may make needless");
+    }
+    return before.isEmpty()
+        ? _ -> true
+        : frame -> before.stream().noneMatch(decider -> decider.holds(frame));
   }
 
   /** A function of one operand, which is null where the operand is. */

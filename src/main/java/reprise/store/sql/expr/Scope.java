@@ -32,6 +32,10 @@ public record Scope(
     return new Scope(clause, table, alias, excluded, collected, draws);
   }
 
+  Scope withoutDraws() {
+    return new Scope(clause, table, alias, excluded, aggregates, null);
+  }
+
   public Scope with(Draws collected) {
     return new Scope(clause, table, alias, excluded, aggregates, collected);
   }

@@ -57,7 +57,8 @@ public sealed interface Command {
       implements Ddl {}
 
   /** DROP TABLE or DROP SEQUENCE. */
-  record Drop(boolean sequences, List<String> names, boolean ifExists) implements Ddl {}
+  record Drop(boolean sequences, List<String> names, boolean ifExists, boolean cascades)
+      implements Ddl {}
 
   /** TRUNCATE. */
   record Truncate(List<String> tables, boolean restartIdentity) implements Ddl {}

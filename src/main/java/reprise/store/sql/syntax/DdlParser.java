@@ -133,15 +133,14 @@ final class DdlParser {
   private Command.Ddl drop(boolean sequences) {
     boolean ifExists = in.take("if", "exists");
     List<String> names = in.list(in::relation);
-    skipDropBehaviour();
-    return new Command.Drop(sequences, names, ifExists);
+    return new Command.Drop(sequences, names, ifExists, cascades());
   }
 
   private Command.Ddl truncate() {
     in.take("table");
     List<String> tables = in.list(in::relation);
     boolean restart = !in.take("continue", "identity") && in.take("restart", "identity");
-    skipDropBehaviour();
+    cascades();
     return new Command.Truncate(tables, restart);
   }
 
@@ -175,9 +174,7 @@ final class DdlParser {
     }
   }
 
-  private void skipDropBehaviour() {
-    if (!in.take("cascade")) {
-      in.take("restrict");
-    }
+  private boolean cascades() {
+    return !in.take("restrict") && in.take("cascade");
   }
 }

@@ -177,7 +177,8 @@ final class ExpressionParser {
     }
     in.take("pg_catalog", ".");
     if (seesTypedLiteral()) {
-      TypeName type = type();
+      // Here alone, char with no length is as long as its value.
+      TypeName type = in.take("char") || in.take("character") ? TypeName.of(PgType.BPCHAR) : type();
       return new Node.Cast(prefix(), type);
     }
     if (in.peek().isName()

@@ -62,6 +62,13 @@ public final class Catalog {
     return kind.cast(relation);
   }
 
+  public List<Table> tables() {
+    return relations.values().stream()
+        .filter(Table.class::isInstance)
+        .map(Table.class::cast)
+        .toList();
+  }
+
   public List<Sequence> ownedBy(String table) {
     var owned = new ArrayList<Sequence>();
     for (Relation relation : relations.values()) {

@@ -5,7 +5,10 @@ import reprise.pgtypes.SqlError;
 import reprise.runtime.Env;
 import reprise.runtime.HeapShare;
 
-/** The heap that the transactions of one node may fill with changes and sorts, together. */
+/**
+ * The heap that the transactions of one node may fill with changes and sorts, together with what
+ * their sessions keep.
+ */
 public final class Memory {
   /** A transaction may always have this much, so that a large one does not stop the small ones. */
   private static final long ALWAYS_BYTES = 16 << 10;
@@ -46,7 +49,7 @@ public final class Memory {
     return used.get();
   }
 
-  /** One transaction's part. */
+  /** One transaction's part, or one session's. */
   public final class Share {
     private long held;
     private boolean closed;
@@ -60,8 +63,18 @@ public final class Memory {
             SqlError.OUT_OF_MEMORY,
             NO_ROOM
                 + (limit >> 20)
-                + " MiB for open transactions' changes and sorts. Use smaller transactions, or"
-                + " raise its heap_mib");
+                + " MiB for all sessions' changes, sorts, statements and cursors. Use smaller"
+                + " transactions, or raise its heap_mib");
+      }
+    }
+
+    /** Throws if there is no room, and then holds no more than before. */
+    public void reserve(long bytes) {
+      try {
+        take(bytes);
+      } catch (SqlError noRoom) {
+        giveBack(bytes);
+        throw noRoom;
       }
     }
 
@@ -82,7 +95,7 @@ public final class Memory {
       }
     }
 
-    void close() {
+    public void close() {
       giveBack(held);
       closed = true;
     }
