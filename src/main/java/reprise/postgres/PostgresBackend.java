@@ -18,6 +18,7 @@ import reprise.postgres.rows.RowRecorder;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.ServerUrl;
 import reprise.postgres.source.Production;
+import reprise.postgres.source.Target;
 import reprise.postgres.wal.Alarm;
 import reprise.postgres.wal.Watch;
 import reprise.replay.ReplayBackend;
@@ -61,6 +62,7 @@ public final class PostgresBackend {
       List<Node> others =
           cluster.nodes(Node.Role.GATEWAY, side).stream().filter(it -> !it.equals(node)).toList();
       proxy.answer(control, others);
+      Target.answer(env, url, control);
       var rows = new RowRecorder(env, url, vault);
       var alarm =
           new Alarm(

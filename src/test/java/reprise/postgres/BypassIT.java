@@ -187,9 +187,93 @@ class BypassIT {
     expectDoubt(
         () -> {
           Rig.execute(client, "ANALYZE t");
-          Rig.execute(direct, "DELETE FROM t WHERE id = 1");
+          Rig.execute(direct, "UPDATE t SET v = v + 5 WHERE id = 1");
+          Rig.execute(client, "UPDATE t SET v = v + 1 WHERE id = 1");
         },
         "reader may not execute pg_read_binary_file");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "TABLE t | DELETE FROM t WHERE id = 1",
+        "TABLE t | TRUNCATE t",
+        "INSERT INTO t VALUES (30, 0), (31, 0); UPDATE t SET v = 1; DELETE FROM t WHERE id = 2"
+            + " | DELETE FROM t WHERE id = 1",
+      })
+  void withoutTheLogAMissingRowIsAGap(String recorded, String write) throws Exception {
+    Rig.execute(direct, "REVOKE " + READ_LOG + " FROM reader");
+    String capture = rig.start();
+    Rig.execute(client, recorded);
+    Rig.execute(direct, write);
+    expectGap(capture, "wrote to public.t");
+  }
+
+  @Test
+  void withoutTheLogClientsOwnDeletesAreNoGap() throws Exception {
+    Rig.execute(direct, "REVOKE " + READ_LOG + " FROM reader");
+    Rig.execute(
+        direct,
+        """
+        CREATE TABLE child (id int REFERENCES t ON DELETE CASCADE); INSERT INTO child VALUES (3), (3);
+        GRANT SELECT ON child TO PUBLIC
+        """);
+    rig.expectConsistent(
+        rig.capture(
+            () -> {
+              Rig.execute(direct, "SELECT pg_current_xact_id()");
+              Rig.execute(
+                  client, "INSERT INTO t VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET v = 1");
+              Rig.execute(client, "INSERT INTO t VALUES (2, 0), (30, 0) ON CONFLICT DO NOTHING");
+              Rig.execute(client, "BEGIN; SAVEPOINT s; INSERT INTO t VALUES (31, 0)");
+              Rig.execute(client, "ROLLBACK TO s; DELETE FROM t WHERE id = 3; COMMIT");
+              Rig.execute(client, "INSERT INTO filled VALUES (1), (2), (3)");
+              Rig.execute(
+                  client,
+                  "WITH gone AS (DELETE FROM filled RETURNING id) SELECT count(*) FROM gone");
+              Rig.execute(client, "INSERT INTO filled VALUES (4)");
+            }));
+  }
+
+  @Test
+  void anUnloggedTableThatCameAndWentIsADoubt() throws Exception {
+    String capture =
+        rig.capture(
+            () -> {
+              Rig.execute(client, "CREATE UNLOGGED TABLE staging (id int)");
+              Rig.execute(direct, "INSERT INTO staging VALUES (1)");
+              Rig.execute(client, "TABLE staging; DROP TABLE staging");
+            });
+    assertThat(doubtOf(capture)).contains("are not logged");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "ALTER ROLE clerk BYPASSRLS | ALTER ROLE clerk NOBYPASSRLS | changed and changed back",
+        "ALTER ROLE clerk RENAME TO other | ALTER ROLE other RENAME TO clerk | changed back",
+        "ALTER ROLE clerk NOINHERIT | TABLE t | the role clerk changed",
+        "CREATE ROLE other | TABLE t | the role other was made",
+        "GRANT TEMP ON DATABASE postgres TO clerk | TABLE t | the rights on it changed",
+        "ALTER ROLE clerk PASSWORD 'new' | TABLE t | ''",
+      })
+  void aChangeOfRolesIsADoubtUnlessNobodyCanHaveSeenIt(String first, String second, String cause)
+      throws Exception {
+    Rig.execute(direct, "CREATE ROLE clerk");
+    try {
+      String capture =
+          rig.capture(
+              () -> {
+                Rig.execute(direct, first);
+                Rig.execute(client, "SELECT 1 AS other");
+                Rig.execute(direct, second);
+              });
+      assertThat(doubtOf(capture)).contains(cause).matches(it -> it.isEmpty() == cause.isEmpty());
+    } finally {
+      Rig.execute(direct, "DROP OWNED BY clerk; DROP ROLE clerk; DROP ROLE IF EXISTS other");
+    }
   }
 
   @Test
@@ -223,7 +307,8 @@ class BypassIT {
     expectDoubt(
         () -> {
           Rig.execute(client, "ANALYZE t");
-          Rig.execute(direct, "DELETE FROM t WHERE id = 1");
+          Rig.execute(direct, "UPDATE t SET v = v + 5 WHERE id = 1");
+          Rig.execute(client, "UPDATE t SET v = v + 1 WHERE id = 1");
         },
         "writes to public.t are not logged");
   }
@@ -307,6 +392,11 @@ class BypassIT {
     JsonNode result = rig.replay(capture).expect(4).json();
     assertThat(result.get("mismatches").asLong()).isPositive();
     assertThat(result.toString()).contains("cannot be ruled out", cause);
+  }
+
+  private static String doubtOf(String capture) {
+    JsonNode doubt = rig.cluster.json("capture", "show", capture).path("doubt");
+    return doubt.isString() ? doubt.asString() : "";
   }
 
   private static JsonNode replayChanged(String capture) {

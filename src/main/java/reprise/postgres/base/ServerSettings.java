@@ -2,6 +2,7 @@ package reprise.postgres.base;
 
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.ServerUrl;
 
@@ -13,7 +14,18 @@ public final class ServerSettings {
         WHERE lower(f.name) = lower(s.name) AND applied ORDER BY seqno DESC LIMIT 1), boot_val)
       """;
 
+  private static final Pattern TUNING =
+      Pattern.compile(
+          "(enable_\\w+|\\w+_(cost|mem|buffers|collapse_limit)|(jit|geqo|log|track|max_parallel"
+              + "|min_parallel|effective|commit|wal)(_\\w+)?|synchronous_commit|plan_cache_mode"
+              + "|default_statistics_target)");
+
   private ServerSettings() {}
+
+  /** Whether a setting decides only how fast a statement runs, or what the server logs. */
+  public static boolean onlyTunes(String name) {
+    return TUNING.matcher(name).matches();
+  }
 
   /** Only a superuser learns those that its own session overrides. */
   public static Map<String, String> of(ServerUrl url) {

@@ -134,6 +134,7 @@ final class Builtins {
       effects.advisoryUnlocks = true;
     } else if (isAdvisory(name)) {
       effects.advisoryLocks = true;
+      effects.awaitsAdvisoryLocks |= !name.startsWith("pg_try");
       effects.keepsAdvisoryLocks |= !name.contains("_xact_");
       if (name.startsWith("pg_try")) {
         effects.loose = true;

@@ -106,6 +106,7 @@ public final class Effects {
 
   boolean advisoryLocks;
   boolean advisoryUnlocks;
+  boolean awaitsAdvisoryLocks;
 
   /** It takes advisory locks that outlast its transaction. */
   boolean keepsAdvisoryLocks;
@@ -319,6 +320,10 @@ public final class Effects {
 
   public boolean usesAdvisoryLocks() {
     return advisoryLocks || advisoryUnlocks;
+  }
+
+  public boolean awaitsAdvisoryLocks() {
+    return awaitsAdvisoryLocks;
   }
 
   public boolean takesAdvisoryLocks() {

@@ -5,12 +5,26 @@ import java.util.Optional;
 import java.util.Set;
 import reprise.postgres.text.TemporaryRoutine;
 import reprise.postgres.text.Tokens;
+import reprise.postgres.text.Verb;
 
 /** What a statement may leave in its session, or expect to find there. */
 public record Residue(Footprint footprint) {
   /** Whether it may take an advisory lock that outlasts its transaction. */
   public boolean keepsLock() {
     return footprint.effects.keepsAdvisoryLocks;
+  }
+
+  /** Whether it may take or free such a lock, and then be interrupted. One bare call cannot. */
+  public boolean mayChangeLocksHalfway() {
+    Tokens sql = footprint.effects.command;
+    boolean bare =
+        Builtins.isAdvisory(sql.name(1)) && sql.find(3, Set.of()) >= sql.find(0, Set.of(";")) - 1;
+    return (keepsLock() || asksForLocks()) && !bare;
+  }
+
+  /** Whether its result may tell which such locks its session holds. */
+  public boolean asksForLocks() {
+    return footprint.effects.advisoryUnlocks && footprint.effects.verb != Verb.SESSION;
   }
 
   /** Whether it calls {@code set_config}, and does the same whenever it is run. */

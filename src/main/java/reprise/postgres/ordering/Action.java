@@ -31,10 +31,11 @@ final class Action {
   /**
    * Errors that came from outside the data, or from the state of a connection that a replay keeps
    * differently: a lost link, a deadlock, a cancel or timeout, a lack of resources, a server fault,
-   * a misplaced command, an unknown statement or cursor, a generated column given a value.
+   * a snapshot that is too old, a misplaced command, an unknown statement or cursor, a generated
+   * column given a value.
    */
   private static final Pattern OUTSIDE =
-      Pattern.compile("(08|53|57|58|XX|26|34|2D).*|40P01|55P03|25(?!P02|006).*|42P0[235]|428C9");
+      Pattern.compile("(08|53|57|58|72|XX|26|34|2D).*|40P01|55P03|25(?!P02|006).*|42P0[235]|428C9");
 
   private static final Set<String> KEEPS_CATALOG =
       Tokens.words("vacuum analyze analyse checkpoint");

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Outcome;
 import reprise.model.Request;
@@ -27,6 +28,9 @@ import reprise.postgres.text.Verb;
 final class Assembler {
   private static final Statement READ_ONLY = Statement.plain("SET TRANSACTION READ ONLY");
 
+  /** A broken link, a shutdown or termination, and the timeouts of sessions and transactions. */
+  private static final Pattern ENDS_SESSION = Pattern.compile("08.*|57P0.|25P0[34]");
+
   private final Client client;
   private final Transaction transaction;
   private final Writer writer;
@@ -45,8 +49,11 @@ final class Assembler {
   /**
    * Takes the client's pending records. If the last does not end them, they were rolled back. Null
    * if they leave nothing to replay.
+   *
+   * @param ended whether the session ended after them
    */
-  static @Nullable Transaction assemble(Schema schema, Survivors survivors, Client client) {
+  static @Nullable Transaction assemble(
+      Schema schema, Survivors survivors, Client client, boolean ended) {
     if (client.pending.isEmpty()) {
       return null;
     }
@@ -67,6 +74,9 @@ final class Assembler {
       statements.add(schemas.getLast().effects(record.statement.text()).in(record));
     }
     client.routines.endTransaction(schema, transaction.committed);
+    if (ended && ENDS_SESSION.matcher(last.outcome.sqlState()).matches()) {
+      backdateLoss(transaction, records, statements.getLast().verb());
+    }
     var writer = new Writer(survivors, transaction.xid, transaction.committed, statements);
     transaction.nests = writer.nests();
     var assembler = new Assembler(transaction, writer);
@@ -81,6 +91,23 @@ final class Assembler {
     transaction.deferred = assembler.deferred.toList();
     transaction.complete();
     return transaction.actions.isEmpty() && transaction.end == null ? null : transaction;
+  }
+
+  /**
+   * A gateway may hear of a session's end long after the server has freed its locks. So the failure
+   * goes where the session last answered.
+   */
+  private static void backdateLoss(Transaction transaction, List<Exchange> records, Verb verb) {
+    Exchange last = records.getLast();
+    transaction.lostAt = last.end;
+    if (verb.commitsUnseen() || last.is(Exchange.Flag.UNREPLAYED)) {
+      return;
+    }
+    if (last.before == null && records.size() > 1) {
+      last.start = records.get(records.size() - 2).end;
+    }
+    last.end = last.start;
+    transaction.closing = last.start;
   }
 
   /** Gives each statement the outcome of all its fetches. Returns those that had several. */

@@ -39,6 +39,9 @@ final class Client {
 
   boolean advisoryLocks;
 
+  /** Whether a replay may have left it other advisory locks. */
+  boolean locksInDoubt;
+
   /** What AND CHAIN has handed on to its next transaction. */
   AccessMode chainedMode = AccessMode.DEFAULT;
 

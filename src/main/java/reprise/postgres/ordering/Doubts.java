@@ -16,6 +16,7 @@ import reprise.postgres.objects.AdvisoryKeys;
 import reprise.postgres.objects.Doubt;
 import reprise.postgres.objects.Effects;
 import reprise.postgres.objects.Footprint;
+import reprise.postgres.objects.Residue;
 import reprise.postgres.objects.Schema;
 import reprise.postgres.objects.Table;
 import reprise.postgres.raw.Exchange;
@@ -127,6 +128,7 @@ final class Doubts {
     Effects effects = action.footprint.effects;
     return action.transaction.doubtful
         || (action.transaction.client.settingsInDoubt && effects.readsSettings())
+        || (action.transaction.client.locksInDoubt && new Residue(action.footprint).asksForLocks())
         || (advisoryLocksInDoubt && effects.usesAdvisoryLocks());
   }
 

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import reprise.model.Failure;
 import reprise.postgres.objects.Schema;
 import reprise.postgres.objects.Survivors;
 import reprise.postgres.raw.Exchange;
@@ -27,6 +28,10 @@ public final class Intake {
     final Client client;
     final Exchange.Type type;
     final long time;
+
+    /** For a session's end, the earliest that it can have come. */
+    final long earliest;
+
     final @Nullable Transaction transaction;
 
     /** The record, if it is of a statement that was only prepared. */
@@ -42,6 +47,7 @@ public final class Intake {
       this.joins = joins;
       type = record.type;
       time = record.start;
+      earliest = record.isCutOff() ? time : record.closing;
       prepared = type == Exchange.Type.PREPARED ? record : null;
     }
   }
@@ -97,7 +103,14 @@ public final class Intake {
       client.arrived = !Prelude.hasSession(client.id);
       return client.arrived ? new Arrival(client, record, null, false) : null;
     }
-    Client client = Objects.requireNonNull(clients.get(record.session));
+    Client client = clients.get(record.session);
+    if (client == null) {
+      // The session was lost before it had answered at all. What it committed is a stray.
+      if (record.type == Exchange.Type.GOODBYE || record.outcome.failed()) {
+        return null;
+      }
+      throw Failure.refused("the state of a session that was open at the start is not recorded");
+    }
     client.meter.follow(record);
     if (record.type == Exchange.Type.PREPARED) {
       boolean due = client.arrived && client.pending.isEmpty();
@@ -116,6 +129,7 @@ public final class Intake {
     }
     boolean joins = !client.arrived;
     client.arrived = true;
-    return new Arrival(client, record, Assembler.assemble(schema, survivors, client), joins);
+    boolean ended = record.type == Exchange.Type.GOODBYE && !record.isCutOff();
+    return new Arrival(client, record, Assembler.assemble(schema, survivors, client, ended), joins);
   }
 }

@@ -9,7 +9,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import reprise.postgres.objects.RowBalance;
+import reprise.postgres.objects.Schema;
 import reprise.postgres.raw.Snapshot;
+import reprise.postgres.text.Verb;
 
 /** Which of the window's transaction IDs are those of recorded transactions, or may be. */
 public final class Ledger {
@@ -22,13 +25,20 @@ public final class Ledger {
     /** As VACUUM FULL and CREATE INDEX CONCURRENTLY do. */
     CHANGES_CATALOG,
     /** As COPY from a file does. */
-    WRITES_ROWS
+    WRITES_ROWS,
+
+    /** As VACUUM and ANALYZE do. */
+    ANALYZES,
+
+    /** A statement whose answer was lost with its session. */
+    UNANSWERED
   }
 
   /** {@code until} is the server's clock when the transaction had ended. */
   private record Claim(Unseen work, long lowest, long until) {}
 
   public final Fileless fileless = new Fileless();
+  public final RowBalance balance;
 
   /** The strays whose row changes cannot be applied, each with its name and why, in words. */
   public final Map<Long, String> unapplied = new LinkedHashMap<>();
@@ -50,7 +60,8 @@ public final class Ledger {
   private boolean drops;
   private boolean lockedUnseen;
 
-  Ledger(Snapshot first) {
+  Ledger(Schema schema, Snapshot first) {
+    balance = new RowBalance(schema);
     this.first = first;
     latest = first;
     lockers = new UnseenLockers(first);
@@ -74,6 +85,11 @@ public final class Ledger {
   /** Whether the ID ended in the window, and no probe showed it as a recorded commit's. */
   public boolean isStray(long xid) {
     return latest.sees(xid) && !first.sees(xid) && !recorded.get(bit(xid));
+  }
+
+  /** Whether the stray is a recorded transaction, whose gateway did not hear of its commit. */
+  public boolean passedAGateway(long stray) {
+    return lockers.isRecorded(stray);
   }
 
   /** Whether a replay makes the stray's changes to logged tables. */
@@ -115,6 +131,10 @@ public final class Ledger {
 
   /** Takes a transaction as it ends. */
   void account(Transaction transaction) {
+    if (transaction.committed) {
+      boolean lasts = !transaction.rollsBackTo && !transaction.client.state.hidden();
+      transaction.actions.forEach(it -> balance.add(it.footprint, it.call, lasts));
+    }
     if (transaction.stray) {
       return;
     }
@@ -137,12 +157,26 @@ public final class Ledger {
     for (Action action : transaction.actions) {
       Unseen work = action.unseenWork();
       if (work != null) {
-        long until = Math.max(transaction.closing, transaction.actions.getLast().call.end);
-        until = Math.max(until, transaction.end == null ? 0 : transaction.end.end);
-        long lowest = Objects.requireNonNull(lowestNext.floorEntry(action.call.start)).getValue();
-        claims.add(new Claim(work, lowest, until + SLACK_MICROS));
+        claim(work, action);
+      }
+      if (work == Unseen.WRITES_ROWS) {
+        balance.lose();
+      }
+      if (action.verb == Verb.MAINTENANCE) {
+        claim(Unseen.ANALYZES, action);
       }
     }
+    if (transaction.lostAt != 0 && !transaction.actions.isEmpty()) {
+      claim(Unseen.UNANSWERED, transaction.actions.getLast());
+    }
+  }
+
+  private void claim(Unseen work, Action action) {
+    Transaction transaction = action.transaction;
+    long until = Math.max(transaction.closing, transaction.actions.getLast().call.end);
+    until = Math.max(until, transaction.end == null ? transaction.lostAt : transaction.end.end);
+    long lowest = Objects.requireNonNull(lowestNext.floorEntry(action.call.start)).getValue();
+    claims.add(new Claim(work, lowest, until + SLACK_MICROS));
   }
 
   /** Takes a transaction that had not ended at the last snapshot. */

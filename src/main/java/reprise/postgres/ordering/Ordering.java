@@ -44,6 +44,9 @@ public final class Ordering {
   private static final long CONNECT_AHEAD_MICROS = 100_000;
   private static final int BATCH = 4096;
 
+  /** No horizon covers the time that the news of an idle session's end takes to its gateway. */
+  private static final long LATE_ENDS_MICROS = 1_000_000;
+
   /** What the pass found besides the order. {@code rows} is null without row changes. */
   public record Summary(
       List<CaptureSource.Caveat> caveats, Needs needs, Ledger ledger, @Nullable RowUse rows) {}
@@ -66,6 +69,7 @@ public final class Ordering {
   private final Doubts doubts;
   private final Stamper stamper;
   private final PendingFailures failures;
+  private final Departures departures;
   private final @Nullable Strays strays;
   private final @Nullable Mender mender;
   private final Set<Client> connected = new LinkedHashSet<>();
@@ -94,7 +98,7 @@ public final class Ordering {
     this.schema = schema;
     this.first = first;
     this.last = last;
-    ledger = new Ledger(first);
+    ledger = new Ledger(schema, first);
     output =
         new Output(
             new ClockJumps(first.clock(), jumps),
@@ -106,6 +110,9 @@ public final class Ordering {
         rows != null && rows.mends ? new Mender(new Mends(schema, rows.index.keys), doubts) : null;
     stamper = new Stamper(output, doubts, ledger, mender);
     failures = new PendingFailures(stamper);
+    departures =
+        new Departures(
+            (client, time) -> failures.thenDisconnect(client, () -> disconnect(client, time)));
     strays = rows == null ? null : new Strays(schema, rows.index, ledger);
     timeline = new Timeline(first, last, stamper::observe, this::scheduleStray, this::fire);
   }
@@ -120,8 +127,9 @@ public final class Ordering {
     }
     schedule(arrival.transaction);
     if (arrival.type == Exchange.Type.GOODBYE) {
-      Runnable disconnect = () -> disconnect(client, arrival.time);
-      timeline.at(client.line, arrival.time, () -> failures.thenDisconnect(client, disconnect));
+      long earliest = client.advisoryLocks ? arrival.earliest : arrival.time;
+      timeline.at(client.line, earliest, () -> departures.mayHaveLeft(client));
+      timeline.at(client.line, arrival.time, () -> departures.hasLeft(client, arrival.time));
     } else if (arrival.prepared != null) {
       Exchange record = arrival.prepared;
       Runnable prepare = () -> prepare(client, record);
@@ -131,12 +139,12 @@ public final class Ordering {
 
   /** Says that every transaction which began before this time, on any gateway, has been added. */
   public void advance(long horizon) {
-    timeline.advance(horizon);
+    timeline.advance(horizon - LATE_ENDS_MICROS);
   }
 
   /** Ends the order at the last snapshot. What was open then is rolled back. */
   public Summary finish() {
-    timeline.advance(Long.MAX_VALUE);
+    timeline.finish();
     handOver();
     backlog.await();
     stamping.shutdown();
@@ -188,7 +196,11 @@ public final class Ordering {
       transaction.block = false;
       timeline.observe(Objects.requireNonNull(write.call.before));
       client.lag.observe(write.call);
-      Runnable run = () -> failures.then(client, false, () -> stamper.runAndCommit(write));
+      Runnable run =
+          () -> {
+            departures.before(write);
+            failures.then(client, false, () -> stamper.runAndCommit(write));
+          };
       timeline.atCommit(client.line, transaction.xid, transaction.closing, run);
       return;
     }
@@ -257,8 +269,12 @@ public final class Ordering {
       timeline.at(client.line, call.end, () -> failures.add(action));
       timeline.at(new Timeline.Line(), action.latestEnd, () -> failures.expire(action));
     } else if (!instant) {
-      Runnable end = () -> stamper.end(action);
-      timeline.at(client.line, call.end, () -> failures.then(client, mayWait, end));
+      Runnable end =
+          () -> {
+            departures.before(action);
+            failures.then(client, mayWait, () -> stamper.end(action));
+          };
+      timeline.at(client.line, call.end, end);
     }
   }
 

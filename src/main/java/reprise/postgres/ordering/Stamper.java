@@ -11,6 +11,7 @@ import reprise.model.Touch;
 import reprise.postgres.objects.Difference;
 import reprise.postgres.objects.Doubt;
 import reprise.postgres.objects.Footprint;
+import reprise.postgres.objects.Residue;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.Snapshot;
 import reprise.postgres.replay.Directions;
@@ -303,7 +304,9 @@ final class Stamper {
   }
 
   private Step forced(Action action) {
-    action.transaction.client.currentValues.follow(action.footprint, false);
+    Client client = action.transaction.client;
+    client.currentValues.follow(action.footprint, false);
+    client.locksInDoubt |= !action.tooLate && new Residue(action.footprint).mayChangeLocksHalfway();
     Step step = counted(action, action.step(Directions.Action.FAIL));
     step.check = Request.Check.INTERRUPTED;
     return opening(action, step);

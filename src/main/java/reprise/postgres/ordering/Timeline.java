@@ -54,6 +54,7 @@ final class Timeline {
   private final PriorityQueue<Sighting> snapshots = new PriorityQueue<>();
   private final Long2ObjectMap<Event> commits = new Long2ObjectOpenHashMap<>();
   private final Snapshot unbounded;
+  private final long end;
   private Snapshot current;
   private long serial;
 
@@ -72,6 +73,7 @@ final class Timeline {
     this.firing = firing;
     this.observer = observer;
     current = first;
+    end = last.clock();
     unbounded = new Snapshot(last.xmax(), last.running(), Long.MAX_VALUE - 1);
     atSnapshot(new Line(), unbounded, last.clock(), () -> {});
   }
@@ -113,6 +115,14 @@ final class Timeline {
       fireTimedBefore(next.event);
       firing.execute(() -> observer.accept(next.snapshot));
       fireChained(next.event);
+    }
+  }
+
+  /** Fires the rest. A snapshot from before the last one's time cannot have seen more than that. */
+  void finish() {
+    advance(Long.MAX_VALUE);
+    if (snapshots.stream().anyMatch(it -> it.snapshot.clock() < end)) {
+      throw disorder();
     }
   }
 

@@ -32,6 +32,9 @@ final class Transaction {
   /** The latest that the server's clock can have read when its end was answered. */
   long latestEnd;
 
+  /** When its gateway heard that its session was lost in its last statement, or 0. */
+  long lostAt;
+
   boolean committed;
   final Cursors cursors = new Cursors();
   boolean commitFailed;

@@ -45,6 +45,10 @@ final class UnseenLockers {
     }
   }
 
+  boolean isRecorded(long xid) {
+    return recorded.get(bit(xid));
+  }
+
   /** No transaction of the window has an ID from {@code next} on. */
   LongStream ids(long next) {
     unbounded.forEach(search -> bound(search, next));

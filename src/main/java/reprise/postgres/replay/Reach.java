@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import reprise.postgres.base.Definitions;
 import reprise.postgres.base.Definitions.Definition;
+import reprise.postgres.base.ServerSettings;
 import reprise.postgres.text.Tokens;
 
 /**
@@ -34,13 +35,6 @@ record Reach(List<String> all, Set<String> names, List<String> everywhere) {
   private static final Pattern REFERENCES = Pattern.compile("^FOREIGN KEY .*?\\) REFERENCES (.*)");
   private static final Pattern ACTS = Pattern.compile(" ON (UPDATE|DELETE) (CASCADE|SET) ?");
 
-  /** The settings that decide only how fast a statement runs, or what the server logs. */
-  private static final Pattern TUNING =
-      Pattern.compile(
-          "(enable_\\w+|\\w+_(cost|mem|buffers|collapse_limit)|(jit|geqo|log|track|max_parallel"
-              + "|min_parallel|effective|commit|wal)(_\\w+)?|synchronous_commit|plan_cache_mode"
-              + "|default_statistics_target) .*");
-
   /**
    * What may alter a write's rows, or turn it away.
    *
@@ -50,7 +44,7 @@ record Reach(List<String> all, Set<String> names, List<String> everywhere) {
     return of(
         restored,
         it -> !it.text().startsWith("CREATE INDEX "),
-        settings.stream().filter(TUNING.asMatchPredicate().negate()).toList());
+        settings.stream().filter(it -> !ServerSettings.onlyTunes(it.split(" ", 2)[0])).toList());
   }
 
   /** {@code counts} tells which of the changed definitions matter. */

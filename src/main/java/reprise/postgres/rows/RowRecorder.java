@@ -62,7 +62,8 @@ public final class RowRecorder {
     Duration patience = Duration.ofMillis(start.patienceMillis);
     return slots
         .computeIfAbsent(
-            start.folder, folder -> new Slot(env, own, url, vault, folder, lookout, patience))
+            start.folder,
+            folder -> new Slot(env, own, url, vault, folder, lookout, patience, Slot.FOR_A_REPLY))
         .begun
         .thenApplyAsync(why -> why, env);
   }

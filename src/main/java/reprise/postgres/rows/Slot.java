@@ -2,6 +2,7 @@ package reprise.postgres.rows;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +35,21 @@ final class Slot {
   private static final Duration TO_CATCH_UP = Duration.ofMinutes(10);
   private static final String SILENCE = "30s";
 
+  /** A server that shuts down waits this long for a gateway that stands still. */
+  static final Duration FOR_A_REPLY = Duration.ofSeconds(6);
+
+  /** An ID stays in use after its commit is logged, as while that waits for a standby. */
+  private static final String MAY_BE_COMMITTING =
+      """
+      SELECT backend_xid FROM pg_stat_activity
+      WHERE datname = current_database() AND backend_xid IS NOT NULL
+        AND backend_type IS DISTINCT FROM 'autovacuum worker'
+        AND (state ^@ 'idle' OR query_start > ?::timestamptz) IS NOT TRUE
+      UNION ALL SELECT transaction FROM pg_prepared_xacts WHERE database = current_database()
+      """;
+
+  private static final Duration POLL = Duration.ofMillis(10);
+
   /** Completes with nothing once the changes are being recorded, or else with why they are not. */
   final CompletableFuture<String> begun = new CompletableFuture<>();
 
@@ -48,6 +64,7 @@ final class Slot {
   private final String folder;
   private final Lease lease;
   private final Lookout lookout;
+  private final Duration forAReply;
   private final Thread thread;
   private volatile boolean sealing;
 
@@ -55,6 +72,7 @@ final class Slot {
    * @param main the vault's loop
    * @param own the stream's loop
    * @param patience how long to wait for the transactions that are writing to end
+   * @param forAReply how long the server waits for a word from the stream's loop
    */
   Slot(
       Env main,
@@ -63,8 +81,10 @@ final class Slot {
       Vault vault,
       String folder,
       Lookout lookout,
-      Duration patience) {
+      Duration patience,
+      Duration forAReply) {
     this.lookout = lookout;
+    this.forAReply = forAReply;
     this.main = new OffLoop(main);
     this.own = new OffLoop(own);
     this.url = url.withApplication(ServerUrl.applicationOf(folder) + "rows");
@@ -111,7 +131,8 @@ final class Slot {
 
   private RowLog.Seal record(
       Database database, Subscription stream, SlotGuard guard, Duration patience) {
-    if (!within(stream.streaming, patience)) {
+    long deadline = System.nanoTime() + patience.toNanos();
+    if (!within(stream.streaming, patience) || !awaitEarlierCommits(database, deadline)) {
       // A server process that waits for a lock does not notice that its client has left.
       database.rows(
           "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots WHERE slot_name = ?",
@@ -137,6 +158,17 @@ final class Slot {
       requireSafety(database, guard);
     }
     return new RowLog.Seal(OffLoop.await(stream.ended), keys.and(RowKeys.read(database)), "");
+  }
+
+  /** The stream lacks the commits from before its start, so the first snapshot must see them. */
+  private static boolean awaitEarlierCommits(Database database, long deadline) {
+    String now = database.text("SELECT now()");
+    var committing = new HashSet<>(database.column(MAY_BE_COMMITTING, now));
+    while (!committing.isEmpty() && System.nanoTime() - deadline < 0) {
+      LockSupport.parkNanos(POLL.toNanos());
+      committing.retainAll(database.column(MAY_BE_COMMITTING, now));
+    }
+    return committing.isEmpty();
   }
 
   private void requireSafety(Database database, SlotGuard guard) {
@@ -174,7 +206,7 @@ final class Slot {
     var settings = new HashMap<>(Database.PRINTING);
     database.timeouts().forEach(timeout -> settings.put(timeout, "0"));
     settings.put("idle_session_timeout", SILENCE);
-    settings.put("wal_sender_timeout", SILENCE);
+    settings.put("wal_sender_timeout", forAReply.toMillis() + "ms");
     // Neither of those ends a sender that blocks on its last message.
     settings.put("tcp_user_timeout", SILENCE);
     settings.put("lock_timeout", patience.plus(LOOK).toMillis() + "ms");

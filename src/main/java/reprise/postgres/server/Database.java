@@ -106,6 +106,7 @@ public final class Database implements AutoCloseable {
     for (int tries = 1; ; tries++) {
       try {
         Connection connection = DriverManager.getConnection(target, properties);
+        Pooling.requireOwnProcess(connection, target, properties);
         try (var statement = connection.createStatement()) {
           statement.execute(
               timeouts(connection).stream().map(name -> "SET " + name + " = 0;").collect(joining())

@@ -52,7 +52,12 @@ final class BaseCopy {
   }
 
   void copySchema(SnapshotReader reader) {
-    schema = reader.read(database -> run(Dump.schema(), reader, database));
+    schema =
+        reader.read(
+            database -> {
+              SnapshotReader.awaitStuckLockers(database);
+              return run(Dump.schema(), reader, database);
+            });
   }
 
   void copySequences(SnapshotReader reader) {

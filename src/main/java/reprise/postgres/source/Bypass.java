@@ -6,10 +6,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.base.Digests;
 import reprise.postgres.objects.Catalog;
@@ -27,6 +30,8 @@ import reprise.postgres.wal.Writer.Mark;
 final class Bypass {
   private static final int BATCH = 50_000;
   private static final String PAST = " without passing a gateway";
+  private static final String PAST_OR_LOST =
+      PAST + ", or through one whose link to the server broke just then";
   private static final Pattern MAKES_HEIRS =
       Pattern.compile("(?i)\\b(inherits?|attach|partition\\s+of)\\b");
 
@@ -48,6 +53,10 @@ final class Bypass {
   private final BitSet traceless = new BitSet();
   private final BitSet committed = new BitSet();
   private final BitSet lockedNoRows = new BitSet();
+  private final BitSet analyses = new BitSet();
+  private final BitSet changedRoles = new BitSet();
+  private final BitSet alteredRoles = new BitSet();
+  private final Surroundings.Change surroundings;
   private @Nullable String gap;
   private @Nullable String doubt;
 
@@ -66,6 +75,7 @@ final class Bypass {
     this.ledger = ledger;
     this.ending = ending;
     this.statements = statements;
+    surroundings = Objects.requireNonNullElse(ending.surroundings(), Surroundings.Change.NONE);
     database = reader.present();
     minimalLog = database.text("SHOW wal_level").equals("minimal");
   }
@@ -75,15 +85,25 @@ final class Bypass {
     gone.keySet().removeAll(fileless(ending.moment().catalog()).keySet());
     boolean dropped = !ledger.fileless.accountsFor(List.copyOf(gone.values()));
     ledger.unapplied.forEach(this::judgeUnapplied);
-    trail.forEach(writer -> judge(writer, dropped));
+    Trail.Summary log = trail.forEach(writer -> judge(writer, dropped));
     judgeAnalyses();
-    String unread = ending.unread();
+    judgeRoles();
+    String unread = ending.unread().isEmpty() && !log.whole() ? "a part is lost" : ending.unread();
     if (!unread.isEmpty()) {
       var strays = new BitSet();
       ledger.strays().forEach(xid -> strays.set(bit(xid)));
       search(strays, tables(), "the server's log could not be read (" + unread + ")");
     }
     search(early, tables(), "a transaction of another client was open at the start");
+    judgeUnlogged(log.madeUnlogged());
+    judgeLockers();
+    if (doubt == null && !surroundings.settings().isEmpty()) {
+      doubt = "a replay has the settings of the capture's start, though " + surroundings.settings();
+    }
+    return new Finding(gap, gap == null ? doubt : null);
+  }
+
+  private void judgeUnlogged(boolean madeAny) {
     // Another access method has records of its own, which the trail passes over.
     List<Digests.Source> unlogged =
         database
@@ -97,17 +117,54 @@ final class Bypass {
             .stream()
             .map(row -> new Digests.Source(row.get(0), row.get(0), Long.parseLong(row.get(1))))
             .toList();
-    if (!unlogged.isEmpty()) {
-      search(traceless, unlogged, "writes to " + unlogged.getFirst().name() + " are not logged");
-      findRow(committed, unlogged);
+    Stream<String> names =
+        Stream.concat(
+            unlogged.stream().map(Digests.Source::name), surroundings.unlogged().stream());
+    String name = names.findFirst().orElse(madeAny ? "an unlogged table that is gone" : null);
+    if (name != null) {
+      // The log does not tell an autovacuum's analysis from a transaction that did more.
+      if (analyses.cardinality() > surroundings.autoanalyses()) {
+        traceless.or(analyses);
+      }
+      search(traceless, unlogged, "writes to " + name + " are not logged");
+      findWrite(committed, unlogged);
     }
-    judgeLockers();
-    return new Finding(gap, gap == null ? doubt : null);
+  }
+
+  /** The log does not tell a new password from an attribute that was changed and changed back. */
+  private void judgeRoles() {
+    if (changedRoles.isEmpty()) {
+      return;
+    }
+    if (!surroundings.alteredRoles().isEmpty()) {
+      doubt("the attributes of the role " + surroundings.alteredRoles().getFirst() + " changed");
+    } else if (surroundings.rights()) {
+      doubt("the database's owner or the rights on it changed");
+    } else if (alteredRoles.cardinality() > 1) {
+      doubt("a role's attributes may have changed and changed back");
+    } else if (!surroundings.otherRoles().isEmpty()) {
+      Set<String> texts = statements.get();
+      surroundings.otherRoles().stream()
+          .filter(role -> texts.stream().anyMatch(mentions(role)))
+          .forEach(role -> doubt("the role " + role + " was made, renamed or dropped"));
+    }
+  }
+
+  private static Predicate<String> mentions(String role) {
+    return Pattern.compile("(?i)(?<!\\w)" + Pattern.quote(role) + "(?!\\w)").asPredicate();
+  }
+
+  /** How a stray came to be one. */
+  private String unrecorded(long xid) {
+    if (ledger.passedAGateway(xid)) {
+      return " and committed, but its gateway never got the server's answer";
+    }
+    return ledger.mayBe(Unseen.UNANSWERED, xid) ? PAST_OR_LOST : PAST;
   }
 
   private void judgeUnapplied(long xid, String what) {
     if (gap == null && !ledger.mayBe(Unseen.WRITES_ROWS, xid)) {
-      gap = what + PAST;
+      gap = what + unrecorded(xid);
     }
   }
 
@@ -118,6 +175,15 @@ final class Bypass {
     }
     committed.set(bit(xid));
     lockedNoRows.set(bit(xid), writer.isHarmless() || writer.mayBeAnalysis());
+    if (!ledger.mayBe(Unseen.CHANGES_CATALOG, xid)) {
+      changedRoles.set(bit(xid), writer.has(Mark.ROLES));
+      alteredRoles.set(bit(xid), writer.has(Mark.ALTERS_ROLE));
+      analyses.set(
+          bit(xid),
+          lockedNoRows.get(bit(xid))
+              && !writer.has(Mark.ELSEWHERE)
+              && !ledger.mayBe(Unseen.ANALYZES, xid));
+    }
     boolean catalog = writer.changesCatalog();
     // An upsert that loses a race logs a row and takes it back, which is no row change.
     boolean applied =
@@ -141,7 +207,7 @@ final class Bypass {
                 + xid
                 + " "
                 + (catalog ? "changed the catalog" : wrote(writer.file()))
-                + PAST;
+                + unrecorded(xid);
       }
     } else if (writer.has(Mark.CATALOG) && dropped) {
       if (ledger.drops()) {
@@ -205,7 +271,21 @@ final class Bypass {
   private void search(BitSet suspects, List<Digests.Source> tables, String why) {
     if (gap == null && anyCommitted(suspects)) {
       doubt(why);
-      findRow(suspects, tables);
+      findWrite(suspects, tables);
+    }
+  }
+
+  private void findWrite(BitSet suspects, List<Digests.Source> tables) {
+    findRow(suspects, tables);
+    if (gap == null && !suspects.isEmpty() && ending.gained() != null) {
+      Set<String> names = tables.stream().map(Digests.Source::name).collect(Collectors.toSet());
+      boolean lost = xids(suspects).anyMatch(xid -> ledger.mayBe(Unseen.UNANSWERED, xid));
+      gap =
+          ledger
+              .balance
+              .unexplained(ending.gained(), names::contains)
+              .map(table -> "a transaction wrote to " + table + (lost ? PAST_OR_LOST : PAST))
+              .orElse(null);
     }
   }
 
@@ -225,30 +305,29 @@ final class Bypass {
     for (Digests.Source table : foreign.isEmpty() ? List.<Digests.Source>of() : tables) {
       String query =
           """
-          SELECT FROM %s r WHERE CASE WHEN r.xmin::text::bigint - %d BETWEEN 0 AND %d
+          SELECT r.xmin FROM %s r WHERE CASE WHEN r.xmin::text::bigint - %d BETWEEN 0 AND %d
             THEN get_bit(?, r.xmin::text::bigint - %2$d) = 1 END LIMIT 1
           """
               .formatted(table.from(), ledger.base(), foreign.length() - 1);
-      if (hasRow(table, query, foreign)) {
-        gap = "a transaction wrote to " + table.name() + PAST;
+      List<String> row = writerOfARow(table, query, foreign);
+      if (!row.isEmpty()) {
+        gap = "a transaction wrote to " + table.name() + unrecorded(Long.parseLong(row.getFirst()));
         return;
       }
     }
   }
 
-  private boolean hasRow(Digests.Source table, String query, BitSet writers) {
+  private List<String> writerOfARow(Digests.Source table, String query, BitSet writers) {
     try {
-      return !reader
-          .read(
-              it -> {
-                Digests.open(it, table.from());
-                return it.rows(query, writers.toByteArray());
-              })
-          .isEmpty();
+      return reader.read(
+          it -> {
+            Digests.open(it, table.from());
+            return it.column(query, writers.toByteArray());
+          });
     } catch (Overtaken _) {
       reader.requireSnapshot();
       doubt("clients were changing a table whose rows might have shown it");
-      return false;
+      return List.of();
     }
   }
 

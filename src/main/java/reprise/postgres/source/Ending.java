@@ -6,7 +6,7 @@ import reprise.model.TableDigests;
 import reprise.postgres.base.Moment;
 
 /**
- * The database as the capture left it. An earlier release saved none of the last four parts.
+ * The database as the capture left it. Earlier releases did not save what may be null.
  *
  * @param after the server's clock just after the last snapshot
  * @param unread why the server's log could not be followed that far, or empty
@@ -14,6 +14,7 @@ import reprise.postgres.base.Moment;
  * @param crashed whether the server went through crash recovery in the window
  * @param written by table, the rows that the capture wrote and left
  * @param unlisted how many IDs from the snapshot's {@code xmax} on had been given out
+ * @param gained by each table whose digest has changed since the start, how many more rows it has
  */
 record Ending(
     Moment moment,
@@ -25,4 +26,6 @@ record Ending(
     @Nullable Boolean crashed,
     @Nullable HeirFlags heirFlags,
     @Nullable Map<String, WrittenRows.Saved> written,
-    @Nullable Long unlisted) {}
+    @Nullable Long unlisted,
+    @Nullable Map<String, Long> gained,
+    Surroundings.@Nullable Change surroundings) {}

@@ -55,6 +55,18 @@ final class Gateways {
     all(Control.FOLDER, Done.DONE);
   }
 
+  /** A base from one database and requests to another would make no capture. */
+  void requireTarget(Target wanted) {
+    for (Target target : all(Target.ASK, Done.DONE)) {
+      if (!target.isSameAs(wanted)) {
+        throw Failure.badInput(
+            ("a gateway forwards to %s, which is not the database at %s. Put production's URL"
+                 + " right, or restart the gateways")
+                .formatted(target.url(), wanted.url()));
+      }
+    }
+  }
+
   /** Returns once the gateways have asked their sessions, or have taken too long over it. */
   void survey(Control.Survey survey) {
     all(Control.SURVEY, survey);

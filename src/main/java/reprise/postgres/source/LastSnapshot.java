@@ -3,6 +3,7 @@ package reprise.postgres.source;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,7 @@ import reprise.model.Failure;
 import reprise.model.TableDigests;
 import reprise.postgres.base.Digests;
 import reprise.postgres.base.Moment;
+import reprise.postgres.objects.RowBalance;
 import reprise.postgres.objects.Schema;
 import reprise.postgres.objects.Survivors;
 import reprise.postgres.proxy.Control;
@@ -52,6 +54,12 @@ final class LastSnapshot {
   }
 
   Ending take(Snapshot first, TableDigests opening, Supplier<ClockWitnesses> witnesses) {
+    String database = outset.map(Outset::surroundings).map(Surroundings::database).orElse(null);
+    if (database != null && !database.equals(url.database())) {
+      throw Failure.badInput(
+          "the capture is of the database %s, and production's URL names %s: put that right"
+              .formatted(database, url.database()));
+    }
     return tries.repeat(url, folder, reader -> take(reader, first, opening, witnesses.get()));
   }
 
@@ -80,6 +88,8 @@ final class LastSnapshot {
       scans.first(reader, wanted, contended, _ -> lenient);
     }
     reader.unlock();
+    Surroundings.Change around =
+        outset.map(Outset::surroundings).map(it -> Surroundings.of(present).since(it)).orElse(null);
     Inventory last = reader.read(Inventory::of);
     inventory = last;
     if (!lenient) {
@@ -99,7 +109,24 @@ final class LastSnapshot {
         outset.filter(it -> it.hasCrashedSince(present)).isPresent(),
         flags,
         scans.saved(),
-        unlisted);
+        unlisted,
+        gained(opening, digests),
+        around);
+  }
+
+  private static Map<String, Long> gained(TableDigests opening, TableDigests closing) {
+    var gained = new TreeMap<String, Long>();
+    closing
+        .tables()
+        .forEach(
+            (name, after) -> {
+              TableDigests.Digest before = opening.tables().getOrDefault(name, Digests.UNKNOWN);
+              if (!before.equals(after)) {
+                boolean known = !before.equals(Digests.UNKNOWN) && !after.equals(Digests.UNKNOWN);
+                gained.put(name, known ? after.rows() - before.rows() : RowBalance.UNKNOWN);
+              }
+            });
+    return gained;
   }
 
   private String catchUp() {

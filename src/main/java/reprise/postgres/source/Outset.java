@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import reprise.model.Codec;
 import reprise.postgres.proxy.Control;
 import reprise.postgres.server.Database;
@@ -16,9 +17,13 @@ import reprise.vault.Vault;
  * @param processes the server's own, such as its checkpointer
  * @param parents as {@link HeirFlags#parents} gives them
  * @param lookAlikes by table, as {@link WrittenRows} describes them
+ * @param surroundings null before format 5
  */
 record Outset(
-    List<String> processes, Map<Long, String> parents, Map<String, WrittenRows.Saved> lookAlikes) {
+    List<String> processes,
+    Map<Long, String> parents,
+    Map<String, WrittenRows.Saved> lookAlikes,
+    @Nullable Surroundings surroundings) {
   private static final String KEY = "outset";
   private static final Codec<Outset> CODEC = Codec.json(Outset.class);
 

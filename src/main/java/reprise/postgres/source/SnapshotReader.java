@@ -43,6 +43,16 @@ final class SnapshotReader implements AutoCloseable {
       WHERE relnamespace IN (SELECT oid FROM pg_namespace WHERE nspname !~ '^pg_')
       """;
 
+  /** The function takes a reader's lock, and frees it at once. */
+  private static final String AWAIT_STUCK_LOCKERS =
+      """
+      WITH locks AS MATERIALIZED (SELECT * FROM pg_locks)
+      SELECT pg_relation_size(relation) FROM locks JOIN pg_class ON oid = relation
+      WHERE granted AND mode = 'AccessExclusiveLock' AND relpersistence <> 't'
+        AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+        AND pid IN (SELECT pid FROM locks WHERE NOT granted)
+      """;
+
   private static final String BEGIN = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
   private static final List<Long> WHOLE_DATABASE = List.of(0L);
 
@@ -157,6 +167,9 @@ final class SnapshotReader implements AutoCloseable {
     for (Duration grace : GRACES) {
       guard.requireRunning();
       try {
+        if (wanted != 0) {
+          inTransaction(grace, SnapshotReader::awaitStuckLockers);
+        }
         return inTransaction(grace, work);
       } catch (Failure failure) {
         dropWorker();
@@ -174,6 +187,14 @@ final class SnapshotReader implements AutoCloseable {
       }
     }
     throw new Overtaken("a client needed a lock on " + name(wanted));
+  }
+
+  /**
+   * Waits, with no lock of its own, for those who keep readers out of a relation and wait for a
+   * lock themselves. Work that held other locks meanwhile could come to deadlock them.
+   */
+  static Done awaitStuckLockers(Database database) {
+    return run(database, AWAIT_STUCK_LOCKERS);
   }
 
   /** As {@link #read}, of tables that must still be as the snapshot knew them. */

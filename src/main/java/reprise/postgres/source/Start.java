@@ -79,6 +79,7 @@ final class Start {
   Opening run(Duration patience, boolean rowChanges) {
     Database database = reader.present();
     requireFit(database);
+    gateways.requireTarget(Target.of(database));
     Dump.requireEveryRow(database);
     gateways.callRoll();
     followLog(database);
@@ -86,6 +87,7 @@ final class Start {
       gateways.rowChanges(vault, folder).begin(database, patience);
     }
     List<String> processes = Outset.processes(database);
+    Surroundings surroundings = Surroundings.of(database);
     reader.freeze();
     Inventory earlier = reader.read(Inventory::of);
     Hints hints = new Schema(earlier.catalog()).hints();
@@ -121,7 +123,8 @@ final class Start {
     base.copyOthers(reader);
     TableDigests digests = scans.all(reader, inventory, Start::isRefreshed);
     Parts parts = base.finish(reader, scans.pieces());
-    new Outset(processes, reader.read(HeirFlags::parents), scans.saved()).save(loop, vault, folder);
+    new Outset(processes, reader.read(HeirFlags::parents), scans.saved(), surroundings)
+        .save(loop, vault, folder);
     var moment = new Moment(begun.snapshot, inventory.catalog());
     var beginning = new Beginning(Beginning.VERSION, moment, shell, begun.roster, parts);
     loop.put(vault, folder, Captures.baseKey(0), Beginning.CODEC.encode(beginning));

@@ -42,6 +42,11 @@ final class Decoder {
   private static final int OF_A_RELATION = -2;
   private static final int RELATION_AT = 8;
 
+  private static final int STORAGE_MANAGER = 2;
+  private static final int CREATE_FORK = 0x10;
+  private static final int FORK_BYTES = 16;
+  private static final int INITIAL_FORK = 3;
+
   private static final int HEAP2_MANAGER = 9;
   private static final int MULTI_INSERT = 0x50;
   private static final int HEAP_MANAGER = 10;
@@ -66,7 +71,8 @@ final class Decoder {
               + "|description|seclabel|toast_[0-9]+)");
   private static final Set<String> CLEANUP_UPDATES =
       Set.of("pg_class", "pg_attribute", "pg_partitioned_table", "pg_operator");
-  private static final Set<String> ACCESS = Set.of("pg_auth_members", "pg_db_role_setting");
+  private static final Set<String> ACCESS =
+      Set.of("pg_auth_members", "pg_db_role_setting", "pg_parameter_acl");
 
   private final Database database;
   private final int ours;
@@ -80,6 +86,9 @@ final class Decoder {
 
   /** The server's clock at the end of the latest transaction. */
   long endedMicros;
+
+  /** Whether anyone has made an unlogged relation in this database. */
+  boolean madeUnlogged;
 
   Decoder(Database database, List<Writer> open, Consumer<Writer> commits) {
     this.database = database;
@@ -122,6 +131,11 @@ final class Decoder {
           end(xid, info, record);
         }
       }
+      case STORAGE_MANAGER -> {
+        if (operation == CREATE_FORK) {
+          createFork(record);
+        }
+      }
       case HEAP_MANAGER -> {
         switch (operation) {
           case INSERT, DELETE, UPDATE, HOT_UPDATE -> write(xid, operation, record);
@@ -153,7 +167,9 @@ final class Decoder {
 
   private int marks(int owner, int file, int operation) {
     if (owner != ours) {
-      return (owner == 0 && ACCESS.contains(catalog(file)) ? Mark.ACCESS : Mark.HARMLESS).bit();
+      return owner == 0
+          ? sharedMarks(catalog(file), operation)
+          : Mark.HARMLESS.bit() | Mark.ELSEWHERE.bit();
     }
     String catalog = catalog(file);
     if (catalog.isEmpty()) {
@@ -169,6 +185,22 @@ final class Decoder {
     return Mark.CATALOG.bit()
         | (cleansUp ? 0 : Mark.LASTING.bit())
         | (operation == DELETE && OBJECTS.contains(catalog) ? Mark.DROPS_OBJECT.bit() : 0);
+  }
+
+  private static int sharedMarks(String catalog, int operation) {
+    if (ACCESS.contains(catalog)) {
+      return Mark.ACCESS.bit();
+    }
+    boolean role = catalog.equals("pg_authid");
+    return Mark.HARMLESS.bit()
+        | (role || catalog.equals("pg_database") ? Mark.ROLES.bit() : 0)
+        | (role && operation != INSERT && operation != DELETE ? Mark.ALTERS_ROLE.bit() : 0);
+  }
+
+  /** Only an unlogged relation has an initial fork. */
+  private void createFork(ByteBuffer record) {
+    int owner = record.getInt(record.limit() - FORK_BYTES + Integer.BYTES);
+    madeUnlogged |= owner == ours && record.getInt(record.limit() - Integer.BYTES) == INITIAL_FORK;
   }
 
   /** Joins a transaction with those of its subtransactions that were not rolled back. */

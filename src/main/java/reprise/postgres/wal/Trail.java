@@ -4,8 +4,11 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
+import reprise.model.ByteReader;
+import reprise.model.ByteWriter;
 import reprise.model.Codec;
 import reprise.model.Failure;
 import reprise.postgres.raw.Suspect;
@@ -34,18 +37,43 @@ public final class Trail {
       UNION ALL SELECT transaction FROM pg_prepared_xacts WHERE database = current_database()
       """;
 
-  /** {@code open} holds the transactions that had written and not ended at {@code position}. */
-  private record Part(long position, List<Writer> open, List<Writer> commits) {
-    static final Codec<Part> CODEC =
-        new Codec<>(
-            (it, out) ->
-                out.varint(it.position).list(it.open, Writer.CODEC).list(it.commits, Writer.CODEC),
-            in -> new Part(in.varint(), in.list(Writer.CODEC), in.list(Writer.CODEC)));
+  /**
+   * What the parts tell beside their commits.
+   *
+   * @param whole whether each part begins where others end
+   * @param madeUnlogged whether anyone made an unlogged relation in the database
+   */
+  public record Summary(boolean whole, boolean madeUnlogged) {}
+
+  /**
+   * @param from where it begins, or 0 for the first
+   * @param open the transactions that had written and not ended at {@code position}
+   */
+  private record Part(
+      long from, long position, List<Writer> open, List<Writer> commits, boolean madeUnlogged) {
+    static final Codec<Part> CODEC = new Codec<>(Part::write, Part::read);
+
+    private void write(ByteWriter out) {
+      out.varint(0).varint(from).varint(position);
+      out.list(open, Writer.CODEC).list(commits, Writer.CODEC).bool(madeUnlogged);
+    }
+
+    /** Before format 5, a part began with its position, which is never 0. */
+    private static Part read(ByteReader in) {
+      long position = in.varint();
+      return position == 0
+          ? new Part(
+              in.varint(), in.varint(), in.list(Writer.CODEC), in.list(Writer.CODEC), in.bool())
+          : new Part(0, position, in.list(Writer.OLD_CODEC), in.list(Writer.OLD_CODEC), false);
+    }
   }
 
   private final OffLoop loop;
   private final Vault vault;
   private final String folder;
+
+  /** The key of the last part that this has stored. */
+  private String confirmed = "";
 
   public Trail(OffLoop loop, Vault vault, String folder) {
     this.loop = loop;
@@ -61,7 +89,7 @@ public final class Trail {
         database.column(WRITING).stream()
             .map(xid -> new Writer(Integer.parseUnsignedInt(xid), Writer.Mark.EARLY.bit(), 0))
             .toList();
-    save(new Part(position, List.of(), early));
+    save(new Part(0, position, List.of(), early, false));
   }
 
   /** Brings the trail up to the present, or fails with the reason why it cannot. */
@@ -91,8 +119,20 @@ public final class Trail {
   }
 
   /** Some may come twice. */
-  public void forEach(Consumer<Writer> commit) {
-    keys().forEach(key -> read(key).commits.forEach(commit));
+  public Summary forEach(Consumer<Writer> commit) {
+    long reached = 0;
+    long end = 0;
+    boolean madeUnlogged = false;
+    for (String key : keys()) {
+      Part part = get(key).map(Part.CODEC::decode).orElse(null);
+      if (part != null) {
+        part.commits.forEach(commit);
+        reached = part.from <= reached ? part.position : reached;
+        end = part.position;
+        madeUnlogged |= part.madeUnlogged;
+      }
+    }
+    return new Summary(end > 0 && reached == end, madeUnlogged);
   }
 
   /** Follows the log for a round, and returns the key of the part that this adds. */
@@ -126,26 +166,39 @@ public final class Trail {
         log.look();
       }
     }
-    return new Part(log.position(), decoder.open(), commits);
+    return new Part(from.position, log.position(), decoder.open(), commits, decoder.madeUnlogged);
   }
 
+  /**
+   * A listed part may be on one recorder only, so it is stored again before another rests on it.
+   */
   private Part newest() {
-    List<String> keys = keys();
-    if (keys.isEmpty()) {
-      throw Failure.failed("the capture's start did not note the log's position");
+    for (String key : keys().reversed()) {
+      byte[] part = get(key).orElse(null);
+      if (part != null) {
+        if (!key.equals(confirmed)) {
+          put(key, part);
+        }
+        return Part.CODEC.decode(part);
+      }
     }
-    return read(keys.getLast());
+    throw Failure.failed("the capture's start did not note the log's position");
   }
 
-  private Part read(String key) {
-    return Part.CODEC.decode(loop.require(vault, folder, key));
+  private Optional<byte[]> get(String key) {
+    return loop.call(() -> vault.get(folder, key));
+  }
+
+  private void put(String key, byte[] part) {
+    loop.put(vault, folder, key, part);
+    confirmed = key;
   }
 
   private String save(Part part) {
     String key =
         PARTS
             + "%016x.%016x.%s".formatted(part.position, loop.env().wallMicros(), UUID.randomUUID());
-    loop.put(vault, folder, key, Part.CODEC.encode(part));
+    put(key, Part.CODEC.encode(part));
     return key;
   }
 }

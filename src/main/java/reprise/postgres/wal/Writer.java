@@ -15,8 +15,17 @@ import reprise.postgres.raw.Suspect;
 public record Writer(int xid, int marks, int file) {
   static final Codec<Writer> CODEC =
       new Codec<>(
+          (it, out) -> out.int32(it.xid).varint(it.marks).signed(it.file),
+          in -> new Writer(in.int32(), (int) in.varint(), (int) in.signed()));
+
+  /** Before format 5. */
+  static final Codec<Writer> OLD_CODEC =
+      new Codec<>(
           (it, out) -> out.int32(it.xid).int8(it.marks).signed(it.file),
           in -> new Writer(in.int32(), in.int8(), (int) in.signed()));
+
+  private static final int HARMLESS_MARKS =
+      Mark.HARMLESS.bit() | Mark.ELSEWHERE.bit() | Mark.ROLES.bit() | Mark.ALTERS_ROLE.bit();
 
   private static final String CHANGED_CATALOG =
       "changed the catalog. If a client's VACUUM FULL, CLUSTER or index build did that, it is only"
@@ -24,10 +33,10 @@ public record Writer(int xid, int marks, int file) {
 
   /** A kind of write. */
   public enum Mark {
-    /** To another database, or to the planner's statistics. */
+    /** To another database, to what all databases share, or to the planner's statistics. */
     HARMLESS,
     ROWS,
-    /** To roles' memberships or to default settings, which all databases share. */
+    /** To roles' memberships, or to default settings or the rights on them. */
     ACCESS,
     CATALOG,
     /** A change to the catalog that the drop of temporary objects does not make. */
@@ -36,7 +45,14 @@ public record Writer(int xid, int marks, int file) {
     /** Those of temporary tables do not count. */
     DROPS_FILE,
     /** It was writing before the log was followed, and may not have committed. */
-    EARLY;
+    EARLY,
+
+    /** To another database. This and the next come with {@link #HARMLESS}, and say more. */
+    ELSEWHERE,
+
+    /** To the list of roles, or that of databases. */
+    ROLES,
+    ALTERS_ROLE;
 
     int bit() {
       return 1 << ordinal();
@@ -56,12 +72,12 @@ public record Writer(int xid, int marks, int file) {
 
   /** Whether it wrote only to another database, or only statistics. */
   public boolean isHarmless() {
-    return marks == Mark.HARMLESS.bit();
+    return has(Mark.HARMLESS) && (marks & ~HARMLESS_MARKS) == 0;
   }
 
   /** Whether it changed no more than a few rows of the catalog, under no exclusive lock. */
   public boolean mayBeAnalysis() {
-    return (marks & ~Mark.HARMLESS.bit()) == Mark.CATALOG.bit();
+    return (marks & ~HARMLESS_MARKS) == Mark.CATALOG.bit();
   }
 
   /** Whether it did more to the catalog than the end of a session with temporary tables does. */

@@ -18,17 +18,25 @@ BEGIN
   LOOP
     COMMIT;
     began := clock_timestamp();
-    -- Readers hold only weak locks, which no other weak lock waits for.
+    -- Readers hold only weak locks, which no other weak lock waits for. They wait only for the first.
     IF blocking_since IS NOT NULL OR began NOT BETWEEN looked AND looked + '200 ms' OR EXISTS (
-      SELECT FROM pg_locks WHERE NOT granted AND mode <> ALL (weak) AND locktype = ANY (shared_kinds))
+      SELECT FROM pg_locks WHERE NOT granted AND mode <> ALL (weak[2:]) AND locktype = ANY (shared_kinds))
     THEN
       looked := began;
       EXIT WHEN NOT EXISTS (SELECT FROM pg_stat_activity WHERE application_name = command || ' waits');
       WITH locks AS MATERIALIZED (
-        SELECT pid, relation, granted, mode, locktype FROM pg_locks WHERE locktype = ANY (shared_kinds)
+        SELECT pid, relation, granted, mode, locktype FROM pg_locks
+        WHERE locktype = ANY (shared_kinds) OR NOT granted
       ), waits AS MATERIALIZED (
         SELECT relation, unnest(pg_blocking_pids(pid)) AS blocker FROM locks
-        WHERE NOT granted AND mode <> ALL (weak)
+        WHERE NOT granted AND mode <> ALL (weak) AND locktype = ANY (shared_kinds)
+        UNION ALL
+        -- A reader that holds a table, and waits for a client who waits too, is one request short of a
+        -- cycle. The server could fail that client before the next look.
+        SELECT asked.relation, asked.pid FROM locks asked JOIN locks held USING (relation)
+        WHERE NOT asked.granted AND held.granted AND held.mode = 'AccessExclusiveLock'
+          AND held.pid IN (SELECT pid FROM locks WHERE NOT granted)
+          AND asked.pid IN (SELECT pid FROM locks WHERE granted AND relation >= 16384)
         UNION ALL
         -- A client's VACUUM waits for readers without queueing for a lock.
         SELECT relation, other.pid

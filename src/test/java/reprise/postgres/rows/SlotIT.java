@@ -333,7 +333,15 @@ class SlotIT {
   }
 
   private Slot slot(Duration patience) {
-    return new Slot(loop.env(), loop.env(), url, vault, folder, new Lookout(_ -> {}), patience);
+    return new Slot(
+        loop.env(),
+        loop.env(),
+        url,
+        vault,
+        folder,
+        new Lookout(_ -> {}),
+        patience,
+        Duration.ofSeconds(30));
   }
 
   private RowLog seal(Slot slot) {

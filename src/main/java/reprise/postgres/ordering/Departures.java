@@ -1,0 +1,36 @@
+package reprise.postgres.ordering;
+
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.function.ObjLongConsumer;
+
+/**
+ * The sessions that may have ended, and so freed their advisory locks, before their gateways heard
+ * of it. Each leaves once that is sure, or ahead of a statement that may have waited for it.
+ */
+final class Departures {
+  private final SequencedSet<Client> due = new LinkedHashSet<>();
+  private final ObjLongConsumer<Client> disconnect;
+
+  /** {@code disconnect} takes the time too. */
+  Departures(ObjLongConsumer<Client> disconnect) {
+    this.disconnect = disconnect;
+  }
+
+  void mayHaveLeft(Client client) {
+    due.add(client);
+  }
+
+  void hasLeft(Client client, long time) {
+    if (due.remove(client)) {
+      disconnect.accept(client, time);
+    }
+  }
+
+  /** Takes a statement that has got all its locks. */
+  void before(Action action) {
+    while (!due.isEmpty() && !action.failed() && action.footprint.effects.awaitsAdvisoryLocks()) {
+      hasLeft(due.getFirst(), action.call.end);
+    }
+  }
+}
