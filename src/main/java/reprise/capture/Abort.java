@@ -1,16 +1,23 @@
 package reprise.capture;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import reprise.capture.CaptureFolder.Start;
+import reprise.capture.CaptureSource.Closing;
+import reprise.capture.CaptureSource.Opening;
 import reprise.model.Failure;
+import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.vault.Refusals;
 
 /** Gives up a capture. Production is freed of it even if the recorders are away. */
-record Abort(Catalog catalog, String name, CaptureSource source) {
+record Abort(Env env, Catalog catalog, String name, CaptureSource source) {
+  private static final String CAUSE = "the capture was aborted";
+
   /** Completes with false if the capture has its verdict, and so is kept. */
   CompletableFuture<Boolean> run() {
     CompletableFuture<Boolean> ended = endRecording().exceptionally(_ -> false);
@@ -20,7 +27,7 @@ record Abort(Catalog catalog, String name, CaptureSource source) {
             folders ->
                 folders.isEmpty()
                     ? failedFuture(Captures.noSuchCapture(name))
-                    : Futures.all(folders.stream().map(this::discard).toList()))
+                    : Futures.all(folders.stream().map(it -> discard(it, ended)).toList()))
         .thenApply(discarded -> requireChecked(discarded.contains(true)))
         .exceptionallyCompose(error -> ended.thenCompose(yes -> failedFuture(explain(error, yes))));
   }
@@ -37,14 +44,75 @@ record Abort(Catalog catalog, String name, CaptureSource source) {
             });
   }
 
-  private CompletableFuture<Boolean> discard(CaptureFolder folder) {
-    return Refusals.orElse(folder.manifest(), Optional.empty())
+  private CompletableFuture<Boolean> discard(
+      CaptureFolder folder, CompletableFuture<Boolean> ended) {
+    return verdict(folder)
         .thenCompose(
-            verdict ->
-                (verdict.isPresent()
-                        ? source.abandon(folder.path)
-                        : Catalog.discard(folder, source))
-                    .thenApply(_ -> verdict.isEmpty()));
+            verdict -> {
+              if (verdict.isEmpty() || isAborted(verdict.get())) {
+                return completedFuture(true);
+              }
+              // A racing stop may have found the gap that this command made.
+              return verdict.get().state() == Manifest.State.GAP ? ended : completedFuture(false);
+            })
+        .thenCompose(
+            givenUp ->
+                (givenUp ? Catalog.discard(folder, source) : source.abandon(folder.path))
+                    .thenApply(_ -> givenUp));
+  }
+
+  /**
+   * Proposes a verdict of its own, so that of an abort and a stop only one succeeds. Empty if the
+   * start never finished, or nothing is left.
+   */
+  private CompletableFuture<Optional<Manifest>> verdict(CaptureFolder folder) {
+    return Refusals.recover(
+        folder
+            .manifest()
+            .thenCompose(known -> known.isPresent() ? completedFuture(known) : propose(folder)),
+        why ->
+            folder
+                .beats()
+                .thenApply(
+                    beats -> {
+                      if (beats > 0) {
+                        throw Failure.refused(
+                            "%s may have stopped, and is kept: %s. `capture delete` removes it."
+                                .formatted(name, why));
+                      }
+                      return Optional.empty();
+                    }));
+  }
+
+  private CompletableFuture<Optional<Manifest>> propose(CaptureFolder folder) {
+    return Refusals.orElse(folder.abandon(), new Start(null))
+        .thenCompose(
+            start -> {
+              Opening opening = start.opening();
+              if (opening == null) {
+                return completedFuture(Optional.empty());
+              }
+              Closing closing = Stopping.allGap(env, opening, CAUSE);
+              return folder
+                  .decide(
+                      new Manifest(
+                          name,
+                          folder.path,
+                          Manifest.State.GAP,
+                          opening,
+                          closing,
+                          0,
+                          0,
+                          0,
+                          0,
+                          closing.gaps()))
+                  .thenApply(Optional::of);
+            });
+  }
+
+  /** Whether it is the verdict of an abort, which may have been killed before it could delete. */
+  static boolean isAborted(Manifest verdict) {
+    return verdict.gaps().stream().anyMatch(gap -> gap.cause().equals(CAUSE));
   }
 
   private boolean requireChecked(boolean deleted) {

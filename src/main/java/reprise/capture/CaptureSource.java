@@ -49,7 +49,7 @@ public interface CaptureSource {
   }
 
   /** The gaps that it has seen so far in a recording, besides those in the streams' notes. */
-  default CompletableFuture<List<Gap>> gapsSoFar(String folder) {
+  default CompletableFuture<List<Gap>> gapsSoFar(Manifest capture) {
     return CompletableFuture.completedFuture(List.of());
   }
 

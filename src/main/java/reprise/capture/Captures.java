@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -87,6 +86,52 @@ public final class Captures {
     return new CaptureFolder(env, vault, folder).isLive();
   }
 
+  /** The folders into which production may be recording, those of starts under way included. */
+  public CompletableFuture<List<String>> openFolders() {
+    var open = new ArrayList<String>();
+    return catalog
+        .all()
+        .thenCompose(
+            folders ->
+                Futures.forEach(
+                    folders,
+                    4,
+                    folder -> folder.isRecording().thenApply(yes -> yes && open.add(folder.path))))
+        .thenApply(_ -> open);
+  }
+
+  /** The streams that have written to a capture, and have no seal. */
+  public CompletableFuture<List<String>> unsealedStreams(Manifest capture) {
+    return vault
+        .keys(capture.folder(), Layout.NOTES)
+        .thenCombine(
+            vault.keys(capture.folder(), Layout.SEALS),
+            (notes, seals) ->
+                notes.stream()
+                    .map(Layout::streamOf)
+                    .distinct()
+                    .filter(stream -> !seals.contains(Layout.SEALS + stream))
+                    .toList());
+  }
+
+  /** Ends and deletes what a killed start of this name left, which {@link #create} cannot. */
+  public CompletableFuture<?> clearRemains(String name, CaptureSource source) {
+    return catalog
+        .named(name)
+        .thenCompose(
+            folders ->
+                Futures.forEach(
+                    folders,
+                    1,
+                    folder ->
+                        folder
+                            .isLive()
+                            .thenCompose(
+                                live ->
+                                    catalog.clearUnfinished(
+                                        live ? List.of(folder) : List.of(), source))));
+  }
+
   /** Completes with the capture's one verdict: complete, or a gap. It may be repeated. */
   public CompletableFuture<Manifest> stop(String name, CaptureSource source, Progress progress) {
     return catalog
@@ -103,7 +148,8 @@ public final class Captures {
                                 : Failure.badInput(
                                     "the start of capture "
                                         + name
-                                        + " never finished. Its remains are now deleted.");
+                                        + " never finished, or it was aborted. Its remains are now"
+                                        + " deleted.");
                           }
                           return new Stopping(env, vault, opened.getFirst(), source, progress)
                               .run();
@@ -116,7 +162,7 @@ public final class Captures {
    * is kept.
    */
   public CompletableFuture<Boolean> abort(String name, CaptureSource source) {
-    return new Abort(catalog, name, source).run();
+    return new Abort(env, catalog, name, source).run();
   }
 
   /**
@@ -176,10 +222,13 @@ public final class Captures {
                 Catalog.opened(folders)
                     .thenApply(
                         opened -> {
-                          var names =
-                              new TreeSet<>(folders.stream().map(CaptureFolder::name).toList());
-                          opened.forEach(capture -> names.remove(capture.folder().name()));
-                          return List.copyOf(names);
+                          var rest = new ArrayList<>(folders);
+                          opened.forEach(capture -> rest.remove(capture.folder()));
+                          return rest.stream()
+                              .map(CaptureFolder::name)
+                              .sorted()
+                              .distinct()
+                              .toList();
                         }));
   }
 
@@ -216,7 +265,9 @@ public final class Captures {
                               .keys(capture.folder(), Layout.POSTGRES)
                               .thenCompose(
                                   more -> {
-                                    keys.addAll(more);
+                                    more.stream()
+                                        .filter(key -> !key.contains(".vote/"))
+                                        .forEach(keys::add);
                                     return Proof.verify(vault, capture.folder(), keys, progress);
                                   });
                         })

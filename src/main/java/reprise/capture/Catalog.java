@@ -15,6 +15,7 @@ import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
+import reprise.vault.Refusals;
 import reprise.vault.Vault;
 
 /** Finds captures by name, hands out names, and clears away starts that were killed. */
@@ -84,7 +85,7 @@ final class Catalog {
             });
   }
 
-  /** Abandons the starts that were killed, and returns the captures among the folders. */
+  /** Clears what killed starts and aborts left, and returns the captures among the folders. */
   CompletableFuture<List<Opened>> clearUnfinished(
       List<CaptureFolder> folders, @Nullable CaptureSource source) {
     return Futures.forEach(folders, 4, folder -> clearIfUnfinished(folder, source))
@@ -103,7 +104,13 @@ final class Catalog {
     return folder
         .start()
         .thenCompose(start -> start.isPresent() ? completedFuture(start.get()) : abandon(folder))
-        .thenCompose(start -> start.opening() == null ? discard(folder, source) : Futures.done());
+        .thenCompose(start -> start.opening() == null ? completedFuture(true) : isAborted(folder))
+        .thenCompose(givenUp -> givenUp ? discard(folder, source) : Futures.done());
+  }
+
+  private static CompletableFuture<Boolean> isAborted(CaptureFolder folder) {
+    return Refusals.orElse(folder.manifest(), Optional.empty())
+        .thenApply(verdict -> verdict.filter(Abort::isAborted).isPresent());
   }
 
   private static CompletableFuture<Start> abandon(CaptureFolder folder) {

@@ -1,5 +1,7 @@
 package reprise.capture;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -18,6 +20,25 @@ public record SealedStream(List<String> blocks, List<Gap> gaps) {
     return vault
         .get(folder, Layout.SEALS + name)
         .thenApply(blob -> blob.map(Seal.CODEC::decode).map(SealedStream::of));
+  }
+
+  /** The gaps in the seal of a stream, or in its latest note if it has none yet. */
+  public static CompletableFuture<List<Gap>> gapsSoFar(Vault vault, String folder, String name) {
+    return read(vault, folder, name)
+        .thenCompose(
+            seal ->
+                seal.isPresent()
+                    ? completedFuture(seal.get().gaps)
+                    : vault
+                        .keys(folder, Layout.NOTES + name + "/")
+                        .thenCompose(
+                            notes ->
+                                notes.isEmpty()
+                                    ? completedFuture(Optional.<byte[]>empty())
+                                    : vault.get(folder, notes.getLast()))
+                        .thenApply(
+                            note ->
+                                note.map(Note.CODEC::decode).map(Note::gaps).orElse(List.of())));
   }
 
   private static SealedStream of(Seal seal) {

@@ -4,8 +4,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import reprise.capture.CaptureSource.Closing;
+import reprise.capture.CaptureSource.Opening;
 import reprise.capture.Catalog.Opened;
 import reprise.model.TableDigests;
 import reprise.runtime.Env;
@@ -47,16 +49,16 @@ record Stopping(Env env, Vault vault, Opened capture, CaptureSource source, Prog
   private CompletableFuture<Closing> stopSource() {
     Supplier<CompletableFuture<Closing>> stop =
         () -> source.stop(capture.folder().path, capture.opening(), progress);
-    return Refusals.recover(
-        stop.get(), _ -> Refusals.recover(stop.get(), why -> completedFuture(allGap(why))));
+    Function<String, CompletableFuture<Closing>> giveUp =
+        why ->
+            completedFuture(
+                allGap(env, capture.opening(), "production could not close the capture: " + why));
+    return Refusals.recover(stop.get(), _ -> Refusals.recover(stop.get(), giveUp));
   }
 
-  private Closing allGap(String why) {
+  static Closing allGap(Env env, Opening opening, String cause) {
     long now = env.wallMicros();
-    Gap gap =
-        Gap.spanning(
-            List.of(Layout.instant(capture.opening().wallMicros()), Layout.instant(now)),
-            "production could not close the capture: " + why);
-    return new Closing(List.of(), now, TableDigests.NONE, List.of(gap), List.of());
+    return new Closing(
+        List.of(), now, TableDigests.NONE, List.of(Gap.since(opening, now, cause)), List.of());
   }
 }

@@ -23,6 +23,7 @@ import reprise.capture.lines.Import;
 import reprise.model.Failure;
 import reprise.node.Roles;
 import reprise.replay.coordinator.TestGateways;
+import reprise.run.Reservation;
 import reprise.vault.Vault;
 import reprise.vault.Vaults;
 import tools.jackson.databind.node.ObjectNode;
@@ -197,7 +198,10 @@ final class CaptureCommands {
                           + name
                           + ": `reprise cancel` it first");
                 }
-                return captures(context).delete(name, source(context));
+                return context.reserving(
+                    "capture delete",
+                    List.of(Reservation.capture(name)),
+                    () -> captures(context).delete(name, source(context)));
               })
           .thenApply(_ -> new Reply(0, Map.of("deleted", name), "Deleted " + name + "."));
     }
@@ -222,7 +226,12 @@ final class CaptureCommands {
       try {
         long size = piped || !Files.isRegularFile(file) ? 0 : Files.size(file);
         InputStream input = piped ? System.in : new FileInputStream(file.toFile());
-        return Import.run(context.env(), vault(context), name, input, size, context.progress())
+        return captures(context)
+            .clearRemains(name, source(context))
+            .thenCompose(
+                _ ->
+                    Import.run(
+                        context.env(), vault(context), name, input, size, context.progress()))
             .thenApply(capture -> made(capture, "the input has no lines"));
       } catch (IOException unreadable) {
         throw Failure.badInput("cannot read " + unreadable.getMessage());
@@ -258,7 +267,7 @@ final class CaptureCommands {
                 recording.isEmpty()
                     ? CompletableFuture.completedFuture(new BaseCommand.Reply(0, recording, ""))
                     : source(context)
-                        .gapsSoFar(recording.get().folder())
+                        .gapsSoFar(recording.get())
                         .exceptionally(_ -> List.of())
                         .thenApply(seen -> soFar(recording.get(), seen)));
   }

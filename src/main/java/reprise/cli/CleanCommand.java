@@ -7,6 +7,7 @@ import picocli.CommandLine.Command;
 import reprise.model.Failure;
 import reprise.postgres.replay.OldRestores;
 import reprise.replay.coordinator.TestGateways;
+import reprise.run.Reservation;
 
 @Command(
     name = "clean",
@@ -18,7 +19,12 @@ final class CleanCommand extends ClusterCommand {
   CompletableFuture<Reply> run(Context context) {
     return TestGateways.ofAll(context.env(), context.cluster())
         .refuseIfRunning("")
-        .thenCompose(_ -> context.env().offload(() -> OldRestores.clean(context.cluster())))
+        .thenCompose(
+            _ ->
+                context.reserving(
+                    "clean",
+                    List.of(Reservation.TEST_DATABASE),
+                    () -> context.env().offload(() -> OldRestores.clean(context.cluster()))))
         .thenApply(
             swept ->
                 new Reply(

@@ -47,7 +47,8 @@ record ClientGuard(ClusterFolder folder) {
           : CommandLoop.runWithAnyBuild(
                   deployment,
                   context ->
-                      Futures.all(gateways.stream().map(it -> risk(context.env(), it)).toList()))
+                      Futures.all(
+                          gateways.stream().map(it -> risk(context.env(), processes, it)).toList()))
               .stream()
               .flatMap(Optional::stream)
               .toList();
@@ -59,7 +60,8 @@ record ClientGuard(ClusterFolder folder) {
     }
   }
 
-  private static CompletableFuture<Optional<String>> risk(Env env, Node gateway) {
+  private static CompletableFuture<Optional<String>> risk(
+      Env env, NodeProcesses processes, Node gateway) {
     var client = new RpcClient(env, gateway.control());
     return sessions(client)
         .thenCompose(
@@ -71,7 +73,7 @@ record ClientGuard(ClusterFolder folder) {
             (count, error) -> {
               if (error != null) {
                 return Optional.of(gateway.name() + " does not answer and may have clients")
-                    .filter(_ -> !RpcClient.isRefusal(error));
+                    .filter(_ -> !processes.showsStopped(gateway, error));
               }
               return Optional.of(
                       "%s has %d client session%s"

@@ -1,13 +1,17 @@
 package reprise.cli;
 
 import java.io.PrintWriter;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import reprise.host.deploy.Deployment;
 import reprise.host.deploy.NodeProcesses;
 import reprise.model.Failure;
+import reprise.run.Reservation;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Progress;
+import reprise.vault.Vaults;
 
 /** A command that works on a running cluster, from an event loop of its own. */
 abstract class ClusterCommand extends BaseCommand {
@@ -19,6 +23,13 @@ abstract class ClusterCommand extends BaseCommand {
      */
     void onInterrupt(Runnable windDown) {
       Interrupts.onInterrupt(() -> env.execute(windDown));
+    }
+
+    /** Does the work with the things {@linkplain Reservation reserved} for this command. */
+    <T> CompletableFuture<T> reserving(
+        String command, List<String> things, Supplier<CompletableFuture<T>> work) {
+      var wants = new Reservation.Wants("`reprise " + command + "`", null, things);
+      return Reservation.during(env, Vaults.connect(env, cluster), wants, _ -> work.get());
     }
   }
 
@@ -40,7 +51,11 @@ abstract class ClusterCommand extends BaseCommand {
   /** Spares the user the timeouts, when it is plain that no node will answer. */
   private static void requireRunning(Deployment deployment) {
     var processes = new NodeProcesses(deployment.folder(), deployment.settings());
-    if (deployment.settings().nodes().stream().allMatch(processes::isStopped)) {
+    if (deployment.settings().nodes().stream()
+            .allMatch(node -> node.control().isLoopback() && processes.pid(node).isEmpty())
+        && CommandLoop.runWithAnyBuild(deployment, it -> StatusCommand.survey(it.env, deployment))
+            .stream()
+            .allMatch(line -> line.state() == StatusCommand.State.STOPPED)) {
       throw Failure.unreachable(
           "the cluster in " + deployment.folder().path() + " is not running: run `reprise up`");
     }

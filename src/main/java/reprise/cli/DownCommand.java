@@ -57,7 +57,7 @@ final class DownCommand extends BaseCommand {
     } catch (Failure error) {
       throw here.isEmpty()
           ? error
-          : new Failure(error.kind, "only this machine's nodes are stopped: " + error.getMessage());
+          : new Failure(error.kind, "only some nodes are stopped: " + error.getMessage());
     }
     int count = result.stopped.size();
     String text = "Stopped " + count + (count == 1 ? " node." : " nodes.");
@@ -69,29 +69,52 @@ final class DownCommand extends BaseCommand {
             : text + " No answer from " + String.join(", ", result.silent) + ".");
   }
 
-  /** Signals the nodes that run here, and asks the others. */
+  /** Signals the nodes that have a PID file here, and asks the others. */
   static Stopped stop(ClusterFolder folder, List<Node> nodes) {
     return stopElsewhere(folder, nodes, new NodeProcesses(folder, folder.settings()).stop(nodes));
   }
 
   private static Stopped stopElsewhere(ClusterFolder folder, List<Node> nodes, List<String> here) {
     var result = new Stopped(new ArrayList<>(here), new ArrayList<>());
-    List<Node> elsewhere =
+    var processes = new NodeProcesses(folder, folder.settings());
+    List<Node> rest =
         nodes.stream()
-            .filter(node -> !here.contains(node.name()) && !NodeProcesses.isHere(node))
+            .filter(node -> !here.contains(node.name()) && !processes.isStopped(node))
             .toList();
-    if (!elsewhere.isEmpty()) {
+    if (!rest.isEmpty()) {
       CommandLoop.run(
           folder.load(),
           context ->
-              Futures.all(elsewhere.stream().map(n -> ask(context.env(), n, result)).toList()));
+              Futures.all(
+                  rest.stream().map(it -> ask(context.env(), processes, it, result)).toList()));
     }
     return result;
   }
 
-  private static CompletableFuture<Boolean> ask(Env env, Node node, Stopped result) {
+  private static CompletableFuture<?> ask(
+      Env env, NodeProcesses processes, Node node, Stopped result) {
+    boolean isHere = NodeProcesses.isHere(node);
     return new RpcClient(env, node.control())
         .call(NodeStatus.STOP, Done.DONE, PATIENCE)
-        .handle((_, error) -> (error == null ? result.stopped : result.silent).add(node.name()));
+        .thenCompose(_ -> isHere ? Futures.retry(env, PATIENCE, () -> gone(node)) : Futures.done())
+        .handle(
+            (_, error) -> {
+              if (error == null) {
+                result.stopped.add(node.name());
+              } else if (!isHere) {
+                result.silent.add(node.name());
+              } else if (!processes.showsStopped(node, error)) {
+                throw Failure.failed(
+                    "%s may still be running: it has no PID file here, and its port is taken (%s)"
+                        .formatted(node.name(), Failure.describe(error)));
+              }
+              return Done.DONE;
+            });
+  }
+
+  private static CompletableFuture<Done> gone(Node node) {
+    return NodeProcesses.isListening(node)
+        ? CompletableFuture.failedFuture(Failure.unreachable("it does not stop"))
+        : Futures.done();
   }
 }

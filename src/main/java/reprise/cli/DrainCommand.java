@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import reprise.capture.CaptureSource;
 import reprise.cli.ClusterCommand.Context;
@@ -26,6 +27,14 @@ final class DrainCommand extends BaseCommand {
   @Parameters(paramLabel = "NAME", description = "The gateway's name, as `status` shows it.")
   private String name;
 
+  // Drains the gateway that records row changes. Off, since the capture then does without them, and
+  // any write past the gateways is a gap. Turn it on if the gateway cannot wait for the stop. See
+  // journal/lives-of-gateways.md.
+  @Option(
+      names = "--allow-gap",
+      description = "Drain it even if a capture on PostgreSQL then loses its row changes.")
+  private boolean allowGap;
+
   @Override
   Reply reply() {
     Deployment deployment = clusterFolder().load();
@@ -44,6 +53,29 @@ final class DrainCommand extends BaseCommand {
 
   private CompletableFuture<Done> drain(Context context, Node gateway) {
     var client = new RpcClient(context.env(), gateway.control());
+    // A capture may start while the sessions end.
+    return requireNoObstacle(client)
+        .thenCompose(_ -> awaitDrained(context, client))
+        .thenCompose(_ -> requireNoObstacle(client));
+  }
+
+  private CompletableFuture<Done> requireNoObstacle(RpcClient gateway) {
+    return gateway
+        .callPatiently(Drain.OBSTACLE, Done.DONE, PATIENCE)
+        .handle(
+            (obstacle, error) -> {
+              if (error != null && Failure.is(Failure.Kind.UNREACHABLE, error)) {
+                throw Failure.unreachable(name + ": " + Failure.describe(error));
+              } else if (error == null && !obstacle.isEmpty() && !allowGap) {
+                throw Failure.refused(
+                    "%s keeps running, because %s.\n".formatted(name, obstacle)
+                        + "Stop the capture first, or do without them with `drain --allow-gap`.");
+              }
+              return Done.DONE;
+            });
+  }
+
+  private CompletableFuture<Done> awaitDrained(Context context, RpcClient client) {
     return Futures.repeat(
         () ->
             client

@@ -1,7 +1,5 @@
 package reprise.cli;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -24,7 +22,7 @@ import reprise.runtime.RpcClient;
 /** Keeps {@code down} from costing a capture, which a gateway that stops unsealed would. */
 record RecordingGuard(ClusterFolder folder, boolean allowGap) {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
-  private static final Duration GATEWAY_PATIENCE = Duration.ofSeconds(2);
+  private static final Duration GATEWAY_PATIENCE = Duration.ofSeconds(10);
 
   /** Stops any capture. If that fails, it refuses unless no gateway has anything to lose. */
   void beforeNodesStop() {
@@ -65,10 +63,11 @@ record RecordingGuard(ClusterFolder folder, boolean allowGap) {
         .allMatch(processes::isStopped)) {
       throw Failure.unreachable("the recorders are not running");
     }
-    CommandLoop.run(folder.load(), RecordingGuard::stopCaptures);
+    Deployment deployment = folder.load();
+    CommandLoop.run(deployment, context -> stopCaptures(context, deployment));
   }
 
-  private static CompletableFuture<Done> stopCaptures(Context context) {
+  private CompletableFuture<Done> stopCaptures(Context context, Deployment deployment) {
     Captures captures = CaptureCommands.captures(context);
     CompletableFuture<List<Manifest>> listed = captures.list();
     context
@@ -82,10 +81,23 @@ record RecordingGuard(ClusterFolder folder, boolean allowGap) {
                 all.stream().filter(it -> it.state() == Manifest.State.RECORDING).toList(),
                 1,
                 recording ->
-                    captures
-                        .stop(recording.name(), CaptureCommands.source(context), context.progress())
+                    requireAnswers(context.env(), deployment)
+                        .thenCompose(
+                            _ ->
+                                captures.stop(
+                                    recording.name(),
+                                    CaptureCommands.source(context),
+                                    context.progress()))
                         .thenAccept(
                             stopped -> System.err.println(CaptureText.details(stopped).strip()))));
+  }
+
+  /** A stop would give a silent gateway up, and with it the capture. */
+  private CompletableFuture<?> requireAnswers(Env env, Deployment deployment) {
+    List<Node> gateways = deployment.cluster().nodes(Node.Role.GATEWAY, Node.Side.PRODUCTION);
+    return allowGap
+        ? Futures.done()
+        : Futures.all(gateways.stream().map(it -> isRecording(env, deployment, it)).toList());
   }
 
   /** A phrase for each production gateway that records, or cannot say that it does not. */
@@ -111,15 +123,23 @@ record RecordingGuard(ClusterFolder folder, boolean allowGap) {
 
   private static CompletableFuture<Optional<String>> risk(
       Env env, Deployment deployment, Node gateway) {
-    return StatusCommand.survey(env, deployment, deployment.settings().entry(gateway.name()))
-        .thenCompose(
-            line ->
-                line.state() == StatusCommand.State.STOPPED
-                    ? completedFuture(false)
-                    : new RpcClient(env, gateway.control())
-                        .call(FrontDoor.RECORDING, Done.DONE, GATEWAY_PATIENCE))
+    return isRecording(env, deployment, gateway)
         .thenApply(
             recording -> Optional.of(gateway.name() + " is recording").filter(_ -> recording))
         .exceptionally(_ -> Optional.of(gateway.name() + " may be recording"));
+  }
+
+  private static CompletableFuture<Boolean> isRecording(
+      Env env, Deployment deployment, Node gateway) {
+    var processes = new NodeProcesses(deployment.folder(), deployment.settings());
+    return new RpcClient(env, gateway.control())
+        .callPatiently(FrontDoor.RECORDING, Done.DONE, GATEWAY_PATIENCE)
+        .exceptionally(
+            error -> {
+              if (!processes.showsStopped(gateway, error)) {
+                throw Failure.unreachable(gateway.name() + ": " + Failure.describe(error));
+              }
+              return false;
+            });
   }
 }

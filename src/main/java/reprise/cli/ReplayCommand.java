@@ -8,6 +8,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +35,7 @@ import reprise.report.Report;
 import reprise.report.Reports;
 import reprise.report.TerminalText;
 import reprise.run.AcceptFile;
+import reprise.run.Reservation;
 import reprise.run.RunInfo;
 import reprise.run.RunResult;
 import reprise.run.RunResult.Verdict;
@@ -76,8 +79,7 @@ final class ReplayCommand extends ClusterCommand {
               Replays.checkReplayable(capture, context.cluster());
               options.checkSlowTable(capture);
               nameCaveats(capture);
-              var session = new Session(context, vault, capture, replays, fleet);
-              return options.resume ? goOn(session) : begin(session);
+              return reserveAndRun(context, vault, capture, replays, fleet);
             })
         .exceptionallyCompose(
             error ->
@@ -99,12 +101,43 @@ final class ReplayCommand extends ClusterCommand {
   }
 
   private record Session(
-      Context context, Vault vault, Manifest capture, Replays replays, Fleet fleet) {}
+      Context context,
+      Vault vault,
+      Manifest capture,
+      Replays replays,
+      Fleet fleet,
+      Reservation reservation) {}
 
-  private CompletableFuture<Reply> begin(Session in) {
-    Env env = in.context.env();
-    Instant now = Instant.ofEpochMilli(env.wallMicros() / 1000);
-    String run = new Runs(env, in.vault).newName(now);
+  private CompletableFuture<Reply> reserveAndRun(
+      Context context, Vault vault, Manifest capture, Replays replays, Fleet fleet) {
+    BiFunction<String, Function<Session, CompletableFuture<Reply>>, CompletableFuture<Reply>>
+        reserved =
+            (run, work) ->
+                Reservation.during(
+                    context.env(),
+                    vault,
+                    Reservation.Wants.ofReplay(run, name),
+                    held ->
+                        // A delete may have come first.
+                        new Captures(context.env(), vault)
+                            .requireComplete(name)
+                            .thenCompose(
+                                _ ->
+                                    work.apply(
+                                        new Session(
+                                            context, vault, capture, replays, fleet, held))));
+    if (options.resume) {
+      return replays
+          .resumable(capture)
+          .thenApply(options::checkSameAs)
+          .thenCompose(info -> reserved.apply(info.run(), in -> goOn(in, info)));
+    }
+    Instant now = Instant.ofEpochMilli(context.env().wallMicros() / 1000);
+    String run = new Runs(context.env(), vault).newName(now);
+    return reserved.apply(run, in -> begin(in, run, now));
+  }
+
+  private CompletableFuture<Reply> begin(Session in, String run, Instant now) {
     Supplier<CompletableFuture<RunInfo>> plan =
         () -> plan(in).thenCompose(built -> narrowed(options.newRun(run, name, now, built), in));
     return (options.slices != null
@@ -114,6 +147,7 @@ final class ReplayCommand extends ClusterCommand {
                 options.slices,
                 () -> plan.get().whenComplete((_, _) -> windDownOnInterrupt(in, true)))
             : planAndRestore(in, plan)
+                .thenCompose(info -> in.reservation.requireHeld().thenApply(_ -> info))
                 .whenComplete((_, _) -> windDownOnInterrupt(in, false))
                 .thenCompose(info -> in.replays.start(in.capture, info, options.stopAfter())))
         .thenCompose(result -> planStored.thenCompose(_ -> checkAndReport(in, run, result)));
@@ -159,18 +193,12 @@ final class ReplayCommand extends ClusterCommand {
             });
   }
 
-  private CompletableFuture<Reply> goOn(Session in) {
-    return in.replays
-        .resumable(in.capture)
-        .thenApply(options::checkSameAs)
-        .thenCompose(
-            info -> {
-              windDownOnInterrupt(in, info.slices() > 0);
-              return (info.slices() > 0
-                      ? in.fleet.resume(in.capture, info)
-                      : in.replays.resume(in.capture, info, options.stopAfter()))
-                  .thenCompose(result -> checkAndReport(in, info.run(), result));
-            });
+  private CompletableFuture<Reply> goOn(Session in, RunInfo info) {
+    windDownOnInterrupt(in, info.slices() > 0);
+    return (info.slices() > 0
+            ? in.fleet.resume(in.capture, info)
+            : in.replays.resume(in.capture, info, options.stopAfter()))
+        .thenCompose(result -> checkAndReport(in, info.run(), result));
   }
 
   private static void windDownOnInterrupt(Session in, boolean sliced) {
@@ -218,7 +246,11 @@ final class ReplayCommand extends ClusterCommand {
                 in.context.cluster().usesPostgres()
                     ? Control.noteAbsence(new Runs(in.context.env(), in.vault), run, result)
                     : completedFuture(result))
-        .thenCompose(checked -> report(in, run, checked));
+        .thenCompose(
+            checked ->
+                in.reservation
+                    .free(Reservation.TEST_DATABASE)
+                    .thenCompose(_ -> report(in, run, checked)));
   }
 
   private CompletableFuture<Reply> report(Session in, String run, RunResult result) {

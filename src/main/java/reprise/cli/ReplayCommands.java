@@ -26,6 +26,7 @@ import reprise.replay.coordinator.TestGateways;
 import reprise.replay.protocol.GateControl.Wish;
 import reprise.replay.protocol.RunStatus;
 import reprise.report.Words;
+import reprise.run.Reservation;
 import reprise.run.RunInfo;
 import reprise.run.RunResult;
 import reprise.run.Runs;
@@ -126,9 +127,14 @@ final class ReplayCommands {
       Env env = context.env();
       Vault vault = Vaults.connect(env, context.cluster());
       long start = env.nanoTime();
-      return new Captures(env, vault)
-          .requireComplete(name)
-          .thenCompose(replays(context, vault, trust)::restore)
+      return context
+          .reserving(
+              "restore",
+              List.of(Reservation.TEST_DATABASE, Reservation.capture(name)),
+              () ->
+                  new Captures(env, vault)
+                      .requireComplete(name)
+                      .thenCompose(replays(context, vault, trust)::restore))
           .thenApply(
               _ -> {
                 double seconds = Duration.ofNanos(env.nanoTime() - start).toMillis() / 1000.0;
@@ -251,7 +257,8 @@ final class ReplayCommands {
                 if (running.isPresent() && running.get().run().equals(run)) {
                   throw Failure.refused("run " + run + " is running; `reprise cancel` it first");
                 }
-                return runs(context).delete(run);
+                return context.reserving(
+                    "runs delete", List.of(Reservation.run(run)), () -> runs(context).delete(run));
               })
           .thenApply(_ -> did("Deleted", run));
     }

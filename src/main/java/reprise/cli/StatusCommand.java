@@ -79,9 +79,10 @@ final class StatusCommand extends BaseCommand {
 
   static CompletableFuture<Line> survey(Env env, Deployment deployment, NodeSettings entry) {
     Node node = entry.node();
-    Long pid = new NodeProcesses(deployment.folder(), deployment.settings()).pid(node).orElse(null);
+    var processes = new NodeProcesses(deployment.folder(), deployment.settings());
+    Long pid = processes.pid(node).orElse(null);
     String dir = deployment.folder().nodeFolder(entry).toString();
-    if (pid == null && node.control().isLoopback()) {
+    if (pid == null && processes.isStopped(node)) {
       return completedFuture(line(deployment, node, State.STOPPED, null, dir, ""));
     }
     var client = new RpcClient(env, node.control());
@@ -94,7 +95,9 @@ final class StatusCommand extends BaseCommand {
         .exceptionally(
             error -> {
               State state =
-                  pid == null && RpcClient.isRefusal(error) ? State.STOPPED : State.UNRESPONSIVE;
+                  pid == null && processes.showsStopped(node, error)
+                      ? State.STOPPED
+                      : State.UNRESPONSIVE;
               return line(deployment, node, state, pid, dir, Failure.describe(error));
             })
         .whenComplete((_, _) -> client.close());

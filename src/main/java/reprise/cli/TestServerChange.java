@@ -12,6 +12,7 @@ import reprise.host.deploy.NodeProcesses;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.replay.coordinator.TestGateways;
+import reprise.run.Reservation;
 import reprise.runtime.Futures;
 import reprise.runtime.Node;
 import reprise.runtime.RpcClient;
@@ -32,6 +33,22 @@ final class TestServerChange {
               throw Failure.refused(
                   "run " + status.run() + " is using the test server: `reprise cancel` it first");
             });
+    var processes = new NodeProcesses(deployment.folder(), deployment.settings());
+    if (deployment.cluster().nodes(Node.Role.RECORDER).stream().filter(processes::isStopped).count()
+        < 2) {
+      // The gateways know nothing of a replay that still plans or restores. None runs without
+      // recorders.
+      CommandLoop.run(
+          deployment,
+          context ->
+              context
+                  .reserving("up", List.of(Reservation.TEST_DATABASE), Futures::done)
+                  .exceptionallyCompose(
+                      error ->
+                          Failure.is(Failure.Kind.UNREACHABLE, error)
+                              ? Futures.done()
+                              : CompletableFuture.failedFuture(error)));
+    }
   }
 
   /**

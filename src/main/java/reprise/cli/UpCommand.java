@@ -172,7 +172,9 @@ final class UpCommand extends BaseCommand {
       PostgresUrl url = server("TEST", tests.get(number - 1));
       PostgresUrl present =
           folder.hasSettings() ? folder.settings().otherTests().get(number) : null;
-      if (!url.reveal().equals(String.valueOf(present))) {
+      String inUse =
+          folder.hasSettings() ? folder.load().cluster().otherTestUrls().get(number) : null;
+      if (!url.reveal().equals(String.valueOf(present)) && !url.reveal().equals(inUse)) {
         requireLogin("TEST", url);
         changed.put(number, url);
       }

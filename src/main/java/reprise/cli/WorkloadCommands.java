@@ -83,13 +83,18 @@ final class WorkloadCommands {
       if (requests < 0) {
         throw Failure.badInput("--requests must not be negative");
       }
-      return Generator.generate(
-              context.env(),
-              Vaults.connect(context.env(), context.cluster()),
-              name,
-              options.workload(),
-              requests,
-              context.progress())
+      Workload workload = options.workload();
+      return CaptureCommands.captures(context)
+          .clearRemains(name, CaptureCommands.source(context))
+          .thenCompose(
+              _ ->
+                  Generator.generate(
+                      context.env(),
+                      Vaults.connect(context.env(), context.cluster()),
+                      name,
+                      workload,
+                      requests,
+                      context.progress()))
           .thenApply(made -> new Reply(0, CaptureText.json(made), CaptureText.details(made)));
     }
   }

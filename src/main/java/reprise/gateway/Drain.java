@@ -17,4 +17,8 @@ public record Drain(int sessions, boolean finished) {
   /** Makes the gateway turn new clients away. It answers at once: repeat it until finished. */
   public static final Method<Done, Drain> METHOD =
       Method.ofAnyBuild("gateway.drain", Codec.json(Drain.class));
+
+  /** A gateway may answer with what a capture would lose if it stopped, even once it is drained. */
+  public static final Method<Done, String> OBSTACLE =
+      Method.ofAnyBuild("gateway.drain-obstacle", Codec.STRING);
 }

@@ -17,6 +17,7 @@ import reprise.pgwire.Frame;
 import reprise.pgwire.Startup;
 import reprise.pgwire.Wire;
 import reprise.runtime.Env;
+import reprise.runtime.Futures;
 import reprise.runtime.Link;
 import reprise.runtime.Method;
 import reprise.runtime.Network;
@@ -48,7 +49,9 @@ public final class FrontDoor {
     /** The client waits for this, so that its cancel cannot hit its next statement. */
     CompletableFuture<Done> cancel(Startup.Cancel request);
 
-    /** Called once, when a drain has ended the last session. Seals what is being recorded. */
+    /**
+     * Seals what is being recorded, once a drain has ended the last session. It may be repeated.
+     */
     CompletableFuture<Done> retire();
 
     /** Whether it has a stream that is not sealed yet. */
@@ -127,9 +130,14 @@ public final class FrontDoor {
       draining = true;
     }
     CompletableFuture<Done> sealed = retireIfIdle();
-    return sealed != null && sealed.isDone()
-        ? sealed.thenApply(_ -> new Drain(0, true))
-        : CompletableFuture.completedFuture(new Drain(sessions, false));
+    if (sealed == null || !sealed.isDone()) {
+      return CompletableFuture.completedFuture(new Drain(sessions, false));
+    }
+    boolean finished = Futures.succeeded(sealed) && !service.isRecording();
+    if (!finished) {
+      retired = null;
+    }
+    return sealed.thenApply(_ -> new Drain(0, finished));
   }
 
   private @Nullable CompletableFuture<Done> retireIfIdle() {

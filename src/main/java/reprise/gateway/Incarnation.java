@@ -1,7 +1,10 @@
 package reprise.gateway;
 
 import java.util.HexFormat;
+import reprise.model.Codec;
+import reprise.model.Done;
 import reprise.runtime.Env;
+import reprise.runtime.Method;
 import reprise.runtime.Node;
 
 /**
@@ -10,6 +13,9 @@ import reprise.runtime.Node;
  * @param name never used again: names its entry on a capture's roster, and its stream
  */
 public record Incarnation(String name) {
+  /** A production gateway answers with its present life's name. */
+  public static final Method<Done, String> METHOD = Method.ofAnyBuild("gateway.life", Codec.STRING);
+
   public static Incarnation begin(Env env, Node node) {
     return new Incarnation(node.name() + "." + HexFormat.of().toHexDigits(env.random().nextLong()));
   }

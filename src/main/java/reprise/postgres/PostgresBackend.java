@@ -17,6 +17,7 @@ import reprise.postgres.replay.TestServer;
 import reprise.postgres.rows.RowRecorder;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.ServerUrl;
+import reprise.postgres.source.Enrolment;
 import reprise.postgres.source.Production;
 import reprise.postgres.source.Target;
 import reprise.postgres.wal.Alarm;
@@ -46,12 +47,13 @@ public final class PostgresBackend {
     var seat = new Seat(cluster.nodes(Node.Role.GATEWAY, side).indexOf(node));
     boolean production = side == Node.Side.PRODUCTION;
     Vault vault = Vaults.connect(env, cluster);
+    Incarnation incarnation = Incarnation.begin(env, node);
     var proxy =
         new Proxy(
             env,
             production ? workerLoops(env) : List.of(env),
             url,
-            Incarnation.begin(env, node),
+            incarnation,
             seat,
             vault,
             () ->
@@ -78,7 +80,9 @@ public final class PostgresBackend {
       control.answer(Attempt.CAPACITY, _ -> (long) FrontDoor.sessionLimit(env, 1));
     }
     var holders = new Holders(env, cluster, control);
-    return new FrontDoor(env, proxy, FrontDoor.sessionLimit(env, 2))
+    FrontDoor.Service service =
+        production ? new Enrolment(env, vault, node, incarnation, control, proxy) : proxy;
+    return new FrontDoor(env, service, FrontDoor.sessionLimit(env, 2))
         .open(node, control)
         .thenApply(_ -> Attempt.backend(env, vault, url, ControlServer.urlOf(cluster), holders));
   }

@@ -82,10 +82,16 @@ public final class RpcClient {
         && Failure.describe(error).contains("onnection refused");
   }
 
+  /** Whether a call reached a program that is not of this cluster, or has another secret. */
+  public static boolean isStranger(Throwable error) {
+    return Failure.describe(error).contains(": the other end ");
+  }
+
   /** Whether a call failed in a way that says nothing about the peer. */
   public static boolean isSilence(Throwable error) {
     return Failure.is(Failure.Kind.UNREACHABLE, error)
         && !isRefusal(error)
+        && !isStranger(error)
         && !Failure.describe(error).endsWith(OTHER_BUILD);
   }
 

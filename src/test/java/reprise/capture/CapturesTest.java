@@ -197,6 +197,55 @@ class CapturesTest {
   }
 
   @Test
+  void ofAStopAndAnAbortOnlyOneSucceeds() {
+    int kept = 0;
+    int rounds = 80;
+    for (int round = 0; round < rounds; round++) {
+      String name = "c" + round;
+      sim.await(command().start(name));
+      sim.runFor(Duration.ofMillis(200));
+      var complete =
+          command()
+              .stop(name)
+              .handle((it, _) -> it != null && it.state() == Manifest.State.COMPLETE);
+      sim.runFor(Duration.ofMillis(10L * round));
+      boolean aborted = sim.await(command().abort(name));
+      assertThat(sim.await(complete)).as(name).isEqualTo(!aborted);
+      assertThat(sim.await(command().captures().find(name)).isEmpty()).as(name).isEqualTo(aborted);
+      kept += aborted ? 0 : 1;
+    }
+    assertThat(kept).isBetween(1, rounds - 1);
+  }
+
+  @Test
+  void theNextStartClearsWhatAKilledAbortLeft() {
+    Manifest capture = sim.await(command().start("a"));
+    Command killed = command();
+    killed.abort("a");
+    sim.runUntil(() -> vault.holds(0, capture.folder(), Layout.MANIFEST), Duration.ofSeconds(5));
+    killed.machine().kill();
+    sim.runFor(Duration.ofSeconds(1));
+    assertThat(sim.await(command().captures().get("a")).state()).isEqualTo(Manifest.State.GAP);
+    Manifest next = sim.await(command().start("b"));
+    assertThat(sim.await(command().captures().list()))
+        .extracting(Manifest::folder)
+        .containsExactly(next.folder());
+  }
+
+  @Test
+  void anAbortKeepsACaptureWhoseVerdictItCannotRead() {
+    Manifest capture = sim.await(command().start("a").thenCompose(_ -> command().stop("a")));
+    String folder = capture.folder();
+    Vault later = vault.client("later-release");
+    sim.await(later.put(Layout.folders("c") + "1", "beat/live/000000000", new byte[0]));
+    byte[] manifest = sim.await(later.get(folder, Layout.MANIFEST)).orElseThrow().clone();
+    manifest[0] = Byte.MAX_VALUE;
+    sim.await(later.put(Layout.folders("c") + "1", Layout.MANIFEST, manifest));
+    vault.assertFails(Failure.Kind.REFUSED, "is kept", command().abort("c"));
+    assertThat(sim.await(later.folders(Layout.folders("c")))).hasSize(1);
+  }
+
+  @Test
   void verifyCoversWhatElseAReplayOnPostgresNeeds() {
     Manifest capture = sim.await(command().start("a").thenCompose(_ -> command().stop("a")));
     String key = Layout.POSTGRES + "copy/1";

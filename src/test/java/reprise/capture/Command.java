@@ -36,6 +36,10 @@ record Command(Machine machine, Vault vault, Captures captures, CaptureSource so
     return captures.stop(name, source, Progress.NONE);
   }
 
+  CompletableFuture<Boolean> abort(String name) {
+    return captures.abort(name, source);
+  }
+
   CompletableFuture<Done> delete(String name) {
     return captures.delete(name, source);
   }

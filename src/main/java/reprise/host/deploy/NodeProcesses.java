@@ -8,7 +8,10 @@ import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,10 +21,12 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import reprise.host.PrivateFiles;
 import reprise.runtime.Node;
+import reprise.runtime.RpcClient;
 
 /** Starts, finds and stops the processes of a cluster's nodes on this machine. */
 public record NodeProcesses(ClusterFolder folder, Settings settings) {
   static final boolean LINUX = System.getProperty("os.name").equals("Linux");
+  private static final int CONNECT_MILLIS = 200;
 
   /** Starts a program out of reach of the terminal's Ctrl-C and hang-up. */
   public static final String DETACH = LINUX ? "setsid" : "nohup";
@@ -82,9 +87,28 @@ public record NodeProcesses(ClusterFolder folder, Settings settings) {
     return folder.pidFiles().pid(node.name());
   }
 
-  /** Whether it is plain, without asking it, that the node does not run. */
+  /**
+   * Whether it is plain, without asking it, that the node does not run. A node may run with no PID
+   * file in this folder.
+   */
   public boolean isStopped(Node node) {
-    return node.control().isLoopback() && pid(node).isEmpty();
+    return node.control().isLoopback() && pid(node).isEmpty() && !isListening(node);
+  }
+
+  /** Whether a call failed in a way that shows that the node does not run. */
+  public boolean showsStopped(Node node, Throwable error) {
+    return RpcClient.isRefusal(error)
+        || (RpcClient.isStranger(error) && node.control().isLoopback() && pid(node).isEmpty());
+  }
+
+  /** Whether anything may be listening on the port of a node of this machine. */
+  public static boolean isListening(Node node) {
+    try (var socket = new Socket()) {
+      socket.connect(new InetSocketAddress(node.host(), node.port()), CONNECT_MILLIS);
+      return true;
+    } catch (IOException error) {
+      return error instanceof SocketTimeoutException;
+    }
   }
 
   /** The last line of a node's log that is not part of a stack trace. */

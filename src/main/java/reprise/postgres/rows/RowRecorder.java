@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import reprise.gateway.Drain;
 import reprise.model.Codec;
 import reprise.postgres.raw.Suspect;
 import reprise.postgres.server.ServerUrl;
@@ -52,7 +53,13 @@ public final class RowRecorder {
   public void answer(RpcServer control, BiConsumer<String, List<Suspect>> alarm) {
     control
         .on(START, start -> start(start, new Lookout(it -> alarm.accept(start.folder, it))))
-        .on(SEAL, this::seal);
+        .on(SEAL, this::seal)
+        .answer(
+            Drain.OBSTACLE,
+            _ ->
+                slots.keySet().stream().anyMatch(this::isRecording)
+                    ? "it records a capture's row changes, which no other gateway can take over"
+                    : "");
   }
 
   private CompletableFuture<String> start(Start start, Lookout lookout) {

@@ -41,15 +41,19 @@ public record RowRecording(OffLoop loop, Vault vault, RpcClient gateway, String 
 
   /** Comes after the last snapshot, and may be repeated. Empty unless the changes are whole. */
   public Optional<RowLog> end() {
-    if (has(BEGUN) && !has(RowLog.SEAL)) {
-      RowLog.Seal seal = seal();
-      seal = seal.lost().isEmpty() ? RowLog.verify(loop, vault, folder, seal) : seal;
-      loop.put(vault, folder, RowLog.SEAL, RowLog.Seal.CODEC.encode(seal));
+    if (has(BEGUN)) {
+      RowLog.Seal seal =
+          loop.once(vault, folder, RowLog.SEAL, RowLog.Seal.CODEC, this::verifiedSeal);
       if (!seal.lost().isEmpty()) {
         LOG.warn("the capture does without its row changes, which were lost: {}", seal.lost());
       }
     }
     return RowLog.open(loop, vault, folder);
+  }
+
+  private RowLog.Seal verifiedSeal() {
+    RowLog.Seal seal = seal();
+    return seal.lost().isEmpty() ? RowLog.verify(loop, vault, folder, seal) : seal;
   }
 
   private RowLog.Seal seal() {

@@ -1,12 +1,15 @@
 package reprise.postgres.server;
 
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
+import reprise.model.Codec;
 import reprise.model.Failure;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
+import reprise.vault.Agreement;
 import reprise.vault.Vault;
 
 /** Lets blocking control work, which runs off the loop, call what lives on the loop. */
@@ -24,6 +27,22 @@ public record OffLoop(Env env) {
 
   public void put(Vault vault, String folder, String key, byte[] blob) {
     call(() -> Futures.retry(env, PATIENCE, () -> vault.put(folder, key, blob)));
+  }
+
+  /** The one value of a key, however many commands race. It does the work if there is none yet. */
+  public <T> T once(Vault vault, String folder, String key, Codec<T> codec, Supplier<T> work) {
+    Optional<byte[]> chosen = call(() -> Agreement.chosen(vault, folder, key));
+    if (chosen.isPresent()) {
+      // Its command may have been killed with only one copy written.
+      put(vault, folder, key, chosen.get());
+      return codec.decode(chosen.get());
+    }
+    byte[] proposal = codec.encode(work.get());
+    return codec.decode(
+        call(
+            () ->
+                Futures.retry(
+                    env, PATIENCE, () -> Agreement.decide(env, vault, folder, key, proposal))));
   }
 
   /** Refused if the blob is not there. */

@@ -7,9 +7,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import reprise.capture.CaptureSource;
+import reprise.gateway.FrontDoor;
+import reprise.gateway.Incarnation;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.postgres.proxy.Control;
@@ -25,20 +28,23 @@ import reprise.runtime.Node;
 import reprise.runtime.RpcClient;
 import reprise.vault.Vault;
 
-/** Production's gateways, from off the loop. The cluster's file lists all that can serve. */
+/** Production's gateways, from off the loop. */
 final class Gateways {
   private static final Duration ANSWER = Control.HOLD_LIMIT.multipliedBy(2);
   private static final Duration SURVEY = Duration.ofMinutes(2);
   private static final Duration POLL = Duration.ofMillis(10);
   private static final Duration SEAL = Duration.ofSeconds(60);
+  private static final Duration GLANCE = Duration.ofSeconds(1);
   private static final Duration PATIENCE = Duration.ofSeconds(5);
   private static final Duration PATIENCE_FOR_A_SEAL = Duration.ofSeconds(30);
 
   private final OffLoop loop;
+  private final Lives lives;
   private final Map<String, RpcClient> clients = new LinkedHashMap<>();
   private Duration patience = Duration.ofSeconds(CaptureSource.PATIENCE_SECONDS);
 
-  Gateways(Env env, Cluster cluster) {
+  Gateways(Env env, Cluster cluster, Vault vault) {
+    lives = new Lives(vault);
     loop = new OffLoop(env);
     for (Node node : cluster.nodes(Node.Role.GATEWAY, Node.Side.PRODUCTION)) {
       clients.put(node.name(), new RpcClient(env, node.control()));
@@ -52,6 +58,7 @@ final class Gateways {
 
   /** Returns once each has answered. */
   void callRoll() {
+    requireAllKnown();
     all(Control.FOLDER, Done.DONE);
   }
 
@@ -61,10 +68,65 @@ final class Gateways {
       if (!target.isSameAs(wanted)) {
         throw Failure.badInput(
             ("a gateway forwards to %s, which is not the database at %s. Put production's URL"
-                 + " right, or restart the gateways")
+                    + " right, or restart the gateways")
                 .formatted(target.url(), wanted.url()));
       }
     }
+  }
+
+  /** Fails if a gateway may be running that this command's settings lack. */
+  void requireAllKnown() {
+    for (Lives.Life life : loop.call(lives::current)) {
+      String name = Incarnation.gatewayOf(life.name());
+      if (clients.containsKey(name)) {
+        continue;
+      }
+      String lacked = "this cluster.toml lacks %s at %s, which ".formatted(name, life.control());
+      String present =
+          loop.call(
+              () ->
+                  new RpcClient(loop.env(), life.control())
+                      .callPatiently(Incarnation.METHOD, Done.DONE, patience)
+                      .exceptionally(
+                          error -> {
+                            if (RpcClient.isSilence(error)) {
+                              throw Failure.unreachable(
+                                  lacked
+                                      + "does not answer and was never drained. If its machine is"
+                                      + " gone, start a gateway of that name elsewhere and drain"
+                                      + " it.");
+                            }
+                            return "";
+                          }));
+      if (present.equals(life.name())) {
+        throw Failure.badInput(lacked + "is serving production: use the cluster's current file");
+      }
+      loop.call(() -> lives.end(life));
+    }
+  }
+
+  /** Those of these that say that the recorders know of any client that they have had. */
+  Set<String> haveLeftWord(Set<String> asked) {
+    return whichSayNo(
+        (name, client) ->
+            asked.contains(name)
+                ? client.callPatiently(Enrolment.UNREPORTED, Done.DONE, PATIENCE_FOR_A_SEAL)
+                : CompletableFuture.completedFuture(true));
+  }
+
+  /** Those that say that they have no open stream, or do not run. */
+  Set<String> notRecording() {
+    return whichSayNo(
+        (_, client) ->
+            client
+                .call(FrontDoor.RECORDING, Done.DONE, GLANCE)
+                .exceptionally(error -> !RpcClient.isRefusal(error)));
+  }
+
+  private Set<String> whichSayNo(BiFunction<String, RpcClient, CompletableFuture<Boolean>> call) {
+    Map<String, Boolean> answers = each(call);
+    answers.values().removeIf(yes -> yes);
+    return new TreeSet<>(answers.keySet());
   }
 
   /** Returns once the gateways have asked their sessions, or have taken too long over it. */

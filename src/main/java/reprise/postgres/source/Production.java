@@ -1,6 +1,7 @@
 package reprise.postgres.source;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -10,6 +11,7 @@ import org.slf4j.LoggerFactory;
 import reprise.capture.CaptureSource;
 import reprise.capture.Captures;
 import reprise.capture.Gap;
+import reprise.capture.Manifest;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.postgres.base.Beginning;
@@ -45,7 +47,7 @@ public final class Production implements CaptureSource {
     this.vault = vault;
     loop = new OffLoop(env);
     url = ServerUrl.of(cluster, Node.Side.PRODUCTION);
-    gateways = new Gateways(env, cluster);
+    gateways = new Gateways(env, cluster, vault);
     rehearsal = new Rehearsal(loop, vault, ServerUrl.of(cluster, Node.Side.TEST));
   }
 
@@ -117,14 +119,18 @@ public final class Production implements CaptureSource {
   }
 
   @Override
-  public CompletableFuture<List<Gap>> gapsSoFar(String folder) {
+  public CompletableFuture<List<Gap>> gapsSoFar(Manifest capture) {
+    String folder = capture.folder();
+    long now = env.wallMicros();
     return env.offload(
-        () ->
-            Alarm.gaps(
-                loop,
-                vault,
-                folder,
-                () -> Beginning.read(loop, vault, folder).moment().snapshot()));
+        () -> {
+          Beginning beginning = Beginning.read(loop, vault, folder);
+          var gaps =
+              new ArrayList<>(Alarm.gaps(loop, vault, folder, () -> beginning.moment().snapshot()));
+          new Roster(loop, vault, gateways, folder, beginning.roster())
+              .gapsSoFar(cause -> gaps.add(Gap.since(capture.opening(), now, cause)), gaps::add);
+          return gaps;
+        });
   }
 
   @Override

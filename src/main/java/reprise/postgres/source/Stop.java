@@ -4,10 +4,8 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -16,9 +14,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.capture.CaptureSource;
 import reprise.capture.Gap;
-import reprise.capture.SealedStream;
-import reprise.capture.StreamWriter;
-import reprise.gateway.Incarnation;
 import reprise.model.Codec;
 import reprise.model.Failure;
 import reprise.postgres.base.Beginning;
@@ -40,20 +35,21 @@ import reprise.postgres.server.OffLoop;
 import reprise.postgres.server.ServerUrl;
 import reprise.postgres.wal.Trail;
 import reprise.runtime.Progress;
+import reprise.vault.Agreement;
 import reprise.vault.Vault;
 
 /**
  * Ends a capture: takes its last snapshot, has the gateways seal their raw streams, and puts those
- * in order as the capture's one stream. Each stage saves its result, so a stop may be repeated.
+ * in order as the capture's one stream. The recorders agree on each stage's result, so stops may be
+ * repeated, and may race.
  */
 final class Stop {
   private static final Logger LOG = LoggerFactory.getLogger(Stop.class);
   private static final String ANSWERS = "postgres/answers";
   private static final String MENDS = "postgres/rows/mends";
   private static final String CLOSING = "postgres/closing";
-
-  /** The incarnation that answered for each gateway when it was told to stop. */
-  record Answers(Map<String, String> gateways) {}
+  private static final Codec<CaptureSource.Closing> CLOSING_CODEC =
+      Codec.json(CaptureSource.Closing.class);
 
   private final OffLoop loop;
   private final ServerUrl url;
@@ -85,17 +81,37 @@ final class Stop {
   }
 
   CaptureSource.Closing run() {
-    CaptureSource.Closing closing =
-        once(CLOSING, Codec.json(CaptureSource.Closing.class), this::close);
+    CaptureSource.Closing closing = once(CLOSING, CLOSING_CODEC, this::closeUnlessOvertaken);
     loop.call(() -> vault.delete(Control.rawFolder(folder)));
     return closing;
   }
 
+  /** The stop that wins deletes the raw streams under the others. */
+  private CaptureSource.Closing closeUnlessOvertaken() {
+    try {
+      return close();
+    } catch (RuntimeException error) {
+      if (Failure.is(Failure.Kind.UNREACHABLE, error)) {
+        throw error;
+      }
+      return agreedClosing().orElseThrow(() -> error);
+    }
+  }
+
+  private Optional<CaptureSource.Closing> agreedClosing() {
+    return loop.call(() -> Agreement.chosen(vault, folder, CLOSING)).map(CLOSING_CODEC::decode);
+  }
+
   private CaptureSource.Closing close() {
+    gateways.requireAllKnown();
     Beginning beginning = Beginning.read(loop, vault, folder);
     Ending ending = once(End.KEY, Codec.json(Ending.class), () -> end(beginning));
-    Answers answers =
-        once(ANSWERS, Codec.json(Answers.class), () -> stopGateways(beginning.roster(), ending));
+    var roster = new Roster(loop, vault, gateways, folder, beginning.roster());
+    Roster.Answers answers =
+        once(
+            ANSWERS,
+            Codec.json(Roster.Answers.class),
+            () -> roster.stop(ending.misdated() != null));
     once(Sequences.KEY, Sequences.CODEC, () -> visit(reader -> reader.read(Sequences::of)));
     long end = ending.moment().snapshot().clock();
     Consumer<String> gap =
@@ -111,7 +127,7 @@ final class Stop {
       gap.accept(
           "PostgreSQL recovered from a crash, which empties unlogged tables and may lose commits");
     }
-    List<RawBlocks> streams = sealedStreams(beginning.roster(), answers, gap);
+    List<RawBlocks> streams = roster.sealedStreams(answers, gap, gaps::add);
     if (gaps.isEmpty() && ending.misdated() != null) {
       gap.accept(ending.misdated());
     }
@@ -139,39 +155,6 @@ final class Stop {
             beginning.moment().snapshot(),
             opening.digests(),
             () -> new ClockWitnesses(loop, vault, gateways, folder, beginning.roster()));
-  }
-
-  private Answers stopGateways(List<String> roster, Ending ending) {
-    var unsealed = new TreeSet<String>();
-    for (String incarnation : roster) {
-      if (!loop.call(() -> StreamWriter.isSealed(vault, Control.rawFolder(folder), incarnation))) {
-        unsealed.add(Incarnation.gatewayOf(incarnation));
-      }
-    }
-    // A capture that is lost anyway is not worth a second wait.
-    return new Answers(gateways.stop(folder, ending.misdated() == null ? unsealed : Set.of()));
-  }
-
-  private List<RawBlocks> sealedStreams(
-      List<String> roster, Answers answers, Consumer<String> gap) {
-    var streams = new ArrayList<RawBlocks>();
-    String raw = Control.rawFolder(folder);
-    var joined = new TreeSet<>(gateways.names());
-    for (String incarnation : roster) {
-      String name = Incarnation.gatewayOf(incarnation);
-      joined.remove(name);
-      Optional<SealedStream> sealed = loop.call(() -> SealedStream.read(vault, raw, incarnation));
-      if (sealed.isEmpty()) {
-        gap.accept(name + " never sealed its stream: it was stopped, restarted or cut off");
-      } else if (!answers.gateways.getOrDefault(name, incarnation).equals(incarnation)) {
-        gap.accept(name + " was started again after it was drained, and did not record");
-      } else {
-        gaps.addAll(sealed.get().gaps());
-        streams.add(new RawBlocks(loop, vault, raw, sealed.get().blocks()));
-      }
-    }
-    joined.forEach(name -> gap.accept(name + " joined during the capture, and did not record"));
-    return streams;
   }
 
   private CaptureSource.Closing order(
@@ -228,6 +211,11 @@ final class Stop {
                         new Trail(loop, vault, Control.rawFolder(folder)),
                         beginning.moment().catalog()));
     Optional.ofNullable(bypass.gap()).ifPresent(gap);
+    Optional<CaptureSource.Closing> agreed = agreedClosing();
+    if (agreed.isPresent()) {
+      // What it has read of the raw folder may not have been whole, so it saves nothing.
+      return agreed.get();
+    }
     RowUse use = summary.rows();
     if (use != null && gaps.isEmpty()) {
       authors.save();
@@ -285,13 +273,7 @@ final class Stop {
   }
 
   private <T> T once(String key, Codec<T> codec, Supplier<T> work) {
-    Optional<byte[]> saved = loop.call(() -> vault.get(folder, key));
-    if (saved.isPresent()) {
-      return codec.decode(saved.get());
-    }
-    T result = work.get();
-    loop.put(vault, folder, key, codec.encode(result));
-    return result;
+    return loop.once(vault, folder, key, codec, work);
   }
 
   private static Instant instant(long micros) {

@@ -2,6 +2,7 @@ package reprise.store.backend;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +16,7 @@ import reprise.model.Failure;
 import reprise.runtime.Futures;
 import reprise.store.kv.Snapshot;
 import reprise.store.kv.Window;
+import reprise.vault.Refusals;
 
 /**
  * The captures that one gateway incarnation takes part in. It learns of each from the store's
@@ -75,14 +77,27 @@ public final class Recordings {
     return sealed;
   }
 
-  /** Seals every stream of a gateway that has no sessions left and admits no more. */
-  CompletableFuture<Done> retire() {
+  /**
+   * Seals every stream of a gateway that has no sessions left and admits no more. A call that
+   * failed may have put it on the roster of a window that it never heard of.
+   *
+   * @param open the folders of the captures that have not been stopped
+   */
+  CompletableFuture<Done> retire(List<String> open) {
     return callsSoFar()
         .thenCompose(
             _ -> {
-              List.copyOf(active).forEach(recording -> seal(recording.window.folder()));
+              var folders = new LinkedHashSet<>(open);
+              active.forEach(recording -> folders.add(recording.window.folder()));
+              seals.forEach(
+                  (folder, seal) -> {
+                    if (!seal.isDone()) {
+                      folders.add(folder);
+                    }
+                  });
+              // Only a capture that was deleted refuses a seal.
               return Futures.all(
-                  seals.values().stream().map(seal -> seal.exceptionally(_ -> Done.DONE)).toList());
+                  folders.stream().map(it -> Refusals.orElse(seal(it), Done.DONE)).toList());
             })
         .thenApply(_ -> Done.DONE);
   }

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -11,6 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.capture.StreamWriter;
 import reprise.gateway.Incarnation;
+import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
@@ -42,14 +44,47 @@ final class RemoteGateways implements StoreSource.Gateways {
     return Futures.all(roster.stream().map(incarnation -> seal(folder, incarnation)).toList());
   }
 
+  @Override
+  public CompletableFuture<List<String>> ended(List<String> incarnations) {
+    var ended = new ArrayList<String>();
+    return Futures.all(
+            incarnations.stream()
+                .map(it -> hasEnded(it).thenApply(yes -> yes && ended.add(it)))
+                .toList())
+        .thenApply(_ -> ended);
+  }
+
+  private CompletableFuture<Boolean> hasEnded(String incarnation) {
+    return gatewayOf(incarnation)
+        .map(
+            gateway ->
+                gateway
+                    .call(Incarnation.METHOD, Done.DONE, StoreSource.GLANCE)
+                    .thenApply(life -> !life.equals(incarnation))
+                    .exceptionally(RpcClient::isRefusal))
+        .orElse(completedFuture(false));
+  }
+
+  private Optional<RpcClient> gatewayOf(String incarnation) {
+    return cluster.nodes(Node.Role.GATEWAY).stream()
+        .filter(node -> node.name().equals(Incarnation.gatewayOf(incarnation)))
+        .findAny()
+        .map(node -> new RpcClient(env, node.control()));
+  }
+
   private CompletableFuture<String> seal(String folder, String incarnation) {
-    Optional<RpcClient> gateway =
-        cluster.nodes(Node.Role.GATEWAY).stream()
-            .filter(node -> node.name().equals(Incarnation.gatewayOf(incarnation)))
-            .findAny()
-            .map(node -> new RpcClient(env, node.control()));
+    Optional<RpcClient> gateway = gatewayOf(incarnation);
     if (gateway.isEmpty()) {
-      return completedFuture(incarnation);
+      return StreamWriter.isSealed(vault, folder, incarnation)
+          .thenApply(
+              done -> {
+                if (!done) {
+                  throw Failure.badInput(
+                      "this cluster.toml lacks %s, which has yet to seal its stream: use a file that has it"
+                          .formatted(Incarnation.gatewayOf(incarnation)));
+                }
+                return incarnation;
+              });
     }
     long deadline = env.nanoTime() + SEALING_PATIENCE.toNanos();
     return Futures.repeat(

@@ -2,8 +2,10 @@ package reprise.store.backend;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import reprise.capture.CaptureSource;
+import reprise.capture.Captures;
 import reprise.capture.StreamWriter;
 import reprise.gateway.FrontDoor;
 import reprise.gateway.Incarnation;
@@ -49,6 +51,7 @@ public final class StoreBackend {
         Math.clamp(HeapShare.CAPTURED_REQUESTS.of(env), 4 << 20, StreamWriter.BUFFER_BYTES);
     CompletableFuture<Vault> vault =
         CompletableFuture.supplyAsync(() -> Vaults.connect(writer, cluster), writer);
+    control.answer(Incarnation.METHOD, _ -> incarnation.name());
     return new StoreGateway(
             env,
             new CachingClient(env, store),
@@ -63,7 +66,23 @@ public final class StoreBackend {
                         Tape.of(
                             new StreamWriter(
                                 writer, vault.join(), folder, incarnation.name(), requestBuffer))))
-        .open(node, control, FrontDoor.sessionLimit(env, 1));
+        .open(
+            node,
+            control,
+            FrontDoor.sessionLimit(env, 1),
+            () ->
+                node.side() == Node.Side.TEST
+                    ? CompletableFuture.completedFuture(List.of())
+                    : openCaptures(env, cluster, store));
+  }
+
+  /** Only the recorders know of a window that has closed and is not sealed yet. */
+  private static CompletableFuture<List<String>> openCaptures(
+      Env env, Cluster cluster, StoreClient store) {
+    return new Captures(env, Vaults.connect(env, cluster))
+        .openFolders()
+        .exceptionallyCompose(
+            _ -> store.openFolder().thenApply(open -> open.isEmpty() ? List.of() : List.of(open)));
   }
 
   public static CaptureSource captureSource(Env env, Cluster cluster) {

@@ -3,9 +3,11 @@ package reprise.store.backend;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import reprise.gateway.FrontDoor;
 import reprise.gateway.Incarnation;
 import reprise.model.Codec;
@@ -41,6 +43,8 @@ final class StoreGateway implements FrontDoor.Service {
   private final Backlog backlog;
   private final Memory memory;
   private final Map<Integer, Cancellable> cancellable = new HashMap<>();
+  private Supplier<CompletableFuture<List<String>>> openCaptures =
+      () -> CompletableFuture.completedFuture(List.of());
 
   record Seal(String folder, String incarnation) {}
 
@@ -69,7 +73,13 @@ final class StoreGateway implements FrontDoor.Service {
     scram = new Scram(password, env.random());
   }
 
-  CompletableFuture<Done> open(Node node, RpcServer control, int maxSessions) {
+  /** {@code open} gives the folders of the captures that have not been stopped. */
+  CompletableFuture<Done> open(
+      Node node,
+      RpcServer control,
+      int maxSessions,
+      Supplier<CompletableFuture<List<String>>> open) {
+    openCaptures = open;
     control.on(SEAL, this::seal);
     return new FrontDoor(env, this, maxSessions).open(node, control);
   }
@@ -90,7 +100,7 @@ final class StoreGateway implements FrontDoor.Service {
 
   @Override
   public CompletableFuture<Done> retire() {
-    return recordings.retire();
+    return openCaptures.get().thenCompose(recordings::retire);
   }
 
   @Override

@@ -10,10 +10,14 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import reprise.capture.CaptureSource;
+import reprise.capture.Captures;
 import reprise.capture.Gap;
+import reprise.capture.Manifest;
 import reprise.model.Codec;
 import reprise.model.Done;
 import reprise.model.Failure;
@@ -35,8 +39,17 @@ public final class StoreSource implements CaptureSource {
   /** How long a recorder or a gateway may stay away before it is given up. */
   static final Duration PATIENCE = Duration.ofSeconds(30);
 
+  /** How long {@code status} waits for a node. */
+  static final Duration GLANCE = Duration.ofSeconds(1);
+
   /** Saved before the store forgets the window's end, so that a stop can be repeated. */
   private static final String CLOSING_KEY = "source/closing";
+
+  /** Starts a key that has a time, in microseconds, at which a stop found the window open. */
+  private static final String OPEN_AT = "source/open-at/";
+
+  private static final String UNDATED =
+      "its recording has ended without a stop, as after an abort or a rebuild of the store";
 
   private static final Codec<Closing> CLOSING = Codec.json(Closing.class);
 
@@ -54,6 +67,11 @@ public final class StoreSource implements CaptureSource {
      * Gives each incarnation on the roster its chance to seal, and returns their streams' names.
      */
     CompletableFuture<List<String>> seal(String folder, List<String> roster);
+
+    /** Those of the incarnations that are known to have ended. */
+    default CompletableFuture<List<String>> ended(List<String> incarnations) {
+      return completedFuture(List.of());
+    }
   }
 
   private final Env env;
@@ -89,14 +107,10 @@ public final class StoreSource implements CaptureSource {
 
   @Override
   public CompletableFuture<Closing> stop(String folder, Opening opening, Progress progress) {
-    // Recording stops first, even if the recorders are away.
-    CompletableFuture<StoreAdmin.ClosedWindow> closed = admin.closeWindow(folder);
     return Agreement.chosen(vault, folder, CLOSING_KEY)
         .thenCompose(
             saved ->
-                saved.isPresent()
-                    ? completedFuture(CLOSING.decode(saved.get()))
-                    : closed.thenCompose(window -> close(folder, window)))
+                saved.isPresent() ? completedFuture(CLOSING.decode(saved.get())) : close(folder))
         .thenCompose(closing -> admin.unpin(folder).thenApply(_ -> closing));
   }
 
@@ -108,6 +122,39 @@ public final class StoreSource implements CaptureSource {
         .exceptionallyCompose(
             error ->
                 Failure.is(Failure.Kind.REFUSED, error) ? Futures.done() : failedFuture(error));
+  }
+
+  @Override
+  public CompletableFuture<List<Gap>> gapsSoFar(Manifest capture) {
+    String folder = capture.folder();
+    var captures = new Captures(env, vault);
+    CompletableFuture<Boolean> undated =
+        admin
+            .openFolder()
+            .thenCompose(
+                open ->
+                    open.equals(folder)
+                        ? completedFuture(false)
+                        : lastSeenOpen(folder).thenApply(Optional::isEmpty))
+            .exceptionally(_ -> false)
+            .applyToEither(Futures.sleep(env, GLANCE).thenApply(_ -> false), yes -> yes);
+    return captures
+        .unsealedStreams(capture)
+        .thenCompose(gateways::ended)
+        // One that was drained meanwhile has sealed.
+        .thenCompose(
+            ended ->
+                captures
+                    .unsealedStreams(capture)
+                    .thenApply(open -> ended.stream().filter(open::contains)))
+        .thenCombine(
+            undated,
+            (lost, yes) ->
+                (yes
+                        ? Stream.of(UNDATED)
+                        : lost.map(it -> it + " has stopped with its stream unsealed"))
+                    .map(cause -> Gap.since(capture.opening(), clock.wallMicros(), cause))
+                    .toList());
   }
 
   @Override
@@ -144,8 +191,38 @@ public final class StoreSource implements CaptureSource {
                     : error);
   }
 
-  private CompletableFuture<Closing> close(String folder, StoreAdmin.ClosedWindow window) {
-    long closed = clock.wallMicros();
+  /** The window ends at the last time at which a stop saw it open, whichever stop gets through. */
+  private CompletableFuture<Closing> close(String folder) {
+    long now = clock.wallMicros();
+    return admin
+        .openFolder()
+        .thenCompose(
+            open ->
+                open.equals(folder)
+                    ? vault.put(folder, OPEN_AT + now, new byte[0])
+                    : Futures.done())
+        .thenCompose(_ -> admin.closeWindow(folder))
+        .thenCompose(
+            window ->
+                lastSeenOpen(folder)
+                    .thenCompose(
+                        end ->
+                            close(
+                                folder, window, end.orElseThrow(() -> Failure.refused(UNDATED)))));
+  }
+
+  private CompletableFuture<Optional<Long>> lastSeenOpen(String folder) {
+    return vault
+        .keys(folder, OPEN_AT)
+        .thenApply(
+            keys ->
+                keys.stream()
+                    .map(key -> Long.valueOf(key.substring(OPEN_AT.length())))
+                    .max(Long::compare));
+  }
+
+  private CompletableFuture<Closing> close(
+      String folder, StoreAdmin.ClosedWindow window, long closed) {
     var gaps = new ArrayList<Gap>();
     return gateways
         .seal(folder, window.roster())

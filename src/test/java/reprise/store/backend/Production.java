@@ -202,7 +202,7 @@ final class Production {
             incarnation,
             PASSWORD,
             folder -> Tape.of(new StreamWriter(loop, vault, folder, incarnation.name())))
-        .open(node, control, maxSessions)
+        .open(node, control, maxSessions, () -> new Captures(loop, vault).openFolders())
         .thenCompose(_ -> control.listen(node.control()));
   }
 }

@@ -1,0 +1,205 @@
+package reprise.postgres.source;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import reprise.capture.Captures;
+import reprise.gateway.FrontDoor;
+import reprise.gateway.Incarnation;
+import reprise.model.Codec;
+import reprise.model.Done;
+import reprise.pgwire.Backend;
+import reprise.pgwire.Frame;
+import reprise.pgwire.Startup;
+import reprise.pgwire.Wire;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+import reprise.runtime.Method;
+import reprise.runtime.Node;
+import reprise.runtime.RpcServer;
+import reprise.vault.Refusals;
+import reprise.vault.Vault;
+
+/**
+ * Stands in front of a production gateway's proxy, and leaves word of its life in {@link Lives}. A
+ * life cannot join a capture that began before it, so its first client is that capture's gap.
+ *
+ * <p>After a drain that word is all that a stop has, so clients wait for it. After any other end
+ * the unsealed stream is a gap already, and they go on without it.
+ */
+public final class Enrolment implements FrontDoor.Service {
+  /** Answers whether the life has had a client of which it has yet to leave word. */
+  static final Method<Done, Boolean> UNREPORTED =
+      Method.of("postgres.unreported", Codec.DONE, Codec.json(Boolean.class));
+
+  private static final String STATE = "life";
+  private static final String DRAINED = STATE + "/drained";
+  private static final Duration BRIEFLY = Duration.ofSeconds(1);
+  private static final Duration AFTER_A_DRAIN = Duration.ofSeconds(15);
+
+  private final Env env;
+  private final Lives lives;
+  private final Lives.Life life;
+  private final FrontDoor.Service proxy;
+
+  /** The folders of the captures that began before this life. */
+  private final CompletableFuture<List<String>> earlier;
+
+  /** Completes once clients need not wait any more. */
+  private final CompletableFuture<Done> cleared = new CompletableFuture<>();
+
+  private @Nullable CompletableFuture<Done> word;
+  private boolean wasDrained;
+  private boolean retiring;
+
+  public Enrolment(
+      Env env,
+      Vault vault,
+      Node node,
+      Incarnation incarnation,
+      RpcServer control,
+      FrontDoor.Service proxy) {
+    this.env = env;
+    this.proxy = proxy;
+    lives = new Lives(vault);
+    life = new Lives.Life(incarnation.name(), node.control());
+    wasDrained = !env.disk().list(STATE).isEmpty();
+    earlier =
+        persist(
+            () -> lives.announce(life).thenCompose(_ -> new Captures(env, vault).openFolders()));
+    Futures.detach(
+        env,
+        earlier.thenAccept(
+            folders -> {
+              if (folders.isEmpty()) {
+                clear();
+              }
+            }));
+    control
+        .answer(Incarnation.METHOD, _ -> incarnation.name())
+        .answer(UNREPORTED, _ -> word != null && !Futures.succeeded(word));
+  }
+
+  @Override
+  public void admit(FrontDoor.Client client) {
+    if (word == null) {
+      word =
+          earlier.thenCompose(
+              folders ->
+                  Futures.forEach(folders, 1, it -> persist(() -> lives.markLate(it, life))));
+      Futures.detach(env, word.thenRun(this::clear));
+      if (!wasDrained) {
+        env.schedule(BRIEFLY, this::clear);
+      }
+    }
+    // One capture records at a time.
+    if (proxy.isRecording()) {
+      clear();
+    }
+    if (cleared.isDone()) {
+      proxy.admit(client);
+    } else {
+      new Waiting(client).start();
+    }
+  }
+
+  @Override
+  public CompletableFuture<Done> cancel(Startup.Cancel request) {
+    return proxy.cancel(request);
+  }
+
+  @Override
+  public CompletableFuture<Done> retire() {
+    retiring = true;
+    env.disk().open(DRAINED).close();
+    return (word == null ? Futures.done() : word)
+        .thenCompose(_ -> Refusals.orElse(proxy.retire(), Done.DONE))
+        .thenCompose(_ -> endLives().applyToEither(Futures.sleep(env, BRIEFLY), done -> done));
+  }
+
+  @Override
+  public boolean isRecording() {
+    return proxy.isRecording();
+  }
+
+  /** It only spares a start the question whether they still run. */
+  private CompletableFuture<Done> endLives() {
+    String gateway = Incarnation.gatewayOf(life.name());
+    return lives
+        .current()
+        .thenCompose(
+            all ->
+                Futures.forEach(
+                    all.stream()
+                        .filter(it -> Incarnation.gatewayOf(it.name()).equals(gateway))
+                        .toList(),
+                    4,
+                    lives::end))
+        .exceptionally(_ -> Done.DONE);
+  }
+
+  private void clear() {
+    if (wasDrained && !retiring) {
+      wasDrained = false;
+      env.disk().delete(DRAINED);
+    }
+    cleared.complete(Done.DONE);
+  }
+
+  /** No failure of the recorders may stop a gateway. */
+  private <T> CompletableFuture<T> persist(Supplier<CompletableFuture<T>> work) {
+    var result = new CompletableFuture<T>();
+    Futures.detach(
+        env,
+        Futures.repeat(
+            () ->
+                work.get()
+                    .thenApply(value -> !result.complete(value))
+                    .exceptionallyCompose(_ -> Futures.sleep(env, BRIEFLY).thenApply(_ -> true))));
+    return result;
+  }
+
+  /** A client until the gateway is cleared to serve it. */
+  private final class Waiting implements Wire.Handler {
+    private final FrontDoor.Client client;
+    private boolean over;
+
+    Waiting(FrontDoor.Client client) {
+      this.client = client;
+    }
+
+    void start() {
+      client.wire().handTo(this);
+      client.wire().pause();
+      env.schedule(AFTER_A_DRAIN, () -> end(this::turnAway));
+      Futures.detach(env, cleared.thenRun(() -> end(() -> proxy.admit(client))));
+    }
+
+    private void turnAway() {
+      String why = "this gateway was drained, and serves again once it reaches two recorders";
+      client.wire().send(Backend.Report.fatal("57P03", why));
+      client.wire().close();
+      client.ended().run();
+    }
+
+    private void end(Runnable how) {
+      if (!over) {
+        over = true;
+        how.run();
+      }
+    }
+
+    @Override
+    public void message(Frame frame) {}
+
+    @Override
+    public void violated(String why) {}
+
+    @Override
+    public void closed() {
+      end(client.ended());
+    }
+  }
+}

@@ -1,0 +1,199 @@
+package reprise.run;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Codec;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+import reprise.vault.Refusals;
+import reprise.vault.Vault;
+
+/**
+ * A command's hold, on the recorders, on the test database, a capture or a run. It writes what it
+ * wants before it looks for rivals, so of two that race at least one sees the other. It beats once
+ * a second, and a rival deletes the reservation of a command that has stopped beating.
+ */
+public final class Reservation {
+  public static final String TEST_DATABASE = "the test database";
+
+  private static final String ROOT = "reservation/";
+  private static final String WANTS = "wants";
+  private static final String GRANTED = "granted";
+  private static final String FREED = "freed/";
+  private static final String BEATS = "beat/";
+  private static final Duration BEAT = Duration.ofSeconds(1);
+  private static final Duration POLL = Duration.ofMillis(250);
+  private static final Duration TO_RELEASE = Duration.ofSeconds(3);
+  private static final int QUIET_POLLS = 32;
+
+  /** The first beat that a rival is seen to add may be the last of a command that was killed. */
+  private static final int BEATS_OF_THE_LIVING = 2;
+
+  private static final Codec<Wants> CODEC = Codec.json(Wants.class);
+
+  /**
+   * @param holder names the command to a user who is refused
+   * @param run that of a replay. Commands of one run are no rivals, since its terms fence them.
+   */
+  public record Wants(String holder, @Nullable String run, List<String> things) {
+    /** Those that use the test database only read their capture, and may share it. */
+    boolean shares() {
+      return things.contains(TEST_DATABASE);
+    }
+
+    public static Wants ofReplay(String run, String capture) {
+      return new Wants(
+          "run " + run,
+          run,
+          List.of(TEST_DATABASE, Reservation.capture(capture), Reservation.run(run)));
+    }
+  }
+
+  private final Env env;
+  private final Vault vault;
+  private final Wants wants;
+  private final String folder;
+  private long beats;
+  private boolean over;
+
+  private Reservation(Env env, Vault vault, Wants wants) {
+    this.env = env;
+    this.vault = vault;
+    this.wants = wants;
+    folder = ROOT + HexFormat.of().toHexDigits(env.random().nextLong());
+  }
+
+  public static String capture(String name) {
+    return "capture " + name;
+  }
+
+  public static String run(String name) {
+    return "run " + name;
+  }
+
+  /** Holds the things while the work runs. Refused if another command holds any of them. */
+  public static <T> CompletableFuture<T> during(
+      Env env, Vault vault, Wants wants, Function<Reservation, CompletableFuture<T>> work) {
+    var own = new Reservation(env, vault, wants);
+    return vault
+        .put(own.folder, WANTS, CODEC.encode(wants))
+        .thenCompose(
+            _ -> {
+              CompletableFuture<T> result = own.take().thenCompose(_ -> work.apply(own));
+              return result
+                  .handle((_, _) -> own.release())
+                  .thenCompose(it -> it)
+                  .thenCompose(_ -> result);
+            });
+  }
+
+  /** Fails if a rival took this command for dead. */
+  public CompletableFuture<Done> requireHeld() {
+    return Refusals.recover(
+        vault.put(folder, GRANTED, new byte[0]),
+        _ -> {
+          throw Failure.refused("this command stood still, and another took its place meanwhile");
+        });
+  }
+
+  /** Lets go of one thing early. If that fails, the thing is only held for longer. */
+  public CompletableFuture<Done> free(String thing) {
+    return vault.put(folder, FREED + thing, new byte[0]).exceptionally(_ -> Done.DONE);
+  }
+
+  private CompletableFuture<Done> take() {
+    keepBeating();
+    return vault
+        .folders(ROOT)
+        .thenCompose(
+            all ->
+                Futures.all(all.stream().filter(it -> !it.equals(folder)).map(this::meet).toList()))
+        .thenCompose(_ -> requireHeld());
+  }
+
+  /** One whose wants are not confirmed yet has still to look for rivals. */
+  private CompletableFuture<Done> meet(String other) {
+    return Refusals.orElse(vault.get(other, WANTS), Optional.empty())
+        .thenCompose(
+            blob -> {
+              if (blob.isEmpty()) {
+                return Futures.done();
+              }
+              var rival = new Rival(other, CODEC.decode(blob.get()));
+              CompletableFuture<Done> gone = Futures.repeat(rival::isInTheWay);
+              return wants.run != null && wants.run.equals(rival.its.run) ? Futures.done() : gone;
+            });
+  }
+
+  private void keepBeating() {
+    env.schedule(
+        BEAT,
+        () -> {
+          if (!over) {
+            vault.put(folder, BEATS + beats++, new byte[0]).whenComplete((_, _) -> keepBeating());
+          }
+        });
+  }
+
+  /** One that stays behind only costs its next rival a wait. */
+  private CompletableFuture<Done> release() {
+    over = true;
+    return vault
+        .delete(folder)
+        .exceptionally(_ -> Done.DONE)
+        .applyToEither(Futures.sleep(env, TO_RELEASE), done -> done);
+  }
+
+  /** Another command's reservation, while it is watched. */
+  private final class Rival {
+    final Wants its;
+    private final String path;
+    private long firstCount = -1;
+    private long lastCount;
+    private int quietPolls;
+
+    Rival(String path, Wants its) {
+      this.path = path;
+      this.its = its;
+    }
+
+    CompletableFuture<Boolean> isInTheWay() {
+      return vault.keys(path, "").thenCompose(this::judge);
+    }
+
+    private CompletableFuture<Boolean> judge(List<String> keys) {
+      Optional<String> contested =
+          wants.things.stream()
+              .filter(thing -> its.things.contains(thing) && !keys.contains(FREED + thing))
+              .filter(thing -> thing.equals(TEST_DATABASE) || !wants.shares() || !its.shares())
+              .findFirst();
+      if (over || keys.isEmpty() || contested.isEmpty()) {
+        return completedFuture(false);
+      }
+      long count = keys.stream().filter(key -> key.startsWith(BEATS)).count();
+      firstCount = firstCount < 0 ? count : firstCount;
+      quietPolls = count > lastCount ? 0 : quietPolls + 1;
+      lastCount = Math.max(lastCount, count);
+      // Of two that wait for each other, the one whose folder sorts first goes on.
+      if (count - firstCount >= BEATS_OF_THE_LIVING
+          && (keys.contains(GRANTED) || path.compareTo(folder) < 0)) {
+        throw Failure.refused(
+            "%s is using %s; wait for it%s"
+                .formatted(
+                    its.holder, contested.get(), its.run == null ? "" : ", or stop it first"));
+      }
+      return quietPolls > QUIET_POLLS
+          ? vault.delete(path).thenApply(_ -> false)
+          : Futures.sleep(env, POLL).thenApply(_ -> true);
+    }
+  }
+}
