@@ -11,3 +11,13 @@ Found by independent model-run tests of the operator's tools.
 The mark is not the server's identity, which changes with a restart. The first check used a blocking connection, which would not have waited for a server that is away.
 
 Cost: a login to production for each restore and replay, or 5 s if it is silent. A replay still needs no production.
+
+## The wrong database
+
+Found by another such test.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| With the newest restore kept for good, `--no-restore` ran on an older one, without the change. | The newest that still had its comment counted. | A restore marks the one that it replaces. | `operator/kept-restore-is-not-the-one-replayed` |
+| `clean` dropped the test database. | The control's URL led to the test server, and all of the control's are dropped. | It spares that database by name. | `operator/clean-drops-the-current-test-database` |
+| Some slices ran on the former version. | Further test servers were never compared with the first. | One with another version or other settings is refused. | `operator/slices-run-on-the-former-test-server` |

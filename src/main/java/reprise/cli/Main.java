@@ -49,6 +49,7 @@ public final class Main {
   boolean version;
 
   public static void main(String[] arguments) {
+    SafeText.guardStandardError();
     Logging.forCommand();
     // Left to itself the JVM would exit with 1, which means that regressions were found.
     Thread.currentThread()
@@ -114,7 +115,7 @@ public final class Main {
     int exitCode = Output.print(Output.replyTo(failure), wantsJson(arguments));
     CommandLine command = error.getCommandLine();
     if (!command.getSubcommands().isEmpty() && !(error instanceof UnmatchedArgumentException)) {
-      command.usage(System.err);
+      command.usage(SafeText.RAW_ERROR);
     } else if (!UnmatchedArgumentException.printSuggestions(error, System.err)) {
       System.err.println("See `" + command.getCommandSpec().qualifiedName() + " --help`.");
     }

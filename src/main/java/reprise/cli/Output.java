@@ -17,11 +17,13 @@ import org.slf4j.LoggerFactory;
 import reprise.cli.BaseCommand.Reply;
 import reprise.model.Failure;
 import reprise.model.Json;
+import reprise.model.Sensitive;
 
 /** Standard output, and the form that results and errors take. */
 final class Output {
   static final PrintWriter OUT =
-      new PrintWriter(new BufferedWriter(new OutputStreamWriter(new Stdout(), UTF_8), 1 << 16));
+      new PrintWriter(
+          SafeText.to(new BufferedWriter(new OutputStreamWriter(new Stdout(), UTF_8), 1 << 16)));
 
   /** What a shell reports for a program whose reader has left, as after {@code | head}. */
   private static final int BROKEN_PIPE = 141;
@@ -52,7 +54,7 @@ final class Output {
 
   static Reply replyTo(Throwable error) {
     Failure failure = asFailure(error);
-    String message = Failure.describe(failure);
+    String message = Sensitive.hidden(Failure.describe(failure));
     int exitCode = failure.kind.exitCode;
     return new Reply(exitCode, new Problem(message, failure.kind, exitCode), "reprise: " + message);
   }

@@ -44,7 +44,7 @@ final class ProgressMeter implements Progress, AutoCloseable {
   }
 
   static ProgressMeter onStandardError() {
-    return new ProgressMeter(System.err, standardErrorIsTerminal(), System::nanoTime);
+    return new ProgressMeter(SafeText.RAW_ERROR, standardErrorIsTerminal(), System::nanoTime);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package reprise.cli;
 
 import org.jspecify.annotations.Nullable;
+import reprise.model.Sensitive;
 import reprise.report.Report;
 import reprise.report.Reports;
 import reprise.run.Counts;
@@ -35,7 +36,7 @@ record ReplaySummary(
     return new ReplaySummary(
         run,
         result.verdict(),
-        result.reason(),
+        Sensitive.shownIf(Output.isTerminal(), result.reason()),
         written.content().stretch(),
         written.content().slices(),
         counts.requests(),

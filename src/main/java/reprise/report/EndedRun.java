@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.stream.Stream;
 import reprise.capture.CaptureSource.Caveat;
+import reprise.model.Sensitive;
 import reprise.report.Comparison.Measure;
 import reprise.run.Counts;
 import reprise.run.RunInfo;
@@ -24,7 +25,8 @@ record EndedRun(RunInfo info, RunResult result, Timings timings, long criticalPa
         info.run(),
         info.capture(),
         result.verdict(),
-        result.reason(),
+        Sensitive.shownIf(decoder.values(), result.reason()),
+        Sensitive.hidden(result.reason()),
         info.slice(),
         info.slices(),
         info.started(),

@@ -62,7 +62,8 @@ final class JunitXml {
     var cases = new ArrayList<Case>();
     String verdict = report.verdict() == Verdict.CONSISTENT ? "" : wrong;
     cases.add(
-        new Case("run", "verdict", verdict, report.headline(), TerminalText.of(report, false)));
+        new Case(
+            "run", "verdict", verdict, report.headline(false), TerminalText.of(report, false)));
     String finalState =
         switch (report.finalState()) {
           case EQUAL -> "";

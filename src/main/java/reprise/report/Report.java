@@ -1,5 +1,6 @@
 package reprise.report;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -30,6 +31,7 @@ public record Report(
     String capture,
     Verdict verdict,
     String reason,
+    @JsonIgnore String reasonWithoutValues,
     @Nullable Slice stretch,
     int slices,
     Instant started,
@@ -90,6 +92,11 @@ public record Report(
 
   /** The verdict's grounds, in a sentence. */
   public String headline() {
+    return headline(true);
+  }
+
+  /** Without {@code withValues}, it leaves out those that the report holds. */
+  String headline(boolean withValues) {
     String grounds =
         switch (verdict) {
           case CONSISTENT ->
@@ -101,7 +108,11 @@ public record Report(
           case REGRESSIONS -> regressions();
           case REFUSED, INCONCLUSIVE -> "";
         };
-    return Stream.of(stretchNote(), grounds, slicesNote(), Words.visible(reason))
+    return Stream.of(
+            stretchNote(),
+            grounds,
+            slicesNote(),
+            Words.visible(withValues ? reason : reasonWithoutValues))
         .filter(part -> !part.isEmpty())
         .collect(Collectors.joining(" "));
   }

@@ -20,7 +20,7 @@ public final class TerminalText {
   /** Without {@code values}, it leaves out those that the report holds. */
   public static String of(Report report, boolean values) {
     var out = new StringBuilder();
-    line(out, "%s: %s", report.verdict(), report.headline());
+    line(out, "%s: %s", report.verdict(), report.headline(values));
     line(
         out,
         "Run %s replayed %,d of %,d requests in %.1f s: %,d matched, %,d mismatched, %,d"
@@ -64,7 +64,7 @@ public final class TerminalText {
     }
     if (report.undecidableStatements().size() > SHOWN_MISMATCHES) {
       // The first line has left the screen.
-      line(out, "%n%s: %s", report.verdict(), report.headline());
+      line(out, "%n%s: %s", report.verdict(), report.headline(values));
     }
     return out.toString();
   }

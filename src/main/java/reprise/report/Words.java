@@ -78,7 +78,8 @@ public final class Words {
         + "…";
   }
 
-  private static boolean isHidden(int point) {
+  /** Whether a terminal would act on the character, or not show it. */
+  public static boolean isHidden(int point) {
     return switch (Character.getType(point)) {
       case Character.CONTROL,
           Character.FORMAT,

@@ -213,7 +213,7 @@ class RowChangesIT {
               Rig.execute(direct, "UPDATE rate SET note = 'seen' WHERE id = 1");
             });
     JsonNode run = rig.replayAfter(capture, price(3)).expect(1).json();
-    assertThat(run.get("reason").asString())
+    assertThat(reportedReason(run))
         .contains("public.rate (id = 1) had cents = 15 for production's 10");
   }
 
@@ -405,13 +405,19 @@ class RowChangesIT {
         .contains("price(5)");
     assertThat(statementBehind(run, "rate (id = 2) is still there")).contains("DELETE");
     assertThat(statementBehind(run, "ledger (cents = 20) is missing")).contains("INSERT");
-    assertThat(run.get("reason").asString())
+    assertThat(reportedReason(run))
         .contains("ledger (cents = 30) was written only in the replay")
         .doesNotContain("id = 5", "cents = 7");
   }
 
+  /** Only the report has the values. */
+  private static String reportedReason(JsonNode run) {
+    assertThat(run.get("reason").asString()).doesNotContainPattern("cents = \\d");
+    return rig.cluster.json("report", run.get("run").asString()).get("reason").asString();
+  }
+
   private static String statementBehind(JsonNode run, String difference) {
-    String reason = run.get("reason").asString();
+    String reason = reportedReason(run);
     Matcher named =
         Pattern.compile(Pattern.quote(difference) + ", last written by request (\\d+)")
             .matcher(reason);

@@ -3,6 +3,7 @@ package reprise.postgres.base;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -95,10 +96,11 @@ public final class Digests {
   /**
    * Locks a table, and has the session load its indexes and partition keys under a path that finds
    * the bare names in their SQL functions. Any query of the table would fail on those otherwise.
+   * The planner is kept from its checks, whose constant calls it would run.
    */
   public static void open(Database database, String from) {
     database.execute(
-        "SELECT set_config('search_path', coalesce(%s, ''), false); SELECT FROM %s r LIMIT 0; SET search_path = pg_catalog"
+        "SET constraint_exclusion = off; SELECT set_config('search_path', coalesce(%s, ''), false); SELECT FROM %s r LIMIT 0; SET search_path = pg_catalog"
             .formatted(SearchPaths.EVERY_SCHEMA, from));
   }
 
@@ -138,11 +140,15 @@ public final class Digests {
   }
 
   /** Materialized views, sequences, large objects, and the users' rows in extensions' tables. */
-  public static SortedMap<String, Digest> ofOthers(Database database) {
+  public static SortedMap<String, Digest> ofOthers(Database database, Set<Long> unreadable) {
     SortedMap<String, Digest> digests = ofSequences(database);
     for (Source source : otherSources(database)) {
-      open(database, source.from);
-      digests.put(source.name, digest(database, source.from, ROW));
+      if (unreadable.contains(source.oid)) {
+        digests.put(source.name, UNKNOWN);
+      } else {
+        open(database, source.from);
+        digests.put(source.name, digest(database, source.from, ROW));
+      }
     }
     return digests;
   }

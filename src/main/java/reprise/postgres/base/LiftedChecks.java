@@ -16,7 +16,7 @@ public final class LiftedChecks {
       """
       SELECT format('ALTER %s %s', kind, target), quote_ident(conname), pg_get_constraintdef(k.oid),
         format('COMMENT ON CONSTRAINT %I ON %s %s IS %L', conname, nullif(kind, 'TABLE'), target,
-          obj_description(k.oid, 'pg_constraint')), target
+          obj_description(k.oid, 'pg_constraint')), target, pg_get_userbyid(owner)
       FROM pg_constraint k, LATERAL (
           SELECT 'TABLE', conrelid::regclass::text, relowner FROM pg_class WHERE oid = conrelid
           UNION ALL
@@ -33,7 +33,7 @@ public final class LiftedChecks {
       """;
 
   private record Check(
-      String alter, String name, String definition, String comment, String target) {}
+      String alter, String name, String definition, String comment, String target, String owner) {}
 
   private final Database database;
   private final List<Check> lifted = new ArrayList<>();
@@ -44,7 +44,8 @@ public final class LiftedChecks {
     for (int before = -1; before < lifted.size(); ) {
       before = lifted.size();
       for (List<String> row : database.rows(query)) {
-        var check = new Check(row.get(0), row.get(1), row.get(2), row.get(3), row.get(4));
+        var check =
+            new Check(row.get(0), row.get(1), row.get(2), row.get(3), row.get(4), row.get(5));
         if (definitions.test(check.definition)) {
           database.execute(check.alter + " DROP CONSTRAINT " + check.name);
           lifted.add(check);
@@ -92,7 +93,8 @@ public final class LiftedChecks {
   void validate() {
     for (Check check : lifted) {
       try {
-        database.execute(check.alter + " VALIDATE CONSTRAINT " + check.name);
+        OwnersRights.execute(
+            database, check.owner, check.alter + " VALIDATE CONSTRAINT " + check.name);
       } catch (Failure mayQuoteARow) {
         LOG.warn("the check {} on {} applies to new rows only", check.name, check.target);
       }

@@ -19,12 +19,13 @@ final class Passwords {
   private static final String OPTIONS =
       """
       SELECT quote_ident(option_name) || ' ' || quote_literal(option_value) AS text,
-        CASE WHEN option_name ~* '(password|passwd|pwd|passphrase|secret|token|key)$' THEN 'secret' ELSE 'option' END AS kind
+        CASE WHEN option_name ~* '%s' THEN 'secret' ELSE 'option' END AS kind
       FROM (SELECT umoptions FROM pg_user_mappings UNION SELECT srvoptions FROM pg_foreign_server
             UNION SELECT fdwoptions FROM pg_foreign_data_wrapper UNION SELECT ftoptions FROM pg_foreign_table
             UNION SELECT attfdwoptions FROM pg_attribute WHERE attfdwoptions IS NOT NULL) AS lists,
         pg_options_to_table(umoptions)
-      """;
+      """
+          .formatted(Credentials.SECRET_OPTION);
   private static final String CODE =
       """
       SELECT CASE WHEN prosrc <> '' THEN prosrc

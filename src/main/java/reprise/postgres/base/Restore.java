@@ -99,7 +99,8 @@ public final class Restore {
           "CREATE TABLE reprise.production AS SELECT %s::text AS database"
               .formatted(Database.literal(listing.database())));
       var paths = new SearchPaths(database, shell, production);
-      define(database, entries, remotes, paths);
+      var owners = new OwnersRights(database);
+      define(database, entries, () -> prepareCode(remotes, paths, owners));
       if (!remotes.neededByRows().isEmpty()) {
         throw Failure.refused(needsTrust(remotes));
       }
@@ -107,6 +108,7 @@ public final class Restore {
       load(database, entries);
       leftOut.addAll(remotes.dropIndexes());
       leftOut.addAll(remotes.unforeseen(doubtsImmutableCode));
+      owners.takeBack();
       paths.lendToAll();
       checks.putBack(definition -> definition);
       checks.validate();
@@ -116,6 +118,7 @@ public final class Restore {
       restore(only(entries, EVENT_TRIGGER), List.of(), _ -> false);
       applySettings(name -> !name.contains("."));
       requireDecidingSettings();
+      rights().applyTo(server, url.database());
       return leftOut;
     } catch (RuntimeException failure) {
       drop();
@@ -132,7 +135,9 @@ public final class Restore {
           only(entries, "TABLE ATTACH").size() > MOST_REHEARSED_PARTITIONS
               && entries.removeIf(it -> it.is("(TABLE|INDEX) ATTACH"));
       var remotes = new Remotes(database, Set.of());
-      define(database, entries, remotes, new SearchPaths(database, shell, production));
+      var paths = new SearchPaths(database, shell, production);
+      var owners = new OwnersRights(database);
+      define(database, entries, () -> prepareCode(remotes, paths, owners));
       build(
           buildIndexes(database, entries),
           List.of("--section=post-data"),
@@ -147,7 +152,7 @@ public final class Restore {
 
   private void create() {
     server.execute(
-        "CREATE DATABASE %s TEMPLATE template0 %s"
+        "CREATE DATABASE %s TEMPLATE template0 ALLOW_CONNECTIONS false %s"
             .formatted(Database.quote(url.database()), shell.options()));
     comment(server, url.database(), UNFINISHED + server.text("SELECT pg_backend_pid()"));
   }
@@ -177,26 +182,37 @@ public final class Restore {
 
   /** The database's code may read the application's own settings while it is restored. */
   private Database open() {
-    if (shell.rights() != null) {
-      shell.rights().applyTo(server, url.database());
-    }
+    rights().applyClosed(server, url.database());
     applySettings(name -> name.contains("."));
     var database = new Database(url);
     database.execute("SET default_transaction_read_only = off");
     return database;
   }
 
-  /** Only a superuser can give an object to an owner who may not create any in its schema. */
-  private void define(Database database, List<Entry> entries, Remotes remotes, SearchPaths paths) {
+  private Rights rights() {
+    return Objects.requireNonNullElseGet(shell.rights(), () -> Rights.usual(url.user()));
+  }
+
+  private static void prepareCode(Remotes remotes, SearchPaths paths, OwnersRights owners) {
+    remotes.cut();
+    paths.lendForIndexes();
+    owners.lend();
+  }
+
+  /**
+   * Only a superuser can give an object to an owner who may not create any in its schema. Nobody
+   * else can connect while the schemas are open.
+   */
+  private void define(Database database, List<Entry> entries, Runnable prepareCode) {
     if (database.isSuperuser()) {
-      defineInStretches(entries, remotes, paths);
+      defineInStretches(entries, prepareCode);
       return;
     }
     restore(only(entries, "SCHEMA"), List.of(), _ -> false);
     List<String> closed = database.column(CLOSED_SCHEMAS);
     closed.forEach(schema -> database.execute("GRANT CREATE ON SCHEMA " + schema + " TO PUBLIC"));
     defineInStretches(
-        entries.stream().filter(it -> !it.is("(ACL - )?SCHEMA")).toList(), remotes, paths);
+        entries.stream().filter(it -> !it.is("(ACL - )?SCHEMA")).toList(), prepareCode);
     closed.forEach(
         schema -> database.execute("REVOKE CREATE ON SCHEMA " + schema + " FROM PUBLIC"));
     restore(only(entries, "ACL - SCHEMA"), List.of(), _ -> false);
@@ -207,7 +223,7 @@ public final class Restore {
    * a table whose definition the server plans, as it does a generated column's or a partition
    * key's.
    */
-  private void defineInStretches(List<Entry> entries, Remotes remotes, SearchPaths paths) {
+  private void defineInStretches(List<Entry> entries, Runnable prepareCode) {
     Set<Long> planned =
         production.relations().stream()
             .filter(
@@ -223,8 +239,7 @@ public final class Restore {
               && entries.get(to).is("TABLE(?! DATA)")
               && planned.contains(entries.get(to).oid()))) {
         restore(entries.subList(from, to), List.of("--section=pre-data"), _ -> false);
-        remotes.cut();
-        paths.lendForIndexes();
+        prepareCode.run();
         from = to;
         hasNewCode = false;
       } else {

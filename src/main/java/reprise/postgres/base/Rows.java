@@ -21,7 +21,7 @@ public final class Rows {
    */
   private static final String LOADING =
       "SET default_transaction_read_only = off; SET synchronous_commit = off; SET lock_timeout = 0;"
-          + " SET xmloption = content; SET array_nulls = on; SET %s = on"
+          + " SET search_path = pg_catalog; SET xmloption = content; SET array_nulls = on; SET %s = on"
               .formatted(Remotes.BUILDING);
 
   private Rows() {}

@@ -75,7 +75,7 @@ public final class SearchPaths {
             });
   }
 
-  private static String alter(List<String> functions, String action) {
+  static String alter(List<String> functions, String action) {
     return functions.stream()
         .map(function -> "ALTER FUNCTION " + function + " " + action)
         .collect(Collectors.joining("; "));

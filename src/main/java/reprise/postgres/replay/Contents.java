@@ -2,6 +2,7 @@ package reprise.postgres.replay;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -12,6 +13,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import reprise.model.TableDigests;
 import reprise.postgres.base.Digests;
 import reprise.postgres.base.Piece;
+import reprise.postgres.base.PlannedCode;
 import reprise.postgres.server.Crew;
 import reprise.postgres.server.Database;
 
@@ -33,10 +35,19 @@ final class Contents {
     Digests.tableSources(database).forEach(it -> sources.put(spelling.of(it.name()), it));
     layout.behindViews().forEach(name -> sources.put(name, new Digests.Source(name, name, 0)));
     sources.keySet().removeIf(name -> added.contains(name) && !expected.tables().containsKey(name));
+    // Production's stop did not read these either.
+    Set<Long> unread = new HashSet<>(PlannedCode.tablesOf(database).keySet());
+    sources.forEach(
+        (name, source) -> {
+          if (!Digests.UNKNOWN.equals(expected.tables().get(name))) {
+            unread.remove(source.oid());
+          }
+        });
     var names = new HashMap<Digests.Source, String>();
     sources.forEach(
         (name, source) -> {
-          boolean comparable = added.containsAll(layout.addedColumns(name));
+          boolean comparable =
+              added.containsAll(layout.addedColumns(name)) && !unread.contains(source.oid());
           found.put(name, comparable ? Digests.EMPTY : Digests.UNKNOWN);
           if (comparable) {
             names.put(source, name);
@@ -51,7 +62,7 @@ final class Contents {
                   Digests.ofColumns(session, piece.from(), layout.counterparts(name));
               found.merge(name, digest, Digests::sum);
             });
-    Digests.ofOthers(database)
+    Digests.ofOthers(database, unread)
         .forEach(
             (name, digest) -> {
               if (expected.tables().containsKey(spelling.of(name))) {

@@ -82,14 +82,31 @@ public final class ControlServer {
       wanted.keySet().removeIf(HARMLESS.asMatchPredicate());
       Map<String, String> found = read(control, FIXED_SETTINGS);
       found.putAll(ServerSettings.of(control.url()));
-      requireSame(wanted, found);
+      requireSame("production", wanted, found);
     }
+  }
+
+  /** A sliced run gives one verdict, so each further test server must be set up like the first. */
+  static void requireLike(ServerUrl firstUrl, Database further) {
+    try (Database first = Database.ifAnswering(firstUrl, _ -> {}).orElse(null)) {
+      if (first != null) {
+        requireSame("the first test server, " + firstUrl + ",", setUpOf(first), setUpOf(further));
+      }
+    }
+  }
+
+  private static Map<String, String> setUpOf(Database server) {
+    Map<String, String> values = read(server, FIXED_SETTINGS);
+    values.putAll(ServerSettings.of(server.url()));
+    values.keySet().removeIf(HARMLESS.asMatchPredicate());
+    values.put("its version", name(version(server)));
+    return values;
   }
 
   /** Refused unless its restored database has production's extensions and collations. */
   static void requireLibrariesOf(ServerUrl productionUrl, Database restored) {
     try (var production = new Database(productionUrl)) {
-      requireSame(read(production, LIBRARIES), read(restored, LIBRARIES));
+      requireSame("production", read(production, LIBRARIES), read(restored, LIBRARIES));
     }
   }
 
@@ -100,14 +117,15 @@ public final class ControlServer {
   }
 
   /** Names only, since a value may be a secret. Some are hidden from all but superusers. */
-  private static void requireSame(Map<String, String> wanted, Map<String, String> found) {
+  private static void requireSame(
+      String model, Map<String, String> wanted, Map<String, String> found) {
     List<String> differing =
         wanted.keySet().stream()
             .filter(name -> found.containsKey(name) && !found.get(name).equals(wanted.get(name)))
             .limit(MAX_NAMED)
             .toList();
     if (!differing.isEmpty()) {
-      throw Failure.refused("it differs from production in " + String.join(", ", differing));
+      throw Failure.refused("it differs from " + model + " in " + String.join(", ", differing));
     }
   }
 

@@ -2,6 +2,7 @@ package reprise.postgres.replay;
 
 import java.util.List;
 import java.util.Optional;
+import reprise.model.Sensitive;
 import reprise.postgres.server.Database;
 
 /** What a run's verdict says of the statements that were mended. */
@@ -37,7 +38,7 @@ record MendFindings(Database database) {
         .map(
             it ->
                 "the writes of %s of the mended statements could not be compared, such as request %s's: %s"
-                    .formatted(it.toArray()));
+                    .formatted(it.get(0), it.get(1), Sensitive.of(it.get(2))));
   }
 
   /** Those whose rows chance picked, in words. */

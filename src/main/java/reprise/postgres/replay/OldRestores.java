@@ -29,13 +29,28 @@ public final class OldRestores {
   public static Swept clean(Cluster cluster) {
     var old = new OldRestores();
     var restored = new Restored(cluster);
+    // The control's URL may lead to the test server.
+    var current = new ArrayList<String>();
     if (cluster.postgresUrls().containsKey(Node.Side.TEST)) {
-      old.clean(ServerUrl.of(cluster, Node.Side.TEST), restored::older);
+      old.clean(
+          ServerUrl.of(cluster, Node.Side.TEST),
+          server -> {
+            restored.newest(server).ifPresent(current::add);
+            return restored.older(server);
+          });
       for (Cluster other : cluster.testDatabases().stream().skip(1).toList()) {
         old.clean(ServerUrl.of(other, Node.Side.TEST), new Restored(other)::all);
       }
     }
-    ControlServer.urlOf(cluster).ifPresent(url -> old.clean(url, restored::all));
+    ControlServer.urlOf(cluster)
+        .ifPresent(
+            url ->
+                old.clean(
+                    url,
+                    server ->
+                        restored.all(server).stream()
+                            .filter(it -> !current.contains(it))
+                            .toList()));
     return old.swept;
   }
 

@@ -6,9 +6,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import reprise.model.Done;
+import reprise.model.Sensitive;
 import reprise.model.Statement;
 import reprise.plan.format.Step;
+import reprise.postgres.text.Tokens;
 import reprise.runtime.Futures;
+import reprise.sqltext.Token;
 
 /**
  * Checks the statements that one session prepared without running them. That is no request, so a
@@ -63,15 +66,33 @@ final class Preparations {
   CompletableFuture<Done> report() {
     CompletableFuture<Done> saved = Futures.done();
     for (var entry : differences.entrySet()) {
-      String text = entry.getKey().strip().replaceAll("\\s+", " ");
+      String text = marked(entry.getKey());
       String remark =
-          "a client prepared `%s` and did not run it, and %s"
-              .formatted(
-                  text.length() > SHOWN_CHARS ? text.substring(0, SHOWN_CHARS) + "..." : text,
-                  entry.getValue());
+          "a client prepared `%s` and did not run it, and %s".formatted(text, entry.getValue());
       saved = saved.thenCompose(_ -> attempt.remark(remark));
     }
     return saved;
+  }
+
+  /** The start of a statement on one line, without comments, and with its literals marked. */
+  private static String marked(String statement) {
+    var out = new StringBuilder();
+    int end = 0;
+    for (Token token : Tokens.of(statement).list()) {
+      int room = SHOWN_CHARS - out.length();
+      if (room <= 0) {
+        return out + "...";
+      }
+      String text = token.text().substring(0, Math.min(token.text().length(), room));
+      boolean isSyntax =
+          token.isName()
+              || token.kind() == Token.Kind.SYMBOL
+              || token.kind() == Token.Kind.PARAMETER;
+      out.append(end > 0 && end < token.start() ? " " : "");
+      out.append(isSyntax ? text : Sensitive.of(text));
+      end = token.end();
+    }
+    return out.toString();
   }
 
   private Optional<String> contrast(Statement statement, Directions directions, Answer answer) {
@@ -84,7 +105,9 @@ final class Preparations {
         state.equals(LOCK_TIMED_OUT) || (NOT_FOUND.contains(state) && !mayHaveLost(statement));
     return excused
         ? Optional.empty()
-        : Optional.of("that now fails with %s: %s".formatted(state, error.get('M')));
+        : Optional.of(
+            "that now fails with %s: %s"
+                .formatted(state, Sensitive.of(error.getOrDefault('M', ""))));
   }
 
   private boolean mayHaveLost(Statement statement) {

@@ -19,6 +19,10 @@ import reprise.runtime.Cluster;
 public final class Restored {
   private static final int MAX_NAME_CHARS = 30;
   private static final String SPENT = " for one replay";
+
+  /** Keeps an older one from becoming the test database when the newest is dropped or kept. */
+  private static final String REPLACED = "(replaced) ";
+
   private static final DateTimeFormatter TIME =
       DateTimeFormatter.ofPattern("yyyyMMdd_HHmmss_SSS").withZone(ZoneOffset.UTC);
 
@@ -32,27 +36,28 @@ public final class Restored {
     mark = "Restored by Reprise cluster " + number + cluster.id() + " from capture ";
   }
 
-  /** The test database, if there has been a restore. */
+  /** The test database, unless there has been no restore, or the last one is gone. */
   public Optional<String> newest(Database server) {
-    return all(server).stream().findFirst();
+    List<String> replaced = commented(server, mark + REPLACED, "");
+    return all(server).stream().findFirst().filter(name -> !replaced.contains(name));
   }
 
   /** The newest comes first. */
   List<String> all(Database server) {
-    return withEnding(server, "");
+    return commented(server, mark, "");
   }
 
   /** All but the test database. */
   List<String> older(Database server) {
-    return all(server).stream().skip(1).toList();
+    return all(server).stream().skip(newest(server).isPresent() ? 1 : 0).toList();
   }
 
   /** The older ones that a replay restored for itself. */
   List<String> spent(Database server) {
-    return older(server).stream().filter(withEnding(server, SPENT)::contains).toList();
+    return older(server).stream().filter(commented(server, mark, SPENT)::contains).toList();
   }
 
-  private List<String> withEnding(Database server, String ending) {
+  private List<String> commented(Database server, String start, String ending) {
     return server.column(
         """
         SELECT datname FROM pg_database, shobj_description(oid, 'pg_database') AS comment
@@ -60,7 +65,7 @@ public final class Restored {
           AND datname ~ '^reprise_.*_[0-9]{8}_[0-9]{6}_[0-9]{3}$'
         ORDER BY right(datname, 19) DESC
         """,
-        mark, ending);
+        start, ending);
   }
 
   /** The name ends in a time after all earlier ones, whatever the server's clock has done. */
@@ -68,7 +73,9 @@ public final class Restored {
     String plain = capture.toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9]", "_");
     long millis = server.number("SELECT (extract(epoch FROM clock_timestamp()) * 1000)::bigint");
     Optional<Instant> latest =
-        newest(server).map(name -> TIME.parse(name.substring(name.length() - 19), Instant::from));
+        all(server).stream()
+            .findFirst()
+            .map(name -> TIME.parse(name.substring(name.length() - 19), Instant::from));
     millis = Math.max(millis, latest.map(time -> time.toEpochMilli() + 1).orElse(0L));
     String prefix =
         "reprise_" + number + plain.substring(0, Math.min(plain.length(), MAX_NAME_CHARS)) + "_";
@@ -82,7 +89,15 @@ public final class Restored {
   }
 
   void markComplete(Database server, String database, String capture) {
+    Optional<String> former = newest(server);
     Restore.comment(server, database, mark + capture);
+    for (String name : former.stream().toList()) {
+      server
+          .column(
+              "SELECT shobj_description(oid, 'pg_database') FROM pg_database WHERE datname = ?",
+              name)
+          .forEach(it -> Restore.comment(server, name, it.replace(mark, mark + REPLACED)));
+    }
   }
 
   /** Lets a later restore drop it. */

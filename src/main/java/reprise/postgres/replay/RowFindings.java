@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import reprise.model.Sensitive;
 import reprise.postgres.base.Beginning;
 import reprise.postgres.base.End;
 import reprise.postgres.base.Moment;
@@ -158,7 +159,9 @@ final class RowFindings {
       String table = failure.get(0);
       untested.add(
           "production's rows could not be applied%s: %s"
-              .formatted(table.isEmpty() ? "" : " to " + table, failure.getLast()));
+              .formatted(
+                  table.isEmpty() ? "" : " to " + table,
+                  "error " + failure.get(1) + ", " + Sensitive.of(failure.getLast())));
       diverged = true;
     }
   }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.List;
 import reprise.model.Failure;
 import reprise.model.Outcome;
+import reprise.model.Sensitive;
 import reprise.pgwire.Fields;
 import reprise.postgres.base.LiftedChecks;
 import reprise.postgres.base.SearchPaths;
@@ -13,7 +14,8 @@ import reprise.postgres.server.Pipe;
 
 /**
  * The test database's functions that write production's rows. They run with their owner's rights,
- * and only for a caller who knows the capture's folder, whose name is random.
+ * and only for a caller who knows the capture's folder, whose name is random. The database's own
+ * code runs as the owner of its table.
  */
 final class RowFunctions {
   private static final String APPLY = "SELECT reprise.apply($1, $2, $3)";
@@ -34,6 +36,9 @@ final class RowFunctions {
     database.execute("BEGIN READ WRITE; SET LOCAL check_function_bodies = off");
     database.execute(Database.script(RowFunctions.class, "rows.sql"));
     database.execute(Database.script(RowFunctions.class, "mend.sql"));
+    database.execute(
+        Database.script(RowFunctions.class, "runners.sql")
+            .replace("{schemas}", SearchPaths.EVERY_SCHEMA));
     database.rows(
         "INSERT INTO reprise.rows_run VALUES (sha256(convert_to(?, 'UTF8')),"
             + " pg_current_xact_id()::xid) RETURNING true",
@@ -45,16 +50,11 @@ final class RowFunctions {
                 + " SET plpgsql.extra_warnings = none");
     Database.PRINTING.forEach(
         (name, value) -> settings.append(" SET %s = '%s'".formatted(name, value)));
-    // Operators of keys, and the functions that checks and indexes call by bare names.
-    String path =
-        database.text(
-            "SELECT concat_ws(', ', 'pg_catalog', %s, 'pg_temp')"
-                .formatted(SearchPaths.EVERY_SCHEMA));
     for (String function :
         List.of("reprise.apply", "reprise.before_mending", "reprise.mend", "reprise.note_mended")) {
       database.execute(
-          "ALTER FUNCTION %s %s SET search_path = %s; GRANT EXECUTE ON FUNCTION %1$s TO PUBLIC"
-              .formatted(function, settings, path));
+          "ALTER FUNCTION %s %s SET search_path = pg_catalog, pg_temp; GRANT EXECUTE ON FUNCTION %1$s TO PUBLIC"
+              .formatted(function, settings));
     }
     database.execute("COMMIT");
   }
@@ -71,7 +71,8 @@ final class RowFunctions {
   static void requireSuccess(Outcome outcome) {
     if (outcome.failed()) {
       throw Failure.failed(
-          "production's rows could not be applied: " + new String(outcome.sample(), UTF_8));
+          "production's rows could not be applied: "
+              + Sensitive.of(new String(outcome.sample(), UTF_8)));
     }
   }
 

@@ -21,6 +21,14 @@ final class StandIns {
       "SELECT WHERE pg_catalog.obj_description(pg_catalog.to_regnamespace('reprise'),"
           + " 'pg_namespace') IS DISTINCT FROM pg_catalog.current_setting('reprise.run')";
 
+  private static final String NOTE_IDENTITIES =
+      """
+      TRUNCATE reprise.identities;
+      INSERT INTO reprise.identities SELECT DISTINCT refobjid::regclass FROM pg_depend
+        JOIN pg_attrdef d ON classid = d.tableoid AND objid = d.oid JOIN pg_sequence ON seqrelid = refobjid
+      WHERE pg_get_expr(adbin, adrelid) ~ 'reprise[.]nextval[(].*, true[)]'
+      """;
+
   private final Database database;
   private final DatabaseName name;
 
@@ -64,6 +72,7 @@ final class StandIns {
     Fences.install(database);
     defaults.install();
     Identities.convert(database, replaced);
+    database.execute(NOTE_IDENTITIES);
     standIns.code();
     standIns.policies();
     standIns.triggers();

@@ -62,6 +62,7 @@ public final class TestServer implements TestDatabase {
   private final ServerUrl url;
   private final ServerUrl production;
   private final ServerUrl test;
+  private final ServerUrl firstTest;
   private final boolean isControl;
   private final Vault vault;
   private final Restored restored;
@@ -88,6 +89,7 @@ public final class TestServer implements TestDatabase {
     restored = new Restored(cluster);
     gateways = cluster.nodes(Node.Role.GATEWAY, Node.Side.TEST);
     test = ServerUrl.of(cluster, Node.Side.TEST);
+    firstTest = ServerUrl.of(cluster.onTestDatabase(1), Node.Side.TEST);
     production = ServerUrl.of(cluster, Node.Side.PRODUCTION);
     slicer = new ServerSlicer(this, loop, vault);
   }
@@ -377,7 +379,7 @@ public final class TestServer implements TestDatabase {
         .orElseThrow(
             () ->
                 Failure.refused(
-                    "this cluster has restored nothing on "
+                    "this cluster's last restore is gone or kept, or it has restored nothing on "
                         + server.url()
                         + ": run `reprise restore` first"));
   }
@@ -394,6 +396,9 @@ public final class TestServer implements TestDatabase {
       ControlServer.requireSettingsOf(captured, production, server);
     }
     ProductionServer.requireOther(server, production, capture.opening().database());
+    if (!isControl && !url.address().equals(firstTest.address())) {
+      ControlServer.requireLike(firstTest, server);
+    }
     Needs needs = Needs.read(loop, vault, capture.folder());
     long allowed = server.number("SELECT current_setting('max_connections')::int");
     if (allowed < needs.connections()) {

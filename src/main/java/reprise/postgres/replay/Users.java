@@ -53,7 +53,7 @@ final class Users {
     server.column("SELECT rolname FROM pg_roles").forEach(missing::remove);
     if (!missing.isEmpty()) {
       throw Failure.refused(
-          "the test server lacks the roles %s: pg_dumpall --roles-only --no-role-passwords copies them"
+          "the test server lacks the roles %s: copy them with pg_dumpall --roles-only, as in docs/postgres.md"
               .formatted(String.join(", ", missing)));
     }
     String grants =

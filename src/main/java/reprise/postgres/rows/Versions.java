@@ -8,6 +8,7 @@ import java.util.StringJoiner;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import reprise.model.Sensitive;
 
 /** The latest that the row changes so far say of some rows with unique keys. */
 public final class Versions {
@@ -87,8 +88,11 @@ public final class Versions {
   }
 
   private static String show(@Nullable String value) {
-    return value == null
-        ? "NULL"
-        : value.length() > SHOWN_CHARACTERS ? value.substring(0, SHOWN_CHARACTERS) + "…" : value;
+    return Sensitive.of(
+        value == null
+            ? "NULL"
+            : value.length() > SHOWN_CHARACTERS
+                ? value.substring(0, SHOWN_CHARACTERS) + "…"
+                : value);
   }
 }

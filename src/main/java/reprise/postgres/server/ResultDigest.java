@@ -90,7 +90,8 @@ public final class ResultDigest {
 
   /** The outcome so far. */
   public Outcome outcome(long micros) {
-    return rows.succeeded(rowCount, micros);
+    Outcome whole = rows.succeeded(rowCount, micros);
+    return new Outcome("", rowCount, whole.digest(), PasswordHashes.masked(whole.sample()), micros);
   }
 
   /** As {@link #outcome}, given one from release 0.1.0, which digested binary COPY's header too. */

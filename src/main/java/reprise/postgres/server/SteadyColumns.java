@@ -2,6 +2,7 @@ package reprise.postgres.server;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
@@ -56,7 +57,11 @@ public final class SteadyColumns implements Pipe.Listener {
       int length = rows.int32();
       int start = rows.skip(Math.max(length, 0));
       if (!doubted.contains(column)) {
-        hash = Hashes.of(hash, length < 0 ? -1 : Hashes.of(rows.array(), start, length));
+        // As a sample has it.
+        byte[] cell =
+            PasswordHashes.masked(
+                Arrays.copyOfRange(rows.array(), start, start + Math.max(length, 0)));
+        hash = Hashes.of(hash, length < 0 ? -1 : Hashes.of(cell, 0, length));
       }
     }
     return (int) hash;

@@ -15,6 +15,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.base.Digests;
+import reprise.postgres.base.PlannedCode;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.ordering.Ledger;
 import reprise.postgres.ordering.Ledger.Unseen;
@@ -302,6 +303,8 @@ final class Bypass {
         .filter(xid -> !ledger.mayBe(Unseen.SUBTRANSACTIONS, xid))
         .filter(xid -> !ledger.mayBe(Unseen.WRITES_ROWS, xid))
         .forEach(xid -> foreign.set(bit(xid)));
+    Set<Long> unreadable =
+        foreign.isEmpty() ? Set.of() : reader.read(PlannedCode::tablesOf).keySet();
     for (Digests.Source table : foreign.isEmpty() ? List.<Digests.Source>of() : tables) {
       String query =
           """
@@ -309,6 +312,11 @@ final class Bypass {
             THEN get_bit(?, r.xmin::text::bigint - %2$d) = 1 END LIMIT 1
           """
               .formatted(table.from(), ledger.base(), foreign.length() - 1);
+      if (unreadable.contains(table.oid())) {
+        doubt(
+            "a table whose rows might have shown it cannot be read without running a user's code");
+        continue;
+      }
       List<String> row = writerOfARow(table, query, foreign);
       if (!row.isEmpty()) {
         gap = "a transaction wrote to " + table.name() + unrecorded(Long.parseLong(row.getFirst()));

@@ -15,6 +15,7 @@ import reprise.model.TableDigests;
 import reprise.model.TableDigests.Digest;
 import reprise.postgres.base.Digests;
 import reprise.postgres.base.Piece;
+import reprise.postgres.base.PlannedCode;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.objects.Schema;
 import reprise.postgres.objects.Survivors;
@@ -35,7 +36,11 @@ final class TableScans {
    *
    * @param before a table that still has its digest from here is passed over
    */
-  record Writers(long fromXid, long xids, TableDigests before) {}
+  record Writers(long fromXid, long xids, TableDigests before) {
+    boolean atStart() {
+      return before.tables().isEmpty();
+    }
+  }
 
   private final WrittenRows rows;
   private final Writers writers;
@@ -117,8 +122,10 @@ final class TableScans {
 
   private void digest(
       SnapshotReader reader, List<Digests.Source> sources, Predicate<Digests.Source> dispensable) {
-    List<Piece> due = reader.read(database -> Piece.of(database, sources));
-    sources.forEach(source -> digests.put(source, Digests.EMPTY));
+    List<Digests.Source> readable = readable(reader, sources);
+    List<Piece> due = reader.read(database -> Piece.of(database, readable));
+    sources.forEach(source -> digests.put(source, Digests.UNKNOWN));
+    readable.forEach(source -> digests.put(source, Digests.EMPTY));
     reader
         .crew()
         .forEach(
@@ -139,6 +146,21 @@ final class TableScans {
                       digests.merge(piece.source(), digest, Digests::sum);
                     }));
     pieces.addAll(due);
+  }
+
+  /** Leaves out those whose reading would run a user's code. A base cannot do without them. */
+  private List<Digests.Source> readable(SnapshotReader reader, List<Digests.Source> sources) {
+    Map<Long, String> unsafe = reader.read(PlannedCode::tablesOf);
+    for (Digests.Source source : sources) {
+      if (writers.atStart() && unsafe.containsKey(source.oid())) {
+        throw Failure.refused(
+            ("the capture was not started, since reading %s would run another user's code with the"
+                    + " rights of production's URL: %s. Write the constant's value there instead,"
+                    + " or make that URL's user the function's owner")
+                .formatted(source.name(), unsafe.get(source.oid())));
+      }
+    }
+    return sources.stream().filter(it -> !unsafe.containsKey(it.oid())).toList();
   }
 
   private boolean lacksRows(Digests.Source source, Map<String, Survivors.Wanted> wanted) {

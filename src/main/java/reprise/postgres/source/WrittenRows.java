@@ -33,6 +33,9 @@ record WrittenRows(OffLoop loop, Vault vault, String folder) {
   private static final int FETCH_ROWS = 10_000;
   private static final int PART_BYTES = 2 << 20;
 
+  /** By the type's own output function. A cast to text may be a user's code. */
+  private static final String PRINTED = "concat(r.%s)";
+
   /** One table's rows. {@code whole} is false if there were too many to keep. */
   record Saved(List<String> columns, String key, int parts, boolean whole) {}
 
@@ -58,7 +61,7 @@ record WrittenRows(OffLoop loop, Vault vault, String folder) {
           WHERE (xmin::text::bigint - %d) & 4294967295 < %d LIMIT %d
           """
               .formatted(
-                  cursor, list(table.columns(), "::text"), from, fromXid, xids, MAX_ROWS - count));
+                  cursor, list(table.columns(), PRINTED), from, fromXid, xids, MAX_ROWS - count));
       List<List<String>> rows;
       do {
         rows = database.rows("FETCH " + FETCH_ROWS + " FROM " + cursor);
@@ -84,7 +87,8 @@ record WrittenRows(OffLoop loop, Vault vault, String folder) {
     }
     return parts.stream()
         .map(
-            name -> "SELECT xmin, cmin%s FROM ONLY %s r".formatted(list(table.columns(), ""), name))
+            name ->
+                "SELECT xmin, cmin%s FROM ONLY %s r".formatted(list(table.columns(), "r.%s"), name))
         .gather(Gatherers.windowFixed(Piece.MOST_RELATIONS))
         .map(some -> "(" + String.join(" UNION ALL ", some) + ")")
         .toList();
@@ -143,9 +147,9 @@ record WrittenRows(OffLoop loop, Vault vault, String folder) {
     return identity;
   }
 
-  private static String list(List<String> columns, String cast) {
+  private static String list(List<String> columns, String form) {
     return columns.stream()
-        .map(column -> ", r." + Database.quote(column) + cast)
+        .map(column -> ", " + form.replace("%s", Database.quote(column)))
         .collect(Collectors.joining());
   }
 }

@@ -163,6 +163,7 @@ BEGIN
   PERFORM reprise.require_key(key);
   INSERT INTO reprise.tries DEFAULT VALUES RETURNING xmin::text INTO savepoint;
   BEGIN
+    PERFORM reprise.open_tables(convert_from(edits, 'UTF8')::jsonb);
     SELECT jsonb_build_object('written', reprise.written(tables),
       'missing', coalesce(jsonb_agg(edit->'position') FILTER (WHERE reprise.note_old_row(edit) IS NULL), '[]'),
       'kept', jsonb_object_agg(concat(edit->'table', edit->'key'), reprise.kept(edit, edit->'key'))
@@ -228,6 +229,7 @@ BEGIN
     IF before ? 'problem' THEN
       RAISE USING MESSAGE = before->>'problem';
     END IF;
+    PERFORM reprise.open_tables(list);
     found := reprise.compare_write(list, reprise.written(tables) - (before->>'written')::bigint, before, counted);
     IF found.kind = 'PATCHED' THEN
       PERFORM reprise.turn_triggers_off(list);

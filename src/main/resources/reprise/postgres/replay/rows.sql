@@ -19,6 +19,66 @@ BEGIN
   END IF;
 END $$;
 
+-- Runs a command on a table, whose checks, indexes and generated columns may call functions by bare names.
+-- It runs as the table's owner. Where row security or a revoked right would stop that one, and the table
+-- has no user's code, it runs as the caller.
+CREATE OR REPLACE FUNCTION reprise.as_owner(relation regclass, command text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  runner name;
+  is_trusted boolean;
+  is_able boolean;
+BEGIN
+  SELECT proname, pg_has_role(relowner, current_user, 'MEMBER'),
+    proname IS NOT NULL AND NOT (relrowsecurity AND relforcerowsecurity AND NOT rolbypassrls)
+      AND has_schema_privilege(relowner, relnamespace, 'USAGE')
+      AND (SELECT bool_and(has_table_privilege(relowner, c.oid, it)) FROM unnest('{SELECT,INSERT,UPDATE,DELETE}'::text[]) AS it)
+  INTO runner, is_trusted, is_able
+  FROM pg_class c JOIN pg_roles r ON r.oid = relowner LEFT JOIN pg_proc ON proname = ('run_as_' || relowner)::name
+    AND pronamespace = 'reprise'::regnamespace AND proowner = relowner AND prosecdef
+  WHERE c.oid = relation;
+  IF is_trusted OR (NOT is_able AND NOT reprise.has_users_code(relation)) THEN
+    runner := 'run';
+  ELSIF runner IS NULL THEN
+    RAISE insufficient_privilege USING MESSAGE = format('its code cannot be run as the owner of %s', relation);
+  END IF;
+  EXECUTE format('CALL reprise.%I($1)', runner) USING command;
+  -- That code may have set another.
+  PERFORM pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true);
+END $$;
+
+-- Whether a write with triggers off and all columns given may call a lesser user's function.
+CREATE OR REPLACE FUNCTION reprise.has_users_code(relation regclass) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM pg_depend d
+      LEFT JOIN pg_operator o ON refclassid = 'pg_operator'::regclass AND o.oid = refobjid
+      JOIN pg_proc p ON p.oid = CASE WHEN refclassid = 'pg_proc'::regclass THEN refobjid ELSE oprcode::oid END
+    WHERE p.oid >= 16384 AND NOT pg_has_role(proowner, current_user, 'MEMBER') AND (classid, objid) IN (
+      SELECT tableoid, oid FROM pg_class WHERE oid = relation
+        OR oid IN (SELECT relid FROM pg_partition_ancestors(relation) UNION SELECT indexrelid FROM pg_index WHERE indrelid = relation)
+      UNION ALL SELECT tableoid, oid FROM pg_statistic_ext WHERE stxrelid = relation
+      UNION ALL SELECT tableoid, oid FROM pg_trigger WHERE tgrelid = relation AND tgenabled IN ('A', 'R')
+      UNION ALL SELECT tableoid, oid FROM pg_constraint WHERE conrelid = relation OR contypid <> 0
+        AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = relation AND atttypid >= 16384)
+      UNION ALL SELECT f.tableoid, f.oid FROM pg_attrdef f JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
+        WHERE adrelid = relation AND attgenerated <> ''));
+END $$;
+
+-- Has the session load the indexes of the edits' tables, so that planning a read of them calls no code.
+CREATE OR REPLACE FUNCTION reprise.open_tables(edits jsonb) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM reprise.as_owner(relation, format('SELECT FROM ONLY %s LIMIT 0', relation))
+  FROM (SELECT DISTINCT to_regclass(edit->>'table') FROM jsonb_array_elements(edits) AS edit) AS tables (relation)
+  WHERE EXISTS (SELECT FROM pg_index WHERE indrelid = relation AND num_nonnulls(indexprs, indpred) > 0);
+END $$;
+
+-- The equality that a type's indexes use.
+CREATE OR REPLACE FUNCTION reprise.equality(type regtype) RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN format('OPERATOR(%s.=)', coalesce((SELECT oprnamespace::regnamespace::text
+    FROM pg_operator o JOIN pg_amop ON amopopr = o.oid WHERE oprname = '=' AND oprleft = type AND oprright = type
+    LIMIT 1), 'pg_catalog'));
+END $$;
+
 -- The columns that an edit gives, apart from those that the table computes.
 CREATE OR REPLACE FUNCTION reprise.columns_of(edit jsonb) RETURNS text[] LANGUAGE plpgsql AS $$
 BEGIN
@@ -46,9 +106,9 @@ BEGIN
     (SELECT string_agg(format('reprise.printed(%I)', name), ',') FROM unnest(columns) AS name),
     relation,
     (SELECT string_agg(CASE WHEN is_unique
-        THEN format('%1$I::%3$s = %2$L::%3$s', key, value, coalesce(reprise.base_type(relation, key), 'text'))
+        THEN format('%1$I::%3$s %4$s %2$L::%3$s', key, value, type, reprise.equality(type::regtype))
         ELSE format('reprise.printed(%I) IS NOT DISTINCT FROM %L', key, value) END, ' AND ')
-      FROM jsonb_each_text(sought)))
+      FROM jsonb_each_text(sought), coalesce(reprise.base_type(relation, key), 'text') AS type))
   INTO place, age, cells USING columns;
 END $$;
 
@@ -56,9 +116,9 @@ CREATE OR REPLACE FUNCTION reprise.set_columns(edit jsonb, place tid, columns te
 LANGUAGE plpgsql AS $$
 BEGIN
   IF columns <> '{}' THEN
-    EXECUTE format('UPDATE ONLY %s SET %s WHERE ctid = $1', (edit->>'table')::regclass,
-      (SELECT string_agg(format('%I = %L', name, edit->'row'->>name), ',') FROM unnest(columns) AS name))
-    USING place;
+    PERFORM reprise.as_owner((edit->>'table')::regclass,
+      format('UPDATE ONLY %s SET %s WHERE ctid = %L', (edit->>'table')::regclass,
+        (SELECT string_agg(format('%I = %L', name, edit->'row'->>name), ',') FROM unnest(columns) AS name), place));
   END IF;
 END $$;
 
@@ -121,10 +181,10 @@ DECLARE
   columns text[] := reprise.columns_of(edit);
 BEGIN
   IF edit->>'kind' = 'insert' THEN
-    EXECUTE (SELECT format('INSERT INTO %s %s', relation, coalesce(
+    PERFORM reprise.as_owner(relation, (SELECT format('INSERT INTO %s %s', relation, coalesce(
         '(' || string_agg(quote_ident(name), ',') || ') OVERRIDING SYSTEM VALUE VALUES ('
           || string_agg(quote_nullable(edit->'row'->>name), ',') || ')', 'DEFAULT VALUES'))
-      FROM unnest(columns) AS name);
+      FROM unnest(columns) AS name));
     RETURN;
   END IF;
   IF (edit->'unique')::boolean THEN
@@ -133,7 +193,7 @@ BEGIN
   IF place IS NULL THEN
     RAISE no_data_found USING MESSAGE = format('the row %s is missing', edit->'key');
   ELSIF edit->>'kind' = 'delete' THEN
-    EXECUTE format('DELETE FROM ONLY %s WHERE ctid = $1', relation) USING place;
+    PERFORM reprise.as_owner(relation, format('DELETE FROM ONLY %s WHERE ctid = %L', relation, place));
   ELSE
     PERFORM reprise.set_columns(edit, place, columns);
   END IF;
@@ -164,7 +224,7 @@ DECLARE
 BEGIN
   PERFORM reprise.require_key(key);
   BEGIN
-    PERFORM reprise.turn_triggers_off(list), set_config('reprise.applying', 'on', true);
+    PERFORM reprise.turn_triggers_off(list), set_config('reprise.applying', 'on', true), reprise.open_tables(list);
     FOR n IN 0..last LOOP
       edit := list->n;
       IF edit->>'kind' <> 'insert' AND NOT (edit->'unique')::boolean AND places[n] IS NULL THEN

@@ -6,6 +6,7 @@ CREATE SEQUENCE IF NOT EXISTS reprise.spare;
 -- Holds the OID of a sequence that gave more values than in production. No rollback undoes that.
 CREATE SEQUENCE IF NOT EXISTS reprise.extra_draw;
 CREATE TABLE IF NOT EXISTS reprise.foreign_writes (at timestamptz);
+CREATE TABLE IF NOT EXISTS reprise.identities (sequence regclass PRIMARY KEY);
 GRANT USAGE ON SCHEMA reprise TO PUBLIC;
 -- For a client's lastval, after it has drawn a spare value.
 GRANT SELECT ON SEQUENCE reprise.spare TO PUBLIC;
@@ -92,6 +93,10 @@ BEGIN
   IF coalesce(current_setting('reprise.run', true), '') = '' THEN
     RETURN fresh;
   END IF;
+  -- Anyone may call this, but only one who may draw from the sequence has its value.
+  IF currval(seq) <> fresh THEN
+    RAISE insufficient_privilege;
+  END IF;
   SELECT seqincrement INTO step FROM pg_sequence WHERE seqrelid = seq;
   IF given IS NULL OR sign(value - last) = sign(step::numeric) THEN
     PERFORM setval('reprise.extra_draw', seq::oid::bigint) FROM reprise.positions WHERE name = seq::text;
@@ -119,8 +124,11 @@ $$;
 
 -- An identity asks for no rights on its sequence.
 CREATE OR REPLACE FUNCTION reprise.nextval(seq regclass, of_identity boolean) RETURNS bigint
-LANGUAGE plpgsql SECURITY DEFINER AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog AS $$
 BEGIN
+  IF NOT EXISTS (SELECT FROM reprise.identities WHERE sequence = seq) THEN
+    RAISE insufficient_privilege;
+  END IF;
   RETURN reprise.redraw(seq, pg_catalog.nextval(seq));
 END $$;
 

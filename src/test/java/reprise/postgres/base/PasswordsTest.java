@@ -43,6 +43,20 @@ class PasswordsTest {
         .forEach((code, masked) -> assertThat(Credentials.mask(code)).isEqualTo(masked));
   }
 
+  @Test
+  void masksAWholeStringAtAnyDepthAndInOtherSpellings() {
+    Map.of(
+            "EXECUTE 'ALTER ROLE a PASSWORD ''b|''''c'''",
+                "EXECUTE 'ALTER ROLE a PASSWORD ''xxxxxxx'''",
+            "DO $$ BEGIN ALTER ROLE a PASSWORD U&'b'; END $$",
+                "DO $$ BEGIN ALTER ROLE a PASSWORD U&'x'; END $$",
+            "OPTIONS (\"secret\" $p$a'b$p$, host 'h')", "OPTIONS (\"secret\" $p$xxx$p$, host 'h')",
+            "connect(password => 'a|b')", "connect(password => 'xxx')",
+            "dsn 'Uid=me;Pwd=abc;Port=1'", "dsn 'Uid=me;Pwd=xxx;Port=1'",
+            "dsn 'PWD={a;b=c};Port=1'", "dsn 'PWD={xxxxx};Port=1'")
+        .forEach((code, masked) -> assertThat(Credentials.mask(code)).isEqualTo(masked));
+  }
+
   private static void assertBlanks(Map<String, String> replacements, String dump, String blanked) {
     for (int cut = 1; cut < dump.length(); cut++) {
       var passwords = new Passwords(replacements);

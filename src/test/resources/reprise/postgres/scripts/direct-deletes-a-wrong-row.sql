@@ -13,5 +13,5 @@ TABLE archive
 \test
 CREATE OR REPLACE FUNCTION price(kg int) RETURNS int LANGUAGE sql AS 'SELECT kg * 3'
 \expect regressions
-\says
+\shows
 deleted it, public.inbox (id = 1) had cents = 30 for production's 20

@@ -1,0 +1,30 @@
+package reprise.model;
+
+import java.util.regex.Pattern;
+
+/** Marks the captured values within a verdict's words, so that an output can leave them out. */
+public final class Sensitive {
+  /** Unicode's own marks for an annotation. */
+  private static final String OPEN = "\uFFF9";
+
+  private static final String CLOSE = "\uFFFB";
+  private static final Pattern VALUE = Pattern.compile(OPEN + "[^" + CLOSE + "]*" + CLOSE + "?");
+
+  private Sensitive() {}
+
+  public static String of(String value) {
+    return OPEN + shown(value) + CLOSE;
+  }
+
+  public static String shown(String text) {
+    return text.replace(OPEN, "").replace(CLOSE, "");
+  }
+
+  public static String hidden(String text) {
+    return VALUE.matcher(text).replaceAll("…");
+  }
+
+  public static String shownIf(boolean values, String text) {
+    return values ? shown(text) : hidden(text);
+  }
+}
