@@ -2,6 +2,7 @@ package reprise.sqltext;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import reprise.sqltext.Token.Kind;
 
 /**
@@ -23,39 +24,22 @@ public final class Lexer {
   }
 
   public static List<Token> tokens(String sql) {
-    return new Lexer(sql).all();
+    var tokens = new ArrayList<Token>(24);
+    forEach(sql, tokens::add);
+    return tokens;
+  }
+
+  /** Hands the tokens over one by one, and keeps none. */
+  public static void forEach(String sql, Consumer<Token> receiver) {
+    new Lexer(sql).all(receiver);
   }
 
   /** The statements of a query, without semicolons or the blanks and comments around them. */
   public static List<String> statements(String query) {
-    List<Token> tokens = tokens(query);
-    var statements = new ArrayList<String>(1);
-    int first = 0;
-    int parentheses = 0;
-    int blocks = 0;
-    for (int i = 0; i <= tokens.size(); i++) {
-      if (i == tokens.size() || (parentheses <= 0 && blocks == 0 && tokens.get(i).is(";"))) {
-        if (i > first) {
-          statements.add(query.substring(tokens.get(first).start(), tokens.get(i - 1).end()));
-        }
-        first = i + 1;
-        parentheses = 0;
-        continue;
-      }
-      Token token = tokens.get(i);
-      parentheses += token.is("(") ? 1 : token.is(")") ? -1 : 0;
-      // The body of a function may be BEGIN ATOMIC ... END, with semicolons inside.
-      if (blocks > 0) {
-        blocks += token.is("case") ? 1 : token.is("end") ? -1 : 0;
-      } else if (token.is("atomic") && i > first + 1 && tokens.get(i - 1).is("begin")) {
-        blocks = 1;
-      }
-    }
-    return statements;
+    return Splitter.spans(query).stream().map(it -> query.substring(it.start(), it.end())).toList();
   }
 
-  private List<Token> all() {
-    var tokens = new ArrayList<Token>(24);
+  private void all(Consumer<Token> receiver) {
     while (at < sql.length()) {
       int start = at;
       char c = sql.charAt(at);
@@ -65,14 +49,13 @@ public final class Lexer {
         at = lineEnd(sql, at);
       } else if (c == '/' && peek(1) == '*') {
         if (!skipComment()) {
-          tokens.add(new Token(Kind.UNTERMINATED, sql, start, at));
+          receiver.accept(new Token(Kind.UNTERMINATED, sql, start, at));
         }
       } else {
         Kind kind = scan(c);
-        tokens.add(new Token(kind, sql, start, at));
+        receiver.accept(new Token(kind, sql, start, at));
       }
     }
-    return tokens;
   }
 
   private Kind scan(char c) {

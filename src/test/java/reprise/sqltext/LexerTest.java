@@ -49,6 +49,20 @@ class LexerTest {
   }
 
   @Test
+  void onlyTheirPlaceMakesWordsTheEndsOfABody() {
+    List<String> statements =
+        List.of(
+            "select begin atomic from t",
+            "create table t as select begin atomic from u",
+            "create function f(begin atomic) return 1",
+            "create or replace procedure p() begin atomic end",
+            "create function f() begin atomic ; select s.end, 1 as case, 2 end; select 3 case; end",
+            "create procedure p() begin atomic create procedure q() begin atomic select; end; end",
+            "end");
+    assertThat(Lexer.statements(String.join(";", statements))).isEqualTo(statements);
+  }
+
+  @Test
   void aTemplateKeepsWhatIsPartOfTheShape() {
     Template template =
         Template.of(

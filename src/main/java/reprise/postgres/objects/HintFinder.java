@@ -93,7 +93,7 @@ final class HintFinder {
   private Set<String> deallocatingRoutines() {
     var found = new TreeSet<String>();
     catalog.routines().stream()
-        .filter(routine -> GivenCommands.areRunBy(Tokens.of(routine.body())))
+        .filter(HintFinder::runsUnseenCommands)
         .forEach(routine -> found.add(routine.name()));
     while (found.addAll(
         catalog.routines().stream()
@@ -103,6 +103,13 @@ final class HintFinder {
       // Each may be called by another.
     }
     return found;
+  }
+
+  /** Text that is spliced into dynamic SQL may hold further commands. */
+  private static boolean runsUnseenCommands(Catalog.Routine routine) {
+    return routine.isReadable()
+        ? GivenCommands.arePartlyRunByBodyIn("DO " + Database.literal(routine.body()))
+        : !Set.of("c", "unknown c", "internal").contains(routine.language());
   }
 
   private Map<String, List<List<String>>> plainKeys() {

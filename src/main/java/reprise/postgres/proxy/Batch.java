@@ -32,15 +32,20 @@ final class Batch {
   /** Whether a client's message may go although a statement's replies are due. */
   boolean admits(Frame next) {
     Execution running = tap.running;
+    return running != null
+        && statements < MAX_STATEMENTS
+        && !tap.pipe.awaitsReady()
+        && !tap.diary.transaction.isAborted()
+        && isWrite(running.shape)
+        && isWrite(shapeOf(next));
+  }
+
+  /** That of the statement which an extended message is about, if it is still to run. */
+  Shapes.@Nullable Shape shapeOf(Frame message) {
     try {
-      return running != null
-          && statements < MAX_STATEMENTS
-          && !tap.pipe.awaitsReady()
-          && !tap.diary.transaction.isAborted()
-          && isWrite(running.shape)
-          && isWrite(shapeOf(next));
+      return shapeOf(message.type(), message.body());
     } catch (Failure malformed) {
-      return false;
+      return null;
     }
   }
 
@@ -48,9 +53,8 @@ final class Batch {
     return shape != null && shape.tokens().isAny(0, Verb.CHANGES) && !shape.mayDeallocate();
   }
 
-  private Shapes.@Nullable Shape shapeOf(Frame message) {
-    ByteReader in = message.body();
-    return switch (message.type()) {
+  private Shapes.@Nullable Shape shapeOf(char type, ByteReader in) {
+    return switch (type) {
       case 'P' -> {
         Fields.string(in);
         yield tap.recording.shapes.of(Sql.read(in).text());

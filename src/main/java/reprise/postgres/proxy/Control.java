@@ -84,6 +84,9 @@ public final class Control {
   /** From another gateway: a client is about to bring code that deallocates. */
   static final Method<Done, Done> DEALLOCATES = Method.of("postgres.deallocates", Codec.DONE);
 
+  /** From another gateway: a client is about to make probing unsafe, for this cause. */
+  static final Method<String, Done> VETO = Method.of("postgres.veto", Codec.STRING);
+
   /** {@code rehearsal} is like the start that will follow. */
   public record Survey(Hints hints, Hazards hazards, Start rehearsal) {}
 

@@ -6,7 +6,6 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
-import reprise.pgwire.Frame;
 import reprise.postgres.raw.Hints;
 import reprise.sqltext.Lexer;
 
@@ -37,22 +36,19 @@ final class Deallocation {
     announced = now ? announced : null;
   }
 
-  /** If a client's message may bring such code, what it waits for: that every gateway knows. */
-  @Nullable CompletableFuture<Done> awaitedBy(Frame message, Hints hints) {
+  /** Completes once every gateway knows that such code may come. */
+  CompletableFuture<Done> announce() {
     CompletableFuture<Done> earlier = announced;
-    if ((earlier != null && earlier.isDone())
-        || !bringsCode(SessionMemory.textOf(message), hints.deallocating())) {
-      return null;
-    }
     possible = true;
     announced = earlier == null ? tellPeers.get() : earlier;
     return announced;
   }
 
-  private static boolean bringsCode(String query, Set<String> deallocating) {
-    return Hints.mayDeallocate(query, deallocating)
+  /** Whether a client's query may bring such code. */
+  static boolean isBroughtBy(String query, Set<String> deallocating) {
+    return BRINGS_CODE.matcher(query).find()
         && Lexer.statements(query).stream()
-            .filter(text -> Hints.mayDeallocate(text, deallocating))
-            .anyMatch(text -> BRINGS_CODE.matcher(text).find());
+            .filter(text -> BRINGS_CODE.matcher(text).find())
+            .anyMatch(text -> Hints.mayDeallocate(text, deallocating));
   }
 }

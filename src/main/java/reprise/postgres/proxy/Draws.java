@@ -1,37 +1,57 @@
 package reprise.postgres.proxy;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import reprise.pgwire.Frame;
 import reprise.postgres.raw.Exchange;
 
-/** The probes that tell what one Execute took from sequences. */
+/**
+ * The probes that tell what one Execute took from sequences. They lock a sequence only once the
+ * statement has, or is sure to and already holds its table.
+ */
 final class Draws {
-  static final Draws NONE = new Draws(List.of());
-
+  private final Tap tap;
+  private final Positions positions;
   private final List<Long> sequences;
-  private final long[] lastValues;
 
-  Draws(List<Long> sequences) {
+  /** Where they stood before the statement, as far as is known. */
+  private final Map<Long, Long> earlier = new HashMap<>();
+
+  Draws(Tap tap, List<Long> sequences) {
+    this.tap = tap;
     this.sequences = sequences;
-    lastValues = new long[sequences.size()];
+    positions = tap.recording.positions;
   }
 
-  void probeBefore(Probes probes, Consumer<Frame> failed) {
-    for (int i = 0; i < lastValues.length; i++) {
-      int index = i;
-      probes.beforeDraw(sequences.get(i), failed, value -> lastValues[index] = value);
+  /** Call it between the Bind and the Execute. */
+  void probeBefore(
+      @Nullable ListedRows listed, Consumer<Frame> failed, Consumer<Probes.Timing> timed) {
+    sequences.forEach(sequence -> earlier.put(sequence, positions.of(sequence)));
+    if (listed != null) {
+      tap.probes.positions(listed.table(), listed.serials(), failed, earlier::put);
     }
+    tap.probes.beforeDraws(sequences, failed, timed);
   }
 
   /** Returns a list that the replies will fill. */
-  List<Exchange.Draw> probeAfter(Probes probes, Consumer<Frame> failed) {
+  List<Exchange.Draw> probeAfter(Consumer<Frame> failed) {
     var found = new ArrayList<Exchange.Draw>();
-    for (int i = 0; i < lastValues.length; i++) {
-      int index = i;
-      probes.afterDraw(sequences.get(i), () -> lastValues[index], failed, found::add);
-    }
+    tap.probes.afterDraws(sequences, failed, (sequence, drawn) -> found.add(draw(sequence, drawn)));
     return found;
+  }
+
+  /** The session's own last draw counts too, since it may have ended after this one was sent. */
+  private Exchange.Draw draw(long sequence, Probes.Drawn drawn) {
+    long before = earlier.getOrDefault(sequence, Positions.UNKNOWN);
+    if (drawn.count() > 0) {
+      Long own = tap.lastDrawn.put(sequence, drawn.last());
+      before = positions.before(sequence, drawn, before, own == null ? Positions.UNKNOWN : own);
+      positions.note(sequence, drawn.last());
+    }
+    return new Exchange.Draw(sequence, before, drawn.count(), drawn.last());
   }
 }

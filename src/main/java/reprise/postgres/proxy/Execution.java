@@ -1,6 +1,7 @@
 package reprise.postgres.proxy;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Outcome;
@@ -25,12 +26,14 @@ final class Execution {
   private final Pipe pipe;
   private final Prepared prepared;
   private final Transcript transcript;
+  private final TimeLimit limit;
   private final ProbeRules rules;
   private Exchange exchange;
   private long startedNanos;
-  private Draws draws = Draws.NONE;
+  private @Nullable Draws draws;
   private @Nullable Pin pin;
   private @Nullable Rerun rerun;
+  private boolean mayRunAgain;
   private @Nullable Execution displaced;
 
   /**
@@ -42,7 +45,11 @@ final class Execution {
   private boolean described;
   private boolean executed;
   private boolean spoilt;
+  private boolean boundUnprobed;
   private long boundAfter;
+
+  /** How many steps must succeed before it has: its tag, a Close, and a probe behind it. */
+  private int stepsLeft;
 
   /** Whether it shares its round trip with others of a {@link Batch}. */
   private boolean batched;
@@ -56,6 +63,7 @@ final class Execution {
     rules = new ProbeRules(shape, diary, tap.reported);
     batched = tap.running != null;
     transcript = new Transcript(prepared, shape, tap.recording.hints);
+    limit = new TimeLimit(tap, () -> isUnderWay() || (pin != null && tap.binding == pin));
     exchange = diary.newExchange(Exchange.Type.STATEMENT);
     startedNanos = tap.recording.env.nanoTime();
   }
@@ -78,6 +86,21 @@ final class Execution {
     return executed;
   }
 
+  /** Ask once it is bound. */
+  Rerun rerun() {
+    return Objects.requireNonNull(rerun);
+  }
+
+  /** Whether it has been sent to run, and has not ended. */
+  private boolean isUnderWay() {
+    return stepsLeft > 0;
+  }
+
+  /** Whether it is a part of a Query. */
+  boolean isRestated() {
+    return prepared.template != null;
+  }
+
   boolean isOf(Prepared statement) {
     return prepared == statement;
   }
@@ -96,6 +119,9 @@ final class Execution {
    * waits, since the server would count it as a pipeline's first statement.
    */
   void parse(Piece piece, SessionMemory.Parsing parsing) {
+    if (tokens().is(0, "prepare")) {
+      tap.notePrepare(prepared.sql.text());
+    }
     boolean takesSnapshot = verb() == Verb.QUERY || shape.tokens().isAny(0, Shapes.ROW_STATEMENTS);
     if (rules.isProbed() && takesSnapshot && diary.transaction.needsFirstProbe()) {
       if (!diary.inBlock && diary.syncCommitsNothing()) {
@@ -119,7 +145,17 @@ final class Execution {
     exchange.arguments = bind.arguments();
     transcript.bound(bind);
     boundAfter = tap.statementsSent;
-    rerun = shape.mayStandAlone() || rules.mustComeFirst() ? new Rerun(tap, prepared, bind) : null;
+    rerun = new Rerun(tap, prepared, bind);
+    mayRunAgain = shape.mayStandAlone() || rules.mustComeFirst();
+    limit.sending();
+    boundUnprobed = piece.audience() == Piece.Audience.PROXY_UNPROBED;
+    if (boundUnprobed) {
+      if (rules.isProbed() && !rules.mustComeFirst() && bindTakesASnapshot()) {
+        diary.transaction.parsing(exchange.start);
+      }
+      pipe.send(piece.frame(), relay(piece, _ -> {}));
+      return;
+    }
     if (rules.isProbed() && !diary.transaction.hasOneSnapshot() && verb() == Verb.QUERY) {
       pin = new Pin(tap, this, exchange, piece, bind.portal());
       pin.start(piece);
@@ -148,14 +184,15 @@ final class Execution {
   }
 
   void execute(Piece sent, String portal) {
-    if (rerun != null
+    if (mayRunAgain
         && !executed
         && (rules.mustComeFirst() || shape.standsAloneWithSecrets())
-        && rerun.precludes(sent)) {
+        && rerun().precludes(sent)) {
       return;
     }
     boolean ahead = pin != null && pin.executing();
-    Piece piece = ahead || rerun != null ? sent.copy() : sent;
+    Piece piece = ahead || mayRunAgain ? sent.copy() : sent;
+    limit.sending();
     tap.batch.executing();
     if (tap.running != null) {
       batched = true;
@@ -170,7 +207,9 @@ final class Execution {
       startedNanos = tap.recording.env.nanoTime();
     } else {
       exchange.set(Exchange.Flag.BOUND_EARLY, boundAfter != tap.statementsSent++);
-      if (rules.isProbed() && !diary.transaction.hasOneSnapshot() && !bindTakesASnapshot()) {
+      if (rules.isProbed()
+          && !diary.transaction.hasOneSnapshot()
+          && (boundUnprobed || !bindTakesASnapshot())) {
         probeBefore(piece);
       }
       if (prepared.columns == null
@@ -182,11 +221,7 @@ final class Execution {
     }
     executed = true;
     probeIfFirstToTakeASnapshot(piece);
-    draws =
-        rules.isProbed() && !rules.mustComeFirst()
-            ? new Draws(tap.temporaryDraws.around(shape, tap.recording.shapes))
-            : Draws.NONE;
-    draws.probeBefore(tap.probes, failed(piece));
+    probeDraws(piece);
     if (rules.isProbed() && rules.mustComeFirst()) {
       tap.probes.markTransaction(failed(piece));
     }
@@ -195,6 +230,8 @@ final class Execution {
     }
     boolean probed =
         rules.isProbed() ? !ahead : (diary.transaction.owesProbe() && shape.keepsTransaction());
+    boolean closes = piece.isOfAQuery() && verb() != Verb.COPY;
+    stepsLeft = 1 + (closes ? 1 : 0) + (probed ? 1 : 0);
     pipe.send(piece.frame(), results(piece, probed));
     if (shape.mayDeallocate()) {
       tap.probes.forget();
@@ -203,12 +240,37 @@ final class Execution {
       pipe.flush();
       return;
     }
-    if (piece.isOfAQuery()) {
-      // A finished portal keeps its snapshot, and a Query leaves none behind.
-      pipe.send(new Frontend.Close(true, portal), Pipe.UNHEARD);
+    if (closes) {
+      // A finished portal keeps its snapshot, and a Query leaves none behind. The Close ends the
+      // executor, which may fail.
+      pipe.send(new Frontend.Close(true, portal), listener(piece, _ -> stepDone(piece)));
     }
-    if (probed) {
+    if (probed && !closes && shape.mayCommit() && !diary.inBlock) {
+      tap.undecided = harmless -> probeAfterIf(harmless, piece);
+    } else if (probed) {
       probeAfter(piece);
+    }
+  }
+
+  /** Behind a call that has committed, a probe would take the next transaction's first snapshot. */
+  private void probeAfterIf(boolean harmless, Piece piece) {
+    if (harmless && isUnderWay()) {
+      probeAfter(piece);
+    } else if (isUnderWay()) {
+      requireSameTransaction(false);
+      stepDone(piece);
+    }
+  }
+
+  private void probeDraws(Piece piece) {
+    List<Long> sequences =
+        rules.isProbed() && !rules.mustComeFirst()
+            ? tap.temporaryDraws.around(shape, tap.recording.shapes)
+            : List.of();
+    draws = sequences.isEmpty() ? null : new Draws(tap, sequences);
+    if (draws != null) {
+      draws.probeBefore(shape.listed(), failed(piece), limit::note);
+      limit.probed();
     }
   }
 
@@ -216,6 +278,7 @@ final class Execution {
   void query(Piece piece) {
     tap.statementsSent++;
     tap.running = this;
+    stepsLeft = 1;
     if (diary.inBlock) {
       probeIfFirstToTakeASnapshot(piece);
     }
@@ -272,8 +335,8 @@ final class Execution {
             displaced = null;
           }
           replies.accept(frame);
-        } else if (executed && rerun != null && rerun.takes(piece, frame)) {
-          tap.release(Execution.this);
+        } else if (executed && mayRunAgain && rerun().takes(piece, frame)) {
+          end();
         } else {
           fail(piece, frame);
         }
@@ -288,8 +351,8 @@ final class Execution {
       @Override
       public void skipped() {
         spoilt |= !bound;
+        end();
         executed &= exchange.number != 0;
-        tap.release(Execution.this);
       }
 
       @Override
@@ -322,10 +385,11 @@ final class Execution {
             exchange.before = reading.snapshot();
           }
         });
+    limit.probed();
   }
 
   private void probeAfter(Piece piece) {
-    List<Exchange.Draw> drawn = draws.probeAfter(tap.probes, failed(piece));
+    List<Exchange.Draw> drawn = draws == null ? List.of() : draws.probeAfter(failed(piece));
     if (rules.mustComeFirst()) {
       tap.probes.isMarkedTransaction(failed(piece), this::requireSameTransaction);
     }
@@ -334,7 +398,7 @@ final class Execution {
         reading -> {
           exchange.draws = drawn;
           endsAt(reading);
-          succeed(piece);
+          stepDone(piece);
         });
   }
 
@@ -357,6 +421,7 @@ final class Execution {
         failed(piece),
         reading -> {
           requireSameTransaction(diary.transaction.note(reading, start));
+          limit.note(reading.timing());
           found.accept(reading);
         });
   }
@@ -377,8 +442,7 @@ final class Execution {
         frame -> {
           if (pin != null && pin.missed()) {
             if (frame.type() != 'D') {
-              tap.release(this);
-              tap.repeat(pin.repeat(piece));
+              stepDone(piece);
             }
             return;
           }
@@ -415,27 +479,42 @@ final class Execution {
     if (piece.shows(frame)) {
       tap.holdTag(frame);
     }
-    if (!probed) {
-      succeed(piece);
-    } else if (verb() == Verb.COPY) {
+    limit.stop();
+    if (probed && verb() == Verb.COPY) {
       probeAfter(piece);
       pipe.flush();
     }
+    stepDone(piece);
   }
 
-  private void succeed(Piece piece) {
+  private void stepDone(Piece piece) {
+    if (--stepsLeft > 0) {
+      return;
+    }
+    if (pin != null && pin.missed()) {
+      end();
+      tap.repeat(pin.repeat(piece));
+      return;
+    }
     if (!piece.last()) {
       tap.showTag();
     }
     finish(transcript.success(micros()));
   }
 
+  private void end() {
+    stepsLeft = 0;
+    limit.stop();
+    tap.release(this);
+  }
+
   private Consumer<Frame> failed(Piece piece) {
     return error -> fail(piece, error);
   }
 
-  void fail(Piece piece, Frame error) {
+  void fail(Piece piece, Frame reply) {
     spoilt = true;
+    Frame error = limit.explain(reply);
     tap.showError(piece.placed(error));
     if (exchange.type == Exchange.Type.MORE_ROWS) {
       exchange.type = Exchange.Type.STATEMENT;
@@ -448,7 +527,7 @@ final class Execution {
     }
     if (shape.runsWhenAborted() && outcome.sqlState().equals(ABORTED)) {
       // Its portal is from before the failure. Bound afresh, as in a replay, it would run.
-      tap.release(this);
+      end();
       tap.stray().finish(outcome);
     } else {
       finish(outcome);
@@ -460,7 +539,7 @@ final class Execution {
     if (batched && !exchange.is(Exchange.Flag.BOUND_EARLY)) {
       exchange.start = batchedStart();
     }
-    tap.release(this);
+    end();
     diary.finished(exchange);
   }
 

@@ -4,46 +4,64 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.function.Consumer;
-import reprise.pgwire.Frontend;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.SessionState;
-import reprise.postgres.server.Pipe;
 import reprise.postgres.text.Tokens;
 import reprise.sqltext.Lexer;
 
 /** A session's first record in a capture, which tells how the session stands. */
 final class Greeting {
-  private Greeting() {}
+  /** A cancel or a timeout may fail the question. */
+  private static final int MAX_TRIES = 5;
 
-  /** Asks the server first, unless the state is known. */
-  static void record(Tap tap, KnownState known, SessionState login, int process) {
-    Recording recording = tap.recording;
-    Exchange hello = tap.diary.newExchange(Exchange.Type.HELLO);
-    Consumer<Probes.Held> record =
-        held -> {
-          var state =
-              new SessionState(
-                  login.user(),
-                  login.startup(),
-                  held.settings(),
-                  prepares(held.prepared(), tap.secrets),
-                  held.hidden() || recording.advisoryLockers.contains(process));
-          hello.arguments = List.of(SessionState.CODEC.encode(state));
-          recording.append(hello);
-        };
+  private final Tap tap;
+  private final KnownState known;
+  private final SessionState login;
+  private final int process;
+  private final Exchange hello;
+  private int tries;
+
+  Greeting(Tap tap, KnownState known, SessionState login, int process) {
+    this.tap = tap;
+    this.known = known;
+    this.login = login;
+    this.process = process;
+    hello = tap.diary.newExchange(Exchange.Type.HELLO);
+  }
+
+  /** Records the state if it is known, or else asks for it. Returns whether it is done. */
+  boolean proceed(Questions questions) {
     Probes.Held held = known.held();
-    if (held != null) {
-      record.accept(held);
-      return;
+    if (held == null && tries++ < MAX_TRIES) {
+      questions.ask(failed -> known.ask(tap.recording.hints, failed));
+      return false;
     }
-    known.ask(
-        recording.hints,
-        _ ->
-            recording.gap("the settings of a session that was open at the start could not be read"),
-        record);
-    tap.pipe.send(Frontend.Signal.SYNC, Pipe.UNHEARD);
+    if (held == null) {
+      tap.recording.gap("the settings of a session that was open at the start could not be read");
+    }
+    record(Objects.requireNonNullElse(held, KnownState.AT_LOGIN));
+    return true;
+  }
+
+  /** The session has ended first, so its state does not matter. */
+  void abandon() {
+    record(KnownState.AT_LOGIN);
+  }
+
+  private void record(Probes.Held held) {
+    List<String> prepares = prepares(held.prepared(), tap.secrets);
+    prepares.forEach(tap::notePrepare);
+    var state =
+        new SessionState(
+            login.user(),
+            login.startup(),
+            held.settings(),
+            prepares,
+            held.hidden() || tap.recording.advisoryLockers.contains(process));
+    hello.arguments = List.of(SessionState.CODEC.encode(state));
+    tap.recording.append(hello);
   }
 
   /**

@@ -48,6 +48,10 @@ final class Handshake {
     return key.process();
   }
 
+  Startup.Cancel cancel() {
+    return new Startup.Cancel(key.process(), key.secret());
+  }
+
   boolean isMeantBy(Startup.Cancel cancel) {
     return over
         && cancel.process() == key.process()

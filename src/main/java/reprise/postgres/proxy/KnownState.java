@@ -23,6 +23,7 @@ final class KnownState {
   private boolean current = true;
 
   private boolean locksInDoubt;
+  private boolean askedOfLocks;
 
   KnownState(Probes probes, SessionMemory memory) {
     this.probes = probes;
@@ -44,15 +45,17 @@ final class KnownState {
     outdate();
   }
 
-  /** Asks the server. A Sync must follow. */
-  void ask(Hints hints, Consumer<Frame> failed, Consumer<Probes.Held> found) {
+  /** Call it in one of the {@link Questions}. */
+  void ask(Hints hints, Consumer<Frame> failed) {
     var names = new ArrayList<>(List.of("session_authorization", "role"));
     names.addAll(memory.customSettings);
     names.addAll(hints.settings());
+    // A question that failed has not looked at the locks.
+    askedOfLocks = locksInDoubt || (held == null && askedOfLocks);
+    locksInDoubt = false;
     held = null;
     current = true;
-    probes.state(names, locksInDoubt, failed, found.andThen(answer -> held = answer));
-    locksInDoubt = false;
+    probes.state(names, askedOfLocks, failed, answer -> held = answer);
   }
 
   /**

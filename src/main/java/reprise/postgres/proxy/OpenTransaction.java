@@ -1,7 +1,9 @@
 package reprise.postgres.proxy;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.Snapshot;
@@ -20,6 +22,15 @@ final class OpenTransaction {
   @Nullable Execution portal(String name) {
     Execution latest = portals.get(name);
     return latest == null ? null : latest.portal();
+  }
+
+  /** The means to bind each of its portals again. */
+  List<Rerun> bound() {
+    return portals.values().stream()
+        .map(Execution::portal)
+        .filter(Objects::nonNull)
+        .map(Execution::rerun)
+        .toList();
   }
 
   boolean needsFirstProbe() {

@@ -11,7 +11,7 @@ import reprise.postgres.server.Pipe;
  * has hit nothing, the next part fails in its place.
  */
 final class PendingCancel {
-  private static final String CANCELED = "57014";
+  static final String CANCELED = "57014";
   private static final Frame ERROR =
       Piece.frameOf(Backend.Report.error(CANCELED, "canceling statement due to user request"));
 
@@ -26,9 +26,10 @@ final class PendingCancel {
     this.pipe = pipe;
   }
 
-  void sent() {
+  /** {@code byClient} is false for one that is meant only for the statement that is running. */
+  void sent(boolean byClient) {
     onTheirWay++;
-    due = true;
+    due |= byClient;
   }
 
   void arrived() {
@@ -39,7 +40,12 @@ final class PendingCancel {
     return onTheirWay > 0;
   }
 
-  /** Takes an error from the server. */
+  /** A cancel has hit a question of the gateway's own, and was meant for what waits behind that. */
+  void misdirected() {
+    due = true;
+  }
+
+  /** Takes an error from the server that its client gets. */
   void observe(Backend.Report error) {
     due &= !error.sqlState().equals(CANCELED);
   }

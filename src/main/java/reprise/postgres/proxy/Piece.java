@@ -1,5 +1,6 @@
 package reprise.postgres.proxy;
 
+import java.util.function.UnaryOperator;
 import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
 import reprise.pgwire.Fields;
@@ -22,7 +23,9 @@ record Piece(Frame frame, Audience audience, int offset, boolean last) {
     SIMPLE_MUTED,
     /** The proxy, for work that the server would have done by itself, notices included. */
     PROXY,
-    PROXY_MUTED
+    PROXY_MUTED,
+    /** The proxy, to make a portal again, with no probe that would begin a pipeline. */
+    PROXY_UNPROBED
   }
 
   Piece(Frame frame, Audience audience) {
@@ -48,7 +51,7 @@ record Piece(Frame frame, Audience audience, int offset, boolean last) {
     return switch (audience) {
       case CLIENT -> true;
       case SIMPLE, SIMPLE_MUTED -> "123nZ".indexOf(reply.type()) < 0;
-      case PROXY, PROXY_MUTED -> false;
+      case PROXY, PROXY_MUTED, PROXY_UNPROBED -> false;
     };
   }
 
@@ -58,21 +61,27 @@ record Piece(Frame frame, Audience audience, int offset, boolean last) {
   }
 
   boolean mutesNotices() {
-    return audience == Audience.SIMPLE_MUTED || audience == Audience.PROXY_MUTED;
+    return audience == Audience.SIMPLE_MUTED
+        || audience == Audience.PROXY_MUTED
+        || audience == Audience.PROXY_UNPROBED;
   }
 
-  /**
-   * An error with its position moved from this statement's text to the whole query's. The other
-   * fields keep their bytes, which are in the client's encoding.
-   */
+  /** An error with its position moved from this statement's text to the whole query's. */
   Frame placed(Frame error) {
+    return offset == 0
+        ? error
+        : withField(error, 'P', value -> Integer.toString(Integer.parseInt(value) + offset));
+  }
+
+  /** The error's other fields keep their bytes, which are in the client's encoding. */
+  static Frame withField(Frame error, char field, UnaryOperator<String> change) {
     ByteReader in = error.body();
-    for (int code = in.int8(); code != 0 && offset > 0; code = in.int8()) {
+    for (int code = in.int8(); code != 0; code = in.int8()) {
       int start = in.position();
       String value = Fields.string(in);
-      if (code == 'P') {
+      if (code == field) {
         var out = new ByteWriter().raw(error.bytes(), error.offset(), start - error.offset());
-        Fields.string(out, Integer.toString(Integer.parseInt(value) + offset));
+        Fields.string(out, change.apply(value));
         out.raw(error.bytes(), in.position(), in.remaining()).setInt32(1, out.size() - 1);
         return new Frame(out.array(), 0, out.size());
       }

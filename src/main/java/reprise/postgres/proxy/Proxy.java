@@ -29,6 +29,7 @@ import reprise.postgres.server.OffLoop;
 import reprise.postgres.server.ServerUrl;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
+import reprise.runtime.Method;
 import reprise.runtime.Node;
 import reprise.runtime.RpcClient;
 import reprise.runtime.RpcServer;
@@ -51,7 +52,9 @@ public final class Proxy implements FrontDoor.Service {
   private final Vault vault;
   private final Supplier<CompletableFuture<String>> database;
 
-  private final Deallocation deallocation = new Deallocation(this::announceDeallocation);
+  private final Deallocation deallocation =
+      new Deallocation(() -> announce(Control.DEALLOCATES, Done.DONE));
+  private final Veto veto = new Veto(cause -> announce(Control.VETO, cause));
 
   /** How many sessions each worker has. */
   private final Map<Worker, Integer> loads = new LinkedHashMap<>();
@@ -94,7 +97,8 @@ public final class Proxy implements FrontDoor.Service {
     this.vault = vault;
     this.database = database;
     dialer = new Dialer(env, url);
-    loops.forEach(loop -> loads.put(new Worker(loop, url, deallocation), 0));
+    var commons = new Worker.Commons(deallocation, veto, new Budget(env.heapBytes() / 2));
+    loops.forEach(loop -> loads.put(new Worker(loop, url, commons), 0));
   }
 
   /** Lets captures be started here. {@code others} are production's other gateways. */
@@ -112,6 +116,7 @@ public final class Proxy implements FrontDoor.Service {
         .on(Control.UNSURVEYED, _ -> unsurveyed())
         .on(Control.CANCEL, this::cancelHere)
         .answer(Control.DEALLOCATES, _ -> expectDeallocation())
+        .answer(Control.VETO, this::veto)
         .answer(Control.RECORD_EARLY, this::recordEarly)
         .on(Control.HOLD, this::hold)
         .answer(Control.RECORD, this::record)
@@ -190,13 +195,13 @@ public final class Proxy implements FrontDoor.Service {
   }
 
   /** Call it from any loop. A gateway that does not answer is not waited for long. */
-  private CompletableFuture<Done> announceDeallocation() {
+  private <T> CompletableFuture<Done> announce(Method<T, Done> news, T body) {
     return new OffLoop(env)
         .start(
             () ->
                 Futures.all(
                     peers.stream()
-                        .map(peer -> peer.call(Control.DEALLOCATES, Done.DONE, Cancels.TIMEOUT))
+                        .map(peer -> peer.call(news, body, Cancels.TIMEOUT))
                         .map(answer -> answer.exceptionally(_ -> Done.DONE))
                         .toList()))
         .thenApply(_ -> Done.DONE);
@@ -207,10 +212,16 @@ public final class Proxy implements FrontDoor.Service {
     return Done.DONE;
   }
 
+  private Done veto(String cause) {
+    veto.set(cause);
+    return Done.DONE;
+  }
+
   private Done survey(Control.Survey next) {
     survey = next;
     if (recording == null) {
       deallocation.setPossible(next.hazards().deallocatesUnnamed());
+      veto.set(null);
     }
     Surveyor.warmUp(next);
     var writer = new RawWriter(env, vault, next.rehearsal(), "rehearsal");

@@ -26,9 +26,14 @@ final class Recording {
   private static final int MAX_BATCHES_UNTAKEN = 500;
 
   /** What all of a gateway's workers have in common. */
-  record Shared(Control.Survey survey, ServerClock clock, PlainTables plainTables) {
+  record Shared(
+      Control.Survey survey, ServerClock clock, PlainTables plainTables, Positions positions) {
     Shared(Control.Survey survey, ServerClock clock) {
-      this(survey, clock, new PlainTables(survey.hazards().columns()));
+      this(
+          survey,
+          clock,
+          new PlainTables(survey.hazards().columns()),
+          new Positions(survey.hazards().sequences().positions()));
     }
   }
 
@@ -38,7 +43,8 @@ final class Recording {
   final Shapes shapes;
   final Heard heard;
   final PlainTables plainTables;
-  final Set<String> answering;
+  final Positions positions;
+  final Hazards hazards;
   Set<Integer> advisoryLockers = Set.of();
 
   /** Whether the capture's first snapshot is still to come. */
@@ -51,6 +57,7 @@ final class Recording {
   private final Set<Diary> diaries = new LinkedHashSet<>();
   private final ArrayDeque<CompletableFuture<Done>> untaken = new ArrayDeque<>();
   private List<Exchange> batch = new ArrayList<>();
+  private boolean ending;
   private boolean closed;
 
   Recording(Env env, Shared shared, RawWriter.Feed feed) {
@@ -61,8 +68,9 @@ final class Recording {
     hints = shared.survey.hints();
     shapes = new Shapes(shared.survey);
     plainTables = shared.plainTables;
-    answering = shared.survey.hazards().answering();
-    planned = shared.survey.hazards().planned();
+    positions = shared.positions;
+    hazards = shared.survey.hazards();
+    planned = hazards.planned();
     keepHandingOver();
   }
 
@@ -118,8 +126,14 @@ final class Recording {
     closed = true;
   }
 
+  /** Whether it is waiting for its last replies. */
+  boolean isEnding() {
+    return ending && !closed;
+  }
+
   /** Waits a little for the replies that are due. Completes once the stream has all records. */
   CompletableFuture<Done> end() {
+    ending = true;
     long deadline = env.nanoTime() + LAST_REPLIES.toNanos();
     return Futures.repeat(
             () ->

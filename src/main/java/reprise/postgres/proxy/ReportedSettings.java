@@ -21,10 +21,15 @@ final class ReportedSettings {
   private String standardStrings = "on";
   private String clientEncoding = "";
   private String serverEncoding = "";
+  private String readingAtLogin = "";
+
+  /** Whether those have changed in the open transaction. */
+  private boolean readingChanged;
 
   /** Looks at a message from the server. */
   void observe(Frame frame) {
     if (frame.type() == 'S' && Backend.parse(frame) instanceof Backend.ParameterStatus status) {
+      String before = reading();
       replaced = Objects.requireNonNullElse(reported.put(status.name(), status.value()), "");
       switch (status.name()) {
         case "standard_conforming_strings" -> standardStrings = status.value();
@@ -34,7 +39,20 @@ final class ReportedSettings {
         case "server_encoding" -> serverEncoding = status.value();
         default -> {}
       }
+      readingChanged |= !before.equals(reading());
+    } else if (frame.type() == 'Z') {
+      readingAtLogin = readingAtLogin.isEmpty() ? reading() : readingAtLogin;
+      readingChanged &= frame.body().int8() != 'I';
     }
+  }
+
+  boolean readsAsAtLogin() {
+    return reading().equals(readingAtLogin);
+  }
+
+  /** A transaction's end undoes a SET LOCAL, and a rollback any SET. */
+  boolean mayReadOtherwiseAfterTheTransaction() {
+    return readingChanged;
   }
 
   /** The value that the last reported setting had before. */

@@ -1,34 +1,34 @@
 package reprise.postgres.proxy;
 
+import java.util.ArrayList;
 import java.util.List;
 import reprise.pgwire.Backend;
 import reprise.pgwire.Frame;
 import reprise.pgwire.Frontend;
 
 /**
- * Runs a command such as VACUUM again, if the server refused it only because the probes of a Bind
- * that was never executed had begun a pipeline. The refusal drops that Bind's portal, as the
- * command's own commit would have.
+ * Runs a command such as VACUUM in a new transaction, if it must be its pipeline's first and only
+ * the probes of a Bind have begun that pipeline. The portals that this drops are made again.
  */
 final class Rerun {
   private static final String NOT_ALONE = "25001";
+  private static final String STATEMENT = "reprise_again";
 
   private final Tap tap;
   private final Prepared prepared;
-  private final String statement;
-  private final Piece bind;
+  private final Frontend.Bind bind;
 
   Rerun(Tap tap, Prepared prepared, Frontend.Bind bind) {
     this.tap = tap;
     this.prepared = prepared;
-    statement = bind.statement();
-    this.bind = new Piece(bind, Piece.Audience.PROXY_MUTED);
+    this.bind = bind;
   }
 
   /** Takes the error of an Execute. Returns whether the command runs again in its place. */
   boolean takes(Piece execute, Frame error) {
+    // Such a command's own commit would have dropped the other portals.
     return ((Backend.Report) Backend.parse(error)).sqlState().equals(NOT_ALONE)
-        && restarts(execute);
+        && restarts(execute, List.of(this));
   }
 
   /**
@@ -36,15 +36,41 @@ final class Rerun {
    * log. Returns whether it runs afresh instead.
    */
   boolean precludes(Piece execute) {
-    return restarts(execute.copy());
+    return restarts(execute.copy(), tap.diary.transaction.bound());
   }
 
-  private boolean restarts(Piece execute) {
-    if (!tap.diary.hasOnlyProbed() || tap.statement(statement) != prepared) {
+  private boolean restarts(Piece execute, List<Rerun> portals) {
+    if (!tap.diary.hasOnlyProbed()) {
       return false;
     }
-    tap.repeat(
-        tap.pipe.awaitsReady() ? List.of(bind, execute) : List.of(Tap.OWN_SYNC, bind, execute));
+    var pieces = new ArrayList<Piece>();
+    if (!tap.pipe.awaitsReady()) {
+      pieces.add(Tap.OWN_SYNC);
+    }
+    for (Rerun portal : portals) {
+      portal.bindAgain().forEach(it -> pieces.add(new Piece(it, Piece.Audience.PROXY_UNPROBED)));
+    }
+    pieces.add(execute);
+    tap.repeat(pieces);
     return true;
+  }
+
+  /** The client may have closed or replaced the statement since. */
+  private List<Frame> bindAgain() {
+    if (tap.memory.keeps(bind.statement(), prepared)) {
+      return List.of(Piece.frameOf(bind));
+    }
+    Frame close = Piece.frameOf(new Frontend.Close(false, STATEMENT));
+    return List.of(
+        close,
+        prepared.sql.parse(STATEMENT, prepared.parameterTypes),
+        Piece.frameOf(
+            new Frontend.Bind(
+                bind.portal(),
+                STATEMENT,
+                bind.parameterFormats(),
+                bind.arguments(),
+                bind.resultFormats())),
+        close);
   }
 }

@@ -11,7 +11,6 @@ import reprise.postgres.server.Pipe;
 import reprise.postgres.text.Sql;
 import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
-import reprise.sqltext.Template;
 
 /**
  * Runs a simple Query one statement at a time, with the same text. Those that need probes between
@@ -45,6 +44,12 @@ final class Restatement {
   /** Whether the last statement was a BEGIN, which makes the proxy's block the client's. */
   private boolean adopted;
 
+  /** Whether more is to be sent after what was last handed out, unless that fails. */
+  private boolean goesOn;
+
+  /** Whether the server's timers for an idle session are off, and only a Sync sets them again. */
+  private boolean keptBusy;
+
   Restatement(Tap tap, SimpleQuery query, ReportedSettings settings) {
     this.tap = tap;
     this.query = query;
@@ -63,17 +68,34 @@ final class Restatement {
     failed = true;
   }
 
+  boolean hasFailed() {
+    return failed;
+  }
+
+  /**
+   * Call it behind each Query and Sync. The server would count the time up to the next part as
+   * idle, which a slow client makes long. Any message ends that count.
+   */
+  void sentLast() {
+    keptBusy = goesOn;
+    if (goesOn) {
+      pipe.flush();
+    }
+  }
+
   /** Whether only the last tag and the ReadyForQuery are left. Ask once all is answered. */
   boolean isOver() {
-    ownBlock &= failed || !adopted;
-    return (failed || next == query.parts.size()) && pipe.isSettled() && !ownBlock;
+    // A cancel may fail the proxy's own BEGIN or COMMIT, so only the server can tell.
+    ownBlock &= (failed || !adopted) && pipe.status() != 'I';
+    return isRun() && pipe.isSettled() && !ownBlock && !keptBusy;
   }
 
   /** What goes next, once all before it is answered. It may be nothing yet. */
   List<Piece> proceed() {
     adopted = false;
-    if (failed || next == query.parts.size()) {
-      return pipe.isSettled() ? own("COMMIT") : List.of(Tap.OWN_SYNC);
+    goesOn = !isRun() || (ownBlock && !pipe.isSettled());
+    if (isRun()) {
+      return ownBlock && pipe.isSettled() ? own("COMMIT") : List.of(Tap.OWN_SYNC);
     }
     Frame rejection = check.rejection();
     if (rejection != null) {
@@ -84,10 +106,10 @@ final class Restatement {
         return own("BEGIN");
       }
       check.send();
+      sentLast();
       return List.of();
     }
-    String text = query.parts.get(next);
-    current = prepared(new Sql(text, query.whole.foreign()));
+    current = query.statement(next);
     var execution = new Execution(tap, current);
     Tokens sql = execution.tokens();
     if (tap.diary.hasOnlyProbed()
@@ -111,9 +133,14 @@ final class Restatement {
     }
     adopted = ownBlock && sql.isAny(0, OPENS);
     List<Piece> pieces = pieces(current.sql, !execution.needsNoProbe());
-    offset += settings.characters(current.sql);
     next++;
+    offset += isRun() ? 0 : settings.characters(current.sql);
+    goesOn = !isRun() || (ownBlock && !adopted);
     return pieces;
+  }
+
+  private boolean isRun() {
+    return failed || next == query.parts.size();
   }
 
   private List<Piece> pieces(Sql sql, boolean probed) {
@@ -133,15 +160,9 @@ final class Restatement {
   }
 
   private List<Piece> own(String command) {
-    ownBlock = command.equals("BEGIN");
-    current = prepared(new Sql(command, false));
+    ownBlock = true;
+    current = SimpleQuery.prepared(new Sql(command, false));
     return List.of(new Piece(current.sql.query(), Piece.Audience.PROXY, 0, true));
-  }
-
-  private static Prepared prepared(Sql sql) {
-    var prepared = new Prepared(sql, List.of(), false);
-    prepared.template = Template.of(sql.text());
-    return prepared;
   }
 
   /** Gives the client the check's error, and fails its transaction where that error would have. */

@@ -3,6 +3,8 @@ package reprise.postgres.proxy;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import reprise.gateway.FrontDoor;
 import reprise.model.Done;
 import reprise.model.Failure;
@@ -20,6 +22,7 @@ final class Session {
   /** More than the sockets hold, so that a server would have noticed its client's end by then. */
   private static final int MAX_UNREAD_BYTES = 16 << 20;
 
+  private static final Logger LOG = LoggerFactory.getLogger(Session.class);
   private static final Frame TERMINATE = Piece.frameOf(Frontend.Signal.TERMINATE);
 
   private final Worker worker;
@@ -35,13 +38,20 @@ final class Session {
   private final PendingCancel cancel;
   private final Probes probes;
   private final KnownState known;
+  private final Questions questions;
   private final @Nullable SessionState login;
   private @Nullable Tap tap;
+  private @Nullable Screening screening;
+  private @Nullable Greeting greeting;
 
   /** A recording that has a gap because of this session, and takes no more from it. */
   private @Nullable Recording spoilt;
 
   private long unreadBytes;
+
+  /** What has been read past a slow client at a capture's end, as charged to the budget. */
+  private long readPast;
+
   private long busySince;
   private boolean surveyDue;
   private boolean surveyed;
@@ -69,8 +79,9 @@ final class Session {
             });
     handshake = new Handshake(client, server);
     cancel = new PendingCancel(pipe);
-    probes = new Probes(pipe, worker.deallocation);
+    probes = new Probes(pipe, worker.commons.deallocation());
     known = new KnownState(probes, memory);
+    questions = new Questions(pipe, probes, cancel);
   }
 
   void start(Startup.Hello hello) {
@@ -123,12 +134,16 @@ final class Session {
   /** Takes a cancel that is on its way to the server, and returns that. */
   CompletableFuture<Done> cancel(CompletableFuture<Done> arrived) {
     if (holdsBack()) {
-      cancel.sent();
-      arrived
-          .acceptEither(Futures.sleep(worker.env, Cancels.TIMEOUT), _ -> cancel.arrived())
-          .thenRunAsync(this::advance, worker.env);
+      standStill(arrived, true);
     }
     return arrived;
+  }
+
+  /** The server may have committed what a slow client has yet to read, and the capture needs it. */
+  void readOn() {
+    if (tap != null) {
+      server.resume();
+    }
   }
 
   /** Asks for its state now if it is idle, or else once it is. Completes when it is not asking. */
@@ -149,16 +164,18 @@ final class Session {
     }
     busySince = worker.env.nanoTime();
     surveyed = true;
-    if (known.held() == null) {
-      known.ask(survey.hints(), _ -> {}, _ -> {});
-    }
-    if (reported.isAtLeast(14)) {
-      memory.checkInterval.ask(probes);
-    }
-    probes.prepare();
-    var answered = new CompletableFuture<Done>();
-    pipe.send(Frontend.Signal.SYNC, _ -> answered.complete(Done.DONE));
-    return answered.applyToEither(over, done -> done);
+    return questions
+        .ask(
+            failed -> {
+              if (known.held() == null) {
+                known.ask(survey.hints(), failed);
+              }
+              if (reported.isAtLeast(14) && memory.checkInterval.isDue()) {
+                memory.checkInterval.ask(probes, failed);
+              }
+              probes.prepare(failed);
+            })
+        .applyToEither(over, done -> done);
   }
 
   /** Passes on what may go now. */
@@ -176,6 +193,8 @@ final class Session {
       }
     } catch (Failure malformed) {
       refuse(Failure.describe(malformed));
+    } catch (RuntimeException | StackOverflowError bug) {
+      breakOff(bug);
     }
     if (!holdsBack()) {
       cancel.lapse();
@@ -199,6 +218,13 @@ final class Session {
             client.parameters().getOrDefault("application_name", "no application name"));
   }
 
+  private void standStill(CompletableFuture<Done> arrived, boolean byClient) {
+    cancel.sent(byClient);
+    arrived
+        .acceptEither(Futures.sleep(worker.env, Cancels.TIMEOUT), _ -> cancel.arrived())
+        .thenRunAsync(this::advance, worker.env);
+  }
+
   /** Whether some of what the client has asked for is still to go to the server. */
   private boolean holdsBack() {
     return !waiting.isEmpty() || (tap != null && tap.isRestating());
@@ -206,7 +232,7 @@ final class Session {
 
   /** Sends what the gateway has to send first. Returns whether the client's next may go now. */
   private boolean admits(@Nullable Frame next) {
-    if (over.isDone() || cancel.isOnItsWay()) {
+    if (over.isDone() || cancel.isOnItsWay() || questions.isAsking()) {
       return false;
     }
     if (waiting.isAmidMessage()) {
@@ -217,8 +243,15 @@ final class Session {
       // Requests that are sent ahead wait for the login's end, so that nothing runs unseen.
       return type == 'p' || type == 'X';
     }
-    if (tap != null) {
+    if (greeting != null && !greeting.proceed(questions)) {
+      return false;
+    }
+    greeting = null;
+    if (tap != null && screening != null) {
       tap.proceed();
+      if (tap.isQuiet()) {
+        screening.rest();
+      }
     }
     Recording recording = recordingDue();
     if (tap != null && (tap.recording != recording || isGreetingStale(tap)) && tap.isQuiet()) {
@@ -228,14 +261,28 @@ final class Session {
       return next != null;
     }
     if (tap == null && recording != null && recording != spoilt) {
+      Runnable interrupt = () -> standStill(worker.toServer(handshake.cancel()), false);
       tap =
           new Tap(
-              recording, pipe, probes, client.wire(), client.session(), memory, reported, cancel);
+              recording,
+              pipe,
+              probes,
+              client.wire(),
+              client.session(),
+              memory,
+              reported,
+              cancel,
+              interrupt);
       busySince = worker.env.nanoTime();
-      Greeting.record(tap, known, login, handshake.process());
+      screening = new Screening(tap, worker, questions, memory.checkInterval, this::advance);
+      greeting = new Greeting(tap, known, login, handshake.process());
+      if (!greeting.proceed(questions)) {
+        return false;
+      }
+      greeting = null;
     }
-    if (tap != null) {
-      return admitsTapped(tap, next);
+    if (tap != null && screening != null) {
+      return admitsTapped(tap, screening, next);
     }
     return !(worker.isHolding() || (worker.recording() != null && worker.recording() != spoilt))
         || pipe.isCopyingIn()
@@ -247,7 +294,8 @@ final class Session {
   private @Nullable Recording recordingDue() {
     Recording recording = worker.recording();
     if (recording == null) {
-      return surveyed && (tap != null || pipe.isIdle()) ? worker.rehearsal() : null;
+      Recording rehearsal = surveyed ? worker.rehearsal() : null;
+      return pipe.isIdle() || (tap != null && tap.recording == rehearsal) ? rehearsal : null;
     }
     if (isBusy()) {
       return tap == null ? null : tap.recording;
@@ -265,30 +313,22 @@ final class Session {
     return login != null && !recording.early && (tap == null || !tap.early);
   }
 
-  private boolean admitsTapped(Tap tap, Frame next) {
-    if (next.missingBytes() > 0) {
-      // As for a Query, all before it must have been answered.
-      boolean ready = tap.isReadyFor('Q');
-      if (ready) {
-        spoilt = tap.recording;
-        spoilt.gap("a client sent a message of over 64 MiB, which cannot be recorded");
-        dropTap();
-      }
-      return ready;
-    }
-    CompletableFuture<Done> announced = worker.deallocation.awaitedBy(next, tap.recording.hints);
-    if (announced != null) {
-      announced.thenRunAsync(this::advance, worker.env);
+  private boolean admitsTapped(Tap tap, Screening screening, Frame next) {
+    if (!screening.isDone(next)) {
       return false;
     }
-    if (next.type() != 'X'
-        && reported.isAtLeast(14)
-        && pipe.isIdle()
-        && tap.isQuiet()
-        && memory.checkInterval.ask(tap.probes)) {
-      pipe.send(Frontend.Signal.SYNC, Pipe.UNHEARD);
+    String obstacle = screening.obstacle();
+    if (obstacle == null || pipe.isCopyingIn()) {
+      return (!tap.isRestating() && tap.batch.admits(next)) || tap.isReadyFor(next.type());
     }
-    return (!tap.isRestating() && tap.batch.admits(next)) || tap.isReadyFor(next.type());
+    // As for a Query, all before it must have been answered.
+    boolean ready = tap.isReadyFor('Q');
+    if (ready) {
+      spoilt = tap.recording;
+      spoilt.gap(obstacle);
+      dropTap();
+    }
+    return ready;
   }
 
   private void send(Frame frame) {
@@ -310,10 +350,12 @@ final class Session {
     } else {
       known.outdate();
     }
-    if (tap != null) {
-      tap.take(frame);
+    if (tap != null && screening != null) {
+      tap.take(frame, screening.query());
+      screening.taken();
       return;
     }
+    memory.closeLeftovers(frame, pipe, () -> Pipe.muted(this::showIfError));
     if (frame.missingBytes() == 0 && cancel.strikes(frame)) {
       cancel.fail(toClient);
       if (frame.type() == 'Q') {
@@ -345,10 +387,62 @@ final class Session {
   }
 
   private void dropTap() {
+    if (greeting != null) {
+      greeting.abandon();
+      greeting = null;
+    }
+    if (screening != null) {
+      screening.close();
+      screening = null;
+    }
     if (tap != null) {
       tap.leave(over.isDone());
       tap = null;
     }
+  }
+
+  private void showIfError(Frame reply) {
+    if (reply.type() == 'E') {
+      toClient.reply(reply);
+    }
+  }
+
+  /** A fault of the gateway's own costs this session, and no other. */
+  private void breakOff(Throwable bug) {
+    LOG.error("ending {}", this, bug);
+    if (tap != null) {
+      tap.recording.gap("the gateway failed on a client's request: see its log");
+    }
+    client.wire().send(Backend.Report.fatal("XX000", "the gateway failed on this request"));
+    waiting.clear();
+    over.complete(Done.DONE);
+    server.close();
+  }
+
+  private void guarded(Runnable work) {
+    try {
+      work.run();
+    } catch (Failure malformed) {
+      throw malformed;
+    } catch (RuntimeException | StackOverflowError bug) {
+      breakOff(bug);
+    }
+  }
+
+  private boolean readsPast(Frame frame) {
+    long bytes = 2L * frame.length();
+    boolean reads =
+        tap != null
+            && tap.recording.isEnding()
+            && readPast < 2L * MAX_UNREAD_BYTES
+            && worker.commons.budget().take(bytes);
+    readPast += reads ? bytes : 0;
+    return reads;
+  }
+
+  private void caughtUp() {
+    worker.commons.budget().giveBack(readPast);
+    readPast = 0;
   }
 
   private void refuse(String why) {
@@ -360,11 +454,14 @@ final class Session {
   private final class FromClient implements Wire.Handler {
     @Override
     public void message(Frame frame) {
-      if (waiting.mayBeBypassedBy(frame) && admits(frame)) {
-        send(frame);
-      } else {
-        waiting.add(frame);
-      }
+      guarded(
+          () -> {
+            if (waiting.mayBeBypassedBy(frame) && admits(frame)) {
+              send(frame);
+            } else {
+              waiting.add(frame);
+            }
+          });
       advance();
     }
 
@@ -375,6 +472,7 @@ final class Session {
 
     @Override
     public void drained() {
+      caughtUp();
       server.resume();
     }
 
@@ -391,6 +489,7 @@ final class Session {
     @Override
     public void closed() {
       clientGone = true;
+      caughtUp();
       endInput();
       server.resume();
     }
@@ -402,13 +501,13 @@ final class Session {
 
     @Override
     public void message(Frame frame) {
-      replies.take(frame);
+      guarded(() -> replies.take(frame));
       if (clientGone) {
         unreadBytes += frame.length();
         if (unreadBytes > MAX_UNREAD_BYTES) {
           server.close();
         }
-      } else if (!client.wire().writable()) {
+      } else if (!client.wire().writable() && !readsPast(frame)) {
         server.pause();
       }
     }
@@ -423,7 +522,9 @@ final class Session {
       reported.observe(frame);
       if (handshake.isOver()) {
         if (frame.type() == 'E' && Backend.parse(frame) instanceof Backend.Report error) {
-          cancel.observe(error);
+          if (!questions.isAsking()) {
+            cancel.observe(error);
+          }
           if (error.isFatal()) {
             // It may answer a request whose replies the client does not get.
             client.wire().forward(frame);

@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,13 @@ final class SessionMemory {
   private String lastParsed = "";
 
   private boolean setsByParameter;
+  private int closesDue;
+
+  /** Whether the unnamed statement and portal are a restatement's. A Query would leave neither. */
+  boolean leftovers;
+
+  /** Whether it has had a {@code statement_timeout}, or has named one. */
+  boolean usesTimeout;
 
   /** Looks at a client's message that no tap records, and wraps its listener. */
   Pipe.Listener listener(Frame frame, Pipe.Listener next) {
@@ -80,13 +88,14 @@ final class SessionMemory {
   private Pipe.Listener running(String text, Pipe.Listener next) {
     return new Pipe.Listener() {
       private int statement;
+      private @Nullable List<String> all;
 
       @Override
       public void reply(Frame frame) {
         if (frame.type() == 'C') {
           String tag = frame.body().int8() == 'D' ? Fields.string(frame.body()) : "";
           if (tag.startsWith("DEALLOCATE") || tag.equals("DISCARD ALL")) {
-            List<String> all = Lexer.statements(text);
+            all = all == null ? Lexer.statements(text) : all;
             tagged(tag, Tokens.of(statement < all.size() ? all.get(statement) : ""));
           }
           statement++;
@@ -104,6 +113,20 @@ final class SessionMemory {
       case "PREPARE" -> confirmed.remove(sql.name(1));
       default -> {}
     }
+  }
+
+  /** Call it ahead of each of the client's messages. {@code listener} gets the replies. */
+  void closeLeftovers(Frame next, Pipe pipe, Supplier<Pipe.Listener> listener) {
+    if (leftovers && "PBDEC".indexOf(next.type()) >= 0) {
+      leftovers = false;
+      pipe.send(new Frontend.Close(false, ""), listener.get());
+      pipe.send(new Frontend.Close(true, ""), listener.get());
+    }
+  }
+
+  /** Lets go of a restatement's last part, which may be large. */
+  void forgetUnnamed() {
+    confirmed.remove("");
   }
 
   @Nullable Prepared statement(String name) {
@@ -167,16 +190,35 @@ final class SessionMemory {
 
   /** Wraps the listener of a Close message. */
   Pipe.Listener closing(Frontend.Close close, Pipe.Listener next) {
-    return frame -> {
-      if (frame.type() == '3' && !close.portal()) {
-        confirmed.remove(close.name());
+    if (close.portal()) {
+      return next;
+    }
+    closesDue++;
+    return new Pipe.Listener() {
+      @Override
+      public void reply(Frame frame) {
+        closesDue--;
+        if (frame.type() == '3') {
+          confirmed.remove(close.name());
+        }
+        next.reply(frame);
       }
-      next.reply(frame);
+
+      @Override
+      public void skipped() {
+        closesDue--;
+      }
     };
+  }
+
+  /** Whether the name is sure to stand for that statement, once all so far is answered. */
+  boolean keeps(String name, Prepared prepared) {
+    return closesDue == 0 && statement(name) == prepared;
   }
 
   void noteSettings(String text) {
     checkInterval.note(text);
+    usesTimeout |= text.contains("ent_timeout") || text.contains("ENT_TIMEOUT");
     if (text.indexOf('.') >= 0) {
       Matcher names = CUSTOM_SETTING.matcher(text);
       while (names.find() && customSettings.size() < MAX_SETTINGS) {

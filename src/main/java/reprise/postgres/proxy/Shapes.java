@@ -6,9 +6,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import reprise.postgres.raw.Hazards;
 import reprise.postgres.raw.Hints;
+import reprise.postgres.text.GivenCommands;
 import reprise.postgres.text.Outside;
 import reprise.postgres.text.Repeatable;
 import reprise.postgres.text.Tokens;
@@ -23,6 +26,7 @@ final class Shapes {
 
   private static final int MAX_CACHED_CHARS = 8 << 20;
   private static final int MAX_FORMS = 100_000;
+  private static final Pattern CALLS = Pattern.compile("(?i)\\bcall\\b");
   private static final Set<String> HOLD_A_QUERY = Tokens.words("call create");
   private static final Set<String> ROUTINES = Tokens.words("function procedure");
   private static final Set<String> MAY_EXECUTE = Tokens.words("execute explain create");
@@ -39,6 +43,7 @@ final class Shapes {
    * What the proxy needs to know of a statement.
    *
    * @param sequences those to probe around it
+   * @param listed set if it is sure to draw several values from some of them
    * @param mayCommit true for a CALL or DO that may end its own transaction
    * @param mayDeallocate true if it may drop the probes' statements, whatever its tag says
    * @param secret true if its strings or arguments may hold a password
@@ -49,6 +54,7 @@ final class Shapes {
       Tokens tokens,
       Verb verb,
       List<Long> sequences,
+      @Nullable ListedRows listed,
       boolean mayCommit,
       boolean mayDeallocate,
       boolean secret,
@@ -78,6 +84,12 @@ final class Shapes {
       return mayBeAnalysed()
           && tokens.list().stream().anyMatch(token -> token.kind() == Token.Kind.PARAMETER)
           && !(tokens.is(0, "create") && tokens.hasAny(ROUTINES));
+    }
+
+    /** Whether it calls a procedure, and cannot commit unless one has changed. */
+    boolean reliesOnProcedures() {
+      return !mayCommit
+          && (tokens.is(0, "call") || (tokens.is(0, "do") && CALLS.matcher(tokens.text()).find()));
     }
 
     /** Whether it may run deferred checks, which wait for locks. */
@@ -121,14 +133,20 @@ final class Shapes {
   }
 
   private final Hints hints;
-  private final Map<String, List<Hazards.Drawing>> drawOnInsert;
+  private final Hazards.Sequences sequences;
+
+  /** Large ones that are in use. They count against the gateway's {@link Budget}. */
+  private final Map<String, Shape> held = new HashMap<>();
+
   private final Map<String, Shape> cache = new HashMap<>();
   private final LongOpenHashSet wellFormed = new LongOpenHashSet();
   private long cachedChars;
+  private volatile Set<String> atomic;
 
   Shapes(Control.Survey survey) {
     hints = survey.hints();
-    drawOnInsert = survey.hazards().drawOnInsert();
+    sequences = survey.hazards().sequences();
+    atomic = hints.atomic();
   }
 
   /** Whether the server has accepted the syntax of a query whose {@link Outline} has this hash. */
@@ -143,35 +161,68 @@ final class Shapes {
     wellFormed.add(form);
   }
 
+  /** From now on, any procedure may commit. */
+  void distrustProcedures() {
+    if (!atomic.isEmpty()) {
+      atomic = Set.of();
+      cache.clear();
+      held.clear();
+    }
+  }
+
+  boolean knows(String text) {
+    return cache.containsKey(text) || held.containsKey(text);
+  }
+
   Shape of(String text) {
-    Shape shape = cache.get(text);
+    Shape shape = held.isEmpty() ? null : held.get(text);
+    shape = shape == null ? cache.get(text) : shape;
     if (shape == null) {
-      Tokens tokens = Tokens.of(text);
-      Verb verb = Verb.of(tokens);
-      boolean draws = verb.isProbed() && verb != Verb.SCHEMA;
-      boolean mayCommit =
-          tokens.isAny(0, Set.of("call", "do")) && Hints.mayCommit(tokens, hints.atomic());
-      boolean secret = Outside.mayHoldPassword(tokens, hints.outgoing());
-      shape =
-          new Shape(
-              tokens,
-              verb,
-              draws ? drawsIn(tokens) : List.of(),
-              mayCommit,
-              Hints.mayDeallocate(text, hints.deallocating())
-                  || (tokens.is(0, "execute") && !hints.deallocating().isEmpty()),
-              secret,
-              executes(tokens),
-              verb == Verb.DATA && storesRows(tokens),
-              verb == Verb.QUERY && KeyLookup.is(tokens, hints));
-      cachedChars += text.length() * 16L;
+      shape = read(text);
+      keep(text, shape);
+    }
+    return shape;
+  }
+
+  /** Keeps a shape that was {@link #read} elsewhere, at least until it is released. */
+  void hold(String text, Shape shape) {
+    held.put(text, shape);
+    keep(text, shape);
+  }
+
+  void release(String text, Shape shape) {
+    held.remove(text, shape);
+  }
+
+  /** Any thread may call it. */
+  Shape read(String text) {
+    Tokens tokens = Tokens.of(text);
+    Verb verb = Verb.of(tokens);
+    List<Long> drawn = verb.isProbed() && verb != Verb.SCHEMA ? drawsIn(tokens) : List.of();
+    return new Shape(
+        tokens,
+        verb,
+        drawn,
+        drawn.isEmpty() ? null : ListedRows.of(tokens, sequences.serials()),
+        tokens.isAny(0, Set.of("call", "do")) && Hints.mayCommit(tokens, atomic),
+        Hints.mayDeallocate(text, hints.deallocating())
+            || (tokens.is(0, "execute") && !hints.deallocating().isEmpty()),
+        Outside.mayHoldPassword(tokens, hints.outgoing()),
+        executes(tokens),
+        verb == Verb.DATA && storesRows(tokens),
+        verb == Verb.QUERY && KeyLookup.is(tokens, hints));
+  }
+
+  private void keep(String text, Shape shape) {
+    long chars = text.length() * 16L;
+    if (chars <= MAX_CACHED_CHARS) {
+      cachedChars += chars;
       if (cachedChars > MAX_CACHED_CHARS) {
         cache.clear();
-        cachedChars = 0;
+        cachedChars = chars;
       }
       cache.put(text, shape);
     }
-    return shape;
   }
 
   private static String executes(Tokens sql) {
@@ -186,7 +237,8 @@ final class Shapes {
 
   /** The sequences that may be probed around code. */
   List<Long> drawsIn(Tokens code) {
-    return peeks(code) ? List.of() : sequences(code);
+    List<Long> found = sequences.countable() ? sequences(code) : List.of();
+    return found.isEmpty() || peeks(code) ? List.of() : found;
   }
 
   boolean peeks(Tokens sql) {
@@ -195,10 +247,16 @@ final class Shapes {
             i ->
                 Hints.PEEKS.contains(sql.name(i))
                     || hints.peeking().contains(sql.name(i))
-                    || (Repeatable.isBody(sql, i) && peeks(Tokens.of(sql.string(i)))));
+                    || sequences.unsettling().contains(sql.name(i))
+                    || (Repeatable.isBody(sql, i) && codePeeks(sql.string(i))));
   }
 
-  /** Every sequence that a name in the text could lead to. A probe locks its sequence. */
+  private boolean codePeeks(String body) {
+    Tokens code = Tokens.of(body);
+    return Hazards.UNSETTLES.matcher(body).find() || GivenCommands.areRunBy(code) || peeks(code);
+  }
+
+  /** Every sequence that a name in the text could lead to. */
   private List<Long> sequences(Tokens sql) {
     var found = new TreeSet<Long>();
     boolean writes = sql.hasAny(MAY_DRAW);
@@ -208,7 +266,8 @@ final class Shapes {
         found.addAll(sequences(Tokens.of(sql.string(i))));
       }
       String name = sql.is(i, "nextval", "(") ? sql.sequenceAt(i + 2) : sql.name(i);
-      List<Hazards.Drawing> columns = sql.is(i, "nextval") ? null : drawOnInsert.get(name);
+      List<Hazards.Drawing> columns =
+          sql.is(i, "nextval") ? null : sequences.drawOnInsert().get(name);
       if ((writes || sql.is(i + 1, "(")) && (columns == null || defaults.mayFill(i, columns))) {
         found.addAll(hints.sequences().getOrDefault(name, List.of()));
       }

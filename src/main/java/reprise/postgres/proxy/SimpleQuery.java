@@ -1,56 +1,97 @@
 package reprise.postgres.proxy;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import reprise.postgres.raw.Hazards;
+import reprise.postgres.text.Repeatable;
 import reprise.postgres.text.Sql;
 import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
-import reprise.sqltext.Lexer;
+import reprise.sqltext.Splitter;
+import reprise.sqltext.Template;
+import reprise.sqltext.Token;
 
 /** A Query message's text, cut where each statement begins. The parts add up to the whole. */
 final class SimpleQuery {
-  private static final Set<String> READING_SETTINGS =
-      Tokens.words("client_encoding names standard_conforming_strings");
+  private static final Pattern SETS = Pattern.compile("(?i)\\b((re)?set|set_config)\\b");
 
   final Sql whole;
   final List<String> parts = new ArrayList<>(1);
-  private final boolean innerSemicolon;
 
-  SimpleQuery(Sql whole) {
+  /** Whether it may write to a table whose rules return rows. */
+  final boolean mayAnswer;
+
+  /** Whether it may run a statement from PREPARE. */
+  final boolean mayExecute;
+
+  /** Whether the server would read the parts, one by one, as it reads the whole at once. */
+  final boolean canBeSplit;
+
+  /** Set if it has several statements, and can be split. */
+  final @Nullable Outline outline;
+
+  private final Map<Integer, Prepared> readAhead = new HashMap<>(0);
+
+  SimpleQuery(Sql whole, ReportedSettings settings, Hazards hazards) {
     this.whole = whole;
     String text = whole.text();
     int semicolon = text.indexOf(';');
-    innerSemicolon = semicolon >= 0 && semicolon < text.stripTrailing().length() - 1;
+    boolean innerSemicolon = semicolon >= 0 && semicolon < text.stripTrailing().length() - 1;
     int from = 0;
     if (innerSemicolon) {
-      Tokens tokens = Tokens.of(text);
-      int next = 0;
-      for (String statement : Lexer.statements(text)) {
-        boolean first = next == 0;
-        while (tokens.is(next, ";")) {
-          next++;
-        }
-        if (!first) {
-          parts.add(text.substring(from, tokens.get(next).start()));
-          from = tokens.get(next).start();
-        }
-        next += Tokens.of(statement).size();
+      for (Splitter.Span next : Splitter.spans(text).stream().skip(1).toList()) {
+        parts.add(text.substring(from, next.start()));
+        from = next.start();
       }
     }
     parts.add(text.substring(from));
+    Set<String> answering = hazards.answering();
+    mayAnswer = mayWriteTo(text, answering);
+    mayExecute =
+        !answering.isEmpty() && parts.stream().anyMatch(it -> Tokens.of(it).is(0, "execute"));
+    canBeSplit =
+        !(innerSemicolon && text.contains("\\'") && !settings.hasPlainBackslashes())
+            && (isSingle() || readsAlike(settings, hazards.rereading()));
+    outline = isSingle() || !canBeSplit ? null : new Outline(text, settings.hasPlainBackslashes());
   }
 
   boolean isSingle() {
     return parts.size() == 1;
   }
 
-  boolean mayWriteTo(Set<String> tables) {
+  boolean isAscii() {
+    return isAscii(whole.text());
+  }
+
+  /** Makes a part's statement ahead of its turn. */
+  Prepared readAhead(int part) {
+    Prepared prepared = statement(part);
+    readAhead.put(part, prepared);
+    return prepared;
+  }
+
+  Prepared statement(int part) {
+    Prepared known = readAhead.get(part);
+    return known != null ? known : prepared(new Sql(parts.get(part), whole.foreign()));
+  }
+
+  static Prepared prepared(Sql sql) {
+    var prepared = new Prepared(sql, List.of(), false);
+    prepared.template = Template.of(sql.text());
+    return prepared;
+  }
+
+  static boolean mayWriteTo(String text, Set<String> tables) {
     if (tables.isEmpty()) {
       return false;
     }
-    Tokens sql = Tokens.of(whole.text());
+    Tokens sql = Tokens.of(text);
     return IntStream.range(0, sql.size())
         .anyMatch(
             i ->
@@ -60,29 +101,59 @@ final class SimpleQuery {
                         || sql.is(sql.lead(i) - 1, "delete", "from")));
   }
 
-  /** Whether the server would read the parts, one by one, as it reads the whole at once. */
-  boolean canBeSplit(ReportedSettings settings) {
-    if (innerSemicolon && whole.text().contains("\\'") && !settings.hasPlainBackslashes()) {
-      return false;
+  /** Only a backslash, or a character beyond ASCII, is read by the session's settings. */
+  private boolean readsAlike(ReportedSettings settings, Set<String> rereading) {
+    boolean delicateFollows = false;
+    for (String part : parts.reversed()) {
+      Tokens sql = Tokens.of(part);
+      if (Verb.of(sql) == Verb.TWO_PHASE
+          || (delicateFollows && mayChangeReading(sql, settings, rereading))) {
+        return false;
+      }
+      delicateFollows |= !isAscii(part) || part.contains("\\");
     }
-    if (isSingle()) {
-      return true;
-    }
-    boolean delicate = !isAscii() || whole.text().contains("\\");
-    return parts.stream()
-        .map(Tokens::of)
-        .noneMatch(
-            sql -> Verb.of(sql) == Verb.TWO_PHASE || (delicate && changesReading(sql, settings)));
+    return true;
   }
 
-  private static boolean changesReading(Tokens sql, ReportedSettings settings) {
-    int last = sql.find(0, Set.of(";")) - 1;
-    return sql.is(0, "set")
-        && sql.hasAny(READING_SETTINGS)
-        && !settings.readsWith(sql.name(last) + sql.string(last));
+  private static boolean mayChangeReading(
+      Tokens sql, ReportedSettings settings, Set<String> rereading) {
+    Verb verb = Verb.of(sql);
+    if (verb.endsTransaction() || verb == Verb.ROLLBACK_TO) {
+      return settings.mayReadOtherwiseAfterTheTransaction();
+    }
+    if (sql.is(0, "reset", "all")) {
+      return !settings.readsAsAtLogin();
+    }
+    String text = sql.is(0, "set") ? sql.canonical() : sql.text();
+    if (Hazards.READING_SETTINGS.matcher(text).find() && SETS.matcher(text).find()) {
+      int last = sql.find(0, Set.of(";")) - 1;
+      return !sql.is(0, "set")
+          || sql.has("backslash_quote")
+          || !settings.readsWith(sql.name(last) + sql.string(last));
+    }
+    return IntStream.range(0, sql.size())
+        .anyMatch(
+            i ->
+                rereading.contains(sql.name(i))
+                    || setsComputedName(sql, i)
+                    || (sql.is(0, "do")
+                        && Repeatable.isBody(sql, i)
+                        && codeMayChangeReading(sql.string(i), settings, rereading)));
   }
 
-  boolean isAscii() {
-    return whole.text().chars().allMatch(c -> c < 0x80);
+  private static boolean codeMayChangeReading(
+      String body, ReportedSettings settings, Set<String> rereading) {
+    Tokens code = Tokens.of(body);
+    return (code.has("reset", "all") && !settings.readsAsAtLogin())
+        || mayChangeReading(code, settings, rereading);
+  }
+
+  private static boolean setsComputedName(Tokens sql, int index) {
+    return sql.name(index).equals("set_config")
+        && !(sql.is(index + 2, Token.Kind.STRING) && sql.is(index + 3, ","));
+  }
+
+  private static boolean isAscii(String text) {
+    return text.chars().allMatch(c -> c < 0x80);
   }
 }

@@ -25,7 +25,8 @@ final class StateChanges {
     if (harmless.contains(text)) {
       return false;
     }
-    if (!Lexer.statements(text).stream().map(Tokens::of).allMatch(this::isHarmless)) {
+    if (Weight.isLarge(text)
+        || !Lexer.statements(text).stream().map(Tokens::of).allMatch(this::isHarmless)) {
       return true;
     }
     keptChars += text.length();

@@ -31,10 +31,10 @@ final class SyntaxCheck {
     this.settings = settings;
     pipe = tap.pipe;
     whole = query.whole;
-    if (query.isSingle()) {
+    Outline outline = query.outline;
+    if (outline == null) {
       return;
     }
-    var outline = new Outline(whole.text(), settings.hasPlainBackslashes());
     form = Hashes.of(settings.reading() + outline.text);
     unseen = tap.recording.shapes.isWellFormed(form) ? null : outline;
     due.addAll(outline.strings);

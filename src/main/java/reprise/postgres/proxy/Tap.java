@@ -1,13 +1,14 @@
 package reprise.postgres.proxy;
 
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import reprise.model.ByteReader;
 import reprise.model.Failure;
 import reprise.pgwire.Backend;
-import reprise.pgwire.Fields;
 import reprise.pgwire.Frame;
 import reprise.pgwire.Frontend;
 import reprise.pgwire.Wire;
@@ -38,10 +39,20 @@ final class Tap {
   final Pipe pipe;
   final Probes probes;
   final Diary diary;
+  final SessionMemory memory;
   final Secrets secrets;
   final Batch batch = new Batch(this);
   final TemporaryDraws temporaryDraws = new TemporaryDraws();
   final ReportedSettings reported;
+
+  /** Cancels what the server is running for this session. */
+  final Runnable interrupt;
+
+  /** The session's latest value from each sequence. */
+  final Map<Long, Long> lastDrawn = new HashMap<>(0);
+
+  /** A probe that waits to be told whether the client's next message allows it. */
+  @Nullable Consumer<Boolean> undecided;
 
   /** The query whose snapshot is being pinned. */
   @Nullable Pin binding;
@@ -52,7 +63,6 @@ final class Tap {
   long statementsSent;
 
   private final Wire client;
-  private final SessionMemory memory;
   private final PendingCancel cancel;
   private final CopySyncs copySyncs;
   private final HeldSettings settings;
@@ -63,9 +73,13 @@ final class Tap {
 
   private Piece lastSync = CLIENT_SYNC;
   private boolean flushed;
+  private boolean timeoutKnown;
 
-  /** Whether the unnamed statement and portal are a restatement's. A Query would leave neither. */
-  private boolean leftovers;
+  /** Whether a statement from PREPARE may write to a table whose rules return rows. */
+  private boolean preparedAnswers;
+
+  /** The Query that is being taken, if it can be read. */
+  private @Nullable SimpleQuery taking;
 
   Tap(
       Recording recording,
@@ -75,7 +89,9 @@ final class Tap {
       long session,
       SessionMemory memory,
       ReportedSettings reported,
-      PendingCancel cancel) {
+      PendingCancel cancel,
+      Runnable interrupt) {
+    this.interrupt = interrupt;
     this.recording = recording;
     this.pipe = pipe;
     this.client = client;
@@ -103,6 +119,8 @@ final class Tap {
         take(restated.removeFirst());
       } else if (restatement.isOver()) {
         restatement = null;
+        memory.forgetUnnamed();
+        diary.transaction.portals.computeIfPresent("", (_, it) -> it.isRestated() ? null : it);
         showTag();
         settings.release(client);
         client.send(new Backend.Ready(pipe.status()));
@@ -113,6 +131,33 @@ final class Tap {
     if (!isRestating() && !pipe.awaitsReady()) {
       copySyncs.answer(client);
     }
+  }
+
+  boolean isUndecided() {
+    return undecided != null;
+  }
+
+  /** Says whether the client's next message allows the probe that waits for it, if any does. */
+  void foresee(boolean allows) {
+    Consumer<Boolean> probe = undecided;
+    undecided = null;
+    if (probe != null) {
+      probe.accept(allows);
+    }
+  }
+
+  /** Whether a {@code statement_timeout} may be in force. */
+  boolean mayTimeOut() {
+    return memory.usesTimeout || !timeoutKnown;
+  }
+
+  void noteTimeout(boolean inForce) {
+    timeoutKnown = true;
+    memory.usesTimeout |= inForce;
+  }
+
+  void notePrepare(String text) {
+    preparedAnswers |= SimpleQuery.mayWriteTo(text, recording.hazards.answering());
   }
 
   /** Whether nothing is under way, so that the session can go on without its tap. */
@@ -140,7 +185,8 @@ final class Tap {
     pieces.reversed().forEach(restated::addFirst);
   }
 
-  void take(Frame frame) {
+  /** {@code query} is set for a Query that can be read. */
+  void take(Frame frame, @Nullable SimpleQuery query) {
     if (!copySyncs.passes(frame)) {
       return;
     }
@@ -152,12 +198,10 @@ final class Tap {
       }
       return;
     }
-    if (leftovers && "PBDEC".indexOf(frame.type()) >= 0) {
-      leftovers = false;
-      pipe.send(new Frontend.Close(false, ""), Pipe.UNHEARD);
-      pipe.send(new Frontend.Close(true, ""), Pipe.UNHEARD);
-    }
+    memory.closeLeftovers(frame, pipe, () -> stray().relay(OWN_SYNC, _ -> {}));
+    taking = query;
     take(new Piece(frame, Piece.Audience.CLIENT));
+    taking = null;
   }
 
   /** The session has ended, or else goes on unrecorded. */
@@ -182,7 +226,10 @@ final class Tap {
 
   void showError(Frame error) {
     heldTag = null;
-    client.forward(error);
+    // A cancel may also hit the rollback that follows a query's error.
+    if (restatement == null || !restatement.hasFailed()) {
+      client.forward(error);
+    }
     if (restatement != null) {
       restatement.fail();
     }
@@ -286,11 +333,7 @@ final class Tap {
       route(piece);
     } catch (Failure malformed) {
       // The server answers it with an error, and goes on.
-      if (piece.frame().type() == 'Q') {
-        stray().query(piece);
-      } else {
-        passUnknown(piece, "the server took a message that the gateway could not read");
-      }
+      passUnknown(piece, "the server took a message that the gateway could not read");
     }
   }
 
@@ -313,6 +356,9 @@ final class Tap {
         diary.syncing();
         lastSync = piece.audience() == Piece.Audience.CLIENT ? CLIENT_SYNC : piece;
         pipe.send(frame, reply -> ready(piece, reply));
+        if (restatement != null) {
+          restatement.sentLast();
+        }
       }
       case 'X' -> {
         diary.terminating();
@@ -327,15 +373,18 @@ final class Tap {
     if (restatement != null) {
       memory.noteSettings(restatement.current().sql.text());
       new Execution(this, restatement.current()).query(piece);
+      restatement.sentLast();
       return;
     }
-    ByteReader in = piece.frame().body();
-    var query = new SimpleQuery(Sql.read(in));
-    Fields.end(in);
-    if (query.mayWriteTo(recording.answering)) {
+    SimpleQuery query = taking;
+    if (query == null) {
+      // It is malformed. The server answers it with an error, and goes on.
+      stray().query(piece);
+    } else if (query.mayAnswer || (query.mayExecute && preparedAnswers)) {
+      preparedAnswers = true;
       // Only a Query gets the rows of a rule's SELECT.
       passUnrecorded(piece, "a simple query wrote to a table whose rules return rows");
-    } else if (query.canBeSplit(reported)) {
+    } else if (query.canBeSplit) {
       restatement = new Restatement(this, query, reported);
       if (!query.isSingle()) {
         client.bufferAsAServer();
@@ -344,12 +393,12 @@ final class Tap {
       passUnrecorded(
           piece,
           "a query of several statements could not be split: it has two-phase commit, strings that"
-              + " are not standard, or a change of encoding");
+              + " are not standard, or may change how its text is read");
     }
   }
 
   private void parse(Piece piece) {
-    leftovers = restatement != null;
+    memory.leftovers = restatement != null;
     SessionMemory.Parsing parsing =
         restatement == null
             ? memory.parsing(piece.frame())

@@ -27,8 +27,11 @@ final class Worker {
   /** How long statements are watched for a start that may never come. */
   private static final Duration SURVEY_LIFE = Duration.ofMinutes(10);
 
+  /** What all of a gateway's workers have in common, capture or not. */
+  record Commons(Deallocation deallocation, Veto veto, Budget budget) {}
+
   final Env env;
-  final Deallocation deallocation;
+  final Commons commons;
   private final ServerUrl url;
   private final Dialer dialer;
   private final Set<Session> sessions = new LinkedHashSet<>();
@@ -36,9 +39,9 @@ final class Worker {
   private @Nullable Surveyor surveyor;
   private boolean holding;
 
-  Worker(Env env, ServerUrl url, Deallocation deallocation) {
+  Worker(Env env, ServerUrl url, Commons commons) {
     this.env = env;
-    this.deallocation = deallocation;
+    this.commons = commons;
     this.url = url;
     dialer = new Dialer(env, url);
   }
@@ -96,8 +99,13 @@ final class Worker {
     return sessions.stream()
         .filter(session -> session.isMeantBy(request))
         .findAny()
-        .map(session -> session.cancel(Cancels.toServer(dialer, request)).thenApply(_ -> true))
+        .map(session -> session.cancel(toServer(request)).thenApply(_ -> true))
         .orElse(CompletableFuture.completedFuture(false));
+  }
+
+  /** Completes once the server has signalled the session. */
+  CompletableFuture<Done> toServer(Startup.Cancel request) {
+    return Cancels.toServer(dialer, request);
   }
 
   /** Holds new transactions back. */
@@ -181,6 +189,7 @@ final class Worker {
   CompletableFuture<Done> stopRecording() {
     CompletableFuture<Done> ended = recording == null ? Futures.done() : recording.end();
     recording = null;
+    List.copyOf(sessions).forEach(Session::readOn);
     advanceAll();
     return ended;
   }

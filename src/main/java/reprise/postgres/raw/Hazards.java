@@ -3,38 +3,90 @@ package reprise.postgres.raw;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * What gateways must know of the catalog so that their probes do no harm.
  *
  * @param stateful the names that may lead to a lasting change of a session's state
+ * @param rereading those that may lead to a change of {@link #READING_SETTINGS}
  * @param columns those of each table that has {@link Hints#keys}
- * @param drawOnInsert the tables that reach sequences only through the defaults of these columns
  * @param answering the tables and views whose rules may add a query's rows to a write
  * @param deallocatesUnnamed whether a statement may reach one of {@link Hints#deallocating} without
  *     naming it, as through a trigger
  * @param planned what {@link #PLANNED} gave, or 0 if not every user may ask that
+ * @param committing the same for {@link #COMMITTING}
  */
 public record Hazards(
     Set<String> stateful,
+    Set<String> rereading,
     Map<String, Set<String>> columns,
-    Map<String, List<Drawing>> drawOnInsert,
+    Sequences sequences,
     Set<String> answering,
     boolean deallocatesUnnamed,
-    long planned) {
-  /** A column whose default may draw from a sequence. The first has position 1. */
-  public record Drawing(String name, int position) {}
+    long planned,
+    long committing) {
+  /** The settings by which a server reads a query's text. */
+  public static final Pattern READING_SETTINGS =
+      Pattern.compile(
+          "(?i)\\b(client_encoding|standard_conforming_strings|backslash_quote"
+              + "|set\\s+((local|session)\\s+)?names)\\b");
+
+  /** In code, these may read a sequence with no draw, or make its session forget one. */
+  public static final Pattern UNSETTLES =
+      Pattern.compile("(?i)\\b(alter|discard|setval|restart|last_value|is_called|log_cnt)\\b");
 
   /**
    * A checksum of what the planner reads with no lock: which tables have which heirs, and code. The
    * newest table stands for heirs that came and left since the last look.
    */
   public static final String PLANNED =
-      """
-      SELECT (1 + coalesce(pg_catalog.sum(xmin::text::bigint), 0))::bigint FROM (
-        SELECT xmin FROM pg_catalog.pg_inherits
-        UNION ALL (SELECT xmin FROM pg_catalog.pg_class
-          WHERE relkind = 'r' AND relpersistence <> 't' ORDER BY oid DESC LIMIT 1)
-        UNION ALL SELECT xmin FROM pg_catalog.pg_proc WHERE oid >= 16384) AS versions
-      """;
+      checksum(
+          """
+          SELECT xmin FROM pg_catalog.pg_inherits
+          UNION ALL (SELECT xmin FROM pg_catalog.pg_class
+            WHERE relkind OPERATOR(pg_catalog.=) 'r' AND relpersistence OPERATOR(pg_catalog.<>) 't'
+            ORDER BY oid DESC LIMIT 1)
+          UNION ALL SELECT xmin FROM pg_catalog.pg_proc WHERE oid OPERATOR(pg_catalog.>=) '16384'
+          """);
+
+  /** A checksum of the procedures that may commit, themselves or in one that they call. */
+  public static final String COMMITTING =
+      checksum(
+          """
+          SELECT xmin FROM pg_catalog.pg_proc
+          WHERE oid OPERATOR(pg_catalog.>=) '16384' AND prokind OPERATOR(pg_catalog.=) 'p'
+            AND prosrc OPERATOR(pg_catalog.~*) 'commit|rollback|[[:<:]]call[[:>:]]'
+          """);
+
+  /**
+   * @param countable false if not every user may run the probes that count draws
+   * @param unsettling the names that may lead to code which {@link #UNSETTLES} a sequence
+   * @param drawOnInsert the tables that reach sequences only through the defaults of these columns
+   * @param serials by their table's name
+   * @param positions by their sequence's OID
+   */
+  public record Sequences(
+      boolean countable,
+      Set<String> unsettling,
+      Map<String, List<Drawing>> drawOnInsert,
+      Map<String, List<Serial>> serials,
+      Map<Long, Position> positions) {}
+
+  /** A column whose default may draw from a sequence. The first has position 1. */
+  public record Drawing(String name, int position) {}
+
+  /** A column whose default is one draw and nothing else, in a table with no rule. */
+  public record Serial(long table, Drawing column, long sequence) {}
+
+  /** {@code last} is {@code Long.MIN_VALUE} if the sequence has given no value. */
+  public record Position(long last, long increment) {}
+
+  private static String checksum(String versions) {
+    return """
+    SELECT (1 OPERATOR(pg_catalog.+) coalesce(pg_catalog.sum(xmin::pg_catalog.text::bigint), 0))::bigint
+    FROM (%s) AS versions
+    """
+        .formatted(versions);
+  }
 }

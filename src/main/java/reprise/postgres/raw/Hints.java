@@ -42,7 +42,7 @@ public record Hints(
   public static boolean mayDeallocate(String code, Set<String> deallocating) {
     String text = code.toLowerCase(Locale.ROOT);
     return text.contains("deallocate")
-        || (text.contains("execute") && GivenCommands.areRunByBodyIn(code))
+        || (text.contains("execute") && GivenCommands.arePartlyRunByBodyIn(code))
         || deallocating.stream().anyMatch(name -> text.contains(name.toLowerCase(Locale.ROOT)));
   }
 

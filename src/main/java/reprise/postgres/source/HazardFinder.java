@@ -11,10 +11,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import reprise.model.Failure;
 import reprise.postgres.objects.Catalog;
+import reprise.postgres.proxy.ProbeQuery;
 import reprise.postgres.raw.Hazards;
 import reprise.postgres.raw.Hints;
 import reprise.postgres.server.Database;
+import reprise.postgres.text.GivenCommands;
 import reprise.postgres.text.Tokens;
 
 /** Works out a database's {@link Hazards}. It goes by names alone, and errs towards more. */
@@ -54,9 +57,44 @@ final class HazardFinder {
         AND has_table_privilege('public', 'pg_proc', 'SELECT'))::text
       """;
 
+  private static final String REVOKED =
+      """
+      SELECT DISTINCT proname FROM pg_proc
+      WHERE pronamespace = 'pg_catalog'::regnamespace AND proname = ANY (string_to_array(?, ','))
+        AND NOT (has_function_privilege('public', oid, 'EXECUTE')
+          AND has_schema_privilege('public', pronamespace, 'USAGE'))
+      """;
+
+  private static final String SERIALS =
+      """
+      SELECT c.relname, c.oid, a.attname, (SELECT count(*) FROM pg_attribute
+          WHERE attrelid = c.oid AND attnum BETWEEN 1 AND a.attnum AND NOT attisdropped), seqrelid
+      FROM (
+        SELECT refobjid, refobjsubid, objid FROM pg_depend
+        WHERE classid = 'pg_class'::regclass AND refclassid = classid AND deptype = 'i'
+        UNION ALL
+        SELECT adrelid, adnum, refobjid FROM pg_attrdef d JOIN pg_depend
+          ON classid = 'pg_attrdef'::regclass AND objid = d.oid AND refclassid = 'pg_class'::regclass
+        WHERE pg_get_expr(adbin, adrelid) = format('nextval(%L::regclass)', refobjid::regclass)
+      ) AS fills (relation, attribute, sequence)
+      JOIN pg_sequence ON seqrelid = sequence JOIN pg_class c ON c.oid = relation
+      JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum = attribute
+      WHERE c.relkind IN ('r', 'p') AND NOT c.relhasrules
+      """;
+
+  private static final String POSITIONS =
+      """
+      SELECT seqrelid, CASE WHEN has_sequence_privilege(seqrelid, 'SELECT, USAGE')
+          THEN pg_sequence_last_value(seqrelid) END, seqincrement
+      FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid WHERE relpersistence <> 't'
+      """;
+
   private HazardFinder() {}
 
   static Hazards find(Database database, Catalog catalog, Hints hints) {
+    requireRights(database);
+    Map<String, Set<String>> users = users(catalog);
+    boolean anyoneMayAsk = database.text(ANYONE_MAY_ASK).equals("true");
     var columns = new HashMap<String, Set<String>>();
     var drawOnInsert = new HashSet<>(hints.sequences().keySet());
     drawOnInsert.retainAll(catalog.relations().stream().map(it -> it.name()).collect(toSet()));
@@ -78,12 +116,57 @@ final class HazardFinder {
           .forEach(key -> drawOnInsert.remove(key.parent()));
     }
     return new Hazards(
-        stateful(catalog),
+        stateful(catalog, users),
+        leadingTo(users, routines(catalog, Hazards.READING_SETTINGS.asPredicate())),
         columns,
-        drawingColumns(catalog, hints, drawOnInsert),
+        new Hazards.Sequences(
+            revoked(database, ProbeQuery.functions(true)).isEmpty(),
+            leadingTo(users, routines(catalog, HazardFinder::unsettlesSequences)),
+            drawingColumns(catalog, hints, drawOnInsert),
+            serials(database),
+            positions(database)),
         Set.copyOf(database.column(ANSWERING)),
         database.column(CALLED_UNNAMED).stream().anyMatch(hints.deallocating()::contains),
-        database.text(ANYONE_MAY_ASK).equals("true") ? database.number(Hazards.PLANNED) : 0);
+        anyoneMayAsk ? database.number(Hazards.PLANNED) : 0,
+        anyoneMayAsk ? database.number(Hazards.COMMITTING) : 0);
+  }
+
+  /** Probes run with each client's rights. */
+  private static void requireRights(Database database) {
+    List<String> revoked = revoked(database, ProbeQuery.functions(false));
+    if (!revoked.isEmpty()) {
+      throw Failure.refused(
+          "a capture needs every user to be able to run %s: grant that to PUBLIC"
+              .formatted(String.join(", ", revoked)));
+    }
+  }
+
+  private static List<String> revoked(Database database, Set<String> functions) {
+    return database.column(REVOKED, String.join(",", functions));
+  }
+
+  private static Map<String, List<Hazards.Serial>> serials(Database database) {
+    var found = new HashMap<String, List<Hazards.Serial>>();
+    for (List<String> row : database.rows(SERIALS)) {
+      var column = new Hazards.Drawing(row.get(2), Integer.parseInt(row.get(3)));
+      found
+          .computeIfAbsent(row.get(0), _ -> new ArrayList<>())
+          .add(new Hazards.Serial(Long.parseLong(row.get(1)), column, Long.parseLong(row.get(4))));
+    }
+    return found;
+  }
+
+  private static Map<Long, Hazards.Position> positions(Database database) {
+    var found = new HashMap<Long, Hazards.Position>();
+    for (List<String> row : database.rows(POSITIONS)) {
+      long last = row.get(1).isEmpty() ? Long.MIN_VALUE : Long.parseLong(row.get(1));
+      found.put(Long.valueOf(row.get(0)), new Hazards.Position(last, Long.parseLong(row.get(2))));
+    }
+    return found;
+  }
+
+  private static boolean unsettlesSequences(String body) {
+    return Hazards.UNSETTLES.matcher(body).find() || GivenCommands.areRunBy(Tokens.of(body));
   }
 
   /** The server processes that hold advisory locks. This holds up every session for a moment. */
@@ -116,16 +199,33 @@ final class HazardFinder {
     return found;
   }
 
-  private static Set<String> stateful(Catalog catalog) {
-    var due = new ArrayDeque<>(STATEFUL);
+  private static Set<String> stateful(Catalog catalog, Map<String, Set<String>> users) {
+    var sources = new ArrayList<>(STATEFUL);
+    sources.addAll(routines(catalog, HazardFinder::hasStatefulCommand));
+    catalog.routines().stream()
+        .filter(routine -> !KNOWN_LANGUAGES.contains(routine.language()))
+        .forEach(routine -> sources.add(nameOf(routine)));
+    catalog.relations().stream()
+        .filter(Catalog.Relation::hasRules)
+        .forEach(table -> sources.add(table.name()));
+    return leadingTo(users, sources);
+  }
+
+  private static List<String> routines(Catalog catalog, Predicate<String> body) {
+    return catalog.routines().stream()
+        .filter(routine -> body.test(routine.body()))
+        .map(HazardFinder::nameOf)
+        .toList();
+  }
+
+  private static String nameOf(Catalog.Routine routine) {
+    return routine.name().replaceFirst("^::", "");
+  }
+
+  /** For each name, the routines and tables whose code has it. */
+  private static Map<String, Set<String>> users(Catalog catalog) {
     var users = new HashMap<String, Set<String>>();
-    for (Catalog.Routine routine : catalog.routines()) {
-      String name = routine.name().replaceFirst("^::", "");
-      link(users, name, mentioned(routine.body()));
-      if (!KNOWN_LANGUAGES.contains(routine.language()) || hasStatefulCommand(routine.body())) {
-        due.add(name);
-      }
-    }
+    catalog.routines().forEach(it -> link(users, nameOf(it), mentioned(it.body())));
     for (Catalog.Relation table : catalog.relations()) {
       List<String> self = List.of(table.name());
       link(users, table.name(), mentioned(table.onAccess() + ";" + table.checks()));
@@ -135,10 +235,12 @@ final class HazardFinder {
       table.foreignKeys().stream()
           .filter(Catalog.ForeignKey::acts)
           .forEach(key -> link(users, key.parent(), self));
-      if (table.hasRules()) {
-        due.add(table.name());
-      }
     }
+    return users;
+  }
+
+  private static Set<String> leadingTo(Map<String, Set<String>> users, List<String> sources) {
+    var due = new ArrayDeque<>(sources);
     var found = new HashSet<String>();
     while (!due.isEmpty()) {
       String name = due.remove();

@@ -23,12 +23,10 @@ public final class GivenCommands {
         .anyMatch(at -> !spellsCommand(body, at) && !holdsOnlyOwnCommands(body, body.name(at)));
   }
 
-  /** Looks at the code of each DO block and new routine. */
-  public static boolean areRunByBodyIn(String query) {
-    return bodies(query).anyMatch(GivenCommands::areRunBy);
-  }
-
-  /** Whether such code runs dynamic SQL of which it leaves more than values to run time. */
+  /**
+   * Whether a DO block or new routine runs dynamic SQL of which it leaves more than values to run
+   * time.
+   */
   public static boolean arePartlyRunByBodyIn(String query) {
     return bodies(query).anyMatch(body -> starts(body).anyMatch(at -> !spellsAll(body, at)));
   }

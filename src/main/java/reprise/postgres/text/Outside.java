@@ -70,8 +70,10 @@ public final class Outside {
 
   /** Whether a statement does so itself, or in a string that it runs as code. */
   public static boolean isReachedBy(Tokens sql) {
-    return IntStream.range(0, sql.size())
-        .anyMatch(i -> actsAt(sql, i) || (Repeatable.isBody(sql, i) && isInCode(sql.string(i))));
+    return hasUnsafeLanguage(sql)
+        || IntStream.range(0, sql.size())
+            .anyMatch(
+                i -> actsAt(sql, i) || (Repeatable.isBody(sql, i) && isInCode(sql.string(i))));
   }
 
   /**
@@ -80,13 +82,14 @@ public final class Outside {
   public static boolean isInCode(String text) {
     Tokens code = Tokens.of(text);
     boolean dynamic = code.has("execute");
-    return IntStream.range(0, code.size())
-        .anyMatch(
-            i ->
-                actsAt(code, i)
-                    || (code.is(i, Token.Kind.STRING)
-                        && (dynamic || code.is(i - 1, "do"))
-                        && isInCode(code.string(i))));
+    return hasUnsafeLanguage(code)
+        || IntStream.range(0, code.size())
+            .anyMatch(
+                i ->
+                    actsAt(code, i)
+                        || (code.is(i, Token.Kind.STRING)
+                            && (dynamic || code.is(i - 1, "do"))
+                            && isInCode(code.string(i))));
   }
 
   /** {@code outgoing} are the database's own routines that reach outside. */
@@ -175,19 +178,22 @@ public final class Outside {
     if (commandsServerAt(sql, index) || (SHARED_CATALOGS.contains(name) && isWritten(sql, index))) {
       return true;
     }
-    if (sql.is(index + 1, "(")) {
-      return !sql.isAny(index - 1, Set.of("into", "table", "references"))
-          && (SERVER_ROUTINES.matcher(name).matches() || REMOTE_ROUTINES.matcher(name).matches());
-    }
-    boolean namesLanguage = sql.is(index, "language") && runsCode(sql);
-    return namesLanguage
-        && !SAFE_LANGUAGES.contains(
-            sql.name(index + 1) + sql.string(index + 1).toLowerCase(Locale.ROOT))
-        && !sql.is(index - 1, "(")
-        && !sql.is(index - 1, ",");
+    return sql.is(index + 1, "(")
+        && !sql.isAny(index - 1, Set.of("into", "table", "references"))
+        && (SERVER_ROUTINES.matcher(name).matches() || REMOTE_ROUTINES.matcher(name).matches());
   }
 
-  private static boolean runsCode(Tokens sql) {
-    return IntStream.range(0, sql.size()).anyMatch(i -> Repeatable.isBody(sql, i));
+  private static boolean hasUnsafeLanguage(Tokens sql) {
+    return IntStream.range(0, sql.size()).anyMatch(i -> namesUnsafeLanguage(sql, i))
+        && IntStream.range(0, sql.size()).anyMatch(i -> Repeatable.isBody(sql, i));
+  }
+
+  private static boolean namesUnsafeLanguage(Tokens sql, int index) {
+    return sql.is(index, "language")
+        && !SAFE_LANGUAGES.contains(
+            sql.name(index + 1) + sql.string(index + 1).toLowerCase(Locale.ROOT))
+        && !sql.is(index + 1, "(")
+        && !sql.is(index - 1, "(")
+        && !sql.is(index - 1, ",");
   }
 }

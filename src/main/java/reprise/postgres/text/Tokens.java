@@ -17,6 +17,7 @@ public record Tokens(List<Token> list) {
   public static final Set<String> BEFORE_COMMAND = words("; begin then else loop");
 
   private static final int MAX_NAME = 63;
+  private static final int MAX_WRAPS = 64;
 
   /** The keywords that can go on from an AS, as in PREPARE and CREATE TABLE. */
   private static final Set<String> FOLLOW_AS =
@@ -243,9 +244,17 @@ public record Tokens(List<Token> list) {
     return slice(open + 1, find(open + 1, Set.of()));
   }
 
-  /** Without any brackets that enclose all of it. */
+  /** Without the brackets that enclose all of it, up to a number that no real statement has. */
   public Tokens unwrapped() {
-    return is(0, "(") && inside(0).size() == size() - 2 ? inside(0).unwrapped() : this;
+    Tokens inner = this;
+    for (int left = MAX_WRAPS; left > 0 && inner.is(0, "("); left--) {
+      Tokens next = inner.inside(0);
+      if (next.size() != inner.size() - 2) {
+        break;
+      }
+      inner = next;
+    }
+    return inner;
   }
 
   /** The source, from the first token to the last. */

@@ -27,7 +27,15 @@ class ProxyTest {
   static final Control.Survey SURVEY =
       new Control.Survey(
           KeyLookupTest.HINTS,
-          new Hazards(Set.of(), Map.of(), Map.of(), Set.of(), false, 0),
+          new Hazards(
+              Set.of(),
+              Set.of(),
+              Map.of(),
+              new Hazards.Sequences(true, Set.of(), Map.of(), Map.of(), Map.of()),
+              Set.of(),
+              false,
+              0,
+              0),
           START);
 
   private static final Duration LIMIT = Duration.ofMinutes(1);

@@ -132,7 +132,7 @@ class SessionTest {
           TestHosts.on(
               env,
               () -> {
-                var worker = new Worker(env, URL, new Deallocation(Futures::done));
+                var worker = new Worker(env, URL, commons());
                 var writer = new RawWriter(env, new MemoryVault(), ProxyTest.START, "gateway.1");
                 worker.record(
                     new Recording.Shared(ProxyTest.SURVEY, writer.clock), writer.newFeed());
@@ -162,7 +162,7 @@ class SessionTest {
       TestHosts.on(
           env,
           () -> {
-            var worker = new Worker(env, URL, new Deallocation(Futures::done));
+            var worker = new Worker(env, URL, commons());
             var hello = new Startup.Hello(Startup.VERSION_3, Map.of("user", "postgres"));
             var session =
                 new Session(
@@ -185,6 +185,11 @@ class SessionTest {
     }
   }
 
+  private static Worker.Commons commons() {
+    return new Worker.Commons(
+        new Deallocation(Futures::done), new Veto(_ -> Futures.done()), new Budget(1 << 20));
+  }
+
   private static Peer logIn(Peer client) {
     Peer server = connect(client);
     server.say(WELCOME);
@@ -194,7 +199,7 @@ class SessionTest {
 
   /** Returns the server's end. */
   private static Peer connect(Peer client) {
-    return connect(client, new Worker(null, URL, new Deallocation(Futures::done)), null);
+    return connect(client, new Worker(null, URL, commons()), null);
   }
 
   private static Peer connect(Peer client, Worker worker, SessionState login) {

@@ -18,7 +18,7 @@ class GivenCommandsTest {
         "BEGIN q := 'SELECT 1'; IF true THEN q := command; END IF; EXECUTE q; END"
       })
   void aCommandFromElsewhereIsFound(String body) {
-    assertThat(GivenCommands.areRunByBodyIn("SELECT 1; DO $$" + body + "$$")).isTrue();
+    assertThat(GivenCommands.areRunBy(Tokens.of(body))).isTrue();
   }
 
   @ParameterizedTest
@@ -31,7 +31,7 @@ class GivenCommandsTest {
         "BEGIN GRANT EXECUTE ON FUNCTION f TO PUBLIC; END"
       })
   void aCommandThatIsSpeltOutIsNot(String body) {
-    assertThat(GivenCommands.areRunByBodyIn("EXECUTE p; DO $$" + body + "$$")).isFalse();
+    assertThat(GivenCommands.areRunBy(Tokens.of(body))).isFalse();
   }
 
   @ParameterizedTest

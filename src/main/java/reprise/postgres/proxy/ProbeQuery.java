@@ -1,0 +1,141 @@
+package reprise.postgres.proxy;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.regex.Pattern;
+import reprise.postgres.raw.Hazards;
+
+/**
+ * The text of each probe. It runs under the client's search path, so every name is qualified, and
+ * the constructor does that for each operator between spaces. Those then bind from left to right.
+ */
+public enum ProbeQuery {
+  SNAPSHOT(Texts.READING),
+  /** Also whether a name stands for a table, and reading that runs no policy. */
+  SNAPSHOT_AND_TABLE(
+      Texts.READING
+          + """
+          , (pg_catalog.pg_relation_filenode(pg_catalog.to_regclass($1)) IS NOT NULL
+              OR pg_catalog.pg_partition_root(pg_catalog.to_regclass($1)) IS NOT NULL)
+            AND NOT pg_catalog.row_security_active(pg_catalog.to_regclass($1)::pg_catalog.oid)
+          """),
+  PLANNED(Hazards.PLANNED),
+  COMMITTING(Hazards.COMMITTING),
+  /** Its constant is the start of the transaction in which it was parsed. */
+  SAME_TRANSACTION("SELECT 'now'::pg_catalog.timestamptz = pg_catalog.now()"),
+  /** It locks each sequence of the table that the name stands for. */
+  POSITIONS(
+      """
+      SELECT s::bigint, pg_catalog.pg_sequence_last_value(s)
+      FROM ROWS FROM (pg_catalog.unnest($2::pg_catalog.oid[]),
+        pg_catalog.unnest($3::pg_catalog.oid[])) AS serials (t, s)
+      WHERE CASE WHEN t = pg_catalog.to_regclass($1)::pg_catalog.oid
+        THEN pg_catalog.has_sequence_privilege(s, 'SELECT, USAGE') END
+      """),
+  /**
+   * A session's count of a sequence's block reads goes up by one with each {@code nextval}, and
+   * asking for it takes no lock.
+   */
+  BEFORE_DRAWS(
+      """
+      SELECT pg_catalog.clock_timestamp(), pg_catalog.current_setting('statement_timeout'),
+        pg_catalog.set_config('reprise.reads', ARRAY(
+          SELECT CASE WHEN pg_catalog.current_setting('track_counts') = 'on'
+            THEN pg_catalog.pg_stat_get_xact_blocks_fetched(s) END
+          FROM pg_catalog.unnest($1::pg_catalog.oid[]) AS s)::pg_catalog.text, true) IS NULL,
+        pg_catalog.set_config('reprise.files', ARRAY(SELECT pg_catalog.pg_relation_filenode(s)
+          FROM pg_catalog.unnest($1::pg_catalog.oid[]) AS s)::pg_catalog.text, true) IS NULL
+      """),
+  /**
+   * It looks only at sequences that the statement has read, and so locked. {@code currval} would
+   * fail if no read was a draw: the sequence was altered, was set back, or has run out.
+   */
+  AFTER_DRAWS(
+      """
+      SELECT n, CASE WHEN n > 0 AND file = pg_catalog.pg_relation_filenode(s)
+          AND pg_catalog.has_sequence_privilege(s, 'SELECT, USAGE')
+        THEN (SELECT CASE WHEN (cycle_option AND last IS NOT NULL)
+              OR (last::numeric + increment::numeric >= minimum_value::numeric
+                AND last::numeric + increment::numeric <= maximum_value::numeric)
+            THEN pg_catalog.currval(s) END
+          FROM pg_catalog.pg_sequence_parameters(s), pg_catalog.pg_sequence_last_value(s) AS last) END
+      FROM (SELECT s, file, CASE WHEN pg_catalog.current_setting('track_counts') = 'on'
+          THEN pg_catalog.pg_stat_get_xact_blocks_fetched(s) - reads END AS n
+        FROM ROWS FROM (pg_catalog.unnest($1::pg_catalog.oid[]),
+          pg_catalog.unnest(%s::bigint[]), pg_catalog.unnest(%s::pg_catalog.oid[]))
+          AS noted (s, reads, file)
+        WHERE s IS NOT NULL) AS drawn
+      """
+          .formatted(Texts.noted("reads"), Texts.noted("files"))),
+  /** Under a session's own default, a question could wait for a safe snapshot. */
+  READ_COMMITTED("SET transaction_isolation TO 'read committed'"),
+  /** SHOW takes no snapshot. */
+  CHECK_INTERVAL("SHOW client_connection_check_interval"),
+  STATE(
+      """
+      SELECT pg_catalog.convert_to(pg_catalog.json_build_object(
+        'settings', (SELECT coalesce(pg_catalog.json_object_agg(name, value), '{}') FROM (
+          SELECT name, pg_catalog.current_setting(name, true) AS value FROM (
+            SELECT name FROM pg_catalog.pg_settings
+              WHERE source = 'session' AND name !~~ 'transaction%'
+            UNION ALL SELECT pg_catalog.unnest(pg_catalog.string_to_array($1, ','))) AS names
+          ) AS known WHERE value IS NOT NULL),
+        'prepared', (SELECT coalesce(pg_catalog.json_object_agg(statement, names), '{}') FROM (
+          SELECT statement, pg_catalog.array_agg(name) AS names
+          FROM pg_catalog.pg_prepared_statements WHERE from_sql GROUP BY statement) AS queries),
+        'hidden', EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable)
+          OR CASE WHEN $2 THEN EXISTS (SELECT FROM pg_catalog.pg_locks
+            WHERE locktype = 'advisory' AND pid = pg_catalog.pg_backend_pid()) ELSE false END
+          OR pg_catalog.pg_my_temp_schema() <> '0' AND EXISTS (SELECT FROM pg_catalog.pg_depend
+            WHERE refclassid = 'pg_catalog.pg_namespace'::pg_catalog.regclass::pg_catalog.oid
+              AND refobjid = pg_catalog.pg_my_temp_schema()))::pg_catalog.text, 'UTF8')
+      """);
+
+  private static final Pattern FUNCTION = Pattern.compile("pg_catalog\\.(\\w+)\\(");
+
+  final String text;
+
+  ProbeQuery(String text) {
+    this.text = text.replaceAll(" ([-+=]|<>|[<>]=?|!~~) ", " OPERATOR(pg_catalog.$1) ");
+  }
+
+  /**
+   * The functions that run inside clients' transactions.
+   *
+   * @param ofDraws those for counting draws, or else those of the other probes
+   */
+  public static Set<String> functions(boolean ofDraws) {
+    return (ofDraws
+            ? EnumSet.range(POSITIONS, AFTER_DRAWS)
+            : EnumSet.range(SNAPSHOT, SAME_TRANSACTION))
+        .stream()
+            .flatMap(query -> FUNCTION.matcher(query.text).results())
+            .map(match -> match.group(1))
+            .collect(toSet());
+  }
+
+  String statement() {
+    return "reprise_" + ordinal();
+  }
+
+  private static final class Texts {
+    static final String READING =
+        """
+        SELECT pg_catalog.pg_current_snapshot(), pg_catalog.pg_current_xact_id_if_assigned(),
+          pg_catalog.clock_timestamp(), pg_catalog.now(),
+          pg_catalog.current_setting('transaction_isolation'),
+          CASE WHEN pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL
+            AND pg_catalog.current_setting('wal_level') = 'logical'
+            THEN pg_catalog.pg_current_wal_insert_lsn() END,
+          pg_catalog.current_setting('statement_timeout')
+        """;
+
+    /** A commit or a RESET inside the statement empties it. */
+    static String noted(String name) {
+      return "(CASE WHEN %1$s <> '' THEN %1$s END)"
+          .formatted("pg_catalog.current_setting('reprise." + name + "', true)");
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package reprise.postgres.proxy;
+
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Done;
+import reprise.postgres.text.Tokens;
+import reprise.sqltext.Lexer;
+
+/**
+ * Ends all probing for the rest of a capture, once a client brings a change under which other
+ * clients would notice it. A gateway's workers share it.
+ */
+final class Veto {
+  private static final Pattern WORTH_A_LOOK = Pattern.compile("(?i)rule|revoke|view|rename");
+  private static final Pattern MAKES_A_RULE =
+      Pattern.compile("(?i)\\bcreate\\s+(or\\s+replace\\s+)?rule\\b");
+  private static final Pattern OF_A_VIEW = Pattern.compile("(?i)\\bas\\s+on\\s+select\\b");
+  private static final Pattern QUERIES =
+      Pattern.compile("(?i)(\\bdo(\\s+(also|instead))?|;)[\\s(]*+(select|values|with|table)\\b");
+  private static final Pattern LEADS_TO_A_TABLE =
+      Pattern.compile("(?i)\\b(create\\s+(\\w+\\s+){0,4}(view|rule)|rename)\\b");
+  private static final Pattern REVOKES = Pattern.compile("(?i)\\brevoke\\s[^;']*+");
+  private static final Pattern WORD = Pattern.compile("[\\w$\\P{ASCII}]+");
+  private static final Set<String> PROBED = probed();
+
+  private final Function<String, CompletableFuture<Done>> tellPeers;
+  private volatile @Nullable String cause;
+
+  Veto(Function<String, CompletableFuture<Done>> tellPeers) {
+    this.tellPeers = tellPeers;
+  }
+
+  @Nullable String cause() {
+    return cause;
+  }
+
+  void set(@Nullable String now) {
+    cause = now;
+  }
+
+  /** Completes once every gateway knows. */
+  CompletableFuture<Done> announce(String why) {
+    cause = why;
+    return tellPeers.apply(why);
+  }
+
+  /** The cause, if the query calls for a veto. {@code answering} is as in the hazards. */
+  static @Nullable String calledForBy(String query, Set<String> answering) {
+    if (!WORTH_A_LOOK.matcher(query).find()) {
+      return null;
+    }
+    for (String statement : Lexer.statements(query)) {
+      Tokens sql = Tokens.of(statement);
+      if (!sql.isAny(0, Set.of("create", "alter", "do", "revoke"))) {
+        continue;
+      }
+      String text = sql.canonical();
+      if ((MAKES_A_RULE.matcher(text).find()
+              && QUERIES.matcher(text).find()
+              && !OF_A_VIEW.matcher(text).find())
+          || (LEADS_TO_A_TABLE.matcher(text).find() && names(sql, answering))) {
+        return "a client made a rule that returns rows, or a way to reach one";
+      }
+      if (REVOKES.matcher(text).results().anyMatch(it -> isProbed(Tokens.of(it.group())))) {
+        return "a client revoked a right that the gateway's probes need";
+      }
+    }
+    return null;
+  }
+
+  private static boolean isProbed(Tokens revoke) {
+    return (revoke.has("schema") && revoke.has("pg_catalog")) || names(revoke, PROBED);
+  }
+
+  /** Code in strings counts. */
+  private static boolean names(Tokens sql, Set<String> names) {
+    return IntStream.range(0, sql.size())
+        .anyMatch(
+            i ->
+                names.contains(sql.name(i))
+                    || WORD.matcher(sql.string(i))
+                        .results()
+                        .anyMatch(it -> names.contains(it.group())));
+  }
+
+  private static Set<String> probed() {
+    var names = new HashSet<>(Set.of("pg_class", "pg_inherits", "pg_proc"));
+    names.addAll(ProbeQuery.functions(false));
+    names.addAll(ProbeQuery.functions(true));
+    return names;
+  }
+}
