@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
-import org.HdrHistogram.Histogram;
 import reprise.report.Comparison.Measure;
+import reprise.run.StatementName;
 import reprise.run.Timings;
 
 /** One statement on both sides of a comparison. */
@@ -15,26 +15,28 @@ record StatementPair(String statement, Latencies a, Latencies b) {
 
   /** Those that ran on both sides. The requests of a side's runs are pooled. */
   static List<StatementPair> all(List<List<Timings.Shape>> a, List<List<Timings.Shape>> b) {
-    Map<String, Histogram> inB = pooled(b);
+    Map<StatementName, Timings.Shape> inB = pooled(b);
     return pooled(a).entrySet().stream()
         .filter(it -> inB.containsKey(it.getKey()))
         .map(
             it ->
                 new StatementPair(
-                    it.getKey(),
-                    Latencies.of(it.getValue()),
-                    Latencies.of(Objects.requireNonNull(inB.get(it.getKey())))))
+                    it.getValue().statement(),
+                    Latencies.of(it.getValue().replay()),
+                    Latencies.of(Objects.requireNonNull(inB.get(it.getKey())).replay())))
         .toList();
   }
 
-  private static Map<String, Histogram> pooled(List<List<Timings.Shape>> runs) {
-    var pooled = new LinkedHashMap<String, Histogram>();
+  private static Map<StatementName, Timings.Shape> pooled(List<List<Timings.Shape>> runs) {
+    var pooled = new LinkedHashMap<StatementName, Timings.Shape>();
     runs.stream()
         .flatMap(List::stream)
         .filter(it -> it.replay().getTotalCount() > 0)
         .forEach(
             it ->
-                pooled.computeIfAbsent(it.statement(), _ -> Timings.histogram()).add(it.replay()));
+                pooled
+                    .computeIfAbsent(it.name(), _ -> Timings.Shape.empty(it.statement()))
+                    .add(it));
     return pooled;
   }
 

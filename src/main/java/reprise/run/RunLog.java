@@ -93,10 +93,15 @@ public final class RunLog {
             });
   }
 
-  /** Starts a new chain, which leaves every earlier mark and finding behind. */
+  /** Leaves every earlier mark, finding and timing behind. */
   public CompletableFuture<Done> startOver(Checkpoint origin) {
+    return revise(origin).thenCompose(_ -> save(Timings.none()));
+  }
+
+  /** Starts a new chain, whose marks and findings replace all earlier ones. */
+  public CompletableFuture<Done> revise(Checkpoint whole) {
     head = "";
-    return save(origin).thenCompose(_ -> save(Timings.none()));
+    return save(whole);
   }
 
   /** Keeps the differences so far for the run's result, although a new chain will follow. */

@@ -30,8 +30,25 @@ public record Timings(
     return new Histogram(2);
   }
 
-  /** One statement text's latencies, in production and in the run. */
-  public record Shape(String statement, Histogram production, Histogram replay) {}
+  /**
+   * The latencies of all texts with one {@link StatementName}, in production and in the run.
+   *
+   * @param statement the first of those texts
+   */
+  public record Shape(String statement, Histogram production, Histogram replay) {
+    public static Shape empty(String statement) {
+      return new Shape(statement, histogram(), histogram());
+    }
+
+    public StatementName name() {
+      return StatementName.of(statement);
+    }
+
+    public void add(Shape more) {
+      production.add(more.production);
+      replay.add(more.replay);
+    }
+  }
 
   /** The requests that finished in one second of the run. */
   public record Second(long second, long requests, long p50Micros, long p99Micros) {}

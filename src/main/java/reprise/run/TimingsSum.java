@@ -9,7 +9,7 @@ import org.HdrHistogram.Histogram;
 
 /** Adds the timings of slices up to those of their run. */
 public final class TimingsSum {
-  private final Map<String, Timings.Shape> shapes = new LinkedHashMap<>();
+  private final Map<StatementName, Timings.Shape> shapes = new LinkedHashMap<>();
   private final SortedMap<Long, Timings.Second> timeline = new TreeMap<>();
   private final Histogram readyToSent = Timings.histogram();
   private final Histogram behindSchedule = Timings.histogram();
@@ -22,12 +22,7 @@ public final class TimingsSum {
    */
   public void add(Timings slice, long firstSecond) {
     for (Timings.Shape shape : slice.shapes()) {
-      Timings.Shape sum =
-          shapes.computeIfAbsent(
-              shape.statement(),
-              text -> new Timings.Shape(text, Timings.histogram(), Timings.histogram()));
-      sum.production().add(shape.production());
-      sum.replay().add(shape.replay());
+      shapes.computeIfAbsent(shape.name(), _ -> Timings.Shape.empty(shape.statement())).add(shape);
     }
     for (Timings.Second one : slice.timeline()) {
       long second = firstSecond + one.second();

@@ -13,10 +13,14 @@ import reprise.postgres.server.Database;
  * test none of them.
  */
 final class Authentication {
-  /** Each row has whom it concerns, or nobody for all, its name in words, and a hash. */
+  /**
+   * Each row has whom it concerns, or nobody for all, its name in words, and a hash. Builds differ
+   * in their own defaults and in their files' comments, which matter only where they are in use.
+   */
   private static final String OF_ANY_USER =
       """
-      SELECT '' AS whose, 'the setting ' || name AS what, sha256(convert_to(setting, 'UTF8')) AS hash
+      SELECT '' AS whose, 'the setting ' || name AS what, sha256(convert_to(CASE
+        WHEN setting <> boot_val OR (name ~ '^ssl' AND current_setting('ssl')::boolean) THEN setting ELSE '' END, 'UTF8')) AS hash
       FROM pg_settings WHERE name ~ '^(ssl|krb_)' AND context <> 'internal'
       """;
 
@@ -30,7 +34,9 @@ final class Authentication {
         SELECT (type, database, user_name, address, netmask, auth_method, options)::text
         FROM pg_hba_file_rules WHERE type <> 'local')::text, 'UTF8'))
       UNION ALL
-      SELECT '', 'the file of ' || name, sha256(coalesce(pg_read_binary_file(setting, 0, 1 << 24, true), ''))
+      SELECT '', 'the file of ' || name, sha256(convert_to(regexp_replace(
+        encode(coalesce(pg_read_binary_file(setting, 0, 1 << 24, true), ''), 'escape'),
+        '^[[:blank:]]*(#.*)?(' || chr(10) || '|$)', '', 'gn'), 'UTF8'))
       FROM pg_settings WHERE name ~ '^(ident|ssl_(ca|cert|crl))_file$' AND setting <> ''
         AND (name = 'ident_file' OR current_setting('ssl')::boolean)
       """;

@@ -5,7 +5,6 @@ import reprise.run.StatementName;
 
 /** A statement's text, as an agent knows it. */
 final class Shape {
-  final long hash;
   final String text;
 
   /** The round of {@link ShapeNames} in which the text was last sent. */
@@ -13,8 +12,7 @@ final class Shape {
 
   private @Nullable StatementName name;
 
-  Shape(long hash, String text) {
-    this.hash = hash;
+  Shape(String text) {
     this.text = text;
   }
 

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Set;
 import reprise.model.Hashes;
 
-/** Lets latencies name a statement by its hash, and has each text sent to the coordinator once. */
+/** Lets latencies go by their statement's name, and has each text sent to the coordinator once. */
 final class ShapeNames {
   private static final int MOST_SHAPES = 20_000;
   private static final int MOST_BYTES = 16 << 20;
@@ -26,7 +26,7 @@ final class ShapeNames {
         known.clear();
         knownBytes = 0;
       }
-      shape = new Shape(key, new String(bytes, offset, length, UTF_8));
+      shape = new Shape(new String(bytes, offset, length, UTF_8));
       known.put(key, shape);
       knownBytes += length;
     }
@@ -39,7 +39,7 @@ final class ShapeNames {
       shape.sentIn = round;
       unsent.add(shape.text);
     }
-    return shape.hash;
+    return shape.name().hash();
   }
 
   void forgetSent() {

@@ -247,7 +247,7 @@ public final class Control {
                 return log.checkCurrent();
               })
           .thenCompose(
-              _ -> revision.isChanged() ? log.startOver(revision.checkpoint()) : Futures.done());
+              _ -> revision.isChanged() ? log.revise(revision.checkpoint()) : Futures.done());
     }
 
     /** Hands over each finding with its request, in their order. */

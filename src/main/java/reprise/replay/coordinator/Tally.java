@@ -6,9 +6,9 @@ import java.util.List;
 import org.HdrHistogram.Histogram;
 import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
-import reprise.model.Hashes;
 import reprise.replay.protocol.GateTimes;
 import reprise.replay.protocol.LatencyCounts;
+import reprise.run.StatementName;
 import reprise.run.Timings;
 
 /** Adds up a run's timings. */
@@ -31,7 +31,7 @@ final class Tally {
   }
 
   Tally(Timings earlier) {
-    earlier.shapes().forEach(shape -> shapes.put(Hashes.of(shape.statement()), shape));
+    earlier.shapes().forEach(shape -> shape(shape.statement()).add(shape));
     timeline = new ArrayList<>(earlier.timeline());
     totals.databaseMicros = earlier.databaseMicros();
     totals.graphMicros = earlier.graphMicros();
@@ -41,7 +41,7 @@ final class Tally {
   }
 
   void addShape(String statement) {
-    if (shapes.size() < MAX_SHAPES) {
+    if (shapes.size() < MAX_SHAPES && !shapes.containsKey(StatementName.of(statement).hash())) {
       samples.int8(Sample.SHAPE.ordinal()).string(statement);
       shape(statement);
     }
@@ -104,8 +104,7 @@ final class Tally {
 
   private Timings.Shape shape(String statement) {
     return shapes.computeIfAbsent(
-        Hashes.of(statement),
-        _ -> new Timings.Shape(statement, Timings.histogram(), Timings.histogram()));
+        StatementName.of(statement).hash(), _ -> Timings.Shape.empty(statement));
   }
 
   /** The second in which a run was resumed gets two entries. */

@@ -14,7 +14,7 @@ import reprise.run.Timings;
  * request. Two are equal if {@link Timings#histogram} cannot tell them apart.
  *
  * <p>It gives two rows for each statement: production's, then the run's. The first follows the
- * text's hash. A row is pairs of a count and its microseconds above the last pair's, and then 0.
+ * name's hash. A row is pairs of a count and its microseconds above the last pair's, and then 0.
  */
 public final class LatencyCounts {
   private static final int EXACT_BITS = 8;
