@@ -9,6 +9,8 @@
 **Fix.** `replay`, `restore`, `clean`, `capture delete`, `runs delete` and `up --test` each take a `Reservation` on the recorders. A command writes what it wants and then looks for rivals, so one of two sees the other, and of two that wait for each other the first by name goes on.
 A rival that adds no beat for 8 s is deleted. A replay checks that it still has its reservation before its run begins, and from then on its attempt is fenced as before. The gateways are still asked, which covers a replay that has lost its reservation.
 
+The first version could not delete a capture on full recorders, since the reservation is a write. A delete now goes on without it there, and still looks for rivals.
+
 **Cost.** One empty blob a second while a command runs. A refusal takes about 2 s, and the first command after a killed one waits about 8 s. `clean` needs two recorders.
 
 **Tests.** `operations/replay-unguarded-while-it-restores`, `operations/replays-start-together`, `operator/silent-test-gateway-unguards-a-replay`, `operator/replay-takes-anothers-restore`, `ReservationTest`.

@@ -90,7 +90,7 @@ record Abort(Env env, Catalog catalog, String name, CaptureSource source) {
             start -> {
               Opening opening = start.opening();
               if (opening == null) {
-                return completedFuture(Optional.empty());
+                return completedFuture(Optional.<Manifest>empty());
               }
               Closing closing = Stopping.allGap(env, opening, CAUSE);
               return folder
@@ -107,7 +107,10 @@ record Abort(Env env, Catalog catalog, String name, CaptureSource source) {
                           0,
                           closing.gaps()))
                   .thenApply(Optional::of);
-            });
+            })
+        // No stop can decide on full disks either, and this capture may be what fills them.
+        .exceptionallyCompose(
+            error -> Refusals.isDiskFailure(error) ? folder.manifest() : failedFuture(error));
   }
 
   /** Whether it is the verdict of an abort, which may have been killed before it could delete. */

@@ -31,6 +31,9 @@ import reprise.runtime.RpcClient;
 final class StatusCommand extends BaseCommand {
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
+  /** A section may itself wait a second for a silent node. */
+  private static final Duration SECTION_PATIENCE = Duration.ofSeconds(3);
+
   /** If every node has answered, a slow section is one of a busy machine, and worth the wait. */
   private static final Duration BUSY_PATIENCE = Duration.ofSeconds(15);
 
@@ -142,7 +145,9 @@ final class StatusCommand extends BaseCommand {
     var text = new StringBuilder(table(lines)).append("\n").append(connecting(deployment, lines));
     boolean anyRuns = lines.stream().anyMatch(line -> line.state == State.RUNNING);
     Duration patience =
-        lines.stream().anyMatch(line -> line.state != State.RUNNING) ? PATIENCE : BUSY_PATIENCE;
+        lines.stream().anyMatch(line -> line.state != State.RUNNING)
+            ? SECTION_PATIENCE
+            : BUSY_PATIENCE;
     return Futures.forEach(
             anyRuns ? SECTIONS : List.of(),
             1,

@@ -63,6 +63,7 @@ public final class Reservation {
   private final Wants wants;
   private final String folder;
   private long beats;
+  private boolean unwritten;
   private boolean over;
 
   private Reservation(Env env, Vault vault, Wants wants) {
@@ -84,8 +85,7 @@ public final class Reservation {
   public static <T> CompletableFuture<T> during(
       Env env, Vault vault, Wants wants, Function<Reservation, CompletableFuture<T>> work) {
     var own = new Reservation(env, vault, wants);
-    return vault
-        .put(own.folder, WANTS, CODEC.encode(wants))
+    return own.write(WANTS, CODEC.encode(wants))
         .thenCompose(
             _ -> {
               CompletableFuture<T> result = own.take().thenCompose(_ -> work.apply(own));
@@ -99,7 +99,7 @@ public final class Reservation {
   /** Fails if a rival took this command for dead. */
   public CompletableFuture<Done> requireHeld() {
     return Refusals.recover(
-        vault.put(folder, GRANTED, new byte[0]),
+        write(GRANTED, new byte[0]),
         _ -> {
           throw Failure.refused("this command stood still, and another took its place meanwhile");
         });
@@ -108,6 +108,16 @@ public final class Reservation {
   /** Lets go of one thing early. If that fails, the thing is only held for longer. */
   public CompletableFuture<Done> free(String thing) {
     return vault.put(folder, FREED + thing, new byte[0]).exceptionally(_ -> Done.DONE);
+  }
+
+  /** A delete must work on full disks, where no replay can begin. It then only looks for rivals. */
+  private CompletableFuture<Done> write(String key, byte[] blob) {
+    return (unwritten ? Futures.done() : vault.put(folder, key, blob))
+        .exceptionallyCompose(
+            error -> {
+              unwritten = !wants.shares() && Refusals.isDiskFailure(error);
+              return unwritten ? Futures.done() : CompletableFuture.failedFuture(error);
+            });
   }
 
   private CompletableFuture<Done> take() {

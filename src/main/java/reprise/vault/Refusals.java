@@ -15,6 +15,13 @@ public final class Refusals {
     return recover(work, _ -> completedFuture(ifRefused));
   }
 
+  /**
+   * Whether a write failed for a recorder's disk, as when it is full. A delete still frees that.
+   */
+  public static boolean isDiskFailure(Throwable error) {
+    return Failure.describe(error).contains("cannot write to its disk");
+  }
+
   /** {@code instead} gets the refusal's message. */
   public static <T> CompletableFuture<T> recover(
       CompletableFuture<T> work, Function<String, CompletableFuture<T>> instead) {

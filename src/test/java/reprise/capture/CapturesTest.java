@@ -233,6 +233,18 @@ class CapturesTest {
   }
 
   @Test
+  void anAbortFreesFullDisks() {
+    sim.await(command().start("a"));
+    sim.runFor(Duration.ofSeconds(5));
+    long before = vault.bytesOnDisk(0);
+    vault.recorders.forEach(recorder -> recorder.disk().setFull(true));
+    CompletableFuture<Boolean> aborted = command().abort("a");
+    sim.runUntil(() -> vault.bytesOnDisk(0) < before / 2, Duration.ofSeconds(30));
+    vault.recorders.forEach(recorder -> recorder.disk().setFull(false));
+    assertThat(sim.await(aborted)).isTrue();
+  }
+
+  @Test
   void anAbortKeepsACaptureWhoseVerdictItCannotRead() {
     Manifest capture = sim.await(command().start("a").thenCompose(_ -> command().stop("a")));
     String folder = capture.folder();

@@ -95,6 +95,14 @@ class ReservationTest {
     vault.assertFails(Failure.Kind.REFUSED, "stood still", held.requireHeld());
   }
 
+  @Test
+  void onFullDisksADeleteGoesOnAndAReplayDoesNot() {
+    vault.settle();
+    vault.recorders.forEach(recorder -> recorder.disk().setFull(true));
+    vault.assertFails(Failure.Kind.UNREACHABLE, "No space left", new Command("a").result);
+    vault.sim.await(delete("delete", "c").granted, LONG);
+  }
+
   private Command delete(String host, String capture) {
     return new Command(host, new Wants("delete", null, List.of(Reservation.capture(capture))));
   }

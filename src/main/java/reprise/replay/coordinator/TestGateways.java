@@ -4,7 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -30,6 +32,9 @@ import reprise.runtime.RpcClient;
 public final class TestGateways {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
+  /** For a user's wish. */
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+
   private final Env env;
   private final boolean onStore;
   private final SortedMap<String, RpcClient> clients = new TreeMap<>();
@@ -53,12 +58,7 @@ public final class TestGateways {
 
   /** The replay that a coordinator is driving now. */
   public CompletableFuture<Optional<RunStatus>> running() {
-    return askAll(GateControl.INQUIRE, Done.DONE)
-        .thenApply(
-            holdings ->
-                holdings.values().stream()
-                    .flatMap(holding -> Stream.ofNullable(holding.status()))
-                    .findFirst());
+    return askAll(GateControl.INQUIRE, Done.DONE).thenApply(TestGateways::statusIn);
   }
 
   /** A run whose command was just killed looks alive for a moment, so it looks twice. */
@@ -88,20 +88,75 @@ public final class TestGateways {
 
   /** Passes a user's wish to the running replay. Bad input if there is none. */
   public CompletableFuture<RunStatus> wish(Wish wish) {
-    return running()
-        .thenApply(
-            status ->
-                status.orElseThrow(
-                    () ->
-                        Failure.badInput(
-                            "no replay is running; `reprise replay NAME --resume` takes up one that"
-                                + " has stopped")))
-        .thenCompose(status -> askAll(GateControl.WISH, wish).thenApply(_ -> status));
+    return inquirePatiently().thenCompose(holdings -> wish(wish, holdings));
+  }
+
+  private CompletableFuture<RunStatus> wish(Wish wish, SortedMap<String, Holding> holdings) {
+    RunStatus status =
+        statusIn(holdings)
+            .orElseThrow(
+                () ->
+                    Failure.badInput(
+                        "no replay is running; `reprise replay NAME --resume` takes up one that"
+                            + " has stopped"));
+    var driven = new TreeMap<>(holdings);
+    driven.values().removeIf(holding -> holding.status() == null);
+    return Futures.retry(
+        env,
+        PATIENCE,
+        () ->
+            askAll(GateControl.WISH, wish)
+                .thenApply(
+                    heard -> {
+                      if (Collections.disjoint(heard.keySet(), driven.keySet())) {
+                        throw Failure.unreachable(driven.firstKey() + " does not answer");
+                      }
+                      return status;
+                    }));
+  }
+
+  private static Optional<RunStatus> statusIn(SortedMap<String, Holding> holdings) {
+    return holdings.values().stream()
+        .flatMap(holding -> Stream.ofNullable(holding.status()))
+        .findFirst();
+  }
+
+  /** Unless one that answers has a replay, it waits for those that are silent, which may. */
+  private CompletableFuture<SortedMap<String, Holding>> inquirePatiently() {
+    return askAll(GateControl.INQUIRE, Done.DONE)
+        .thenCompose(
+            holdings -> {
+              var silent = new TreeMap<>(clients);
+              silent.keySet().removeAll(holdings.keySet());
+              if (silent.isEmpty()
+                  || statusIn(holdings).isPresent()
+                  || holdings.values().stream().anyMatch(it -> !it.attempt().isEmpty())) {
+                return completedFuture(holdings);
+              }
+              return Futures.all(silent.entrySet().stream().map(this::awaitAnswer).toList())
+                  // One that has just woken has yet to hear from its coordinator.
+                  .thenCompose(_ -> Futures.sleep(env, GateControl.ABANDONED))
+                  .thenCompose(_ -> askAll(GateControl.INQUIRE, Done.DONE));
+            });
+  }
+
+  private CompletableFuture<Done> awaitAnswer(Map.Entry<String, RpcClient> gateway) {
+    return gateway
+        .getValue()
+        .callPatiently(GateControl.INQUIRE, Done.DONE, PATIENCE)
+        .handle(
+            (_, error) -> {
+              if (error != null && RpcClient.isSilence(error)) {
+                throw Failure.unreachable(
+                    gateway.getKey() + " does not answer, and may hold a replay");
+              }
+              return Done.DONE;
+            });
   }
 
   /** Ends the running replay, or closes the sessions that a stopped one left. Returns its name. */
   public CompletableFuture<String> cancel() {
-    return askAll(GateControl.INQUIRE, Done.DONE)
+    return inquirePatiently()
         .thenCompose(
             holdings -> {
               Optional<Holding> stopped =
@@ -111,7 +166,7 @@ public final class TestGateways {
               return stopped.isPresent()
                       && holdings.values().stream().allMatch(holding -> holding.status() == null)
                   ? clear().thenApply(_ -> stopped.get().claim().run())
-                  : wish(Wish.CANCEL).thenApply(RunStatus::run);
+                  : wish(Wish.CANCEL, holdings).thenApply(RunStatus::run);
             });
   }
 
