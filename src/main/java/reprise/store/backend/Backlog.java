@@ -1,5 +1,8 @@
 package reprise.store.backend;
 
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import reprise.pgtypes.SqlError;
 import reprise.store.sql.table.ReadQueue;
 
 /** Counts a gateway's clients that are behind in reading. Each can keep a page of rows unsent. */
@@ -9,6 +12,8 @@ final class Backlog implements ReadQueue.Pressure {
 
   private static final int SMALL_READ_BYTES = 32 << 10;
   private static final int PAGE_BYTES = 1 << 20;
+
+  private static final Duration PATIENCE = Duration.ofSeconds(15);
 
   private final long most;
   private long behind;
@@ -29,5 +34,16 @@ final class Backlog implements ReadQueue.Pressure {
   @Override
   public boolean holdsBack(long position) {
     return behind > most;
+  }
+
+  /** The clients that are behind may be waiting for the very read that waits for them. */
+  @Override
+  public @Nullable SqlError givesUpAfter(Duration standstill) {
+    return standstill.compareTo(PATIENCE) < 0
+        ? null
+        : new SqlError(
+            SqlError.OUT_OF_MEMORY,
+            "out of memory: %d clients have large results that they do not read. Read fewer at once, or raise the gateway's heap_mib"
+                .formatted(behind));
   }
 }

@@ -54,6 +54,16 @@ class LargeScansTest {
     assertWhole(replies);
   }
 
+  @Test
+  void aScanThatWouldWaitForEverGetsAnErrorAndLaterOnesWork() {
+    scanners.forEach(client -> client.wire.wire.pause());
+    List<CompletableFuture<WireClient.Reply>> replies = scanAll();
+    assertThat(small.attempt("select * from big").sqlState()).isEqualTo("53200");
+    scanners.forEach(client -> client.wire.wire.resume());
+    replies.forEach(production.sim::await);
+    assertWhole(scanAll());
+  }
+
   private List<CompletableFuture<WireClient.Reply>> scanAll() {
     var replies = scanners.stream().map(it -> it.wire.query("select * from big")).toList();
     production.settle();

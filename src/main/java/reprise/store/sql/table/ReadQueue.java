@@ -4,10 +4,12 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import reprise.pgtypes.SqlError;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 
@@ -35,6 +37,7 @@ public final class ReadQueue {
           Comparator.comparingLong(Waiting::position).thenComparingLong(Waiting::age));
   private long underWay;
   private long transactions;
+  private @Nullable Long heldBackSince;
   private boolean draining;
   private boolean pollDue;
 
@@ -45,9 +48,15 @@ public final class ReadQueue {
 
     /** Whether there is no room now for the request at a position, or for any later one. */
     boolean holdsBack(long position);
+
+    /** The error for the reads that it holds back, once none has got past it for so long. */
+    default @Nullable SqlError givesUpAfter(Duration standstill) {
+      return null;
+    }
   }
 
-  private record Waiting(long position, long age, long bytes, Runnable start) {}
+  private record Waiting(
+      long position, long age, long bytes, Runnable start, CompletableFuture<?> answer) {}
 
   /** The size to expect of a table's rows. It follows large rows at once, and small ones slowly. */
   static final class RowSize {
@@ -111,6 +120,7 @@ public final class ReadQueue {
     }
     long position = reader.position();
     if (waiting.isEmpty() && hasRoomFor(bytes) && !pressure.holdsBack(position)) {
+      heldBackSince = null;
       CompletableFuture<T> reading = read.get();
       return reading.isDone() ? reading : counted(bytes, reading, new CompletableFuture<>());
     }
@@ -124,7 +134,7 @@ public final class ReadQueue {
               Futures.done().thenRun(reader.memory::requireOpen).thenCompose(_ -> read.get()),
               answer);
         };
-    waiting.add(new Waiting(position, reader.age, bytes, start));
+    waiting.add(new Waiting(position, reader.age, bytes, start, answer));
     // Not at once: the caller has yet to say what becomes of the rows.
     env.execute(this::drain);
     return answer;
@@ -157,13 +167,27 @@ public final class ReadQueue {
     }
     draining = true;
     while (!waiting.isEmpty() && hasRoomFor(waiting.element().bytes)) {
-      if (pressure.holdsBack(waiting.element().position)) {
+      if (!pressure.holdsBack(waiting.element().position)) {
+        heldBackSince = null;
+        waiting.remove().start.run();
+        continue;
+      }
+      SqlError noRoom = pressure.givesUpAfter(standstill());
+      if (noRoom == null) {
         pollSoon();
         break;
       }
-      waiting.remove().start.run();
+      waiting.remove().answer.completeExceptionally(noRoom);
     }
     draining = false;
+  }
+
+  private Duration standstill() {
+    long now = Objects.requireNonNull(env).nanoTime();
+    if (heldBackSince == null) {
+      heldBackSince = now;
+    }
+    return Duration.ofNanos(now - heldBackSince);
   }
 
   private void pollSoon() {
