@@ -20,6 +20,9 @@ All three guards worked before the run: the restore cut code off once, and the a
 - `set_config` with a computed name, and changes of the session's user in code, go to a stand-in that takes the captured user for the login.
   `RESET session_authorization`, spelled as a setting, is now known as a reset too.
 
+At first the stand-in also took the place of an application's own `set_config` with three arguments. A database that has one now keeps its bare calls, which
+`rights/own-set-config-is-kept` shows.
+
 ## What the server cannot enforce
 
 | Idea | Why not |

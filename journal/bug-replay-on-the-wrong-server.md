@@ -21,3 +21,4 @@ Found by another such test.
 | With the newest restore kept for good, `--no-restore` ran on an older one, without the change. | The newest that still had its comment counted. | A restore marks the one that it replaces. | `operator/kept-restore-is-not-the-one-replayed` |
 | `clean` dropped the test database. | The control's URL led to the test server, and all of the control's are dropped. | It spares that database by name. | `operator/clean-drops-the-current-test-database` |
 | Some slices ran on the former version. | Further test servers were never compared with the first. | One with another version or other settings is refused. | `operator/slices-run-on-the-former-test-server` |
+| An unfit control kept every restore. | A restore was marked as one replay's only after the refusals. | It is marked first. | `operations/unfit-control-keeps-every-restore` |

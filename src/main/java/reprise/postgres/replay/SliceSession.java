@@ -1,5 +1,6 @@
 package reprise.postgres.replay;
 
+import reprise.model.Sensitive;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.nio.charset.StandardCharsets;
@@ -166,8 +167,8 @@ final class SliceSession implements ReplayBackend.Session {
   private static Done require(Outcome outcome) {
     if (outcome.failed()) {
       throw Failure.failed(
-          "a session could not be brought across the cut: "
-              + new String(outcome.sample(), StandardCharsets.UTF_8));
+          "a session could not be brought across the cut: error "
+              + outcome.sqlState() + ", " + Sensitive.of(new String(outcome.sample(), StandardCharsets.UTF_8)));
     }
     return Done.DONE;
   }

@@ -21,6 +21,11 @@ final class StandIns {
       "SELECT WHERE pg_catalog.obj_description(pg_catalog.to_regnamespace('reprise'),"
           + " 'pg_namespace') IS DISTINCT FROM pg_catalog.current_setting('reprise.run')";
 
+  private static final String OWN_SET_CONFIG =
+      "SELECT FROM pg_proc JOIN pg_namespace n ON n.oid = pronamespace"
+          + " WHERE proname = 'set_config' AND pronargs >= 3 AND "
+          + OURS;
+
   private static final String NOTE_IDENTITIES =
       """
       TRUNCATE reprise.identities;
@@ -47,7 +52,8 @@ final class StandIns {
                 "SELECT relname FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace"
                     + " WHERE nspname = ?",
                 production)),
-        !database.isSuperuser());
+        !database.isSuperuser(),
+        !database.rows(OWN_SET_CONFIG).isEmpty());
   }
 
   /** The routines whose bare names a replay takes for those of the built-in ones. */

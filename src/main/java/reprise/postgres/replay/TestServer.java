@@ -194,8 +194,13 @@ public final class TestServer implements TestDatabase {
     Needs needs = Needs.read(loop, vault, capture.folder());
     var roles = new Users(database, beginning, needs);
     var asRestored = new AsRestored(database);
-    asRestored.requireLogins(roles.names);
     database.execute("SET default_transaction_read_only = off");
+    var asked = loop.call(() -> new Runs(env, vault).info(run));
+    // Before any refusal, which would leave it for good.
+    if (asked.restore()) {
+      restored.markSpent(database, capture.name());
+    }
+    asRestored.requireLogins(roles.names);
     var defaults = new Defaults(beginning, database, catalog, asRestored);
     List<String> users = needs.users();
     var production = new Schema(captured);
@@ -212,7 +217,6 @@ public final class TestServer implements TestDatabase {
         .ifPresent(_ -> RowFunctions.waiveChecks(database, asRestored));
     // Without production's last catalog, the final state can only be compared by whole rows.
     var layout = new Layout(beginning.format().hasEnd() ? captured : catalog, catalog);
-    var asked = loop.call(() -> new Runs(env, vault).info(run));
     Slice slice = asked.slice();
     if (start == null || slice == null) {
       requireBase(database, capture, layout);
@@ -229,9 +233,6 @@ public final class TestServer implements TestDatabase {
     }
     if (isControl) {
       ControlServer.requireLibrariesOf(this.production, database);
-    }
-    if (asked.restore()) {
-      restored.markSpent(database, capture.name());
     }
     return new Attempt.Ticket(
         database.url().database(),

@@ -1,5 +1,6 @@
 package reprise.postgres.text;
 
+import java.util.Objects;
 import java.util.Set;
 import reprise.sqltext.Token;
 
@@ -9,19 +10,28 @@ import reprise.sqltext.Token;
  * @param namesakes the relations in a schema that is called like production's database
  * @param borrowsRoles whether a replay's sessions keep the test URL's user, who is no superuser,
  *     and only take their own users' roles. Those users' names need a stand-in too.
+ * @param hasSetConfig whether the database has a routine of its own that is called like the
+ *     server's set_config, and takes as many arguments
  */
 public record DatabaseName(
-    String production, String test, Set<String> namesakes, boolean borrowsRoles) {
-  public static final DatabaseName UNKNOWN = new DatabaseName("", "", Set.of(), false);
+    String production, String test, Set<String> namesakes, boolean borrowsRoles, Boolean hasSetConfig) {
+  public static final DatabaseName UNKNOWN = new DatabaseName("", "", Set.of(), false, false);
 
   /** What a string that holds SQL, or an object's name, comes before or is the argument of. */
   private static final String TAKES_A_NAME =
       "(to_)?reg(class|type|proc|procedure)|(next|curr|set)val|pg_get_serial_sequence"
           + "|has_(table|column|any_column|sequence|function|type)_privilege";
 
+  private static final Set<String> BEFORE_A_ROUTINE = Tokens.words("function procedure routine");
+
   /** Where a role is named, and no function may stand. */
   private static final Set<String> BEFORE_A_ROLE =
       Tokens.words("to authorization role for user as .");
+
+  /** A run that an earlier release began lacks the last. */
+  public DatabaseName {
+    hasSetConfig = Objects.requireNonNullElse(hasSetConfig, false);
+  }
 
   /** Whether a statement may hold the name in a string. */
   public static boolean mayBeInStringsOf(Tokens sql) {
@@ -67,6 +77,7 @@ public record DatabaseName(
   boolean mayChangeUserByName(Tokens sql, int index) {
     return known()
         && sql.is(index + 1, "(")
+        && (sql.is(index - 1, ".") || !(hasSetConfig || sql.isAny(index - 1, BEFORE_A_ROUTINE)))
         && (borrowsRoles
             ? sql.name(index).equals("set_config")
             : SessionUser.mayBeSetAt(sql, index))

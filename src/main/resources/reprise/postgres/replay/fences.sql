@@ -31,7 +31,8 @@ BEGIN
   ELSIF words ~* $$\m(re)?set\s+(local\s+|session\s+)?session(_|\s+)authorization\M$$
       AND current_setting('reprise.login', true) <> '' THEN
     PERFORM reprise.refuse('would change its user by dynamic SQL');
-  ELSIF words ~* $$\mset_config\s*\($$ THEN
+  ELSIF words ~* $$\mset_config\s*\($$ AND NOT EXISTS (SELECT FROM pg_proc WHERE proname = 'set_config'
+      AND pronamespace NOT IN ('pg_catalog'::regnamespace, 'reprise'::regnamespace)) THEN
     RETURN regexp_replace(command COLLATE "C", $$(?<![\w."])(pg_catalog\.)?("set_config"|set_config)(?=\s*\()$$,
       'reprise.set_config', 'gi');
   END IF;
