@@ -39,6 +39,7 @@ public final class NodeMain {
   /** The arguments are the cluster folder, the node's name and its polling time in µs. */
   public static void main(String[] arguments) {
     NodeLog output = NodeLog.install();
+    SafeText.guardStandardError();
     Logging.forNode();
     try {
       Deployment deployment = new ClusterFolder(Path.of(arguments[0])).load();

@@ -58,7 +58,7 @@ final class SafeText {
   /** Errors and logs hold no captured values either. */
   static void guardStandardError() {
     System.setErr(
-        new PrintStream(RAW_ERROR, true, UTF_8) {
+        new PrintStream(System.err, true, UTF_8) {
           @Override
           public void print(@Nullable String text) {
             super.print(of(Sensitive.hidden(String.valueOf(text))));

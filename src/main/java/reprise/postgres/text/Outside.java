@@ -98,7 +98,7 @@ public final class Outside {
         || IntStream.range(0, sql.size())
             .anyMatch(
                 i ->
-                    (sql.is(i, "password") && sql.is(i + 1, Token.Kind.STRING))
+                    Credentials.areGivenAt(sql, i)
                         || (sql.is(i + 1, "(") && outgoing.contains(sql.name(i)))
                         || (Repeatable.isBody(sql, i)
                             && mayHoldPassword(Tokens.of(sql.string(i)), outgoing)));
