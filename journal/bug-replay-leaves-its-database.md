@@ -33,6 +33,7 @@ At first the stand-in also took the place of an application's own `set_config` w
 | `session_authorization` in the start-up packet | The server overrides it with the login. |
 
 So the checks still read text, though at run time. Code that is written to evade them can: by `query_to_xml`, PL/Perl, or setting `reprise.login`.
+`rights/evasive-code-becomes-the-admin` shows that, and is expected to fail.
 
 ## Cost
 

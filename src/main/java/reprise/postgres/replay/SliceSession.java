@@ -1,6 +1,5 @@
 package reprise.postgres.replay;
 
-import reprise.model.Sensitive;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.nio.charset.StandardCharsets;
@@ -14,6 +13,7 @@ import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.model.Outcome;
 import reprise.model.Request;
+import reprise.model.Sensitive;
 import reprise.model.Statement;
 import reprise.plan.format.Step;
 import reprise.postgres.cuts.Crossing;
@@ -168,7 +168,9 @@ final class SliceSession implements ReplayBackend.Session {
     if (outcome.failed()) {
       throw Failure.failed(
           "a session could not be brought across the cut: error "
-              + outcome.sqlState() + ", " + Sensitive.of(new String(outcome.sample(), StandardCharsets.UTF_8)));
+              + outcome.sqlState()
+              + ", "
+              + Sensitive.of(new String(outcome.sample(), StandardCharsets.UTF_8)));
     }
     return Done.DONE;
   }

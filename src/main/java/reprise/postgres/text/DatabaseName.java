@@ -14,7 +14,11 @@ import reprise.sqltext.Token;
  *     server's set_config, and takes as many arguments
  */
 public record DatabaseName(
-    String production, String test, Set<String> namesakes, boolean borrowsRoles, Boolean hasSetConfig) {
+    String production,
+    String test,
+    Set<String> namesakes,
+    boolean borrowsRoles,
+    Boolean hasSetConfig) {
   public static final DatabaseName UNKNOWN = new DatabaseName("", "", Set.of(), false, false);
 
   /** What a string that holds SQL, or an object's name, comes before or is the argument of. */

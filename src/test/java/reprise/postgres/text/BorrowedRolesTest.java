@@ -8,7 +8,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BorrowedRolesTest {
-  private static final DatabaseName BORROWING = new DatabaseName("app", "test", Set.of(), true, false);
+  private static final DatabaseName BORROWING =
+      new DatabaseName("app", "test", Set.of(), true, false);
 
   @ParameterizedTest
   @CsvSource(
