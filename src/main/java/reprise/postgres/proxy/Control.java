@@ -1,5 +1,6 @@
 package reprise.postgres.proxy;
 
+import java.util.Map;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -86,6 +87,12 @@ public final class Control {
 
   /** From another gateway: a client is about to make probing unsafe, for this cause. */
   static final Method<String, Done> VETO = Method.of("postgres.veto", Codec.STRING);
+
+  /** From another gateway: what its clients have drawn lately. */
+  static final Method<Drawn, Done> DRAWN = Method.of("postgres.drawn", Codec.json(Drawn.class));
+
+  /** {@code values} are by their sequence's OID. */
+  record Drawn(String folder, Map<Long, Long> values) {}
 
   /** {@code rehearsal} is like the start that will follow. */
   public record Survey(Hints hints, Hazards hazards, Start rehearsal) {}

@@ -19,7 +19,7 @@ final class Draws {
   private final List<Long> sequences;
 
   /** Where they stood before the statement, as far as is known. */
-  private final Map<Long, Long> earlier = new HashMap<>();
+  private final Map<Long, List<Long>> earlier = new HashMap<>();
 
   Draws(Tap tap, List<Long> sequences) {
     this.tap = tap;
@@ -32,7 +32,7 @@ final class Draws {
       @Nullable ListedRows listed, Consumer<Frame> failed, Consumer<Probes.Timing> timed) {
     sequences.forEach(sequence -> earlier.put(sequence, positions.of(sequence)));
     if (listed != null) {
-      tap.probes.positions(listed.table(), listed.serials(), failed, earlier::put);
+      tap.probes.positions(listed.table(), listed.serials(), failed, (sequence, value) -> earlier.put(sequence, List.of(value)));
     }
     tap.probes.beforeDraws(sequences, failed, timed);
   }
@@ -46,10 +46,12 @@ final class Draws {
 
   /** The session's own last draw counts too, since it may have ended after this one was sent. */
   private Exchange.Draw draw(long sequence, Probes.Drawn drawn) {
-    long before = earlier.getOrDefault(sequence, Positions.UNKNOWN);
+    var values = new ArrayList<>(earlier.getOrDefault(sequence, List.of()));
+    long before = Positions.UNKNOWN;
     if (drawn.count() > 0) {
-      Long own = tap.lastDrawn.put(sequence, drawn.last());
-      before = positions.before(sequence, drawn, before, own == null ? Positions.UNKNOWN : own);
+      values.add(tap.lastDrawn.getOrDefault(sequence, Positions.UNKNOWN));
+      before = positions.before(sequence, drawn, values);
+      tap.lastDrawn.put(sequence, drawn.last());
       positions.note(sequence, drawn.last());
     }
     return new Exchange.Draw(sequence, before, drawn.count(), drawn.last());

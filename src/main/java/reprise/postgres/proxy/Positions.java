@@ -1,5 +1,6 @@
 package reprise.postgres.proxy;
 
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import reprise.postgres.raw.Hazards;
@@ -16,20 +17,39 @@ final class Positions {
   private final Map<Long, Hazards.Position> atStart;
   private final Map<Long, Long> seen = new ConcurrentHashMap<>();
 
+  /** What the other gateways have yet to hear, and what they have told. */
+  private final Map<Long, Long> news = new ConcurrentHashMap<>();
+
+  private final Map<Long, Long> heard = new ConcurrentHashMap<>();
+
   Positions(Map<Long, Hazards.Position> atStart) {
     this.atStart = atStart;
   }
 
-  long of(long sequence) {
-    return seen.getOrDefault(sequence, atStart.getOrDefault(sequence, NONE).last());
+  /** Values that it has given by now. Any of them may be the latest. */
+  List<Long> of(long sequence) {
+    return List.of(
+        seen.getOrDefault(sequence, atStart.getOrDefault(sequence, NONE).last()),
+        heard.getOrDefault(sequence, UNKNOWN));
   }
 
   void note(long sequence, long value) {
     seen.put(sequence, value);
+    news.put(sequence, value);
+  }
+
+  Map<Long, Long> takeNews() {
+    Map<Long, Long> taken = Map.copyOf(news);
+    taken.forEach(news::remove);
+    return taken;
+  }
+
+  void hear(Map<Long, Long> values) {
+    heard.putAll(values);
   }
 
   /** The nearest of these earlier values that leaves room for the draws. Others were set back. */
-  long before(long sequence, Probes.Drawn drawn, long... earlier) {
+  long before(long sequence, Probes.Drawn drawn, List<Long> earlier) {
     long increment = atStart.getOrDefault(sequence, NONE).increment();
     long nearest = UNKNOWN;
     long fewest = Long.MAX_VALUE;

@@ -42,6 +42,7 @@ import reprise.vault.Vault;
 public final class Proxy implements FrontDoor.Service {
   private static final Logger LOG = LoggerFactory.getLogger(Proxy.class);
   private static final Duration POLL = Duration.ofMillis(1);
+  private static final Duration TELL_DRAWS = Duration.ofMillis(5);
   private static final Duration ASK_IF_STOPPED = Duration.ofSeconds(2);
 
   private final Env env;
@@ -66,6 +67,7 @@ public final class Proxy implements FrontDoor.Service {
   private Control.@Nullable Survey survey;
   private @Nullable Hold hold;
   private @Nullable RawWriter recording;
+  private Positions positions = new Positions(Map.of());
   private @Nullable Stopped stopped;
   private long holdsRunOut;
   private boolean retired;
@@ -116,6 +118,7 @@ public final class Proxy implements FrontDoor.Service {
         .on(Control.UNSURVEYED, _ -> unsurveyed())
         .on(Control.CANCEL, this::cancelHere)
         .answer(Control.DEALLOCATES, _ -> expectDeallocation())
+        .answer(Control.DRAWN, this::hear)
         .answer(Control.VETO, this::veto)
         .answer(Control.RECORD_EARLY, this::recordEarly)
         .on(Control.HOLD, this::hold)
@@ -291,7 +294,10 @@ public final class Proxy implements FrontDoor.Service {
     if (recording == null) {
       LOG.info("recording into {}", start.folder());
       recording = new RawWriter(env, vault, start, stream(start.folder()));
-      shareOut(new Recording.Shared(survey, recording.clock), recording, Worker::record);
+      var shared = new Recording.Shared(survey, recording.clock);
+      positions = shared.positions();
+      shareOut(shared, recording, Worker::record);
+      keepTellingDraws(recording);
       watchForMissedStop(recording, new Lease(env, vault, start.folder()));
     }
     return Done.DONE;
@@ -307,6 +313,23 @@ public final class Proxy implements FrontDoor.Service {
     release();
     if (retired) {
       retire();
+    }
+    return Done.DONE;
+  }
+
+  private void keepTellingDraws(RawWriter mine) {
+    if (mine.equals(recording) && !peers.isEmpty()) {
+      Map<Long, Long> news = positions.takeNews();
+      Futures.detach(
+          env,
+          (news.isEmpty() ? Futures.done() : announce(Control.DRAWN, new Control.Drawn(mine.folder, news)))
+              .thenRun(() -> env.schedule(TELL_DRAWS, () -> keepTellingDraws(mine))));
+    }
+  }
+
+  private Done hear(Control.Drawn news) {
+    if (recording != null && recording.folder.equals(news.folder())) {
+      positions.hear(news.values());
     }
     return Done.DONE;
   }

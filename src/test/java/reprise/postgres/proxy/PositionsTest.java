@@ -1,0 +1,37 @@
+package reprise.postgres.proxy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import reprise.postgres.raw.Hazards;
+
+class PositionsTest {
+  private static final Map<Long, Hazards.Position> AT_START =
+      Map.of(1L, new Hazards.Position(10, 1), 2L, new Hazards.Position(-10, -2));
+
+  private final Positions here = new Positions(AT_START);
+
+  @Test
+  void anotherGatewaysDrawIsTheBoundOnceItIsHeardOf() {
+    var there = new Positions(AT_START);
+    there.note(1, 20);
+    assertThat(before(1, 3, 23)).isEqualTo(10);
+    here.hear(there.takeNews());
+    assertThat(before(1, 3, 23)).isEqualTo(20);
+    assertThat(there.takeNews()).isEmpty();
+    here.note(1, 23);
+    assertThat(before(1, 2, 25)).isEqualTo(23);
+  }
+
+  @Test
+  void aValueThatLeavesNoRoomForTheDrawsIsNoBound() {
+    assertThat(before(1, 3, 12)).isEqualTo(Positions.UNKNOWN);
+    assertThat(before(2, 2, -14)).isEqualTo(-10);
+    assertThat(before(2, 3, -14)).isEqualTo(Positions.UNKNOWN);
+  }
+
+  private long before(long sequence, long count, long last) {
+    return here.before(sequence, new Probes.Drawn(count, last), here.of(sequence));
+  }
+}
