@@ -35,8 +35,9 @@ public final class CommandSeries {
       boolean clean = isSoonClean();
       String end = END + "" + exitCode + " " + clean;
       System.err.println(end);
-      Output.OUT.println(end);
       Output.OUT.flush();
+      // The commands' own writer would escape the mark.
+      System.out.println(end);
     }
     Interrupts.exit(0);
   }
