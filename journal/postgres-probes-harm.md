@@ -13,10 +13,10 @@ which the statement has locked itself. The earlier value is needed only to prove
 | Where it comes from | When |
 |---|---|
 | The server | An `INSERT` lists several rows and leaves a serial column out. Its Bind holds the table, and it is sure to draw. |
-| The last value that this gateway saw drawn, or else the start's | Otherwise. It is a lower bound, so a proof from it is sound. |
+| The last value that this gateway saw drawn or heard of from the others, which tell it every 5 ms, or else the start's | Otherwise. It is a lower bound, so a proof from it is sound. |
 
-Cost: a routine, `COPY` or `INSERT … SELECT` that draws several values loses that proof if the last draw before it failed, or passed another gateway or none. Its values then come from
-row changes, `RETURNING` or the surviving rows, as for interleaved draws, and are otherwise in doubt.
+Cost: a routine, `COPY` or `INSERT … SELECT` that draws several values loses that proof if the last draw before it failed, passed no gateway, or passed another one a moment ago. Its values then come from
+row changes, `RETURNING` or the surviving rows, as for interleaved draws, and are otherwise in doubt. The first fix lacked the news from other gateways, and `passing/draws-through-two-gateways` was `inconclusive`.
 
 | Not taken | Why |
 |---|---|

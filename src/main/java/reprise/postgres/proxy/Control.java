@@ -1,8 +1,8 @@
 package reprise.postgres.proxy;
 
-import java.util.Map;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import reprise.model.Codec;
 import reprise.model.Done;

@@ -32,7 +32,11 @@ final class Draws {
       @Nullable ListedRows listed, Consumer<Frame> failed, Consumer<Probes.Timing> timed) {
     sequences.forEach(sequence -> earlier.put(sequence, positions.of(sequence)));
     if (listed != null) {
-      tap.probes.positions(listed.table(), listed.serials(), failed, (sequence, value) -> earlier.put(sequence, List.of(value)));
+      tap.probes.positions(
+          listed.table(),
+          listed.serials(),
+          failed,
+          (sequence, value) -> earlier.put(sequence, List.of(value)));
     }
     tap.probes.beforeDraws(sequences, failed, timed);
   }

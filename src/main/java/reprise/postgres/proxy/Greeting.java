@@ -74,9 +74,9 @@ final class Greeting {
         (query, names) -> {
           var texts = new LinkedHashMap<String, String>();
           for (String text : Lexer.statements(query)) {
-            Tokens sql = Tokens.of(text);
-            if (sql.is(0, "prepare")) {
-              texts.put(sql.name(1), text);
+            // The others may be of any size.
+            if (text.regionMatches(true, 0, "prepare", 0, "prepare".length())) {
+              texts.put(Tokens.of(text).name(1), text);
             }
           }
           // A name that the server spells otherwise could be any of them.

@@ -322,7 +322,9 @@ public final class Proxy implements FrontDoor.Service {
       Map<Long, Long> news = positions.takeNews();
       Futures.detach(
           env,
-          (news.isEmpty() ? Futures.done() : announce(Control.DRAWN, new Control.Drawn(mine.folder, news)))
+          (news.isEmpty()
+                  ? Futures.done()
+                  : announce(Control.DRAWN, new Control.Drawn(mine.folder, news)))
               .thenRun(() -> env.schedule(TELL_DRAWS, () -> keepTellingDraws(mine))));
     }
   }

@@ -228,9 +228,9 @@ final class Screening {
     }
   }
 
-  /** That of a Query or a Parse, or of a Bind's statement if that has not been read. */
+  /** That of a Query or a Parse, or of a statement to bind or describe that has not been read. */
   private @Nullable Sql textOf(Frame frame) {
-    if ("QPB".indexOf(frame.type()) < 0) {
+    if ("QPBD".indexOf(frame.type()) < 0) {
       return null;
     }
     try {
@@ -240,7 +240,11 @@ final class Screening {
         Fields.end(in);
         return sql;
       }
-      Fields.string(in);
+      if (frame.type() != 'D') {
+        Fields.string(in);
+      } else if (in.int8() != 'S') {
+        return null;
+      }
       if (frame.type() == 'P') {
         return Sql.read(in);
       }

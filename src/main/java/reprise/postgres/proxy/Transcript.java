@@ -121,7 +121,7 @@ final class Transcript {
       exchange.describedParameters = prepared.describedParameters;
       prepared.parametersRecorded = !prepared.describedParameters.isEmpty();
     }
-    exchange.sortColumns = orderBy().shown();
+    exchange.sortColumns = columns.isEmpty() ? List.of() : orderBy().shown();
     if (digest != null && !outcome.failed()) {
       if (orderBy().hides() && outcome.rowCount() > 1) {
         exchange.rowOrder = digest.rowOrder();
