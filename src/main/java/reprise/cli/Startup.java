@@ -29,6 +29,7 @@ final class Startup {
   /** A node that had a process already may be dying, or be paused for any length of time. */
   private static final Duration OLD_PROCESS_PATIENCE = Duration.ofSeconds(10);
 
+  private static final Duration JOIN_PATIENCE = Duration.ofSeconds(30);
   private static final Duration CALL_PATIENCE = Duration.ofSeconds(1);
   private static final Duration INTERVAL = Duration.ofMillis(50);
 
@@ -56,7 +57,9 @@ final class Startup {
     int width = 2 * Runtime.getRuntime().availableProcessors();
     List<NodeSettings> workers = entries.stream().filter(Startup::isWorker).toList();
     List<NodeSettings> others = entries.stream().filter(entry -> !isWorker(entry)).toList();
-    Futures.forEach(others, others.size(), entry -> new Watch(context, entry).run())
+    List<Watch> watches = others.stream().map(entry -> new Watch(context, entry)).toList();
+    Futures.forEach(watches, watches.size(), Watch::run)
+        .thenCompose(_ -> Futures.forEach(watches, watches.size(), it -> it.awaitPeers(watches)))
         .thenAcceptBoth(
             Futures.forEach(workers, width, entry -> new Watch(context, entry).run()),
             (done, _) -> finished.complete(done));
@@ -75,6 +78,7 @@ final class Startup {
     private final RpcClient client;
     private final long start;
     private @Nullable Process launched;
+    private boolean answers;
 
     Watch(Context context, NodeSettings entry) {
       this.context = context;
@@ -88,12 +92,52 @@ final class Startup {
       return Futures.repeat(this::isStillStarting)
           .whenComplete(
               (_, error) -> {
-                client.close();
                 serving++;
-                if (error != null) {
-                  finished.completeExceptionally(error);
-                }
+                ended(error);
               });
+    }
+
+    /** Waits until a node that holds data has joined its peers, if they are all here to join. */
+    CompletableFuture<Done> awaitPeers(List<Watch> all) {
+      Process process = launched;
+      if (process == null || node.role() == Node.Role.GATEWAY) {
+        return Futures.done();
+      }
+      boolean peersAnswer =
+          context.cluster().seenBy(node).nodes(node.role(), node.side()).stream()
+              .allMatch(peer -> all.stream().anyMatch(it -> it.answers && it.node.equals(peer)));
+      long end = context.env().nanoTime() + (peersAnswer ? JOIN_PATIENCE : CALL_PATIENCE).toNanos();
+      return Futures.repeat(() -> isStillJoining(process, end))
+          .whenComplete((_, error) -> ended(error));
+    }
+
+    private CompletableFuture<Boolean> isStillJoining(Process process, long end) {
+      requireHope(process);
+      return client
+          .call(NodeStatus.JOINING, Done.DONE, CALL_PATIENCE)
+          .exceptionallyCompose(
+              error ->
+                  Failure.is(Failure.Kind.UNREACHABLE, error)
+                      ? completedFuture(new NodeStatus.Joining(false, ""))
+                      : CompletableFuture.failedFuture(error))
+          .thenCompose(
+              state -> {
+                if (!state.obstacle().isEmpty()) {
+                  LOG.warn("{} cannot join its peers: {}", node.name(), state.obstacle());
+                }
+                return state.joined()
+                        || !state.obstacle().isEmpty()
+                        || context.env().nanoTime() - end > 0
+                    ? completedFuture(false)
+                    : Futures.sleep(context.env(), INTERVAL).thenApply(_ -> true);
+              });
+    }
+
+    private void ended(@Nullable Throwable error) {
+      client.close();
+      if (error != null) {
+        finished.completeExceptionally(error);
+      }
     }
 
     private CompletableFuture<Boolean> isStillStarting() {
@@ -111,7 +155,7 @@ final class Startup {
       }
       return client
           .call(NodeStatus.METHOD, Done.DONE, CALL_PATIENCE)
-          .handle((_, error) -> error == null)
+          .handle((_, error) -> answers = error == null)
           .thenCompose(
               serves ->
                   serves

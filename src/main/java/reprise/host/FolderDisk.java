@@ -73,6 +73,7 @@ final class FolderDisk implements Disk {
   }
 
   private Path resolve(String name) {
+    host.requireSameFolder();
     Path root = host.dataFolder.toAbsolutePath().normalize();
     Path path = root.resolve(name).normalize();
     if (!path.startsWith(root)) {

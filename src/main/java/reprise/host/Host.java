@@ -1,12 +1,17 @@
 package reprise.host;
 
 import io.netty.util.ResourceLeakDetector;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ForkJoinPool;
+import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
 import reprise.runtime.Address;
 import reprise.runtime.Env;
@@ -23,6 +28,7 @@ public final class Host implements AutoCloseable {
   }
 
   final Path dataFolder;
+  private final @Nullable Object dataFolderKey;
   final Credentials credentials;
   final Duration polling;
   final Figures figures = new Figures();
@@ -39,6 +45,7 @@ public final class Host implements AutoCloseable {
    */
   public Host(Path dataFolder, Credentials credentials, Duration polling) {
     this.dataFolder = dataFolder;
+    this.dataFolderKey = Files.isDirectory(dataFolder) ? keyOf(dataFolder) : null;
     this.credentials = credentials;
     this.polling = polling;
   }
@@ -67,6 +74,26 @@ public final class Host implements AutoCloseable {
     loops.forEach(Loop::stop);
     loops.forEach(Loop::awaitStopped);
     List.of(workers, diskReaders, diskWriters).forEach(ForkJoinPool::shutdown);
+  }
+
+  /**
+   * Fails as a broken disk would, unless the data folder's path still leads to the folder that was
+   * there at the start. What is written elsewhere, or to a deleted folder, is gone at the next.
+   */
+  void requireSameFolder() {
+    if (dataFolderKey != null
+        && !(Files.isDirectory(dataFolder) && dataFolderKey.equals(keyOf(dataFolder)))) {
+      String why = dataFolder + " has been moved, deleted or replaced since the node started";
+      throw new UncheckedIOException(why, new IOException(why));
+    }
+  }
+
+  private static @Nullable Object keyOf(Path folder) {
+    try {
+      return Files.readAttributes(folder, BasicFileAttributes.class).fileKey();
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
   }
 
   /** Completes once every loop has taken a turn. */

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.model.Failure;
@@ -20,6 +21,9 @@ public final class NodeFolder implements AutoCloseable {
   /** A killed process takes a moment to let go. */
   public static final Duration LOCK_PATIENCE = Duration.ofSeconds(3);
 
+  private static final String STAMP = "identity";
+  private static final String OF_CLUSTER = " of cluster ";
+
   private final Path folder;
   private final PidLock lock;
 
@@ -29,13 +33,26 @@ public final class NodeFolder implements AutoCloseable {
         PidLock.acquire(
             folder.resolve("lock"), LOCK_PATIENCE, folder + " is in use by another process");
     try {
-      stamp("format 1: node " + nodeName + " of cluster " + clusterId);
+      stamp("format 1: node " + nodeName + OF_CLUSTER + clusterId);
+      PrivateFiles.createFolder(data());
       // The last process may have been killed between making a file and syncing its name.
-      PrivateFiles.syncFolders(folder);
+      PrivateFiles.syncFolderOf(data());
+      PrivateFiles.syncFolders(data());
     } catch (RuntimeException error) {
       lock.close();
       throw error;
     }
+  }
+
+  /** The ID of the cluster that a folder is stamped for, if its stamp is intact. */
+  public static Optional<String> clusterIdOf(Path folder) {
+    Path file = folder.resolve(STAMP);
+    String found = Files.exists(file) ? read(file) : "";
+    return found
+        .lines()
+        .findFirst()
+        .filter(line -> found.equals(withChecksum(line)))
+        .map(line -> line.substring(line.indexOf(OF_CLUSTER) + OF_CLUSTER.length()));
   }
 
   /** What the node's logic sees as its disk. */
@@ -49,7 +66,7 @@ public final class NodeFolder implements AutoCloseable {
   }
 
   private void stamp(String identity) {
-    Path file = folder.resolve("identity");
+    Path file = folder.resolve(STAMP);
     if (Files.exists(file)) {
       String found = read(file);
       if (found.equals(withChecksum(identity))) {

@@ -89,6 +89,7 @@ final class OpenFile implements Disk.File {
             force();
             unsyncedFrom = ALL_SYNCED;
           }
+          host.requireSameFolder();
         });
   }
 

@@ -67,10 +67,13 @@ public final class PrivateFiles {
     }
   }
 
-  /** Makes every name in a folder's tree durable. */
+  /** Makes every name in a folder's tree durable, but for others' folders, such as lost+found. */
   static void syncFolders(Path root) {
-    try (Stream<Path> tree = Files.walk(root.toRealPath())) {
-      tree.filter(Files::isDirectory).forEach(PrivateFiles::syncFolder);
+    syncFolder(root);
+    try (Stream<Path> entries = Files.list(root)) {
+      entries
+          .filter(it -> Files.isDirectory(it, LinkOption.NOFOLLOW_LINKS) && Files.isReadable(it))
+          .forEach(PrivateFiles::syncFolders);
     } catch (IOException error) {
       throw new UncheckedIOException(error);
     }

@@ -31,6 +31,7 @@ public final class RpcClient {
 
   private final Env env;
   private final Address address;
+  private final @Nullable String identity;
   private @Nullable Connection connection;
   private long lastCall;
 
@@ -41,8 +42,18 @@ public final class RpcClient {
   }
 
   public RpcClient(Env env, Address address) {
+    this(env, address, null);
+  }
+
+  /** Any other node at that address is unreachable, and takes no call. */
+  public RpcClient(Env env, Callee callee) {
+    this(env, callee.address(), callee.identity());
+  }
+
+  private RpcClient(Env env, Address address, @Nullable String identity) {
     this.env = env;
     this.address = address;
+    this.identity = identity;
   }
 
   public <Q, R> CompletableFuture<R> call(Method<Q, R> method, Q request, Duration timeout) {
@@ -122,6 +133,9 @@ public final class RpcClient {
   private Connection connection() {
     if (connection == null) {
       connection = new Connection();
+      if (identity != null) {
+        connection.send(RpcServer.NO_REPLY, RpcServer.EXPECT, identity);
+      }
       env.execute(connection::connect);
     }
     return connection;

@@ -2,11 +2,15 @@ package reprise.runtime;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.model.ByteReader;
+import reprise.model.Codec;
 import reprise.model.Done;
 import reprise.model.Failure;
 
@@ -24,10 +28,16 @@ public final class RpcServer {
   /** Every build gives these words, and callers know them. */
   static final String UNKNOWN = "the node does not know this request: check its role and version";
 
+  /** A connection's first message, from a caller with a {@link Callee}. */
+  static final Method<String, Done> EXPECT = Method.of("rpc.expect", Codec.STRING);
+
+  private static final String MISTAKEN = "a host name or cluster.toml is wrong or out of date: ";
+
   private static final Logger LOG = LoggerFactory.getLogger(RpcServer.class);
 
   private final Env env;
   private final Int2ObjectMap<Handler<?, ?>> handlers = new Int2ObjectOpenHashMap<>();
+  private final Set<String> identities = new LinkedHashSet<>();
 
   private record Handler<Q, R>(Method<Q, R> method, Function<Q, CompletableFuture<R>> work) {}
 
@@ -47,12 +57,24 @@ public final class RpcServer {
     return on(method, request -> CompletableFuture.completedFuture(work.apply(request)));
   }
 
+  /** A caller that expects none of its identities finds it unreachable. */
+  public RpcServer answerAs(String identity) {
+    identities.add(identity);
+    return this;
+  }
+
+  /** Whether a call reached another node than its {@link Callee}. */
+  public static boolean isMistakenIdentity(Throwable error) {
+    return Failure.describe(error).contains(MISTAKEN);
+  }
+
   public CompletableFuture<Done> listen(Address address) {
     return env.network().listen(address, Network.Trust.CLUSTER, Caller::new);
   }
 
   private final class Caller {
     private final Frames frames;
+    private @Nullable Failure mistake;
 
     Caller(Link link) {
       frames = new Frames(link, true, this::dispatch, () -> {});
@@ -61,11 +83,23 @@ public final class RpcServer {
 
     private void dispatch(ByteReader in) {
       long call = in.varint();
-      Handler<?, ?> handler = handlers.get(in.int32());
-      if (handler == null) {
+      int method = in.int32();
+      Handler<?, ?> handler = handlers.get(method);
+      if (method == EXPECT.id()) {
+        expect(in.string());
+      } else if (mistake != null) {
+        fail(call, mistake);
+      } else if (handler == null) {
         fail(call, Failure.failed(UNKNOWN));
       } else {
         run(handler, call, in);
+      }
+    }
+
+    private void expect(String identity) {
+      if (!identities.contains(identity)) {
+        String own = identities.isEmpty() ? "another node" : String.join(", or ", identities);
+        mistake = Failure.unreachable(MISTAKEN + "a call for " + identity + " reached " + own);
       }
     }
 

@@ -15,11 +15,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -177,14 +179,23 @@ final class BlobStore {
   }
 
   CompletableFuture<Read> read(Name name) {
+    return read(name, Place::read);
+  }
+
+  /** A read that also tells whether the copy would still be there after a restart. */
+  CompletableFuture<Read> check(Name name) {
+    return read(name, place -> place.readAfresh(name.key()));
+  }
+
+  private CompletableFuture<Read> read(
+      Name name, Function<Place, CompletableFuture<Optional<byte[]>>> how) {
     Folder.Entry entry = entry(name);
     Place place = entry == null ? null : entry.place;
     if (place == null) {
       Holding none = deleted.contains(name.folder()) ? Holding.DELETED : Holding.ABSENT;
       return completedFuture(new Read(entry != null ? Holding.DAMAGED : none, NOTHING));
     }
-    return place
-        .read()
+    return how.apply(place)
         .thenCompose(
             bytes -> {
               if (bytes.isPresent()) {
@@ -193,7 +204,7 @@ final class BlobStore {
                 return completedFuture(new Read(Holding.GOOD, bytes.get()));
               }
               lose(name, place);
-              return read(name);
+              return read(name, how);
             });
   }
 

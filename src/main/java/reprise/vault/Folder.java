@@ -155,6 +155,7 @@ final class Folder {
     Entry entry = entries.get(key);
     if (entry != null && place.equals(entry.place)) {
       entry.place = null;
+      place.segment().spoil();
       if (!entry.durable) {
         entries.remove(key);
       }

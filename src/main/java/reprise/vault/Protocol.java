@@ -10,6 +10,7 @@ import reprise.model.Codec;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.model.Hashes;
+import reprise.runtime.Lineage;
 import reprise.runtime.Method;
 import reprise.runtime.Shape;
 
@@ -94,6 +95,13 @@ final class Protocol {
   /** {@code end} is the position of the recorder's latest change. */
   record Changes(List<Change> changes, Cursor next, long end) {}
 
+  /**
+   * What two recorders tell each other when they {@linkplain Peers meet}.
+   *
+   * @param noted in an answer, whether the caller's incarnation is noted on disk as a mark
+   */
+  record Account(long incarnation, String members, Lineage lineage, boolean noted) {}
+
   private static final Codec<Name> NAME =
       new Codec<>(
           (name, out) -> out.string(name.folder).string(name.key),
@@ -130,6 +138,8 @@ final class Protocol {
       Method.of("vault.check", Codec.json(Check.class), Codec.json(Checked.class));
   static final Method<Cursor, Changes> CHANGES =
       Method.of("vault.changes", Codec.json(Cursor.class), Codec.json(Changes.class));
+  static final Method<Account, Account> MEET =
+      Method.of("vault.meet", Codec.json(Account.class), Codec.json(Account.class));
 
   private Protocol() {}
 

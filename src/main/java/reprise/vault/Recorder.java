@@ -2,11 +2,13 @@ package reprise.vault;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.joining;
 
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.runtime.Cluster;
@@ -32,14 +34,21 @@ public final class Recorder {
 
   private final BlobStore store;
   private final long incarnation;
+  private final Peers peers;
   private final Repair repair;
   private int checks;
 
   private Recorder(Env env, Cluster cluster, Node node) {
     store = new BlobStore(env);
     incarnation = env.random().nextLong();
-    List<Remote> peers =
+    List<Remote> others =
         Remote.all(env, cluster).stream().filter(peer -> !peer.name.equals(node.name())).toList();
+    String members =
+        cluster.nodes(Node.Role.RECORDER).stream()
+            .map(it -> it.name() + " at " + it.control())
+            .sorted()
+            .collect(joining(", "));
+    peers = new Peers(env, others, incarnation, members);
     repair = new Repair(env, store, peers);
   }
 
@@ -48,18 +57,22 @@ public final class Recorder {
       Env env, Cluster cluster, Node node, RpcServer control) {
     var recorder = new Recorder(env, cluster, node);
     control
+        .answerAs(node.name())
+        .on(Protocol.MEET, recorder.peers::receive)
+        .answer(NodeStatus.JOINING, _ -> recorder.peers.joining())
         .answer(Protocol.PING, _ -> recorder.status())
-        .on(Protocol.PUT, recorder::put)
-        .answer(Protocol.DELETE, recorder::delete)
-        .on(Protocol.GET, recorder::get)
-        .on(Protocol.KEYS, recorder::keys)
-        .answer(Protocol.FOLDERS, recorder::folders)
-        .on(Protocol.CHECK, recorder::check)
+        .on(Protocol.PUT, recorder.vouched(recorder::put))
+        .answer(Protocol.DELETE, recorder.vouched(recorder::delete))
+        .on(Protocol.GET, recorder.vouched(recorder::get))
+        .on(Protocol.KEYS, recorder.vouched(recorder::keys))
+        .answer(Protocol.FOLDERS, recorder.vouched(recorder::folders))
+        .on(Protocol.CHECK, recorder.vouched(recorder::check))
         .answer(Protocol.CHANGES, recorder::changes)
         .answer(NodeStatus.DETAIL, _ -> recorder.detail());
     return recorder
         .store
         .load()
+        .thenCompose(_ -> recorder.peers.load())
         .thenApply(
             done -> {
               recorder.repair.start();
@@ -68,12 +81,25 @@ public final class Recorder {
             });
   }
 
+  /** A disk that may be of another history is neither read nor changed. */
+  private <Q, R> Function<Q, R> vouched(Function<Q, R> work) {
+    return request -> {
+      if (!peers.isVouchedFor()) {
+        throw Failure.unreachable(detail());
+      }
+      return work.apply(request);
+    };
+  }
+
   private String detail() {
     if (!store.canWrite()) {
       return "cannot write to its disk";
     }
     Status status = status();
-    return status.current() ? "" : status.whyNotCurrent();
+    if (status.current()) {
+      return "";
+    }
+    return peers.obstacle().isEmpty() ? status.whyNotCurrent() : "waiting: " + peers.obstacle();
   }
 
   private Status status() {
@@ -145,7 +171,7 @@ public final class Recorder {
 
   private CompletableFuture<Holding> checkOne(Name name) {
     return store
-        .read(name)
+        .check(name)
         .thenCompose(
             read ->
                 read.holding() == Holding.GOOD || read.holding() == Holding.DELETED
@@ -159,7 +185,6 @@ public final class Recorder {
   }
 
   private Changes changes(Cursor cursor) {
-
     long after = cursor.incarnation() == incarnation ? cursor.position() : 0;
     var page = store.changesAfter(after).entrySet().stream().limit(CHANGES_AT_ONCE).toList();
     long next = page.size() < CHANGES_AT_ONCE ? store.lastChange() : page.getLast().getKey();

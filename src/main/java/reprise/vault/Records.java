@@ -11,7 +11,7 @@ import reprise.model.Hashes;
 /** The envelope of a recorder's own records: version, length, body and checksum. */
 final class Records {
   private static final int VERSION = 1;
-  private static final int HEADER_BYTES = 1 + Integer.BYTES;
+  static final int HEADER_BYTES = 1 + Integer.BYTES;
   private static final int ENVELOPE_BYTES = HEADER_BYTES + Long.BYTES;
 
   private Records() {}

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
 import reprise.model.Failure;
+import reprise.runtime.Callee;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Method;
@@ -47,7 +48,7 @@ final class Remote {
   Remote(Env env, Node node) {
     this.env = env;
     name = node.name();
-    rpc = new RpcClient(env, node.control());
+    rpc = new RpcClient(env, new Callee(node.control(), name));
     nextPing = avoidUntil = lastHeard = env.nanoTime();
   }
 

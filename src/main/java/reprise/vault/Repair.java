@@ -38,20 +38,18 @@ final class Repair {
 
   private final Env env;
   private final BlobStore store;
-
-  private final List<Remote> peers;
+  private final Peers peers;
   private final List<Follower> followers;
   private final Map<Name, CompletableFuture<Predicate<Remote>>> copying = new HashMap<>();
   private List<String> awaited;
   private long copies;
 
-  Repair(Env env, BlobStore store, List<Remote> peers) {
+  Repair(Env env, BlobStore store, Peers peers) {
     this.env = env;
     this.store = store;
-
     this.peers = peers;
-    followers = peers.stream().map(Follower::new).toList();
-    awaited = peers.stream().map(peer -> peer.name).toList();
+    followers = peers.all.stream().map(Follower::new).toList();
+    awaited = peers.all.stream().map(peer -> peer.name).toList();
     env.metrics()
         .gauge("recorder_current", "1 once it has caught up", () -> awaited.isEmpty() ? 1 : 0);
     env.metrics().counter("recorder_copied_blobs", "Blobs copied from peers", () -> copies);
@@ -81,7 +79,7 @@ final class Repair {
       return underWay;
     }
     CompletableFuture<Predicate<Remote>> copy =
-        Round.search(peers, Protocol.Get.whole(name), answers -> !answers.isEmpty())
+        Round.search(peers.all, Protocol.Get.whole(name), answers -> !answers.isEmpty())
             .thenCompose(round -> keep(name, round));
     copying.put(name, copy);
     copy.whenComplete((_, _) -> copying.remove(name));
@@ -123,15 +121,15 @@ final class Repair {
     }
 
     CompletableFuture<?> step() {
-
       return peer.call(Protocol.CHANGES, cursor)
-          .thenCompose(this::follow)
+          .thenCompose(
+              page ->
+                  peers.hasMet(peer, page.next().incarnation()) ? follow(page) : peers.meet(peer))
           .exceptionallyCompose(
               error -> Failure.unwrap(error) instanceof Failure ? pause() : failedFuture(error));
     }
 
     private CompletableFuture<Done> follow(Changes page) {
-
       if (page.next().incarnation() != cursor.incarnation()) {
         goal = page.end();
       }

@@ -54,7 +54,7 @@ final class Scrubber {
     return change.key() == null
         ? completedFuture(Duration.ZERO)
         : store
-            .read(new Name(change.folder(), change.key()))
+            .check(new Name(change.folder(), change.key()))
             .thenApply(
                 read ->
                     Duration.ofSeconds(SEEK_BYTES + read.bytes().length)

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -28,22 +29,41 @@ final class Segment {
   static final String DATA = ".data";
   private static final long FULL_BYTES = 1L << 30;
 
-  /** Where a copy lies. */
-  record Place(Segment segment, long offset, int length, long hash) {
+  /** Where a copy lies, and where its record begins in the index. */
+  record Place(Segment segment, long offset, int length, long hash, long recordAt) {
     boolean withinFile() {
       return offset + length <= segment.committedBytes;
     }
 
     /** Empty if the copy is damaged or cannot be read. */
     CompletableFuture<Optional<byte[]>> read() {
-      return segment
-          .data
-          .read(offset, length)
-          .handle(
-              (bytes, error) ->
-                  error == null && bytes.length == length && Hashes.of(bytes) == hash
-                      ? Optional.of(bytes)
-                      : Optional.empty());
+      return intact(segment.data.read(offset, length));
+    }
+
+    /** The same, as the next start would find it: by the files' names, and through the index. */
+    CompletableFuture<Optional<byte[]>> readAfresh(String key) {
+      var record = new ByteWriter();
+      writeRecord(key, record);
+      return intact(
+          segment
+              .readByName(INDEX, recordAt, record.size())
+              .thenCompose(
+                  found ->
+                      Arrays.equals(found, record.toArray())
+                          ? segment.readByName(DATA, offset, length)
+                          : failedFuture(Failure.failed("the index lacks " + key))));
+    }
+
+    private void writeRecord(String key, ByteWriter records) {
+      Records.write(records, out -> out.string(key).varint(offset).varint(length).int64(hash));
+    }
+
+    private CompletableFuture<Optional<byte[]>> intact(CompletableFuture<byte[]> read) {
+      return read.handle(
+          (bytes, error) ->
+              error == null && bytes.length == length && Hashes.of(bytes) == hash
+                  ? Optional.of(bytes)
+                  : Optional.empty());
     }
   }
 
@@ -58,6 +78,8 @@ final class Segment {
   private List<Append> queued = new ArrayList<>();
   private long committedBytes;
   private long indexBytes;
+  private long queuedIndexBytes;
+  private boolean spoiled;
   private boolean committing;
   private boolean ended;
 
@@ -84,20 +106,53 @@ final class Segment {
         .thenApply(
             bytes -> {
               for (ByteReader in : Records.read(bytes)) {
+                long at = (long) in.position() - Records.HEADER_BYTES;
                 found.accept(
-                    in.string(), new Place(this, in.varint(), in.smallVarint(), in.int64()));
+                    in.string(), new Place(this, in.varint(), in.smallVarint(), in.int64(), at));
               }
               return Done.DONE;
             });
   }
 
   boolean hasRoom() {
-    return !ended && data.size() < FULL_BYTES;
+    return !ended && !spoiled && data.size() < FULL_BYTES;
+  }
+
+  /** A copy in it was lost, so its files may be gone, and take no more. */
+  void spoil() {
+    spoiled = true;
+    if (!committing) {
+      retire();
+    }
+  }
+
+  private CompletableFuture<byte[]> readByName(String ending, long position, int length) {
+    return Futures.done()
+        .thenCompose(
+            _ -> {
+              requireFiles();
+              Disk.File file = env.disk().open(path + ending);
+              return file.read(position, length).whenComplete((_, _) -> file.close());
+            });
+  }
+
+  /** A file that was deleted still takes writes and gives reads for as long as it is open. */
+  private void requireFiles() {
+    int slash = path.lastIndexOf('/');
+    String name = path.substring(slash + 1);
+    if (!env.disk()
+        .list(path.substring(0, slash))
+        .containsAll(List.of(name + DATA, name + INDEX))) {
+      throw Failure.failed(path + " has been deleted");
+    }
   }
 
   /** Completes once the blob is indexed, and synced if the segment is durable. */
   CompletableFuture<Place> append(String key, byte[] bytes, long hash) {
-    var place = new Place(this, data.size(), bytes.length, hash);
+    var place = new Place(this, data.size(), bytes.length, hash, queuedIndexBytes);
+    var record = new ByteWriter();
+    place.writeRecord(key, record);
+    queuedIndexBytes += record.size();
     var append = new Append(key, place, data.write(place.offset, bytes), new CompletableFuture<>());
     queued.add(append);
     if (!committing) {
@@ -118,17 +173,12 @@ final class Segment {
     List<Append> group = queued;
     queued = new ArrayList<>();
     var records = new ByteWriter();
-    for (Append append : group) {
-      Place place = append.place;
-      Records.write(
-          records,
-          out ->
-              out.string(append.key).varint(place.offset).varint(place.length).int64(place.hash));
-    }
+    group.forEach(append -> append.place.writeRecord(append.key, records));
     Futures.all(group.stream().map(Append::written).toList())
         .thenCompose(_ -> sync(data))
         .thenCompose(_ -> unlessEnded(() -> index.write(indexBytes, records.toArray())))
         .thenCompose(_ -> sync(index))
+        .thenRun(this::requireFiles)
         .whenComplete(
             (_, error) -> {
               if (error != null) {

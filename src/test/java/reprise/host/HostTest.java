@@ -105,6 +105,18 @@ class HostTest {
     assertThatThrownBy(() -> disk.open("../file")).hasMessageContaining("out of the data folder");
   }
 
+  @Test
+  void aDataFolderThatHasMovedTakesNoMoreWrites() throws IOException {
+    Path data = Files.createDirectory(folder.resolve("data"));
+    Env env = hosts.loop(folder);
+    Disk.File file = env.disk().open("file");
+    Files.move(data, folder.resolve("moved"));
+    assertThatThrownBy(() -> env.disk().open("next")).hasMessageContaining("has been moved");
+    Files.createDirectory(data);
+    assertThatThrownBy(() -> on(env, file::sync)).hasMessageContaining("has been moved");
+    assertThat(data).isEmptyDirectory();
+  }
+
   private String permissions(String name) throws IOException {
     return PosixFilePermissions.toString(Files.getPosixFilePermissions(folder.resolve(name)));
   }

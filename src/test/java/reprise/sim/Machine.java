@@ -110,6 +110,12 @@ public final class Machine {
     process.resume();
   }
 
+  /** Resumes it as a machine that slept for that long, whose monotonic clock stood still. */
+  public void wakeAfter(Duration sleep) {
+    process.nanoOrigin -= sleep.toNanos();
+    resume();
+  }
+
   public void killFor(Duration time) {
     kill();
     sim.after(time, this::start);

@@ -16,7 +16,7 @@ import reprise.runtime.Metrics;
 /** One start of a machine, and what its loops share. */
 final class SimProcess implements Metrics {
   final Machine machine;
-  final long nanoOrigin;
+  long nanoOrigin;
   final Map<Integer, Listener> listeners = new HashMap<>();
   final Set<SimLink> links = new LinkedHashSet<>();
 

@@ -236,6 +236,47 @@ class VaultTest {
   }
 
   @Test
+  void aDiskFromBeforeARestoreOfAllIsRefusedWithItsDeletions() {
+    sim.await(client.put("f", "k", BLOB));
+    vault.settle();
+    var monday = vault.recorders.stream().map(it -> it.disk().save()).toList();
+    vault.recorders.forEach(Machine::restart);
+    vault.settle();
+    sim.await(client.delete("f"));
+    sim.await(client.put("g", "k", BLOB));
+    vault.settle();
+    SimDisk.Image tuesday = vault.recorder(0).disk().save();
+    IntStream.range(0, 3).forEach(at -> vault.recorder(at).disk().putBack(monday.get(at)));
+    vault.settle();
+
+    vault.recorder(0).disk().putBack(tuesday);
+    vault.recorder(0).start();
+    sim.runFor(Duration.ofSeconds(5));
+    assertThat(sim.await(client.folders(""))).containsExactly("f");
+    assertThat(sim.await(client.get("f", "k"))).hasValue(BLOB);
+    assertThat(vault.recorder(0).isUp()).isFalse();
+    vault.recorder(0).disk().wipe();
+    vault.settle();
+    assertThat(vault.holds(0, "f", "k")).isTrue();
+  }
+
+  @Test
+  void aRecorderCatchesUpBesideOneWhoseDiskIsFull() {
+    vault.recorder(1).disk().setFull(true);
+    vault.recorder(0).restart();
+    sim.await(client.put("f", "k", BLOB));
+  }
+
+  @Test
+  void verifyRepairsAnIndexThatWasDamagedSinceTheStart() {
+    sim.await(client.put("f", "k", BLOB));
+    vault.settle();
+    vault.recorder(0).disk().flipByte(file -> file.endsWith(".index"));
+    assertThat(sim.await(client.verify("f", List.of("k"))))
+        .containsExactly(new Vault.Copies("k", 3, 1));
+  }
+
+  @Test
   void flippedBytesAreRepairedWhileOneCopyIsGood() {
     sim.await(client.put("f", "k", BLOB));
     vault.settle();

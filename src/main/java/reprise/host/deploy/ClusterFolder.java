@@ -8,10 +8,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import reprise.host.NodeFolder;
 import reprise.host.PrivateFiles;
+import reprise.host.Secrets;
 import reprise.model.Failure;
 import reprise.runtime.Node;
 
@@ -70,7 +73,7 @@ public record ClusterFolder(Path path) {
     Settings settings = settings();
     if (!Files.exists(secretsFile())) {
       throw Failure.badInput(
-          "there is no %s: copy it from the cluster's other machines, or make it with `reprise certs`"
+          "there is no %s: copy it from a backup or the cluster's other machines, or make it with `reprise certs`"
               .formatted(secretsFile()));
     }
     return new Deployment(this, settings, ClusterSecrets.read(secretsFile()));
@@ -118,16 +121,31 @@ public record ClusterFolder(Path path) {
 
   private void rewriteSettings(UnaryOperator<String> change) {
     try {
-      PrivateFiles.write(settingsFile(), change.apply(Files.readString(settingsFile())));
+      PrivateFiles.write(
+          settingsFile(),
+          change.apply(
+              Files.readString(settingsFile()).replaceFirst(TomlTable.BYTE_ORDER_MARK, "")));
     } catch (IOException error) {
       throw new UncheckedIOException(error);
     }
   }
 
+  /** The cluster's ID on the folders of this machine's nodes, if any has run. */
+  Optional<String> stampedId() {
+    return !hasSettings()
+        ? Optional.empty()
+        : settings().entries().stream()
+            .flatMap(entry -> NodeFolder.clusterIdOf(nodeFolder(entry)).stream())
+            .findFirst();
+  }
+
   /** Makes the secrets if there are none, and keeps the passwords of these URLs among them. */
   public void keepSecrets(Map<Node.Side, PostgresUrl> servers) {
     boolean exist = Files.exists(secretsFile());
-    var old = exist ? ClusterSecrets.read(secretsFile()) : ClusterSecrets.generate();
+    var old =
+        exist
+            ? ClusterSecrets.read(secretsFile())
+            : ClusterSecrets.generate(stampedId().orElseGet(Secrets::token));
     ClusterSecrets secrets = old.withPasswordsOf(servers);
     if (!exist || !secrets.equals(old)) {
       PrivateFiles.write(secretsFile(), secrets.toToml());

@@ -32,9 +32,8 @@ public record ClusterSecrets(
   private static final String CONTROL_KEY = "control_password";
   private static final int LEAST_SECRET_LENGTH = 32;
 
-  static ClusterSecrets generate() {
-    return new ClusterSecrets(
-        Secrets.token(), Secrets.token(), Secrets.token(), Map.of(), Map.of(), "");
+  static ClusterSecrets generate(String clusterId) {
+    return new ClusterSecrets(clusterId, Secrets.token(), Secrets.token(), Map.of(), Map.of(), "");
   }
 
   static ClusterSecrets read(Path file) {

@@ -52,8 +52,9 @@ public record Layout(
       if (!added.isEmpty()) {
         folder.add(added);
       }
-      // A fresh secret would cut this machine off from the others of its cluster.
-      if (settings.nodes().stream().anyMatch(node -> !node.control().isLoopback())) {
+      // Fresh secrets would cut this machine off from running nodes, and change the password.
+      if (settings.nodes().stream().anyMatch(node -> !node.control().isLoopback())
+          || folder.stampedId().isPresent()) {
         folder.load();
       }
       PostgresUrl test = servers.get(Node.Side.TEST);

@@ -20,7 +20,7 @@ import tools.jackson.dataformat.toml.TomlMapper;
 /** A table of a TOML file, read strictly: every complaint names the file and the key. */
 record TomlTable(String place, JsonNode values) {
   private static final TomlMapper MAPPER = new TomlMapper();
-  private static final String BYTE_ORDER_MARK = "^\uFEFF";
+  static final String BYTE_ORDER_MARK = "^\uFEFF";
 
   /** What N stands for in the name of a key: a number from 2. */
   private static final String NUMBER = "[1-9]\\d{1,2}|[2-9]";

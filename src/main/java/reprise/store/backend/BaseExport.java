@@ -82,7 +82,7 @@ final class BaseExport {
 
     CompletableFuture<?> run(long expected) {
       return Futures.repeat(
-              () -> storage.scan(base, table, from, null, limit).thenCompose(this::take))
+              () -> storage.scanPage(base, table, from, null, limit).thenCompose(this::take))
           .thenRun(
               () -> {
                 if (found != expected) {
@@ -101,7 +101,7 @@ final class BaseExport {
       if (rows.isEmpty()) {
         return completedFuture(false);
       }
-      boolean more = rows.size() == limit;
+      boolean more = rows.size() == limit || RowSource.fillPage(rows);
       int before = pending.size();
       int bytes = pending.add(table, rows).size() - before;
       from = Row.keyAfter(rows.getLast().key());

@@ -93,7 +93,7 @@ final class CachedRows {
       Snapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
     List<byte[]> keys = integers(from, to);
     if (keys.isEmpty()) {
-      return shards.scan(snapshot, table, from, to, limit);
+      return shards.scanPage(snapshot, table, from, to, limit);
     }
     return get(snapshot, table, keys)
         .thenApply(

@@ -111,11 +111,17 @@ public final class CachingClient implements Storage {
   }
 
   @Override
+  public CompletableFuture<List<Row>> scanPage(
+      Snapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
+    return store.scanPage(snapshot, table, from, to, limit);
+  }
+
+  @Override
   public CompletableFuture<List<Row>> scanIntegers(
       Snapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
     return isRecent(snapshot)
         ? rows.scanIntegers(snapshot, table, from, to, limit)
-        : scan(snapshot, table, from, to, limit);
+        : scanPage(snapshot, table, from, to, limit);
   }
 
   @Override

@@ -26,6 +26,11 @@ final class Checkpoints {
   private final Tuning tuning;
   private long ticksToCheckpoint;
   private boolean checkpointing;
+  private boolean shrunk;
+  private boolean failed;
+
+  /** How large the log may grow during this checkpoint, not counting its images. */
+  private long mostLogBytes;
 
   Checkpoints(
       Env env,
@@ -44,16 +49,37 @@ final class Checkpoints {
     this.ticksToCheckpoint = ticksToFirst;
   }
 
+  /** A shard would have to build rows at a start that are gone by now, and might not fit them. */
+  void noteShrunk(boolean ofShard) {
+    shrunk |= ofShard;
+  }
+
+  /** One that is overdue by an eighth of the spare log waits for no pause. */
   void tick() {
-    if (!checkpointing
-        && --ticksToCheckpoint <= 0
-        && log.bytes() > tuning.spareLogBytes() + ledger.bulkBytes() * 3 / 2) {
+    long excess = log.bytes() - dueAt();
+    boolean overdue = !failed && excess > tuning.spareLogBytes() / 8;
+    if (!checkpointing && (--ticksToCheckpoint <= 0 ? shrunk || excess > 0 : overdue)) {
       begin();
     }
+    shrunk = false;
+  }
+
+  /**
+   * Whether commits must wait, because they have filled the log before the checkpoint could end.
+   */
+  boolean isBehind() {
+    return checkpointing && log.bytes() > mostLogBytes + ledger.bulkBytes();
+  }
+
+  private long dueAt() {
+    return tuning.spareLogBytes() + ledger.bulkBytes() * 3 / 2;
   }
 
   private void begin() {
     ticksToCheckpoint = TICKS_BETWEEN_CHECKPOINTS;
+    failed = true;
+    long eighth = tuning.spareLogBytes() / 8;
+    mostLogBytes = Math.max(dueAt() + eighth, log.bytes()) + eighth;
     if (!ledger.beginCheckpoint(Entry.MAX_BYTES - Batcher.BATCH_BYTES)) {
       LOG.warn("the log cannot be shortened until an old snapshot is released");
       return;
@@ -75,6 +101,7 @@ final class Checkpoints {
             .handle(
                 (_, error) -> {
                   checkpointing = false;
+                  failed = error != null;
                   if (error == null) {
                     LOG.info("checkpoint at entry {} is complete", origin);
                   } else if (Failure.unwrap(error) instanceof Failure) {

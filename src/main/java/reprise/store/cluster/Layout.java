@@ -1,12 +1,14 @@
 package reprise.store.cluster;
 
+import static java.util.stream.Collectors.joining;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Failure;
 import reprise.model.Hashes;
-import reprise.runtime.Address;
+import reprise.runtime.Callee;
 import reprise.runtime.Cluster;
 import reprise.runtime.Node;
 import reprise.store.consensus.Voter;
@@ -29,12 +31,28 @@ record Layout(List<Node> nodes) {
     return new Layout(nodes);
   }
 
-  List<Address> voters() {
-    return nodes.stream().limit(Voter.COUNT).map(Node::control).toList();
+  /** As their clients call them, who must agree on where rows live. */
+  List<Callee> voters() {
+    return nodes.stream()
+        .limit(Voter.COUNT)
+        .map(node -> new Callee(node.control(), identity(node)))
+        .toList();
   }
 
-  List<Address> shards() {
-    return nodes.stream().map(Node::data).toList();
+  /** As they call each other. Votes add up only if they also agree on where each of them is. */
+  List<Callee> peers() {
+    String places = voters().stream().map(it -> "" + it.address()).collect(joining(", "));
+    return voters().stream()
+        .map(it -> new Callee(it.address(), it.identity() + " with voters at " + places))
+        .toList();
+  }
+
+  List<Callee> shards() {
+    return nodes.stream().map(node -> new Callee(node.data(), identity(node))).toList();
+  }
+
+  private String identity(Node node) {
+    return "%s (store node %d of %d)".formatted(node.name(), nodes.indexOf(node) + 1, nodes.size());
   }
 
   List<Integer> partitions() {

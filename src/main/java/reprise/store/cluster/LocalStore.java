@@ -119,10 +119,16 @@ public final class LocalStore implements ReplayStorage {
   }
 
   @Override
+  public CompletableFuture<List<Row>> scanPage(
+      Snapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
+    return shards.scanPage(snapshot, table, from, to, limit);
+  }
+
+  @Override
   public CompletableFuture<List<Row>> scanIntegers(
       Snapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
     return sample.takesNext()
-        ? scan(snapshot, table, from, to, limit)
+        ? scanPage(snapshot, table, from, to, limit)
         : rows.scanIntegers(snapshot, table, from, to, limit);
   }
 

@@ -1,8 +1,5 @@
 package reprise.store.cluster;
 
-import static java.util.Objects.requireNonNull;
-
-import java.util.ArrayList;
 import java.util.function.Consumer;
 import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
@@ -10,9 +7,7 @@ import reprise.store.consensus.Entry;
 import reprise.store.kv.Codecs;
 import reprise.store.kv.LogRecord;
 import reprise.store.kv.Retention;
-import reprise.store.kv.Row;
 import reprise.store.kv.RowPack;
-import reprise.store.kv.RowPage;
 
 /** The stored form of log records: a type byte, then the fields. An entry holds several. */
 final class Records {
@@ -32,6 +27,7 @@ final class Records {
         out.value(it.writes(), Codecs.WRITES);
       }
       case LogRecord.Loaded it -> out.int8(19).varint(it.timestamp()).bytes(it.rows().stored());
+      case LogRecord.LoadedPage _ -> throw new IllegalArgumentException("it is only read");
       case LogRecord.TicketLost it -> out.int8(6).varint(it.position()).varint(it.after());
       case LogRecord.TicketSnapshot it -> out.int8(7).varint(it.position()).varint(it.snapshot());
       case LogRecord.AttemptBegun it -> out.int8(8).string(it.run()).string(it.fault());
@@ -65,7 +61,7 @@ final class Records {
       case 3 -> new LogRecord.Elected();
       case 4 ->
           new LogRecord.Committed(in.varint(), in.signed(), in.signed(), in.value(Codecs.WRITES));
-      case 5 -> new LogRecord.Loaded(in.varint(), packed(in.value(Codecs.PAGE)));
+      case 5 -> new LogRecord.LoadedPage(in.varint(), in.value(Codecs.PAGE));
       case 6 -> new LogRecord.TicketLost(in.varint(), in.varint());
       case 7 -> new LogRecord.TicketSnapshot(in.varint(), in.varint());
       case 8 -> new LogRecord.AttemptBegun(in.string(), in.string());
@@ -82,13 +78,6 @@ final class Records {
       case 19 -> new LogRecord.Loaded(in.varint(), new RowPack(in.bytes()));
       default -> throw new IllegalStateException("the log holds a record of unknown type " + type);
     };
-  }
-
-  /** Version 1 of the log has loads as pages. */
-  private static RowPack packed(RowPage page) {
-    var rows = new ArrayList<Row>();
-    page.forEach((key, _, value) -> rows.add(new Row(key, requireNonNull(value))));
-    return RowPack.of(page.table(), rows);
   }
 
   private static ByteWriter writeRetention(Retention retention, ByteWriter out) {

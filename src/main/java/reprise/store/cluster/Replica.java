@@ -8,7 +8,7 @@ import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
 import reprise.model.Failure;
-import reprise.runtime.Address;
+import reprise.runtime.Callee;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Halt;
@@ -49,7 +49,7 @@ final class Replica implements Voter.Listener {
   private @Nullable Leader leader;
   private volatile @Nullable Sequencer sequencer;
 
-  Replica(Env env, Layout layout, Address self, Tuning tuning, RpcServer server) {
+  Replica(Env env, Layout layout, int number, Tuning tuning, RpcServer server) {
     this.env = env;
     this.layout = layout;
     this.tuning = tuning;
@@ -58,8 +58,11 @@ final class Replica implements Voter.Listener {
     this.windowClock = new WindowClock(env);
     this.recent = new RecentCommits(env.cacheBytes());
     this.shards = new ShardClient(env, layout);
-    List<Address> others = layout.voters().stream().filter(it -> !it.equals(self)).toList();
-    this.voter = new Voter(env, self.host(), others, tuning.log(), tuning.electsEagerly(), this);
+    Callee self = layout.peers().get(number);
+    List<Callee> others = layout.peers().stream().filter(it -> !it.equals(self)).toList();
+    this.voter =
+        new Voter(env, self.address().host(), others, tuning.log(), tuning.electsEagerly(), this);
+    server.answerAs(layout.voters().get(number).identity()).answerAs(self.identity());
   }
 
   CompletableFuture<Done> start() {
@@ -96,6 +99,7 @@ final class Replica implements Voter.Listener {
         });
     env.metrics().gauge("store_sequencer", "1 on the sequencer.", () -> sequencer == null ? 0 : 1);
     server.answer(NodeStatus.DETAIL, _ -> sequencer != null ? "sequencer" : voter.standing());
+    server.answer(NodeStatus.JOINING, _ -> voter.joining());
     return voter.start(server);
   }
 

@@ -132,6 +132,9 @@ final class Sequencer {
   CompletableFuture<CommitResult> commit(Commit commit) {
     // It may come long after its client was last heard, who has yet to ask how it ended.
     holds.lower(commit.client(), commit.snapshot());
+    if (checkpoints.isBehind()) {
+      throw Failure.unreachable("the store's log is full until its checkpoint ends");
+    }
     return room.commit(
         commit.writes(),
         fits ->
@@ -363,16 +366,17 @@ final class Sequencer {
       LocalAttempt attempt = local;
       long held = Math.min(holds.tick(), attempt == null ? confirmed : attempt.oldestUnlogged());
       ledger.collect(Math.min(confirmed, held));
-      shards.askHorizons(this::giveUpBelow);
+      shards.askKept(this::heardFromShard);
       checkpoints.tick();
       ledger.logWindowAge(windowClock::ageMicros);
     }
     batcher.flush();
   }
 
-  private void giveUpBelow(long horizon) {
+  private void heardFromShard(ShardCalls.Kept kept) {
     if (!stopped) {
-      ledger.giveUpBelow(Math.min(confirmed, horizon));
+      ledger.giveUpBelow(Math.min(confirmed, kept.horizon()));
+      checkpoints.noteShrunk(kept.shrunk());
     }
   }
 }

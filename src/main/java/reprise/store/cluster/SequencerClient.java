@@ -67,7 +67,7 @@ final class SequencerClient {
     this.env = env;
     this.onReplaced = onReplaced;
     this.incarnation = incarnation;
-    this.voters = layout.voters().stream().map(address -> new RpcClient(env, address)).toList();
+    this.voters = layout.voters().stream().map(voter -> new RpcClient(env, voter)).toList();
     this.id = env.random().nextLong();
     this.lastRequest = env.random().nextLong();
     if (isGateway()) {

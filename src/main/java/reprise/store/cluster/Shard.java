@@ -14,6 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.model.Done;
 import reprise.model.Failure;
+import reprise.runtime.Callee;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.RpcServer;
@@ -31,8 +32,9 @@ import reprise.store.kv.VersionedRows;
  */
 final class Shard {
   private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
-  private static final int SCAN_BYTES = 1 << 20;
+  private static final int ANSWER_BYTES = 1 << 20;
   private static final int MAX_WAITING = 100_000;
+  private static final long NEGLIGIBLE_BYTES = 16 << 20;
   private static final long UNKNOWN = Long.MAX_VALUE;
   private static final Duration MEASURE_PAUSE = Duration.ofMillis(250);
 
@@ -54,9 +56,17 @@ final class Shard {
   private long imagesEnd = UNKNOWN;
   private int waitingReads;
   private long appliedIndex;
+  private long appliedTerm;
+  private long originTerm;
   private long timestamp;
   private long reads;
   private long rowBytes;
+  private long latestBytes;
+
+  /** The most that the latest rows have taken since the log's first origin, and since its last. */
+  private long peakInLog;
+
+  private long peakSinceOrigin;
 
   Shard(Env env, Layout layout, int node, long historyBytes) {
     this.env = env;
@@ -70,7 +80,9 @@ final class Shard {
     env.metrics().gauge("store_shard_timestamp", "The last commit applied here.", () -> timestamp);
     env.metrics().gauge("store_row_bytes", "Row versions in memory.", () -> rowBytes);
     Futures.every(env, MEASURE_PAUSE, this::measure);
+    Callee self = layout.shards().get(node);
     return new RpcServer(env)
+        .answerAs(self.identity())
         .answer(Messages.APPEND, this::append)
         .on(
             ShardCalls.GET,
@@ -79,7 +91,8 @@ final class Shard {
                     it.snapshot(),
                     () ->
                         new ShardCalls.Values(
-                            rows(it.partition()).get(it.snapshot(), it.table(), it.keys()))))
+                            rows(it.partition())
+                                .get(it.snapshot(), it.table(), it.keys(), ANSWER_BYTES))))
         .on(
             ShardCalls.SCAN,
             it ->
@@ -93,7 +106,7 @@ final class Shard {
                                 it.from(),
                                 it.to(),
                                 it.limit(),
-                                SCAN_BYTES)))
+                                ANSWER_BYTES)))
         .on(
             ShardCalls.DIGEST,
             it ->
@@ -119,10 +132,8 @@ final class Shard {
             ShardCalls.MEASURE,
             it -> once(it.timestamp(), () -> rows(it.partition()).measure(it.writes())))
         .on(ShardCalls.REACHED, wanted -> once(wanted, () -> timestamp))
-        .answer(
-            ShardCalls.HORIZON,
-            _ -> partitions.values().stream().mapToLong(VersionedRows::horizon).max().orElse(0))
-        .listen(layout.shards().get(node));
+        .answer(ShardCalls.KEPT, _ -> kept())
+        .listen(self.address());
   }
 
   private <T> CompletableFuture<T> once(long reached, Supplier<T> read) {
@@ -157,24 +168,29 @@ final class Shard {
   }
 
   private VersionedRows rows(int partition) {
-    VersionedRows rows = partitions.get(partition);
-    if (rows == null) {
-      throw Failure.failed("the store's nodes and their client have different cluster.toml files");
-    }
-    return rows;
+    return partitions.get(partition);
   }
 
   private Ack append(Append append) {
+    if (isOfAnotherHistory(append)) {
+      LOG.warn("the store was started afresh or restored, so the shard builds its rows again");
+      partitions.clear();
+      imagesEnd = UNKNOWN;
+      appliedIndex = 0;
+      appliedTerm = 0;
+    }
     if (append.previousIndex() > appliedIndex) {
       if (!append.beginsLog()) {
         return new Ack(0, false, appliedIndex);
       }
       imagesEnd = UNKNOWN;
       appliedIndex = append.previousIndex();
+      appliedTerm = append.previousTerm();
     }
     for (Entry entry : append.entries()) {
       if (entry.index() == appliedIndex + 1) {
         appliedIndex = entry.index();
+        appliedTerm = entry.term();
         Records.forEach(entry, imagesEnd == UNKNOWN ? this::restore : this::apply);
       }
     }
@@ -186,6 +202,18 @@ final class Shard {
     return appliedIndex < append.endIndex()
         ? new Ack(0, false, appliedIndex)
         : new Ack(0, true, append.endIndex());
+  }
+
+  /** Whether the sender's log lacks the last entry that was applied here. */
+  private boolean isOfAnotherHistory(Append append) {
+    long offset = appliedIndex - append.previousIndex();
+    if (append.isInEraOf(appliedTerm)) {
+      return false;
+    } else if (offset < 0 || offset > append.entries().size()) {
+      return appliedIndex > append.lastIndex();
+    }
+    return appliedTerm
+        != (offset == 0 ? append.previousTerm() : append.entries().get((int) offset - 1).term());
   }
 
   /**
@@ -202,6 +230,12 @@ final class Shard {
     if (record instanceof LogRecord.Timed timed) {
       timestamp = timed.timestamp();
     }
+    if (record instanceof LogRecord.Origin origin) {
+      peakSinceOrigin = liveBytes();
+      peakInLog = origin.empty() ? 0 : peakInLog;
+    } else if (record instanceof LogRecord.ImagesComplete) {
+      peakInLog = peakSinceOrigin;
+    }
   }
 
   /**
@@ -215,6 +249,7 @@ final class Shard {
         emptyPartitions();
         apply(origin);
         originIndex = appliedIndex;
+        originTerm = appliedTerm;
         if (origin.empty()) {
           finishRestoring();
         }
@@ -240,10 +275,25 @@ final class Shard {
   private void finishRestoring() {
     imagesEnd = appliedIndex;
     appliedIndex = originIndex;
+    appliedTerm = originTerm;
     LOG.info("the shard has its rows as of timestamp {}", timestamp);
   }
 
   private void measure() {
     rowBytes = partitions.values().stream().mapToLong(VersionedRows::bytes).sum();
+    latestBytes = liveBytes();
+    peakSinceOrigin = Math.max(peakSinceOrigin, latestBytes);
+    peakInLog = Math.max(peakInLog, peakSinceOrigin);
+  }
+
+  private long liveBytes() {
+    return partitions.values().stream().mapToLong(VersionedRows::liveBytes).sum();
+  }
+
+  private ShardCalls.Kept kept() {
+    long held = Math.max(rowBytes, latestBytes);
+    return new ShardCalls.Kept(
+        partitions.values().stream().mapToLong(VersionedRows::horizon).max().orElse(0),
+        hasRows() && peakInLog > held + held / 4 + NEGLIGIBLE_BYTES);
   }
 }

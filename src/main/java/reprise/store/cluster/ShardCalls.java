@@ -108,8 +108,14 @@ final class ShardCalls {
   /** Answered once the shard could serve a snapshot at this timestamp. */
   static final Method<Long, Long> REACHED = Method.of("store.reached", Codec.LONG, Codec.LONG);
 
-  /** Answered at once, with the oldest snapshot that both of the shard's partitions can serve. */
-  static final Method<Done, Long> HORIZON = Method.of("store.horizon", Codec.DONE, Codec.LONG);
+  /** Answered at once. */
+  static final Method<Done, Kept> KEPT =
+      Method.of(
+          "store.kept",
+          Codec.DONE,
+          new Codec<>(
+              (it, out) -> out.varint(it.horizon).bool(it.shrunk),
+              in -> new Kept(in.varint(), in.bool())));
 
   static final Method<Measure, RowSizes> MEASURE =
       Method.of(
@@ -124,10 +130,17 @@ final class ShardCalls {
 
   private ShardCalls() {}
 
+  /**
+   * @param horizon the oldest snapshot that both of the shard's partitions can serve
+   * @param shrunk whether a start would build far more rows from the log than the shard now holds
+   */
+  record Kept(long horizon, boolean shrunk) {}
+
   record Measure(int partition, long timestamp, WriteSet writes) {}
 
   record Get(int partition, long snapshot, String table, List<byte[]> keys) {}
 
+  /** Those of the first keys, if all would take too much. */
   record Values(List<byte @Nullable []> values) {}
 
   record TableKey(String table, byte[] key) {}

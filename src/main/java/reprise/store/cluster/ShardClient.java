@@ -12,8 +12,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
 import reprise.model.Failure;
@@ -28,6 +29,7 @@ import reprise.store.kv.LastWrite;
 import reprise.store.kv.Row;
 import reprise.store.kv.RowCache;
 import reprise.store.kv.RowSizes;
+import reprise.store.kv.RowSource;
 import reprise.store.kv.Snapshot;
 import reprise.store.kv.VersionedRows.Cursor;
 import reprise.store.kv.VersionedRows.Scanned;
@@ -59,7 +61,7 @@ final class ShardClient {
   ShardClient(Env env, Layout layout) {
     this.env = env;
     this.layout = layout;
-    this.shards = layout.shards().stream().map(address -> new RpcClient(env, address)).toList();
+    this.shards = layout.shards().stream().map(shard -> new RpcClient(env, shard)).toList();
     this.avoided = new boolean[shards.size()];
   }
 
@@ -69,6 +71,7 @@ final class ShardClient {
       return get(
           new Get(layout.partitionOf(table, keys.getFirst()), snapshot.timestamp(), table, keys));
     }
+    long[] bytes = {0};
     var places = new TreeMap<Integer, IntArrayList>();
     for (int i = 0; i < keys.size(); i++) {
       places
@@ -83,15 +86,30 @@ final class ShardClient {
             part -> {
               IntArrayList at = part.getValue();
               List<byte[]> wanted = at.intStream().mapToObj(keys::get).toList();
-              return get(new Get(part.getKey(), snapshot.timestamp(), table, wanted))
-                  .thenAccept(
-                      found -> {
-                        for (int i = 0; i < found.size(); i++) {
-                          values.set(at.getInt(i), found.get(i));
-                        }
-                      });
+              int[] got = {0};
+              return Futures.repeat(
+                  () -> {
+                    List<byte[]> rest = wanted.subList(got[0], wanted.size());
+                    return get(new Get(part.getKey(), snapshot.timestamp(), table, rest))
+                        .thenApply(
+                            found -> {
+                              for (byte[] value : found) {
+                                values.set(at.getInt(got[0]++), value);
+                                bytes[0] += value == null ? 0 : value.length;
+                              }
+                              requireRoomFor(bytes[0]);
+                              return got[0] < wanted.size();
+                            });
+                  });
             })
         .thenApply(_ -> values);
+  }
+
+  private void requireRoomFor(long bytes) {
+    if (bytes > env.heapBytes() / 4) {
+      throw Failure.badInput(
+          "the rows of one list of keys take over a quarter of the node's heap: name fewer");
+    }
   }
 
   private CompletableFuture<List<byte @Nullable []>> get(Get get) {
@@ -110,6 +128,22 @@ final class ShardClient {
 
   CompletableFuture<List<Row>> scan(
       Snapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
+    return scan(snapshot, table, from, to, limit, _ -> false);
+  }
+
+  /** See {@link RowSource#scanPage}. */
+  CompletableFuture<List<Row>> scanPage(
+      Snapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
+    return scan(snapshot, table, from, to, limit, RowSource::fillPage);
+  }
+
+  private CompletableFuture<List<Row>> scan(
+      Snapshot snapshot,
+      String table,
+      byte[] from,
+      byte @Nullable [] to,
+      int limit,
+      Predicate<List<Row>> enough) {
     List<Integer> partitions = layout.partitionsOf(table, from, to);
     var rows = new ArrayList<Row>();
     return Futures.repeat(
@@ -122,7 +156,8 @@ final class ShardClient {
                 var scan = new Scan(partition, snapshot.timestamp(), table, next, to, each);
                 parts.add(read(partition, snapshot.timestamp(), ShardCalls.SCAN, scan));
               }
-              return Futures.all(parts).thenApply(scanned -> merge(scanned, rows, limit));
+              return Futures.all(parts)
+                  .thenApply(scanned -> merge(scanned, rows, limit) && !enough.test(rows));
             })
         .thenApply(_ -> rows);
   }
@@ -183,15 +218,15 @@ final class ShardClient {
             .toList());
   }
 
-  /** Hands over the horizon of each shard that answers. */
-  void askHorizons(LongConsumer use) {
+  /** Hands over the answer of each shard that gives one. */
+  void askKept(Consumer<ShardCalls.Kept> use) {
     for (RpcClient shard : shards) {
       Futures.detach(
           env,
           shard
-              .call(ShardCalls.HORIZON, Done.DONE, HORIZON_TIMEOUT)
-              .exceptionally(_ -> 0L)
-              .thenAccept(use::accept));
+              .call(ShardCalls.KEPT, Done.DONE, HORIZON_TIMEOUT)
+              .exceptionally(_ -> new ShardCalls.Kept(0, false))
+              .thenAccept(use));
     }
   }
 

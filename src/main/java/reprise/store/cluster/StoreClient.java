@@ -76,6 +76,12 @@ public final class StoreClient implements Storage, StoreAdmin {
   }
 
   @Override
+  public CompletableFuture<List<Row>> scanPage(
+      Snapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
+    return shards.scanPage(snapshot, table, from, to, limit);
+  }
+
+  @Override
   public SentCommit send(Snapshot snapshot, WriteSet writes) {
     long transaction = sequencer.newRequest();
     return new SentCommit(

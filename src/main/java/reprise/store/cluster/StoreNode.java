@@ -4,10 +4,12 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import reprise.model.Failure;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Node;
+import reprise.runtime.NodeStatus;
 import reprise.runtime.RpcServer;
 import reprise.store.consensus.Voter;
 
@@ -35,6 +37,12 @@ public final class StoreNode {
       Env env, Cluster cluster, Node node, RpcServer control, Tuning tuning) {
     Layout layout = Layout.of(cluster, node.side());
     int number = layout.nodes().indexOf(node);
+    if (number >= Voter.COUNT && Voter.hasLog(env.disk())) {
+      throw Failure.badInput(
+          node.name()
+              + " holds a voter's log, and cluster.toml no longer has it among its side's first"
+              + " three store nodes: put their order back");
+    }
     Env shardLoop = env.fork("shard");
     return Futures.back(
             env,
@@ -45,9 +53,10 @@ public final class StoreNode {
         .thenCompose(
             _ -> {
               if (number >= Voter.COUNT) {
+                control.answer(NodeStatus.JOINING, _ -> new NodeStatus.Joining(true, ""));
                 return CompletableFuture.completedFuture(new StoreNode(layout, null));
               }
-              var replica = new Replica(env, layout, node.control(), tuning, control);
+              var replica = new Replica(env, layout, number, tuning, control);
               return replica.start().thenApply(_ -> new StoreNode(layout, replica));
             });
   }

@@ -8,7 +8,8 @@ import reprise.store.consensus.Log;
 /**
  * A store node's sizes. Tests shrink them, so that small runs reach every path.
  *
- * @param spareLogBytes how far the log may outgrow one and a half times the rows
+ * @param spareLogBytes how far the log may outgrow one and a half times the rows before a
+ *     checkpoint is due
  * @param imageBytes the size of each piece of a checkpoint
  * @param clientTimeout how long a silent client's snapshots are kept
  * @param historyBytes how much each of the node's two partitions keeps for old snapshots
@@ -29,8 +30,8 @@ record Tuning(
     boolean electsEagerly) {
   static Tuning of(long heapBytes, boolean replays) {
     ToLongFunction<HeapShare> ofReplay = share -> replays ? share.of(heapBytes) : 0;
-    long spareLog = Math.min(1 << 30, heapBytes);
-    int segment = (int) (spareLog / 32);
+    long spareLog = Math.min(800 << 20, heapBytes);
+    int segment = (int) (Math.min(1 << 30, heapBytes) / 32);
     long log = Math.min(384 << 20, HeapShare.LOG.of(heapBytes));
     return new Tuning(
         new Log.Sizes(segment, (int) Math.min(segment, log / 4), log),

@@ -8,6 +8,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.model.Failure;
 import reprise.runtime.Address;
+import reprise.runtime.Callee;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.RpcClient;
@@ -43,12 +44,12 @@ final class Feed {
   private int course;
 
   /** {@code limit} gives the last index that the peer may be sent. */
-  Feed(Env env, Leader leader, Log log, Address address, LongSupplier limit) {
+  Feed(Env env, Leader leader, Log log, Callee callee, LongSupplier limit) {
     this.env = env;
     this.leader = leader;
     this.log = log;
-    this.address = address;
-    this.peer = new RpcClient(env, address);
+    this.address = callee.address();
+    this.peer = new RpcClient(env, callee);
     this.limit = limit;
     this.windowBytes = Math.min(WINDOW_BYTES, env.heapBytes() / 8);
     this.next = log.lastIndex() + 1;

@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
-import reprise.runtime.Address;
+import reprise.runtime.Callee;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.RpcClient;
@@ -31,6 +31,10 @@ public final class Leader {
 
   private long commitIndex;
   private volatile long leaseEnd;
+
+  /** The monotonic clock stands still while a machine sleeps, and the wall clock does not. */
+  private volatile long leaseEndMicros;
+
   private int ticks;
   private int silentTicks;
   private volatile boolean stopped;
@@ -42,10 +46,10 @@ public final class Leader {
     boolean awaited;
     @Nullable Pulse pulse;
 
-    Follower(RpcClient control, Address address) {
+    Follower(RpcClient control, Callee callee) {
       this.control = control;
-      this.host = address.host();
-      this.feed = new Feed(env, Leader.this, log, address, log::lastIndex);
+      this.host = callee.address().host();
+      this.feed = new Feed(env, Leader.this, log, callee, log::lastIndex);
     }
 
     void beat() {
@@ -54,6 +58,7 @@ public final class Leader {
       }
       awaited = true;
       long sent = env.nanoTime();
+      long sentMicros = env.wallMicros();
       Futures.detach(
           env,
           control
@@ -64,8 +69,7 @@ public final class Leader {
                     pulse = theirs;
                     if (error == null && theirs.term() == term) {
                       silentTicks = 0;
-                      long end = leaseEnd;
-                      leaseEnd = end + Math.max(0, sent + Timeouts.LEASE.toNanos() - end);
+                      extendLease(sent, sentMicros);
                     } else if (error == null) {
                       onTerm.accept(theirs.term());
                     }
@@ -82,16 +86,16 @@ public final class Leader {
     this.onCommit = onCommit;
     this.inherited = log.lastIndex();
     this.leaseEnd = env.nanoTime();
-    peers.forEach(peer -> followers.add(new Follower(peer.control(), peer.address())));
+    peers.forEach(peer -> followers.add(new Follower(peer.control(), peer.callee())));
     followers.forEach(Follower::beat);
   }
 
   /** Another voter. Elections and heartbeats have a connection that no entries hold up. */
-  record Peer(Address address, RpcClient control) {}
+  record Peer(Callee callee, RpcClient control) {}
 
   /** Sends every committed entry to a service that answers {@link Messages#APPEND}. */
-  public void addReader(Address address) {
-    readers.add(new Feed(env, this, log, address, this::commitIndex));
+  public void addReader(Callee reader) {
+    readers.add(new Feed(env, this, log, reader, this::commitIndex));
   }
 
   /** Adds an entry, and syncs it while the followers do. Returns its index. */
@@ -114,7 +118,15 @@ public final class Leader {
 
   /** While true, no other leader has been elected. Any thread may ask. */
   public boolean holdsLease() {
-    return !stopped && leaseEnd - env.nanoTime() > 0;
+    return !stopped && leaseEnd - env.nanoTime() > 0 && leaseEndMicros > env.wallMicros();
+  }
+
+  private void extendLease(long fromNanos, long fromMicros) {
+    long nanos = Timeouts.LEASE.toNanos();
+    if (fromNanos + nanos - leaseEnd > 0) {
+      leaseEndMicros = fromMicros + nanos / 1000;
+      leaseEnd = fromNanos + nanos;
+    }
   }
 
   /** True while this node's disk is too far behind to take more. */

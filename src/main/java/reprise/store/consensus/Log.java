@@ -238,7 +238,20 @@ public final class Log {
       }
       return completedFuture(entries);
     }
-    long to = segment.lastWithin(from, Math.min(upTo, oldestCached - 1), READ_BYTES);
+    return readFromDisk(segment, from, Math.min(upTo, oldestCached - 1));
+  }
+
+  /** Reads some synced entries from the disk, cached or not, and counts those that are intact. */
+  CompletableFuture<Integer> check(long from, long upTo) {
+    Segment segment = segmentOf(from);
+    if (!onDisk(() -> segment.existsOn(env.disk()))) {
+      throw new Halt("a file of the store's log has been deleted");
+    }
+    return readFromDisk(segment, from, upTo).thenApply(List::size);
+  }
+
+  private CompletableFuture<List<Entry>> readFromDisk(Segment segment, long from, long upTo) {
+    long to = segment.lastWithin(from, upTo, READ_BYTES);
     long removalsBefore = removals;
     return Halt.onError(env, "cannot read the store's log", segment.read(from, to))
         .thenApply(

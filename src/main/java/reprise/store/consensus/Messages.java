@@ -3,6 +3,7 @@ package reprise.store.consensus;
 import java.util.List;
 import reprise.model.Codec;
 import reprise.model.Done;
+import reprise.runtime.Lineage;
 import reprise.runtime.Method;
 
 /** What voters tell each other, and what the leader tells those who only read the log. */
@@ -45,6 +46,9 @@ public final class Messages {
   static final Method<HandOver, Done> HAND_OVER =
       Method.of("store.handOver", Codec.json(HandOver.class));
 
+  static final Method<Done, Account> ACCOUNT =
+      Method.of("store.account", Codec.DONE, Codec.json(Account.class));
+
   static final Method<Candidacy, Ballot> VOTE =
       Method.of(
           "store.vote",
@@ -77,6 +81,10 @@ public final class Messages {
       return previousIndex < firstIndex && !entries.isEmpty();
     }
 
+    public boolean isInEraOf(long otherTerm) {
+      return Eras.of(term) == Eras.of(otherTerm);
+    }
+
     public long endIndex() {
       return previousIndex + entries.size();
     }
@@ -89,6 +97,27 @@ public final class Messages {
   record Pulse(long term, boolean couldServe, boolean trusted, int stolenPercent) {}
 
   record HandOver(long term, Theft why) {}
+
+  /**
+   * What a voter tells one that has just started.
+   *
+   * @param lineage its mark is the {@linkplain Eras era} of the log's last entry
+   * @param committed the last entry that it knows to be committed
+   */
+  record Account(long term, Lineage lineage, long lastIndex, long committed) {
+    boolean fits(Account other) {
+      return lineage.sharesHistoryWith(other.lineage)
+          && !wasUndoneBy(other)
+          && !other.wasUndoneBy(this);
+    }
+
+    /** Whether the other's later era began without this voter, and without all its commits. */
+    boolean wasUndoneBy(Account other) {
+      return other.lineage.mark() > lineage.mark()
+          && !lineage.knows(other.lineage)
+          && committed > other.lastIndex;
+    }
+  }
 
   /** A trial changes nothing: it asks whether a real one would win. */
   record Candidacy(boolean trial, long term, long lastTerm, long lastIndex) {}

@@ -48,6 +48,10 @@ final class Segment {
     return "0".repeat(16 - digits.length()) + digits;
   }
 
+  boolean existsOn(Disk disk) {
+    return disk.list(folder(origin)).contains(padded(first));
+  }
+
   long last() {
     return first + terms.size() - 1;
   }

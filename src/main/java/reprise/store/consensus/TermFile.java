@@ -1,16 +1,21 @@
 package reprise.store.consensus;
 
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
 import reprise.model.Done;
 import reprise.runtime.Disk;
 import reprise.runtime.Env;
+import reprise.runtime.Futures;
 import reprise.runtime.Halt;
 
-/** What a voter keeps beside its log: two numbers that only grow. */
+/** What a voter keeps beside its log: two numbers that only grow, and the eras that it knows. */
 final class TermFile {
   private static final int SLOT_BYTES = 4096;
+  private static final int ERAS_START = 4 * SLOT_BYTES;
 
   /** The last term in which this node voted. */
   final Slots term = new Slots(0);
@@ -20,6 +25,8 @@ final class TermFile {
 
   private final Env env;
   private final Disk.File file;
+  private final Set<Long> eras = new LinkedHashSet<>();
+  private long erasEnd = ERAS_START;
 
   TermFile(Env env) {
     this.env = env;
@@ -27,7 +34,47 @@ final class TermFile {
   }
 
   CompletableFuture<Done> load() {
-    return term.load().thenCompose(_ -> committed.load());
+    return term.load().thenCompose(_ -> committed.load()).thenCompose(_ -> loadEras());
+  }
+
+  List<Long> eras() {
+    return List.copyOf(eras);
+  }
+
+  /** It is durable no later than what is saved after it. */
+  CompletableFuture<Done> noteEras(List<Long> heard) {
+    var out = new ByteWriter();
+    for (long era : heard) {
+      if (era != 0 && eras.add(era)) {
+        Checked.write(out, body -> body.varint(era));
+      }
+    }
+    erasEnd += out.size();
+    return out.size() == 0 ? Futures.done() : write(erasEnd - out.size(), out);
+  }
+
+  /** Those that damage hides are heard from the other voters again. */
+  private CompletableFuture<Done> loadEras() {
+    return read(ERAS_START, Math.toIntExact(Math.max(0, file.size() - ERAS_START)))
+        .thenApply(
+            bytes -> {
+              var in = new ByteReader(bytes);
+              for (ByteReader body = Checked.read(in); body != null; body = Checked.read(in)) {
+                eras.add(body.varint());
+                erasEnd = (long) ERAS_START + in.position();
+              }
+              return Done.DONE;
+            });
+  }
+
+  private CompletableFuture<byte[]> read(long position, int length) {
+    return Halt.onError(env, "cannot read the store's term", file.read(position, length));
+  }
+
+  private CompletableFuture<Done> write(long position, ByteWriter out) {
+    CompletableFuture<Done> written = file.write(position, out.toArray());
+    return Halt.onError(
+        env, "cannot save the store's term", written.thenCombine(file.sync(), (_, done) -> done));
   }
 
   boolean isBlank() {
@@ -49,7 +96,7 @@ final class TermFile {
     }
 
     private CompletableFuture<Done> load() {
-      return Halt.onError(env, "cannot read the store's term", file.read(start, 2 * SLOT_BYTES))
+      return read(start, 2 * SLOT_BYTES)
           .thenApply(
               bytes -> {
                 long first = numberIn(bytes, 0);
@@ -64,10 +111,9 @@ final class TermFile {
       value = number;
       var out = new ByteWriter();
       Checked.write(out, body -> body.varint(number));
-      CompletableFuture<Done> written = file.write(start + (long) next * SLOT_BYTES, out.toArray());
+      long position = start + (long) next * SLOT_BYTES;
       next ^= 1;
-      return Halt.onError(
-          env, "cannot save the store's term", written.thenCombine(file.sync(), (_, done) -> done));
+      return write(position, out);
     }
   }
 

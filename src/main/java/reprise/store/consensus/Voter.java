@@ -11,12 +11,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.model.Done;
 import reprise.model.Failure;
-import reprise.runtime.Address;
+import reprise.runtime.Callee;
+import reprise.runtime.Disk;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
+import reprise.runtime.Lineage;
+import reprise.runtime.NodeStatus;
 import reprise.runtime.RpcClient;
 import reprise.runtime.RpcServer;
 import reprise.store.consensus.Leader.Peer;
+import reprise.store.consensus.Messages.Account;
 import reprise.store.consensus.Messages.Ack;
 import reprise.store.consensus.Messages.Append;
 import reprise.store.consensus.Messages.Ballot;
@@ -30,7 +34,8 @@ import reprise.store.consensus.Messages.Pulse;
  *
  * <ul>
  *   <li>It does nothing until it is <em>informed</em>: until both others have told it their terms,
- *       which covers every vote that it may have forgotten.
+ *       which covers every vote that it may have forgotten, and a {@link Meeting} has shown that
+ *       all three logs are of one history.
  *   <li>It is <em>trusted</em> only once it holds all that a leader held, which covers every entry
  *       that it may have forgotten. An election takes two trusted votes, or else all three, and
  *       then only if no {@linkplain LossCheck loss} shows.
@@ -47,7 +52,6 @@ public final class Voter {
   private static final int TICKS_TO_GIVE_WAY = Timeouts.ticks(Duration.ofSeconds(2));
   private static final Duration VOTE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(1);
-  private static final Candidacy TERM_QUERY = new Candidacy(true, 0, 0, 0);
   private static final int ENTRIES_TO_STEP_BACK = 64;
 
   private final Env env;
@@ -57,11 +61,12 @@ public final class Voter {
   private final TermFile termFile;
   private final Timeouts timeouts;
   private final LossCheck lossCheck;
+  private final Meeting meeting;
   private final Crowding crowding;
   private final String host;
 
   private long term;
-  private int uninformedBy;
+  private boolean informed;
   private boolean trusted;
   private long commitIndex;
 
@@ -101,7 +106,7 @@ public final class Voter {
   public Voter(
       Env env,
       String host,
-      List<Address> others,
+      List<Callee> others,
       Log.Sizes sizes,
       boolean eager,
       Listener listener) {
@@ -114,7 +119,7 @@ public final class Voter {
     this.log = new Log(env, sizes, this::damaged);
     this.termFile = new TermFile(env);
     this.lossCheck = new LossCheck(env, termFile);
-    this.uninformedBy = peers.size();
+    this.meeting = new Meeting(env, peers, this::account);
     this.promiseEnd = env.nanoTime();
   }
 
@@ -122,6 +127,7 @@ public final class Voter {
   public CompletableFuture<Done> start(RpcServer server) {
     server.on(Messages.APPEND, this::append);
     server.on(Messages.VOTE, this::vote);
+    server.answer(Messages.ACCOUNT, _ -> account());
     server.answer(
         Messages.HEARTBEAT,
         it -> new Pulse(heartbeat(it), trusted && inTouchTicks > 0, trusted, crowding.percent()));
@@ -129,7 +135,7 @@ public final class Voter {
     env.metrics()
         .gauge(
             "store_stolen_percent", "Processor time that went to other work.", crowding::percent);
-    env.metrics().gauge("store_term", "The latest term of the store's log.", () -> term);
+    env.metrics().gauge("store_term", "Grows with each election.", () -> Eras.elections(term));
     env.metrics()
         .gauge(
             "store_election_timeout_millis",
@@ -144,9 +150,11 @@ public final class Voter {
         .thenApply(
             _ -> {
               term = Math.max(termFile.term.value(), log.lastTerm());
+              noteEraOf(log.lastTerm());
               lossCheck.start();
+              new Scrubber(env, log).start();
               LOG.info("term {}, entries {} to {}", term, log.firstIndex(), log.lastIndex());
-              peers.forEach(this::askTerm);
+              Futures.detach(env, meeting.start().thenCompose(this::inform));
               Futures.every(env, Timeouts.TICK, this::tick);
               return Done.DONE;
             });
@@ -163,8 +171,9 @@ public final class Voter {
 
   /** A few words for an operator. */
   public String standing() {
-    if (uninformedBy > 0) {
-      return "waiting to hear from both other voters";
+    if (!informed) {
+      String obstacle = meeting.obstacle();
+      return "waiting to hear from both other voters" + (obstacle.isEmpty() ? "" : ": " + obstacle);
     } else if (leader != null) {
       return "taking over";
     } else if (!promised()) {
@@ -173,28 +182,49 @@ public final class Voter {
     return trusted ? "follower" : "catching up";
   }
 
-  private void askTerm(Peer peer) {
-    Futures.detach(
-        env,
-        peer.control()
-            .call(Messages.VOTE, TERM_QUERY, QUERY_TIMEOUT)
-            .handle(
-                (ballot, error) -> {
-                  if (error != null) {
-                    env.schedule(Timeouts.TICK, () -> askTerm(peer));
-                  } else {
-                    observe(ballot.term());
-                    uninformedBy--;
-                    campaignAfter(TICKS_TO_RETRY);
-                  }
-                  return true;
-                }));
+  /** It has joined once it leads, or follows. */
+  public NodeStatus.Joining joining() {
+    if (lossCheck.refuses()) {
+      throw Failure.failed(
+          "the store refuses to serve, since commits may be lost. See \"When two disks go wrong\""
+              + " in docs/store.md");
+    }
+    return new NodeStatus.Joining(leader != null || promised(), meeting.mistake());
+  }
+
+  /** Whether a voter has left a log on this disk. */
+  public static boolean hasLog(Disk disk) {
+    return !disk.list(Log.FOLDER).isEmpty();
+  }
+
+  private Account account() {
+    return new Account(
+        term,
+        new Lineage(Eras.of(log.lastTerm()), termFile.eras()),
+        log.lastIndex(),
+        Math.max(lossCheck.committed(), log.firstIndex() - 1));
+  }
+
+  private CompletableFuture<Done> inform(List<Account> others) {
+    return termFile
+        .noteEras(others.stream().flatMap(it -> it.lineage().known().stream()).toList())
+        .thenApply(
+            done -> {
+              others.forEach(it -> observe(it.term()));
+              informed = true;
+              campaignAfter(TICKS_TO_RETRY);
+              return done;
+            });
+  }
+
+  private void noteEraOf(long someTerm) {
+    Futures.detach(env, termFile.noteEras(List.of(Eras.of(someTerm))));
   }
 
   /** A node that refuses calls is not merely busy, so no patience is spent on it. */
   private void hurryIfGone(Peer peer) {
     peer.control()
-        .call(Messages.VOTE, TERM_QUERY, QUERY_TIMEOUT)
+        .call(Messages.ACCOUNT, Done.DONE, QUERY_TIMEOUT)
         .whenComplete(
             (_, error) -> {
               if (error != null && !promised() && election == null) {
@@ -241,7 +271,7 @@ public final class Voter {
         resign("the gateways reach another voter, and not this one");
         campaignAfter(3 * Timeouts.LONGEST);
       }
-    } else if (uninformedBy == 0 && --ticksToCampaign <= 0 && !promised() && !patient) {
+    } else if (informed && --ticksToCampaign <= 0 && !promised() && !patient) {
       campaignAfter(TICKS_TO_RETRY);
       // A candidate waits for slow disks, and a trial for nobody.
       if (election == null || election.candidacy.trial()) {
@@ -281,6 +311,7 @@ public final class Voter {
     if (theirTerm > term) {
       resign("term " + theirTerm + " has begun");
       term = theirTerm;
+      noteEraOf(term);
       election = null;
       catchUpIndex = Long.MAX_VALUE;
     }
@@ -308,7 +339,7 @@ public final class Voter {
   }
 
   private long heartbeat(long leaderTerm) {
-    if (uninformedBy > 0) {
+    if (!informed) {
       throw Failure.unreachable("it has not heard from both other nodes since it started");
     }
     observe(leaderTerm);
@@ -332,12 +363,16 @@ public final class Voter {
       return completedFuture(new Ack(term, false, log.firstIndex() - 1));
     }
     if (previous > log.lastIndex() || log.termAt(previous) != append.previousTerm()) {
-      if (!append.beginsLog()) {
+      // A log that differs before its own origin is of a history that a restore has undone.
+      if (!append.beginsLog() && previous >= log.firstIndex()) {
         long back = Math.max(log.firstIndex() - 1, previous - ENTRIES_TO_STEP_BACK);
         return completedFuture(
             new Ack(term, false, previous > log.lastIndex() ? log.lastIndex() : back));
       }
       log.truncateFrom(0);
+      if (!append.beginsLog()) {
+        return completedFuture(new Ack(term, false, 0));
+      }
     }
     append.entries().forEach(this::store);
     long matched = append.endIndex();
@@ -380,9 +415,11 @@ public final class Voter {
         candidacy.lastTerm() != log.lastTerm()
             ? candidacy.lastTerm() > log.lastTerm()
             : candidacy.lastIndex() >= log.lastIndex();
-    boolean granted =
-        uninformedBy == 0 && leader == null && !promised() && candidacy.term() > term && upToDate;
-    if (!granted && !candidacy.trial() && term == handedOver) {
+    boolean granted = leader == null && !promised() && candidacy.term() > term && upToDate;
+    if (!informed) {
+      // Its term may be of another history.
+      return completedFuture(Ballot.NO_ANSWER);
+    } else if (!granted && !candidacy.trial() && term == handedOver) {
       // The old leader's log is often the longest. Its quick refusal would end each election.
       return completedFuture(Ballot.NO_ANSWER);
     } else if (!granted || candidacy.trial()) {
@@ -437,9 +474,10 @@ public final class Voter {
       if (ballot.granted()) {
         grants.add(ballot);
       }
-      if ((ballot.granted() && ballot.trusted() && trusted)
-          || (grants.size() == peers.size() && lossCheck.allows(candidacy.lastIndex(), grants))) {
-        won();
+      if (ballot.granted() && ballot.trusted() && trusted) {
+        won(false);
+      } else if (grants.size() == peers.size() && lossCheck.allows(candidacy.lastIndex(), grants)) {
+        won(true);
       } else if (answers == peers.size()
           || (!candidacy.trial() && !ballot.granted() && ballot.term() > 0)) {
         // One refusal ends a real election, or a split vote would wait for an absent third node.
@@ -447,9 +485,9 @@ public final class Voter {
       }
     }
 
-    private void won() {
+    private void won(boolean byAll) {
       if (candidacy.trial()) {
-        observe(candidacy.term());
+        observe(byAll ? Eras.inNewEra(candidacy.term(), env.random()) : candidacy.term());
         var real = new Election(false, term);
         Futures.detach(env, termFile.term.save(term).thenRun(real::canvass));
         return;

@@ -113,6 +113,7 @@ final class Conflicts {
     for (TableWrites writes : commit.writes().tables()) {
       if (writes.scope() != Scope.ROWS) {
         addExclusive(writes.table(), commit.timestamp());
+        bytes += 2L * ENTRY_BYTES;
         continue;
       }
       Table table = table(writes.table());

@@ -50,6 +50,17 @@ public final class FaultInjector implements RowSource {
   }
 
   @Override
+  public CompletableFuture<List<Row>> scanPage(
+      Snapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
+    return spoilScan(
+        snapshot,
+        table,
+        from,
+        limit,
+        (first, most) -> real.scanPage(snapshot, table, first, to, most));
+  }
+
+  @Override
   public CompletableFuture<List<Row>> scanIntegers(
       Snapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
     return spoilScan(
@@ -76,8 +87,8 @@ public final class FaultInjector implements RowSource {
     return Futures.repeat(
             () -> {
               int wanted = limit - rows.size();
-              return scan.apply(next[0], wanted)
-                  .thenCompose(
+              CompletableFuture<List<Row>> read = scan.apply(next[0], wanted);
+              return read.thenCompose(
                       found ->
                           Futures.all(
                               found.stream()
@@ -94,7 +105,8 @@ public final class FaultInjector implements RowSource {
                             rows.add(new Row(answer.key, answer.value));
                           }
                         }
-                        return answers.size() == wanted && rows.size() < limit;
+                        return (answers.size() == wanted || RowSource.fillPage(read.join()))
+                            && rows.size() < limit;
                       });
             })
         .thenApply(_ -> rows);

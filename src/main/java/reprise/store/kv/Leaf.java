@@ -227,6 +227,23 @@ final class Leaf {
     used += sizeOf(key, value.length);
   }
 
+  /** Takes over the rows of the leaf that follows it. */
+  void absorb(Leaf upper) {
+    digest = null;
+    lastWritten = Math.max(lastWritten, upper.lastWritten);
+    data = Arrays.copyOf(data, used + upper.used);
+    System.arraycopy(upper.data, 0, data, used, upper.used);
+    for (int slot = 0; slot < upper.rows; slot++) {
+      heads[rows] = upper.heads[slot];
+      newest[rows++] = used + upper.newest[slot];
+      for (int at = upper.newest[slot]; upper.previous(at) != NONE; at = upper.previous(at)) {
+        INT.set(data, used + at + PREVIOUS, used + upper.previous(at));
+      }
+    }
+    used += upper.used;
+    newestBytes += upper.newestBytes;
+  }
+
   /** Moves the upper half of the rows to a new leaf. */
   Leaf split(Retention retention, byte[] scratch) {
     int kept = rows / 2;

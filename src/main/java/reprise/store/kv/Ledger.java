@@ -360,6 +360,11 @@ public final class Ledger {
         schemaChanges = new SchemaChanges(List.of(load.timestamp()));
         bulkBytes += load.rows().plainBytes();
       }
+      case LogRecord.LoadedPage load -> {
+        conflicts.addExclusive(load.rows().table(), load.timestamp());
+        schemaChanges.noteWrite(load.rows().table(), load.timestamp());
+        bulkBytes += load.rows().packed().length;
+      }
       case LogRecord.TicketLost lost -> run().apply(lost);
       case LogRecord.TicketSnapshot taken -> run().apply(taken);
       case LogRecord.AttemptBegun begun -> {

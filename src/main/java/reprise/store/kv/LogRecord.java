@@ -39,6 +39,9 @@ public sealed interface LogRecord {
   /** Rows in bulk. It ends the run, and every earlier snapshot. */
   record Loaded(long timestamp, RowPack rows) implements Timed {}
 
+  /** Rows in bulk, from version 1 of the log. It is a write to their table, and ends nothing. */
+  record LoadedPage(long timestamp, RowPage rows) implements Timed {}
+
   /** A ticket's commit lost a conflict. */
   record TicketLost(long position, long after) implements LogRecord {}
 

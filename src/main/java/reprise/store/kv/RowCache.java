@@ -35,6 +35,9 @@ public final class RowCache {
   private static final int MAX_STRIPES = 64;
   private static final long MAX_BUDGET = 64L << 30;
 
+  /** After so many new tables it begins afresh, and so forgets those that were dropped. */
+  private static final int MOST_NEW_TABLES = 10_000;
+
   /** So many neighbouring integers have neighbouring buckets. */
   private static final int RUN = 8;
 
@@ -50,6 +53,7 @@ public final class RowCache {
   private static final class Progress {
     volatile long committed;
     long applied;
+    int newTables;
   }
 
   private record Tables(long since, Map<String, Table> byName) {
@@ -99,6 +103,10 @@ public final class RowCache {
     if (record instanceof LogRecord.Committed commit) {
       progress.applied = commit.timestamp();
       commit.writes().tables().forEach(this::write);
+      if (progress.newTables > MOST_NEW_TABLES) {
+        progress.newTables = 0;
+        tables = new Tables(progress.applied);
+      }
     } else if (record instanceof LogRecord.Timed other && other.timestamp() > progress.applied) {
       progress.applied = other.timestamp();
       tables = new Tables(progress.applied);
@@ -129,7 +137,8 @@ public final class RowCache {
 
   private void write(WriteSet.TableWrites writes) {
     if (writes.scope() == WriteSet.Scope.CLEAR || writes.changes().size() > BULK_ROWS) {
-      tables.byName.put(writes.table().intern(), new Table(progress.applied));
+      Table cleared = new Table(progress.applied);
+      progress.newTables += tables.byName.put(writes.table().intern(), cleared) == null ? 1 : 0;
       return;
     }
     Table table = table(writes.table());

@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Tables of ordered byte keys, as a snapshot sees them. It is all that the SQL engine needs. */
 public interface RowSource {
+  int PAGE_BYTES = 4 << 20;
+
   /** Each key's value, or null where there is no row. */
   CompletableFuture<List<byte @Nullable []>> get(
       Snapshot snapshot, String table, List<byte[]> keys);
@@ -14,9 +16,36 @@ public interface RowSource {
   CompletableFuture<List<Row>> scan(
       Snapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit);
 
-  /** A {@link #scan} of a table in which every key has eight bytes, as an integer's has. */
-  default CompletableFuture<List<Row>> scanIntegers(
+  /** A {@link #scan} that may end early, once its rows {@linkplain #fillPage fill a page}. */
+  default CompletableFuture<List<Row>> scanPage(
       Snapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
     return scan(snapshot, table, from, to, limit);
+  }
+
+  /** A {@link #scanPage} of a table in which every key has eight bytes, as an integer's has. */
+  default CompletableFuture<List<Row>> scanIntegers(
+      Snapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
+    return scanPage(snapshot, table, from, to, limit);
+  }
+
+  /** Whether a page with these rows may have ended for their size. */
+  static boolean fillPage(List<Row> rows) {
+    long bytes = 0;
+    for (int i = 0; i < rows.size(); i++) {
+      bytes += rows.get(i).key().length + rows.get(i).value().length;
+    }
+    return bytes >= PAGE_BYTES;
+  }
+
+  /** The fewest of the rows that fill a page, which are the same however the store is laid out. */
+  static List<Row> firstPage(List<Row> rows) {
+    long bytes = 0;
+    for (int i = 0; i < rows.size(); i++) {
+      bytes += rows.get(i).key().length + rows.get(i).value().length;
+      if (bytes >= PAGE_BYTES) {
+        return rows.subList(0, i + 1);
+      }
+    }
+    return rows;
   }
 }

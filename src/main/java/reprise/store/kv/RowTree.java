@@ -4,15 +4,20 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 
 /** One table's rows between two clearings, in key order: a sorted list of leaves. */
 final class RowTree {
   /** A leaf that holds more than this is split, unless it is a single row. */
   static final int LEAF_BYTES = 32 << 10;
 
+  /** About what a tree takes before it has a row, with its table's entry. */
+  static final int EMPTY_BYTES = 1500;
+
   private final List<Leaf> leaves = new ArrayList<>(List.of(new Leaf(new byte[0], 0)));
   private final LongArrayList lowHeads = LongArrayList.of(Long.MIN_VALUE);
 
+  private final BiConsumer<RowTree, Leaf> sweepLater;
   private long bytes;
   private long liveBytes;
 
@@ -22,6 +27,11 @@ final class RowTree {
   /** Takes rows in key order, until it returns false. */
   interface Visitor {
     boolean visit(Leaf leaf, int slot);
+  }
+
+  /** {@code sweepLater} takes each leaf that is split off one that waits for a sweep. */
+  RowTree(BiConsumer<RowTree, Leaf> sweepLater) {
+    this.sweepLater = sweepLater;
   }
 
   /** The size of all versions in it. */
@@ -118,14 +128,42 @@ final class RowTree {
     Leaf upper = lower.split(retention, scratch);
     bytes += lower.bytes() + upper.bytes();
     insert(index + 1, upper);
+    if (lower.queued) {
+      sweepLater.accept(this, upper);
+    }
   }
 
-  void removeIfEmpty(Leaf leaf) {
-    if (leaf.rows() == 0 && leaf.low.length > 0) {
-      int index = indexOf(leaf.low, Leaf.head(leaf.low));
-      leaves.remove(index);
-      lowHeads.removeLong(index);
+  /** Joins a leaf that has been swept with its neighbours, so that few rows keep few leaves. */
+  void shrink(Leaf leaf) {
+    int index = indexOf(leaf.low, Leaf.head(leaf.low));
+    if (index > 0 && leaf.rows() == 0) {
+      remove(index);
+      return;
     }
+    if (index + 1 < leaves.size()) {
+      joinIfSmall(index);
+    }
+    if (index > 0) {
+      joinIfSmall(index - 1);
+    }
+  }
+
+  /** A leaf that waits for its sweep has its turn then. */
+  private void joinIfSmall(int index) {
+    Leaf lower = leaves.get(index);
+    Leaf upper = leaves.get(index + 1);
+    if (!lower.queued
+        && !upper.queued
+        && lower.rows() + upper.rows() <= Leaf.MAX_ROWS * 3 / 4
+        && (long) lower.bytes() + upper.bytes() <= LEAF_BYTES / 2) {
+      lower.absorb(upper);
+      remove(index + 1);
+    }
+  }
+
+  private void remove(int index) {
+    leaves.remove(index);
+    lowHeads.removeLong(index);
   }
 
   private void insert(int index, Leaf leaf) {

@@ -36,9 +36,11 @@ public final class VersionedRows {
   private final NavigableSet<String> names = new TreeSet<>();
   private final ArrayDeque<Sweep> sweeps = new ArrayDeque<>();
   private final ArrayDeque<Clearing> clearings = new ArrayDeque<>();
+  private final Drops drops = new Drops();
   private final byte[] scratch = new byte[2 * RowTree.LEAF_BYTES];
   private Retention retention = Retention.EVERYTHING;
   private long timestamp;
+  private int newSweeps;
 
   // What the record that is being applied has written here, and replaced.
   private long writtenBytes;
@@ -103,9 +105,14 @@ public final class VersionedRows {
         growth -= tree == null || clears ? 0 : tree.liveBytes(change.key());
       }
     }
-    return new RowSizes(
-        tables.values().stream().mapToLong(trees -> trees.lastEntry().getValue().liveBytes()).sum(),
-        growth);
+    return new RowSizes(liveBytes(), growth);
+  }
+
+  /** The size of its latest rows. */
+  public long liveBytes() {
+    return tables.values().stream()
+        .mapToLong(trees -> trees.lastEntry().getValue().liveBytes())
+        .sum();
   }
 
   /** That of the last commit applied. */
@@ -118,6 +125,13 @@ public final class VersionedRows {
       case LogRecord.Committed commit ->
           commit.writes().tables().forEach(writes -> write(writes, commit.timestamp()));
       case LogRecord.Loaded load -> load(load.rows(), load.timestamp());
+      case LogRecord.LoadedPage load -> {
+        String table = load.rows().table();
+        RowTree tree = trees(table).lastEntry().getValue();
+        load.rows()
+            .forEach(
+                (key, _, value) -> put(table, tree, key, load.timestamp(), Leaf.Value.of(value)));
+      }
       case LogRecord.Origin origin -> {
         if (origin.empty()) {
           tables.clear();
@@ -134,13 +148,17 @@ public final class VersionedRows {
       timestamp = timed.timestamp();
       keepWithinLimit(timestamp);
     }
+    drops.takeUpTo(horizon(), this::forget);
   }
 
   /** Adds versions that {@link #image} gave: after their origin, and before any later commit. */
   public void restore(RowPage page) {
+    Long cleared = trees(page.table()).higherKey(page.clearedAt());
+    if (cleared != null && cleared <= horizon()) {
+      return;
+    }
     RowTree tree = treeSince(page.table(), page.clearedAt());
     keepWithinLimit(page.clearedAt());
-    Long cleared = trees(page.table()).higherKey(page.clearedAt());
     page.forEach(
         (key, written, value) -> {
           put(page.table(), tree, key, written, Leaf.Value.of(value));
@@ -152,13 +170,23 @@ public final class VersionedRows {
   }
 
   public List<byte @Nullable []> get(long snapshot, String table, List<byte[]> keys) {
+    return get(snapshot, table, keys, Long.MAX_VALUE);
+  }
+
+  /** The values of the first keys, until they take {@code maxBytes}. */
+  public List<byte @Nullable []> get(
+      long snapshot, String table, List<byte[]> keys, long maxBytes) {
     RowTree tree = readable(snapshot, table);
     var values = new ArrayList<byte @Nullable []>(keys.size());
-    for (byte[] key : keys) {
+    long bytes = 0;
+    for (int i = 0; i < keys.size() && bytes < maxBytes; i++) {
+      byte[] key = keys.get(i);
       long head = Leaf.head(key);
       Leaf leaf = tree == null ? null : tree.leafFor(key, head);
       int slot = leaf == null ? -1 : leaf.find(key, head);
-      values.add(leaf == null || slot < 0 ? null : leaf.value(leaf.visible(slot, snapshot)));
+      byte[] value = leaf == null || slot < 0 ? null : leaf.value(leaf.visible(slot, snapshot));
+      values.add(value);
+      bytes += value == null ? 0 : value.length;
     }
     return values;
   }
@@ -256,6 +284,11 @@ public final class VersionedRows {
         pages.add(new RowPage(table, tree.getKey(), imager.out.toArray()));
         room -= imager.out.size();
         if (imager.stoppedAt != null) {
+          // A dropped table may be forgotten before the next step, and its rows must not return.
+          long newest = trees(table).floorKey(upTo);
+          if (newest > tree.getKey()) {
+            pages.add(new RowPage(table, newest, new byte[0]));
+          }
           return new Step<>(image, new Cursor(table, tree.getKey(), imager.stoppedAt));
         }
       }
@@ -304,6 +337,7 @@ public final class VersionedRows {
   }
 
   private void put(String table, RowTree tree, byte[] key, long at, Leaf.Value value) {
+    drops.noteWrite(table, key, at, value.exists());
     if (holds.test(table, key)) {
       RowTree.Put put = tree.put(key, at, value, retention, scratch);
       writtenBytes += Leaf.sizeOf(key, value.length());
@@ -313,10 +347,19 @@ public final class VersionedRows {
           && (!value.exists()
               || (put.replacedBytes() > 0 && leaf.isBloated())
               || leaf.bytes() > RowTree.LEAF_BYTES)) {
-        leaf.queued = true;
-        sweeps.add(new Sweep(tree, leaf, at));
+        sweepLater(tree, leaf, at);
       }
     }
+  }
+
+  private void sweepLater(RowTree tree, Leaf leaf) {
+    sweepLater(tree, leaf, timestamp);
+  }
+
+  private void sweepLater(RowTree tree, Leaf leaf, long due) {
+    leaf.queued = true;
+    sweeps.add(new Sweep(tree, leaf, due));
+    newSweeps++;
   }
 
   private NavigableMap<Long, RowTree> trees(String table) {
@@ -324,7 +367,7 @@ public final class VersionedRows {
         table,
         _ -> {
           names.add(table);
-          return new TreeMap<>(Map.of(0L, new RowTree()));
+          return new TreeMap<>(Map.of(0L, new RowTree(this::sweepLater)));
         });
   }
 
@@ -335,9 +378,20 @@ public final class VersionedRows {
         _ -> {
           clearings.add(new Clearing(trees, clearedAt));
           Map.Entry<Long, RowTree> before = trees.lowerEntry(clearedAt);
-          replacedBytes += before == null ? 0 : before.getValue().bytes();
-          return new RowTree();
+          writtenBytes += RowTree.EMPTY_BYTES;
+          replacedBytes += RowTree.EMPTY_BYTES + (before == null ? 0 : before.getValue().bytes());
+          return new RowTree(this::sweepLater);
         });
+  }
+
+  private void forget(String table, long droppedAt) {
+    NavigableMap<Long, RowTree> trees = tables.get(table);
+    if (trees != null
+        && trees.lastKey() == droppedAt
+        && trees.lastEntry().getValue().bytes() == 0) {
+      tables.remove(table);
+      names.remove(table);
+    }
   }
 
   private void keepWithinLimit(long at) {
@@ -356,7 +410,9 @@ public final class VersionedRows {
       Clearing clearing = clearings.remove();
       clearing.trees().headMap(clearing.timestamp()).clear();
     }
-    int budget = Math.min(mostSweeps, sweeps.size());
+    // Sweeping keeps up with writing, however fast that is.
+    long budget = Math.min((long) mostSweeps + newSweeps, sweeps.size());
+    newSweeps = 0;
     while (budget-- > 0 && sweeps.getFirst().due() <= next.horizon()) {
       Sweep sweep = sweeps.remove();
       Leaf leaf = sweep.leaf();
@@ -364,7 +420,7 @@ public final class VersionedRows {
       if (leaf.queued) {
         sweeps.add(new Sweep(sweep.tree(), leaf, timestamp));
       } else {
-        sweep.tree().removeIfEmpty(leaf);
+        sweep.tree().shrink(leaf);
       }
     }
   }

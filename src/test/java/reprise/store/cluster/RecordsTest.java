@@ -6,9 +6,23 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import reprise.model.ByteWriter;
 import reprise.store.consensus.Entry;
+import reprise.store.kv.Ledger;
+import reprise.store.kv.LogRecord;
+import reprise.store.kv.Retention;
 import reprise.store.kv.VersionedRows;
 
 class RecordsTest {
+  @Test
+  void aLoadInVersionOneOfTheLogEndsNoSnapshot() {
+    var ledger = new Ledger(_ -> {}, Long.MAX_VALUE);
+    ledger.takeOver("store");
+    byte[] load =
+        new ByteWriter().int8(5).varint(7).string("t").varint(0).bytes(new byte[0]).toArray();
+    Records.forEach(new Entry(2, 1, 1, false, load), ledger::apply);
+    ledger.apply(new LogRecord.Horizon(3, new Retention(3, false)));
+    assertThat(ledger.snapshotAt(3).schemaTimestamp()).isOne();
+  }
+
   @Test
   void aLoadInVersionOneOfTheLogStillGivesItsRows() {
     byte[] key = {1};

@@ -69,6 +69,35 @@ class StoreScenariosTest {
   }
 
   @Test
+  void aSequencerWhoseMachineSleptHandsOutNoOldSnapshot() {
+    StoreClient stranded = store.client(sim.client("stranded"), "stranded");
+    sim.await(stranded.identity());
+    Machine old = store.sequencer();
+    Duration asleepAt = sim.elapsed();
+    old.pause();
+    sim.network().partition(List.of(old, sim.machine("stranded")), others(old));
+    long latest = sim.await(write(client, 1, "second")).timestamp();
+    CompletableFuture<Snapshot> asked = stranded.snapshot();
+    old.wakeAfter(sim.elapsed().minus(asleepAt));
+    sim.runFor(Duration.ofSeconds(3));
+    sim.healAll();
+    assertThat(sim.await(asked).timestamp()).isEqualTo(latest);
+  }
+
+  @Test
+  void damageThatNobodyReadsIsRepairedBeforeTheNextLogRots() {
+    for (Machine voter : store.voters) {
+      voter.disk().flipByte(voter.disk().files().getFirst(), 20);
+      long passes = voter.metric("store_scrubs");
+      sim.runUntil(() -> voter.metric("store_scrubs") > passes, Duration.ofMinutes(81));
+      sim.runFor(Duration.ofSeconds(5));
+    }
+    store.machines.forEach(Machine::losePower);
+    sim.healAll();
+    assertThat(read(1)).isEqualTo(text("first"));
+  }
+
+  @Test
   void aVoterThatForgotAnElectionDoesNotHelpTheOldSequencer() {
     StoreClient stranded = store.client(sim.client("stranded"), "stranded");
     Snapshot before = sim.await(stranded.snapshot());

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import reprise.host.Host;
 import reprise.host.TestHosts;
 import reprise.runtime.Address;
+import reprise.runtime.Callee;
 import reprise.runtime.Env;
 import reprise.runtime.Node;
 import reprise.runtime.RpcServer;
@@ -56,7 +57,9 @@ final class LogBenchmark implements Voter.Listener {
       on(
           it.env,
           () -> {
-            addresses.subList(Voter.COUNT, 6).forEach(it.leader::addReader);
+            addresses
+                .subList(Voter.COUNT, 6)
+                .forEach(at -> it.leader.addReader(new Callee(at, "")));
             return it.chain(false);
           });
       for (int round = 0; round < 5; round++) {
@@ -74,16 +77,21 @@ final class LogBenchmark implements Voter.Listener {
         reader,
         () ->
             new RpcServer(reader)
+                .answerAs("")
                 .answer(Messages.APPEND, it -> new Messages.Ack(0, true, it.endIndex()))
                 .listen(addresses.get(Voter.COUNT + number)));
     Env env = host.startLoop("loop");
     Address self = addresses.get(number);
-    List<Address> others =
-        addresses.stream().limit(Voter.COUNT).filter(it -> !it.equals(self)).toList();
+    List<Callee> others =
+        addresses.stream()
+            .limit(Voter.COUNT)
+            .filter(it -> !it.equals(self))
+            .map(it -> new Callee(it, ""))
+            .toList();
     on(
         env,
         () -> {
-          var server = new RpcServer(env);
+          var server = new RpcServer(env).answerAs("");
           return new Voter(env, self.host(), others, SIZES, false, new LogBenchmark(env, elected))
               .start(server)
               .thenCompose(_ -> server.listen(self));

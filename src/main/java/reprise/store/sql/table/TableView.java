@@ -134,9 +134,10 @@ public final class TableView {
             () ->
                 integerKeys
                     ? storage.scanIntegers(workspace.snapshot, name, from, to, limit)
-                    : storage.scan(workspace.snapshot, name, from, to, limit))
+                    : storage.scanPage(workspace.snapshot, name, from, to, limit))
         .thenApply(
-            rows -> {
+            found -> {
+              List<Row> rows = RowSource.firstPage(found);
               int largest = 0;
               for (Row row : rows) {
                 largest = Math.max(largest, row.value().length);
@@ -145,8 +146,8 @@ public final class TableView {
                 }
               }
               rowSize.note(largest);
-              var page =
-                  new Page(rows, rows.size() < limit ? null : Row.keyAfter(rows.getLast().key()));
+              boolean more = rows.size() == limit || RowSource.fillPage(rows);
+              var page = new Page(rows, more ? Row.keyAfter(rows.getLast().key()) : null);
               return changes.isEmpty() ? page : merge(page, from, to, limit);
             });
   }
