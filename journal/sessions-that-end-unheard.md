@@ -9,17 +9,19 @@ reported a regression, or the stop crashed.
 | A disconnect freed an advisory lock | The same. | The session leaves ahead of the first statement that may have waited for it (`Departures`). Dating every end early would have changed what `pg_try_advisory_lock` gives. |
 | A link broke in a fetch | Its error was copied to the portal's first fetch. | It is a failure of its own. |
 | A link broke before the session's state was read | The ordering pass met an unknown session. | Its end is passed over. |
-| A statement outlasted the stop, and others skipped its locks | It had no record. | It is recorded as interrupted. |
+| A statement outlasted the stop, and others skipped its locks | It had no record. | It is recorded for its locks, and is no request. |
 | A timeout left an advisory lock behind | The statement is not run. | That session's unlocks are in doubt. |
 | A snapshot was too old | Class 72 counted as an error of the data. | The request is interrupted. |
 | A link broke at a commit, and the gap blamed a write past the gateways | | The gap names the lost answer. |
 
-The first fix for the disconnect took the time of the last Terminate. A gateway adds two of its own behind the client's, so the first must count.
+The first fix for the disconnect took the time of the last Terminate. A gateway adds two of its own behind the client's, so the first must count,
+and none after a fatal error.
 
-**Left open.** If an idle session holds an advisory lock, and its gateway hears of its end over a second late, the order may have passed the waiter. The run is then inconclusive.
+**Left open.** If an idle session holds an advisory lock, and its gateway hears of its end late, the order may have passed the waiter. `Slack` keeps it
+behind by a second, and by up to 60 blocks or 20,000 statements. Beyond that the run is inconclusive.
 
-**Cost.** The ordering pass holds one more second of requests.
+**Cost.** The ordering pass holds those requests too, once a capture has taken an advisory lock.
 
 **Tests.** In `pg-record`: `lost-session-frees-locks-late`, `unheard-session-end-frees-locks-late`, `lost-commit-reply-behind-a-savepoint`,
-`link-breaks-in-a-fetch-is-a-regression`, `broken-link-makes-stop-crash`, `snapshot-too-old-is-a-regression` and `lost-commit-is-named`. In `faults`:
-`advisory-lock-freed-by-disconnect`, `timeout-keeps-advisory-lock` and `statement-over-the-stop-is-skipped`.
+`link-breaks-in-a-fetch-is-a-regression`, `broken-link-makes-stop-crash`, `snapshot-too-old-is-a-regression` and `lost-commit-is-named`, and `unheard-session-end-frees-an-advisory-lock`. In `faults`:
+`advisory-lock-freed-by-disconnect`, `advisory-lock-freed-by-the-server`, `timeout-keeps-advisory-lock` and `statement-over-the-stop-is-skipped`.

@@ -87,6 +87,7 @@ final class Assembler {
         assembler.add(schemas.get(i), record, fetchedLater.contains(record));
       }
     }
+    client.lastEnd = Math.max(last.end, transaction.closing);
     records.clear();
     transaction.deferred = assembler.deferred.toList();
     transaction.complete();
@@ -105,6 +106,8 @@ final class Assembler {
     }
     if (last.before == null && records.size() > 1) {
       last.start = records.get(records.size() - 2).end;
+    } else if (last.before == null && transaction.client.advisoryLocks) {
+      last.start = transaction.client.lastEnd;
     }
     last.end = last.start;
     transaction.closing = last.start;

@@ -39,6 +39,9 @@ final class Client {
 
   boolean advisoryLocks;
 
+  /** That of its latest whole transaction. */
+  long lastEnd;
+
   /** Whether a replay may have left it other advisory locks. */
   boolean locksInDoubt;
 

@@ -44,9 +44,6 @@ public final class Ordering {
   private static final long CONNECT_AHEAD_MICROS = 100_000;
   private static final int BATCH = 4096;
 
-  /** No horizon covers the time that the news of an idle session's end takes to its gateway. */
-  private static final long LATE_ENDS_MICROS = 1_000_000;
-
   /** What the pass found besides the order. {@code rows} is null without row changes. */
   public record Summary(
       List<CaptureSource.Caveat> caveats, Needs needs, Ledger ledger, @Nullable RowUse rows) {}
@@ -70,6 +67,7 @@ public final class Ordering {
   private final Stamper stamper;
   private final PendingFailures failures;
   private final Departures departures;
+  private final Slack slack = new Slack();
   private final @Nullable Strays strays;
   private final @Nullable Mender mender;
   private final Set<Client> connected = new LinkedHashSet<>();
@@ -139,7 +137,7 @@ public final class Ordering {
 
   /** Says that every transaction which began before this time, on any gateway, has been added. */
   public void advance(long horizon) {
-    timeline.advance(horizon - LATE_ENDS_MICROS);
+    timeline.advance(slack.behind(horizon));
   }
 
   /** Ends the order at the last snapshot. What was open then is rolled back. */
@@ -189,6 +187,7 @@ public final class Ordering {
     if (transaction == null) {
       return;
     }
+    slack.count(transaction);
     Client client = transaction.client;
     asItself |= transaction.dependsOnUser && client.state.user().isEmpty();
     if (transaction.runsAtItsCommit) {

@@ -218,8 +218,9 @@ final class Stamper {
     running.forEach(
         (action, start) -> {
           action.transaction.block = true;
-          start.fill(
-              action.failed() && !action.tooLate ? forced(action) : opening(action, idle(action)));
+          boolean unanswered = action.verb.isProbed() && action.call.is(Exchange.Flag.ABANDONED);
+          boolean fails = action.failed() && !action.tooLate && !unanswered;
+          start.fill(fails ? forced(action) : opening(action, idle(action)));
         });
     open.forEach(ledger::accountForOpen);
     open.forEach(transaction -> abandon(transaction, time));

@@ -38,6 +38,8 @@ final class Diary {
   /** No later than when the server can have ended the session. */
   private long endsAfter;
 
+  private boolean ending;
+
   /** Those that have come since the last statement ended. */
   private long notices = Raised.NONE;
 
@@ -183,10 +185,18 @@ final class Diary {
     busySince = Long.MAX_VALUE;
   }
 
-  /** Notes that a Terminate goes to the server now. */
+  /** Notes that a Terminate goes to the server now. Only the first finds the session there. */
   void terminating() {
-    endsAfter = recording.now();
-    busySince = Math.min(busySince, endsAfter);
+    if (!ending) {
+      ending = true;
+      endsAfter = recording.now();
+      busySince = Math.min(busySince, endsAfter);
+    }
+  }
+
+  /** Notes that the server has ended the session by itself, some time ago. */
+  void terminated() {
+    ending = true;
   }
 
   /** A session that has not {@code ended} goes on unrecorded. */

@@ -526,6 +526,9 @@ final class Session {
             cancel.observe(error);
           }
           if (error.isFatal()) {
+            if (tap != null) {
+              tap.diary.terminated();
+            }
             // It may answer a request whose replies the client does not get.
             client.wire().forward(frame);
             client.wire().close();
