@@ -134,7 +134,7 @@ final class Analysis {
       case Command.Definition definition -> new Definitions(this).of(definition, scope);
       case Command.Utility(Tokens words) -> new Definitions(this).utility(words, scope);
       case Command.Unknown(Tokens words) -> new Definitions(this).unknown(words);
-      case Command.Dynamic _ -> unreadable(false);
+      case Command.Dynamic dynamic -> routines.execute(dynamic, scope, () -> false);
     }
     return Result.UNKNOWN;
   }
@@ -184,6 +184,10 @@ final class Analysis {
   /** Notes an update, and whether several like it leave the same in any order. */
   void noteUpdate(boolean commutes) {
     trace.overwrites |= !commutes;
+  }
+
+  void noteDraw() {
+    trace.draws = true;
   }
 
   Trace trace(Runnable follow) {

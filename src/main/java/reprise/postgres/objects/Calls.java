@@ -28,6 +28,10 @@ record Calls(Analysis analysis) {
       operator("=", scope);
     }
     analysis.builtins.call(name, call.arguments());
+    if (name.equals("nextval")) {
+      analysis.noteDraw();
+      scope.levels().forEach(level -> level.draws = true);
+    }
 
     var operands = new ArrayList<>(arguments);
     operands.addAll(order);
@@ -92,6 +96,7 @@ record Calls(Analysis analysis) {
     boolean isVolatile = routines.stream().anyMatch(it -> it.volatility().equals("v"));
     for (Scope level : scope.levels()) {
       level.callsInOrder |= inOrder;
+      level.draws |= trace.draws;
       level.readByCalls.addAll(isVolatile ? trace.reads() : List.of());
     }
     return routines.stream().anyMatch(Catalog.Routine::mayReturnRows)

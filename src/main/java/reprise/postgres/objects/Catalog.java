@@ -222,6 +222,12 @@ public record Catalog(
       return language.equals("plpgsql") ? parser.plPgSql(body, name, parameters) : parser.sql(body);
     }
 
+    /** What follows its own code: its parameters' defaults, and the code of their types. */
+    String appendix() {
+      int start = body.indexOf("\n;");
+      return start < 0 ? "" : body.substring(start + 2);
+    }
+
     boolean mayReturnRows() {
       return language.equals("sql") ? !firstRow : RETURNS_ROWS.matcher(body).find();
     }

@@ -42,13 +42,22 @@ record ChanceInCode(Chance chance) {
         || !routines.stream().allMatch(it -> it.isReadable() && !it.isAggregate())) {
       return false;
     }
-    boolean steered = chance.isIn(scope, byChance, it -> it.terms.all(call.arguments(), scope));
+    boolean given = chance.isIn(scope, byChance, it -> it.terms.all(call.arguments(), scope));
     for (Catalog.Routine routine : routines) {
+      boolean steered = given || defaultsToChance(routine, call);
       if (chance.isNew(routine, byChance, steered)) {
         new Run(null, 0, 0, byChance, steered).follow(routine.body(), chance.schema.code(routine));
       }
     }
     return true;
+  }
+
+  private boolean defaultsToChance(Catalog.Routine routine, Expr.Call call) {
+    int parameters = routine.parameters().size();
+    return (parameters == 0 || call.arguments().size() < parameters)
+        && chance.decides(
+            new Scope(new Scope.Context(true, null, Set.of())),
+            it -> it.routines.sql(routine.appendix(), null));
   }
 
   /**
@@ -156,12 +165,13 @@ record ChanceInCode(Chance chance) {
         step.targets().forEach(this::assign);
         row |= step.use() == Code.Use.RETURN && !returnsNew(command) ? Table.ALL : 0;
       }
-      // A condition has no target. Rows that chance picks decide FOUND and the row count.
-      boolean mayBeCondition =
+      // A condition has no target, and nor has a cursor. Rows that chance picks decide FOUND and
+      // the row count.
+      boolean maySteer =
           step.targets().isEmpty()
-              && step.use() == Code.Use.NONE
-              && command instanceof Command.Query;
-      steered |= picks || (depends && mayBeCondition);
+              && (step.use() == Code.Use.EACH_ROW
+                  || (step.use() == Code.Use.NONE && command instanceof Command.Query));
+      steered |= picks || (depends && maySteer);
       return depends;
     }
 

@@ -38,12 +38,7 @@ final class ChanceInFrom {
         && select.groups().isEmpty()
         && select.having() == null
         && select.windows().isEmpty()
-        && select.targets().stream()
-            .map(Command.Target::value)
-            .noneMatch(
-                it ->
-                    (it instanceof Expr.Name name && name.star())
-                        || (it instanceof Expr.Operator field && field.symbol().equals(".*")));
+        && select.targets().stream().map(Command.Target::value).noneMatch(Expr::spreads);
   }
 
   /** Adds the sources to the scope, and tells whether chance picks their rows. */

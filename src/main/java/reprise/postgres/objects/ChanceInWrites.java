@@ -75,6 +75,8 @@ record ChanceInWrites(Chance chance) {
     for (List<Expr> row : insertion.rows) {
       open |= values(row, insertion, scope, picks || byChance);
     }
+    // A function in VALUES may return any number of rows.
+    open = open != 0 && scope.sets != null ? Table.ALL : open;
     for (Catalog.Column column : table.filled()) {
       if (!column.derived() && insertion.mayOmit(column.name())) {
         open |= filled(table, column, open == Table.ALL);
@@ -129,13 +131,34 @@ record ChanceInWrites(Chance chance) {
   }
 
   private long values(List<Expr> row, Insertion insertion, Scope scope, boolean byChance) {
+    List<Expr> items = row.stream().flatMap(it -> spread(it, scope).stream()).toList();
+    List<String> all = insertion.columns;
+    int placed = Insertion.placed(items);
     long open = 0;
-    for (int i = 0; i < row.size(); i++) {
-      // A column that is not known stands for any.
-      String column = i < insertion.columns.size() ? insertion.columns.get(i) : "";
-      open |= value(row.get(i), List.of(column), insertion.table, scope, byChance);
+    for (int i = 0; i < items.size(); i++) {
+      // From a star on, an item may fill any later column. One that is not known stands for any.
+      List<String> columns =
+          i >= all.size()
+              ? List.of("")
+              : i < placed ? List.of(all.get(i)) : all.subList(placed, all.size());
+      open |= value(items.get(i), columns, insertion.table, scope, byChance);
     }
     return open;
+  }
+
+  /** The fields that a star stands for, if they are a table's. Otherwise the item itself. */
+  private static List<Expr> spread(Expr item, Scope scope) {
+    if (item instanceof Expr.Name star && star.star() && star.parts().size() == 1) {
+      List<Source> sources = Names.starredIn(star, scope);
+      if (sources.size() == 1
+          && sources.getFirst().table != null
+          && sources.getFirst().rows.complete()) {
+        return sources.getFirst().rows.columns().keySet().stream()
+            .<Expr>map(it -> new Expr.Name(List.of(star.parts().getFirst(), it), false))
+            .toList();
+      }
+    }
+    return List.of(item);
   }
 
   private long assigned(

@@ -105,6 +105,7 @@ final class Changes {
     var keys = new Keys(target, scope, analysis);
     Rows rows = keys.selected();
     Trace written = analysis.trace(() -> write(change, target, rows, keys.exposed(rows, own)));
+    effects.unordered |= !own && !oneRow && (scope.draws || written.draws);
     if (scope.callsInOrder || written.changesAnyOf(scope.readByCalls)) {
       analysis.repeats.orderedValue();
     }

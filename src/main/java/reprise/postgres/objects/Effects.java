@@ -141,6 +141,9 @@ public final class Effects {
   /** It makes up values for rows in an order that its row count says nothing about. */
   boolean unordered;
 
+  /** It draws values in code that catches errors. A replay hands an undone one out again. */
+  boolean mayUndoDraws;
+
   /** Its own write may break a unique key, or fire triggers, differently in another row order. */
   boolean orderMatters;
 

@@ -8,7 +8,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import reprise.postgres.raw.Hints;
@@ -18,9 +17,6 @@ import reprise.postgres.text.Tokens;
 
 /** Works out the {@link Hints} that tell a gateway which probes a statement needs. */
 final class HintFinder {
-  private static final Pattern READ_SETTING =
-      Pattern.compile("(?i)current_setting\\s*\\(\\s*'(\\w+\\.[\\w.]+)'");
-
   private final Schema schema;
   private final Catalog catalog;
 
@@ -77,7 +73,7 @@ final class HintFinder {
                         == 0);
     return new Hints(
         drawn,
-        settingsRead(),
+        SettingNames.in(catalog),
         peeking,
         atomicRoutines(),
         outgoing,
@@ -131,15 +127,5 @@ final class HintFinder {
       // A routine that calls one which was just removed goes in the next round.
     }
     return atomic;
-  }
-
-  private List<String> settingsRead() {
-    return Stream.of(
-            catalog.routines().stream().map(Catalog.Routine::body),
-            catalog.relations().stream().map(Catalog.Relation::onAccess))
-        .flatMap(code -> code)
-        .flatMap(code -> READ_SETTING.matcher(code).results().map(match -> match.group(1)))
-        .distinct()
-        .toList();
   }
 }

@@ -44,13 +44,13 @@ final class Insertion {
     }
     return rows.isEmpty()
         ? insert.columns().isEmpty()
-        : rows.stream().anyMatch(row -> !gives(row, index));
+        : rows.stream().anyMatch(row -> mayOmit(row, index));
   }
 
   /** Whether some of the rows that it lists give a column a value. */
   boolean givesSometimes(String column) {
     int index = columns.indexOf(column);
-    return rows.stream().anyMatch(row -> gives(row, index));
+    return rows.stream().anyMatch(row -> !isPlaced(row, index) || gives(row, index));
   }
 
   /** The values that it gives some of its columns, as keys of the given types. */
@@ -66,11 +66,35 @@ final class Insertion {
       for (int i = 0; i < names.size(); i++) {
         int place = places.get(i);
         values.add(
-            gives(row, place) ? keys.converted(row.get(place), types.get(i)) : defaults.get(i));
+            !isPlaced(row, place)
+                ? Rows.Value.UNKNOWN
+                : gives(row, place)
+                    ? keys.converted(row.get(place), types.get(i))
+                    : defaults.get(i));
       }
       all.add(values);
     }
     return new Rows.Keys(all);
+  }
+
+  /** How many of a row's items come before its first star, and so are one to a column. */
+  static int placed(List<Expr> row) {
+    return (int) row.stream().takeWhile(it -> !Expr.spreads(it)).count();
+  }
+
+  private static boolean isPlaced(List<Expr> row, int index) {
+    int placed = placed(row);
+    return placed == row.size() || index < placed;
+  }
+
+  /** A row has a value for each column that is named, and may otherwise end early. */
+  private boolean mayOmit(List<Expr> row, int index) {
+    if (isPlaced(row, index)) {
+      return !gives(row, index);
+    }
+    return index > placed(row)
+        && (insert.columns().isEmpty()
+            || row.subList(placed(row), row.size()).contains(Expr.DEFAULT));
   }
 
   private static boolean gives(List<Expr> row, int index) {

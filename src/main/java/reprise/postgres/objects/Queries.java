@@ -164,6 +164,8 @@ record Queries(Analysis analysis) {
         select.distinct() && distinctOn.isEmpty() ? shown.terms : List.of(), scope);
     var ties = new Proofs(scope, sorted);
     analysis.choices.openUnless(!scope.callsInOrder || ties.hasOneOrder());
+    boolean counted = analysis.isOwn(query) && !Choices.isGrouped(scope) && !select.distinct();
+    analysis.effects.unordered |= scope.draws && !counted && !ties.hasOneOrder();
 
     Order order = order(select, shown, sorted, ties, scope, locking);
     analysis.choices.openUnless(distinctOn.isEmpty() || order == Order.FIXED);

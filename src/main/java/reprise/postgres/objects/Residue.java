@@ -38,6 +38,17 @@ public record Residue(Footprint footprint) {
         && !(effects.notifies || effects.usesAdvisoryLocks() || effects.manySnapshots);
   }
 
+  /** Whether it may lock rows as FOR UPDATE does. */
+  public boolean locksRows() {
+    return footprint.effects.accesses.stream().anyMatch(it -> it.mode() == Effects.Mode.LOCK);
+  }
+
+  /** Whether it may share rows, as the check of a foreign key or FOR KEY SHARE does. */
+  public boolean sharesRows() {
+    return locksRows()
+        || footprint.effects.accesses.stream().anyMatch(it -> it.mode() == Effects.Mode.SHARE);
+  }
+
   /** The table that it makes, if it is a CREATE TEMPORARY TABLE with an unqualified name. */
   public Optional<String> temporaryTable() {
     Tokens sql = footprint.effects.command;

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.objects.Result.Order;
@@ -177,12 +178,19 @@ final class Routines {
     noteText(text);
     effects.maySubcommit |= code.catches();
     effects.loose |= code.catches();
+    var order = new Order[1];
+    Trace trace = analysis.trace(() -> order[0] = steps(code, triggeredBy, firstRow));
+    effects.mayUndoDraws |= code.catches() && trace.draws;
+    return order[0];
+  }
+
+  private Order steps(Code code, @Nullable Table triggeredBy, boolean firstRow) {
     var context = new Scope.Context(true, triggeredBy, code.variables());
     var results = new ArrayList<Order>();
     for (Code.Step step : code.steps()) {
       Order order =
           step.command() instanceof Command.Dynamic dynamic
-              ? execute(dynamic, code, new Scope(context))
+              ? execute(dynamic, new Scope(context), () -> DynamicSql.runsOnlyQueries(code))
               : analysis.run(step.command(), new Scope(context), Locking.NONE).order();
       boolean hasRows = Changes.returnsRows(step.command());
       switch (step.use()) {
@@ -214,7 +222,8 @@ final class Routines {
     effects.opaque |= commandsServer;
   }
 
-  private Order execute(Command.Dynamic dynamic, Code code, Scope scope) {
+  /** {@code onlyQueries} tells whether a command that cannot be read looks like a plain query. */
+  Order execute(Command.Dynamic dynamic, Scope scope, BooleanSupplier onlyQueries) {
     analysis.terms.of(dynamic.text(), scope);
     analysis.terms.all(dynamic.arguments(), scope);
     if (DynamicSql.defines(dynamic.text()) && analysis.skipsDefinition()) {
@@ -223,7 +232,7 @@ final class Routines {
     String command =
         new DynamicSql(scope.context.triggeredBy()).commandOf(dynamic.text()).orElse(null);
     if (command == null) {
-      analysis.unreadable(DynamicSql.runsOnlyQueries(code));
+      analysis.unreadable(onlyQueries.getAsBoolean());
       // The doubt covers the order too.
       return Order.FIXED;
     }

@@ -55,6 +55,9 @@ final class Scope {
   /** Whether it calls code whose runs depend on each other. */
   boolean callsInOrder;
 
+  /** Whether it calls code that draws values, which go to its rows in their order. */
+  boolean draws;
+
   /** What volatile routines read that it calls. They see what their statement has written. */
   final List<Effects.Access> readByCalls = new ArrayList<>(0);
 

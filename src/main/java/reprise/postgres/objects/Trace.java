@@ -18,6 +18,9 @@ final class Trace {
   /** Whether it has an update that leaves other values if its runs come in another order. */
   boolean overwrites;
 
+  /** Whether it draws from a sequence, or has a default make up a value. */
+  boolean draws;
+
   /** What it returns. */
   Result rows = Result.UNKNOWN;
 
@@ -26,6 +29,7 @@ final class Trace {
       accesses.addAll(inner.accesses);
       doubts.addAll(inner.doubts);
       overwrites |= inner.overwrites;
+      draws |= inner.draws;
     }
   }
 

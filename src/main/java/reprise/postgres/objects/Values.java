@@ -202,7 +202,7 @@ public final class Values {
     if (draw.count() == 1 || (draw.count() > 0 && before + step == first)) {
       writer.noteGiven(value);
       given.add(new Given(sequence.qualified(), "", List.of(first + ":" + draw.last())));
-      boolean known = draw.count() == 1 || keepsOrder();
+      boolean known = draw.count() == 1 || (keepsOrder() && undidNone(value, draw.count()));
       if (known && draw.count() <= MAX_LISTED) {
         drawn.put(
             sequence.name(),
@@ -221,6 +221,20 @@ public final class Values {
     writer.noteGiven(value);
     give(sequence, values);
     return !values.isEmpty() && keepsOrder();
+  }
+
+  /** Whether each of the draws surely lasted. */
+  private boolean undidNone(Effects.Generated value, long count) {
+    Table table = value.table();
+    if (!effects.mayUndoDraws || table == null) {
+      return !effects.mayUndoDraws;
+    }
+    List<String> names = table.qualifiedNames();
+    return !effects.given.contains(value)
+        && count
+            == rowChanges().orElse(List.of()).stream()
+                .filter(it -> it.kind() == RowChange.Kind.INSERT && names.contains(it.table()))
+                .count();
   }
 
   private List<String> insertedDraws(Table table, Effects.Generated value, Exchange.Draw draw) {

@@ -205,6 +205,7 @@ final class Writes {
     boolean draws = !sequenceOf(column.fill()).isEmpty();
     if (draws || made.onlyMakesUpAValue()) {
       effects.generated.add(generated(table, column));
+      analysis.noteDraw();
       made.doubts.retainAll(Set.of(Doubt.UNREPLAYED));
     }
     if (made.changesRows() || (made.manySnapshots && made.count(table, Effects.Mode.READ) > 0)) {

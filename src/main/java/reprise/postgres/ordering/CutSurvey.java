@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Call;
@@ -31,12 +32,23 @@ import reprise.postgres.text.Verb;
  */
 final class CutSurvey {
   private static final String SEQUENCE_EXHAUSTED = "2200H";
+  private static final String SERIALIZATION_FAILURE = "40001";
+  private static final String IN_FAILED_TRANSACTION = "25P02";
+  private static final String ROW_LOCK = "a row lock that made another transaction fail";
+  private static final String UNREPEATABLE =
+      "a setting or a sequence's value that cannot be set again";
+  private static final int MAX_LOCKERS = 200_000;
 
   private final Schema schema;
   private final RowIndex rows;
   private final CutIndexWriter index;
   private final Set<String> undecoded;
   private final Map<Client, Session> sessions = new HashMap<>();
+
+  /**
+   * The first place of each recent transaction that locked rows and wrote, by that of its commit.
+   */
+  private final TreeMap<Long, Long> lockers = new TreeMap<>();
 
   CutSurvey(Schema schema, RowIndex rows, CutIndexWriter index) {
     this.schema = schema;
@@ -61,6 +73,17 @@ final class CutSurvey {
     index.noteEmpty(place);
   }
 
+  /**
+   * An update after FOR UPDATE counts as one of the key, and fails the key checks of older
+   * snapshots. Row changes do not show that, so whoever may have failed such a check must run.
+   */
+  private void keepLockersBetween(long first, long last) {
+    lockers.subMap(first, last + 1).forEach((commit, since) -> index.pin(since, commit, ROW_LOCK));
+    sessions
+        .values()
+        .forEach(it -> it.mayHaveFailedOthers |= it.first <= last && it.commit >= first);
+  }
+
   private final class Session {
     private final Client client;
 
@@ -77,6 +100,10 @@ final class CutSurvey {
     private long commit;
     private long last;
     private boolean rolledBack;
+    private boolean mayHaveFailedOthers;
+
+    /** Whether its transaction has changed a setting, maybe only for as long as that lasts. */
+    private boolean hasSet;
 
     Session(Client client) {
       this.client = client;
@@ -119,6 +146,23 @@ final class CutSurvey {
       index.add(new Span(client.id, first, Math.max(first, opening), commit, last, xid));
       if (!transaction.stray) {
         transaction.actions.stream().filter(it -> !it.tooLate).forEach(this::follow);
+        if (wrote(transaction)
+            && transaction.actions.stream()
+                .anyMatch(it -> !it.tooLate && new Residue(it.footprint).locksRows())) {
+          noteLocker();
+        }
+      }
+      hasSet = false;
+      mayHaveFailedOthers = false;
+    }
+
+    private void noteLocker() {
+      if (mayHaveFailedOthers) {
+        index.pin(first, commit, ROW_LOCK);
+      }
+      lockers.put(commit, first);
+      if (lockers.size() > MAX_LOCKERS) {
+        lockers.pollFirstEntry();
       }
     }
 
@@ -145,9 +189,16 @@ final class CutSurvey {
       } else if (effects.isOpaque()) {
         hold("run code that cannot be followed");
       }
+      if (action.failed() && !action.isSkipped()) {
+        followFailure(action, residue);
+      }
       if (action.failed() || action.isSkipped()) {
         return;
       }
+      if (hasSet && effects.command().is(0, "prepare")) {
+        hold("a statement that was prepared under its transaction's settings");
+      }
+      hasSet |= effects.changesSession() || effects.command().is(0, "set", "local");
       if (wrote && action.verb == Verb.SCHEMA) {
         followDefinition(action, residue);
       }
@@ -165,10 +216,23 @@ final class CutSurvey {
       if (change
           .map(it -> SessionChanges.mayBeUndone(action, it))
           .orElse(effects.changesSession())) {
-        hold("a setting or a sequence's value that cannot be set again");
+        hold(UNREPEATABLE);
       }
       if (effects.command().is(0, "declare") && effects.command().has("with", "hold")) {
         hold("a cursor WITH HOLD");
+      }
+    }
+
+    /** A custom setting stays defined, even if the statement that set it fails. */
+    private void followFailure(Action action, Residue residue) {
+      String state = action.call.outcome.sqlState();
+      if (state.equals(SERIALIZATION_FAILURE) && residue.sharesRows()) {
+        keepLockersBetween(first, last);
+      }
+      if (action.verb != Verb.SESSION
+          && action.footprint.effects.changesSession()
+          && !state.equals(IN_FAILED_TRANSACTION)) {
+        hold(UNREPEATABLE);
       }
     }
 

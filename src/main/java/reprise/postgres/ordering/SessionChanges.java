@@ -1,10 +1,13 @@
 package reprise.postgres.ordering;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
-import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import reprise.model.Call;
 import reprise.postgres.cuts.SessionChange;
 import reprise.postgres.cuts.SessionChange.Kind;
@@ -34,7 +37,8 @@ final class SessionChanges {
     }
     Kind set = action.transaction.committed ? Kind.SET : Kind.SET_AND_ROLL_BACK;
     if (action.verb == Verb.QUERY && new Residue(action.footprint).onlySets()) {
-      return change(action, place, set, nameOf(action, sql.text(), valuesIn(sql)));
+      return change(
+          action, place, set, nameOf(action, withoutLiteralValues(sql), parameterValuesIn(sql)));
     }
     if (action.verb != Verb.SESSION || !sql.isAny(0, Set.of("set", "reset")) || isPassing(action)) {
       return Optional.empty();
@@ -65,19 +69,27 @@ final class SessionChanges {
   }
 
   /** The parameters that serve only as the value of a {@code set_config}. */
-  private static Set<String> valuesIn(Tokens sql) {
-    var values = new HashSet<String>();
-    boolean plain = sql.repeatedParameters().isEmpty();
-    for (int i = 0; plain && i < sql.size(); i++) {
-      if (sql.is(i, "set_config", "(")) {
-        sql.inside(i + 1).split(",").stream()
-            .skip(1)
-            .limit(1)
-            .filter(it -> it.size() == 1 && it.is(0, Token.Kind.PARAMETER))
-            .forEach(it -> values.add(it.get(0).text()));
-      }
-    }
-    return values;
+  private static Set<String> parameterValuesIn(Tokens sql) {
+    return sql.repeatedParameters().isEmpty()
+        ? valuesIn(sql, Token.Kind.PARAMETER).map(Token::text).collect(toSet())
+        : Set.of();
+  }
+
+  private static String withoutLiteralValues(Tokens sql) {
+    Set<Integer> values = valuesIn(sql, Token.Kind.STRING).map(Token::start).collect(toSet());
+    return sql.list().stream()
+        .map(it -> values.contains(it.start()) ? "''" : it.text())
+        .collect(joining(" "));
+  }
+
+  /** The values of its calls of {@code set_config} that are one token of this kind. */
+  private static Stream<Token> valuesIn(Tokens sql, Token.Kind kind) {
+    return IntStream.range(0, sql.size())
+        .filter(i -> sql.is(i, "set_config", "("))
+        .boxed()
+        .flatMap(i -> sql.inside(i + 1).split(",").stream().skip(1).limit(1))
+        .filter(it -> it.size() == 1 && it.is(0, kind))
+        .map(it -> it.get(0));
   }
 
   private static String nameOf(Action action, String text, Set<String> ignoredParameters) {

@@ -73,6 +73,10 @@ public enum ProbeQuery {
   READ_COMMITTED("SET transaction_isolation TO 'read committed'"),
   /** SHOW takes no snapshot. */
   CHECK_INTERVAL("SHOW client_connection_check_interval"),
+  /**
+   * A session keeps the defaults that it logged in with, so its settings include those whose
+   * default has been given, changed or reset since. Amounts have too many spellings to compare.
+   */
   STATE(
       """
       SELECT pg_catalog.convert_to(pg_catalog.json_build_object(
@@ -80,6 +84,24 @@ public enum ProbeQuery {
           SELECT name, pg_catalog.current_setting(name, true) AS value FROM (
             SELECT name FROM pg_catalog.pg_settings
               WHERE source = 'session' AND name !~~ 'transaction%'
+            UNION ALL SELECT name FROM pg_catalog.pg_settings LEFT JOIN (
+                SELECT DISTINCT ON (1) pg_catalog.lower(pg_catalog.split_part(item, '=', 1)) AS key,
+                  pg_catalog.substring(item, '=(.*)') AS given
+                FROM pg_catalog.pg_db_role_setting, pg_catalog.unnest(setconfig) AS item
+                WHERE (setrole = '0' OR setrole = pg_catalog.to_regrole(
+                    pg_catalog.quote_ident(session_user))::pg_catalog.oid)
+                  AND (setdatabase = '0' OR setdatabase = (SELECT oid FROM pg_catalog.pg_database
+                    WHERE datname = pg_catalog.current_database()))
+                ORDER BY 1, setrole DESC, setdatabase DESC) AS today ON key = pg_catalog.lower(name)
+              WHERE context = 'user' AND name !~~ 'transaction%' AND CASE
+                WHEN source = ANY ('{client,override,session}') THEN false
+                WHEN source <> ALL ('{global,database,user,database user}') THEN given IS NOT NULL
+                WHEN given IS NULL THEN true
+                WHEN vartype = 'bool' THEN given::boolean <> setting::boolean
+                WHEN name = 'DateStyle' THEN pg_catalog.strpos(pg_catalog.lower(setting),
+                  pg_catalog.lower(given)) = 0
+                ELSE unit IS NULL AND vartype <> 'real'
+                  AND pg_catalog.lower(given) <> pg_catalog.lower(setting) END
             UNION ALL SELECT pg_catalog.unnest(pg_catalog.string_to_array($1, ','))) AS names
           ) AS known WHERE value IS NOT NULL),
         'prepared', (SELECT coalesce(pg_catalog.json_object_agg(statement, names), '{}') FROM (

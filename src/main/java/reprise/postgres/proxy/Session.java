@@ -167,9 +167,8 @@ final class Session {
     return questions
         .ask(
             failed -> {
-              if (known.held() == null) {
-                known.ask(survey.hints(), failed);
-              }
+              // Even if it has run nothing, the defaults may have changed since it logged in.
+              known.ask(survey.hints(), failed);
               if (reported.isAtLeast(14) && memory.checkInterval.isDue()) {
                 memory.checkInterval.ask(probes, failed);
               }

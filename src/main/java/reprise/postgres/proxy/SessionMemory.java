@@ -29,10 +29,14 @@ import reprise.sqltext.Lexer;
  */
 final class SessionMemory {
   private static final int MAX_SETTINGS = 256;
+
+  /** Even one that was set for a transaction stays defined, as an empty string. */
   private static final Pattern CUSTOM_SETTING =
-      Pattern.compile("(?i)set(?:\\s+session)?(?:\\s+\"?|_config\\s*\\(\\s*')(\\w+\\.[\\w.]+)");
+      Pattern.compile(
+          "(?i)set(?:\\s+(?:session|local))?(?:\\s+\"?|_config\\s*\\(\\s*')(\\w+\\.[\\w.]+)");
+
   private static final Pattern SETS_BY_PARAMETER =
-      Pattern.compile("(?i)set_config\\s*\\(\\s*\\$(\\d{1,5})\\b(?![^,]*,[^,]*,\\s*true)");
+      Pattern.compile("(?i)set_config\\s*\\(\\s*\\$(\\d{1,5})\\b");
 
   private final Map<String, Prepared> confirmed = new HashMap<>();
 

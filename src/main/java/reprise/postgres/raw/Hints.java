@@ -13,7 +13,7 @@ import reprise.postgres.text.Tokens;
  *
  * @param sequences by the name of a table, routine or sequence, the OIDs of the sequences that a
  *     statement which names it may draw from
- * @param settings the custom settings that the database's own code reads
+ * @param settings the custom settings that the database's own code may read or set
  * @param peeking the names that may lead to reading or setting a sequence, rather than drawing
  * @param atomic the routines that never end their caller's transaction
  * @param outgoing the routines that may reach outside the database, and are not replayed

@@ -54,7 +54,11 @@ public record RowKeys(Map<String, Key> tables) {
 
   /** The key of the row that a change found. */
   public Map<String, @Nullable String> before(RowChange change) {
-    return of(change.table(), change.before().isEmpty() ? change.after() : change.before());
+    // With no unique key the old row is always given, and is empty if it is all nulls.
+    boolean stays =
+        change.kind() == RowChange.Kind.INSERT
+            || (change.before().isEmpty() && isUnique(change.table()));
+    return of(change.table(), stays ? change.after() : change.before());
   }
 
   /** The key of the row that a change left. */

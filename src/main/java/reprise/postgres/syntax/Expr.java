@@ -9,6 +9,12 @@ public sealed interface Expr {
   /** The keyword, in a row of VALUES or in a SET. */
   Expr DEFAULT = new Constant("default");
 
+  /** Whether an item of a select list or of VALUES stands for all the fields of a row. */
+  static boolean spreads(Expr item) {
+    return (item instanceof Name name && name.star())
+        || (item instanceof Operator field && field.symbol().equals(".*"));
+  }
+
   /** A column, a variable or a whole row. With {@code star}, all the columns under the parts. */
   record Name(List<String> parts, boolean star) implements Expr {}
 

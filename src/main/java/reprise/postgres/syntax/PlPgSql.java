@@ -215,8 +215,12 @@ final class PlPgSql {
       case "get" -> sets(sql.from(sql.find(0, Set.of("diagnostics")) + 1));
       case "fetch", "move" -> sets(sql.from(sql.find(0, INTO) + 1));
       case "call" -> {
-        Tokens arguments = sql.inside(sql.find(0, Set.of("(")));
-        steps.add(new Step(statements.statement(sql), Use.NONE, variables(arguments)));
+        List<Expr.Name> targets =
+            sql.inside(sql.find(0, Set.of("("))).split(",").stream()
+                .map(it -> it.from(it.is(1, "=>") ? 2 : it.is(1, ":", "=") ? 3 : 0))
+                .flatMap(it -> variables(it).stream())
+                .toList();
+        steps.add(new Step(statements.statement(sql), Use.NONE, targets));
       }
       default -> withInto(sql);
     }
