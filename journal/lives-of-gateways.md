@@ -32,4 +32,4 @@ whole life and does not answer at the stop.
 
 **Cost.** After a drain, a gateway takes no client until it reaches two recorders. A life writes one empty blob and lists the captures once. The slot's gateway cannot be drained in a capture without losing the row changes, as before, but now says so.
 
-**Tests.** The cases above, `trimmed/drained-gateway-serves-without-recorders` and `operations/status-hides-a-stores-gap`.
+**Tests.** The cases above, `trimmed/drained-gateway-serves-without-recorders`, `operations/up-test-undoes-a-drain` and `operations/status-hides-a-stores-gap`.

@@ -39,14 +39,16 @@ final class Startup {
   private final CompletableFuture<Done> finished = new CompletableFuture<>();
   private int serving;
 
-  Startup(Deployment deployment, List<String> jvmFlags) {
+  /** It does not start the nodes that are {@code leftAlone}. */
+  Startup(Deployment deployment, List<String> jvmFlags, List<Node> leftAlone) {
     this.jvmFlags = jvmFlags;
     processes = new NodeProcesses(deployment.folder(), deployment.settings());
-    entries =
+    List<NodeSettings> here =
         deployment.settings().entries().stream()
             .filter(e -> NodeProcesses.isHere(e.node()))
             .toList();
-    if (entries.isEmpty()) {
+    entries = here.stream().filter(entry -> !leftAlone.contains(entry.node())).toList();
+    if (here.isEmpty()) {
       throw Failure.badInput(
           "no host in " + deployment.folder().settingsFile() + " is this machine");
     }

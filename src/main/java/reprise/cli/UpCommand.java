@@ -136,6 +136,7 @@ final class UpCommand extends BaseCommand {
         folder.setControlServer(newControl);
       }
       Deployment deployment = folder.load();
+      List<Node> leftAlone = leftAlone(deployment);
       TestServerChange.stopOutdatedGateways(deployment, changesServer);
       if (grows) {
         // An agent knows only the test databases that there were when it started.
@@ -143,7 +144,7 @@ final class UpCommand extends BaseCommand {
             .stop(deployment.cluster().nodes(Node.Role.AGENT));
       }
       deployment.writePasswordFile();
-      var startup = new Startup(deployment, java.flags());
+      var startup = new Startup(deployment, java.flags(), leftAlone);
       return CommandLoop.run(
           deployment,
           context ->
@@ -153,6 +154,15 @@ final class UpCommand extends BaseCommand {
                   .thenCompose(_ -> StatusCommand.survey(context.env(), deployment))
                   .thenApply(lines -> summary(deployment, lines)));
     }
+  }
+
+  /** A change to a running cluster's test side does not undo the drain of a production gateway. */
+  private List<Node> leftAlone(Deployment deployment) {
+    return production == null
+            && (!tests.isEmpty() || control != null)
+            && !deployment.folder().pidFiles().running().isEmpty()
+        ? deployment.cluster().nodes(Node.Role.GATEWAY, Node.Side.PRODUCTION)
+        : List.of();
   }
 
   private @Nullable Integer testDatabases(ClusterFolder folder) {
