@@ -11,6 +11,8 @@ A rival that adds no beat for 8 s is deleted. A replay checks that it still has 
 
 The first version could not delete a capture on full recorders, since the reservation is a write. A delete now goes on without it there, and still looks for rivals.
 
+It also refused `clean` during a plain `restore`, which is safe and which `SurroundingsIT` does. `clean` now gives way only to a replay.
+
 **Cost.** One empty blob a second while a command runs. A refusal takes about 2 s, and the first command after a killed one waits about 8 s. `clean` needs two recorders.
 
 **Tests.** `operations/replay-unguarded-while-it-restores`, `operations/replays-start-together`, `operator/silent-test-gateway-unguards-a-replay`, `operator/replay-takes-anothers-restore`, `ReservationTest`.

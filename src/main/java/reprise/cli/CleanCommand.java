@@ -23,7 +23,7 @@ final class CleanCommand extends ClusterCommand {
             _ ->
                 context.reserving(
                     "clean",
-                    List.of(Reservation.TEST_DATABASE),
+                    List.of(Reservation.RESTORES),
                     () -> context.env().offload(() -> OldRestores.clean(context.cluster()))))
         .thenApply(
             swept ->

@@ -25,6 +25,9 @@ import reprise.vault.Vault;
 public final class Reservation {
   public static final String TEST_DATABASE = "the test database";
 
+  /** Those of finished restores, which {@code clean} drops. A restore under way does not mind. */
+  public static final String RESTORES = "the restored databases";
+
   private static final String ROOT = "reservation/";
   private static final String WANTS = "wants";
   private static final String GRANTED = "granted";
@@ -54,7 +57,7 @@ public final class Reservation {
       return new Wants(
           "run " + run,
           run,
-          List.of(TEST_DATABASE, Reservation.capture(capture), Reservation.run(run)));
+          List.of(TEST_DATABASE, RESTORES, Reservation.capture(capture), Reservation.run(run)));
     }
   }
 
