@@ -26,6 +26,12 @@ public interface TestDatabase {
 
   Slicer slicer();
 
+  /**
+   * Says whether the run that begins next has restored for itself. If so, a change to the schema
+   * since is someone else's write, and no change to be tested.
+   */
+  default void expectAsRestored(boolean expected) {}
+
   /** Refused unless the rows are the capture's base and the capture can be replayed here. */
   CompletableFuture<Done> checkReady(Manifest capture);
 

@@ -63,12 +63,6 @@ public record Report(
     Speed speed) {
   static final int VERSION = 1;
 
-  /**
-   * Later mismatches are only counted, since tracing one can mean going back to the capture's
-   * start.
-   */
-  static final long MOST_TRACED = 2_000_000;
-
   /** The mismatches of one statement shape. */
   public record Group(String statement, long count, long firstRequest, List<Mismatch> examples) {
     public static long total(List<Group> groups) {
@@ -140,10 +134,7 @@ public record Report(
         mismatches == 0
             ? "Every compared request matched."
             : Words.count(mismatches, "request", "requests")
-                + " did not return what production did"
-                + (mismatches > MOST_TRACED
-                    ? ". The first " + Words.count(MOST_TRACED) + " come from "
-                    : ", from ")
+                + " did not return what production did, from "
                 + Words.count(Group.total(firstCauses), "first cause.", "first causes.");
     return differingTables.isEmpty()
         ? requestsPart

@@ -106,7 +106,6 @@ public final class Reports {
                           return trace(
                               info,
                               capture,
-                              Long.MAX_VALUE,
                               one ->
                                   format.apply(
                                       decoder.mismatch(one.trace(), one.actual(), one.cause())),
@@ -242,12 +241,9 @@ public final class Reports {
         one -> {
           tally.add(one.trace(), one.actual(), one.cause());
           progress.update(
-              "tracing mismatches",
-              tally.size(),
-              Math.min(Report.MOST_TRACED, run.result().counts().mismatches()),
-              "");
+              "tracing mismatches", tally.size(), run.result().counts().mismatches(), "");
         };
-    return trace(run.info(), capture, Report.MOST_TRACED, one -> one, count).thenApply(_ -> tally);
+    return trace(run.info(), capture, one -> one, count).thenApply(_ -> tally);
   }
 
   private CompletableFuture<UndecidableList> undecidable(
@@ -279,13 +275,10 @@ public final class Reports {
   }
 
   private <T> CompletableFuture<Done> trace(
-      RunInfo info,
-      Manifest capture,
-      long most,
-      Function<Traced, T> prepare,
-      Consumer<T> consumer) {
+      RunInfo info, Manifest capture, Function<Traced, T> prepare, Consumer<T> consumer) {
     var tracing = new Tracing<>(env, plans, info.plan(), capture, prepare, consumer);
-    return runs.findings(info.run(), most, tracing::add).thenCompose(_ -> tracing.finish());
+    return runs.findings(info.run(), Long.MAX_VALUE, tracing::add)
+        .thenCompose(_ -> tracing.finish());
   }
 
   private Written<Report> save(Report report) throws Exception {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import reprise.capture.Captures;
 import reprise.capture.Manifest;
 import reprise.model.Failure;
@@ -73,6 +74,7 @@ public final class Planning {
                     capture,
                     options,
                     progress,
+                    null,
                     build -> build.run(drafted::complete)));
     return drafted.applyToEither(stored, plan -> new Draft(plan, stored));
   }
@@ -97,7 +99,14 @@ public final class Planning {
    */
   public static CompletableFuture<Plan> build(
       Env env, Cluster cluster, Vault vault, Manifest capture, Options options, Progress progress) {
-    return build(env, cluster, vault, capture, options, progress, Build::run);
+    return build(env, cluster, vault, capture, options, progress, null, Build::run);
+  }
+
+  /** Builds a plan again that the recorders have lost part of. The current plan stays current. */
+  public static CompletableFuture<Plan> rebuild(
+      Env env, Cluster cluster, Vault vault, Manifest capture, Plan lost) {
+    var options = new Options(0, lost.chunks(), lost.objects());
+    return build(env, cluster, vault, capture, options, Progress.NONE, lost, Build::run);
   }
 
   private static CompletableFuture<Plan> build(
@@ -107,6 +116,7 @@ public final class Planning {
       Manifest capture,
       Options options,
       Progress progress,
+      @Nullable Plan lost,
       Function<Build, CompletableFuture<Plan>> run) {
     List<Node> planners = cluster.nodes(Node.Role.PLANNER);
     if (planners.isEmpty()) {
@@ -118,8 +128,10 @@ public final class Planning {
         .thenCompose(
             ranks -> {
               var chunks = new Chunks(ranks.requests(), chunks(capture, options, ranks.requests()));
-              return new PlanFolders(vault, capture.folder())
-                  .choose(options.objects, chunks.count(), env.random())
+              var folders = new PlanFolders(vault, capture.folder());
+              return (lost == null
+                      ? folders.choose(options.objects, chunks.count(), env.random())
+                      : folders.chooseForRepair(lost, env.random()))
                   .thenCompose(
                       chosen -> {
                         Job job = job(capture, options, chosen.folder(), chunks);

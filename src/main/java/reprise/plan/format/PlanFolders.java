@@ -29,6 +29,10 @@ public final class PlanFolders {
   private static final String WORK = ".work";
 
   private static final int SERIAL_DIGITS = 9;
+
+  /** Comes after the options in a repair's name, which so sorts after the plan that it replaces. */
+  private static final String REPAIR = "r";
+
   private static final Codec<Plan> CODEC = Codec.json(Plan.class);
 
   /** A build's folder, and whether an earlier command began the build. */
@@ -90,7 +94,7 @@ public final class PlanFolders {
    */
   public CompletableFuture<Chosen> choose(
       Plan.Granularity objects, int chunks, RandomGenerator random) {
-    String options = "-" + objects.name().toLowerCase(Locale.ROOT) + "-" + chunks + "-";
+    String options = options(objects, chunks);
     return builds()
         .thenCompose(
             folders -> {
@@ -106,8 +110,45 @@ public final class PlanFolders {
                               ? new Chosen(last, true)
                               : new Chosen(name(serial(last) + 1, options, random), false));
             })
+        .thenCompose(this::begin);
+  }
+
+  /** A folder in which to build a lost plan again. A plan that was made since stays the latest. */
+  public CompletableFuture<Chosen> chooseForRepair(Plan lost, RandomGenerator random) {
+    return latest(twin -> twin.digest().equals(lost.digest()))
+        .thenApply(twin -> serial(twin.orElse(lost).folder()))
         .thenCompose(
-            chosen -> vault.put(chosen.folder, BEGUN_KEY, new byte[0]).thenApply(_ -> chosen));
+            serial ->
+                builds()
+                    .thenCompose(
+                        folders ->
+                            folders.isEmpty() || serial(folders.getLast()) <= serial
+                                ? choose(lost.objects(), lost.chunks(), random)
+                                : begin(nextRepair(lost, serial, folders, random))));
+  }
+
+  private Chosen nextRepair(Plan lost, int serial, List<String> folders, RandomGenerator random) {
+    String stem = prefix + digits(serial) + options(lost.objects(), lost.chunks()) + REPAIR;
+    int last =
+        folders.stream()
+            .filter(folder -> folder.startsWith(stem))
+            .mapToInt(it -> Integer.parseInt(it, stem.length(), stem.length() + SERIAL_DIGITS, 10))
+            .max()
+            .orElse(0);
+    return new Chosen(
+        stem + digits(last + 1) + "-" + HexFormat.of().toHexDigits(random.nextInt()), false);
+  }
+
+  private CompletableFuture<Chosen> begin(Chosen chosen) {
+    return vault.put(chosen.folder, BEGUN_KEY, new byte[0]).thenApply(_ -> chosen);
+  }
+
+  private static String options(Plan.Granularity objects, int chunks) {
+    return "-" + objects.name().toLowerCase(Locale.ROOT) + "-" + chunks + "-";
+  }
+
+  private static String digits(int number) {
+    return String.format(Locale.ROOT, "%0" + SERIAL_DIGITS + "d", number);
   }
 
   /**
@@ -160,9 +201,6 @@ public final class PlanFolders {
   }
 
   private String name(int serial, String options, RandomGenerator random) {
-    return prefix
-        + String.format(Locale.ROOT, "%0" + SERIAL_DIGITS + "d", serial)
-        + options
-        + HexFormat.of().toHexDigits(random.nextInt());
+    return prefix + digits(serial) + options + HexFormat.of().toHexDigits(random.nextInt());
   }
 }

@@ -14,7 +14,6 @@ import reprise.plan.format.Plan;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
-import reprise.runtime.Progress;
 import reprise.vault.Vault;
 
 /** Builds a plan again when the recorders have lost part of it. The bytes come out the same. */
@@ -57,7 +56,7 @@ public final class PlanRepair {
   }
 
   private CompletableFuture<Plan> build(Plan plan) {
-    var options = new Planning.Options(0, plan.chunks(), plan.objects());
+
     return new Captures(env, vault)
         .list()
         .thenApply(
@@ -66,7 +65,6 @@ public final class PlanRepair {
                     .filter(capture -> capture.folder().equals(plan.capture()))
                     .findFirst()
                     .orElseThrow(() -> Failure.failed("the plan's capture has been deleted")))
-        .thenCompose(
-            capture -> Planning.build(env, cluster, vault, capture, options, Progress.NONE));
+        .thenCompose(capture -> Planning.rebuild(env, cluster, vault, capture, plan));
   }
 }

@@ -47,6 +47,7 @@ final class Starter {
     Manifest capture = job.capture();
     boolean restore = job.info().restore() && !restored;
     restored = false;
+    job.database().expectAsRestored(job.info().restore());
     job.progress().update("preparing the test database", 0, 0, "");
     return Futures.retry(
             job.env(),

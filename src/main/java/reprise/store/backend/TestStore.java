@@ -48,6 +48,12 @@ public final class TestStore implements TestDatabase, Slicer.Rewinding {
   /** The latest timestamp at which the store was seen to hold its starting state. */
   private long readyAt = -1;
 
+  /** What the first check found after the last restore of the base, with the schema. */
+  private @Nullable TableDigests restored;
+
+  /** Whether the schema must stay as the last restore left it. */
+  private boolean keepsSchema;
+
   /** The snapshot of the last {@link #digests}. The run's tickets keep its rows readable. */
   private @Nullable Snapshot digested;
 
@@ -72,6 +78,11 @@ public final class TestStore implements TestDatabase, Slicer.Rewinding {
   @Override
   public Slicer slicer() {
     return this;
+  }
+
+  @Override
+  public void expectAsRestored(boolean expected) {
+    keepsSchema = expected;
   }
 
   @Override
@@ -100,6 +111,8 @@ public final class TestStore implements TestDatabase, Slicer.Rewinding {
   public CompletableFuture<Done> restoreIf(
       Supplier<CompletableFuture<Done>> stillWanted, Manifest capture, Progress progress) {
     Cut cut = start;
+    restored = null;
+    readyAt = -1;
     return checkSuits(capture)
         .thenCompose(_ -> atLatest(now -> stillWanted.get().thenApply(_ -> now.timestamp())))
         .thenCompose(
@@ -161,11 +174,20 @@ public final class TestStore implements TestDatabase, Slicer.Rewinding {
   }
 
   private CompletableFuture<Done> checkBase(Manifest capture, Snapshot now) {
-    return rowData(now)
+    return admin
+        .digests(now)
         .thenApply(
             found -> {
-              List<String> different = capture.opening().digests().differences(found);
+              List<String> different =
+                  capture.opening().digests().differences(Digests.rowData(found));
               if (different.isEmpty()) {
+                if (restored == null) {
+                  restored = found;
+                } else if (keepsSchema && !restored.equals(found)) {
+                  throw Failure.refused(
+                      "someone else changed the test database's schema after the restore: replay"
+                          + " again");
+                }
                 readyAt = now.timestamp();
                 return Done.DONE;
               }
