@@ -261,13 +261,10 @@ public final class Captures {
                               new ArrayList<>(
                                   List.of(Layout.OPENING, Layout.CLOSING, Layout.MANIFEST));
                           keys.addAll(Proof.parts(capture.opening(), seals));
-                          return vault
-                              .keys(capture.folder(), Layout.POSTGRES)
+                          return Inventory.parts(vault, capture.folder())
                               .thenCompose(
                                   more -> {
-                                    more.stream()
-                                        .filter(key -> !key.contains(".vote/"))
-                                        .forEach(keys::add);
+                                    keys.addAll(more);
                                     return Proof.verify(vault, capture.folder(), keys, progress);
                                   });
                         })

@@ -66,6 +66,7 @@ final class Proof {
         .thenCompose(
             streams ->
                 Futures.all(streams.stream().map(stream -> look(stream, QUIET_POLLS, 0)).toList()))
+        .thenCompose(_ -> Inventory.save(vault, folder))
         .thenCompose(_ -> verify(vault, folder, parts(opening, seals), progress))
         .thenApply(
             copies -> {

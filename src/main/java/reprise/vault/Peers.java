@@ -101,8 +101,7 @@ final class Peers {
       if (strangers.size() == all.size()) {
         Halt.node(
             env,
-            String.join(", and ", strangers.values())
-                + ". See \"Replacing and restoring disks\" in docs/operations.md");
+            String.join(", and ", strangers.values()) + ". See \"Backups\" in docs/capture.md");
       }
       throw Failure.unreachable(peer.name + " " + misfit);
     }

@@ -1,0 +1,63 @@
+package reprise.capture;
+
+import java.util.List;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import reprise.model.Codec;
+import reprise.model.Done;
+import reprise.model.Hashes;
+import reprise.runtime.Futures;
+import reprise.vault.Refusals;
+import reprise.vault.Vault;
+
+/** Lists a PostgreSQL capture's own parts, which no seal names, so that a lost one is missed. */
+final class Inventory {
+  private static final String PREFIX = Layout.POSTGRES + "inventory/";
+  private static final Codec<List<String>> KEYS =
+      Layout.versioned(
+          new Codec<>((keys, out) -> out.list(keys, Codec.STRING), in -> in.list(Codec.STRING)));
+
+  private Inventory() {}
+
+  /** Stops that race may each save one. */
+  static CompletableFuture<Done> save(Vault vault, String folder) {
+    return listed(vault, folder)
+        .thenCompose(
+            keys -> {
+              byte[] bytes = KEYS.encode(keys.stream().filter(it -> !isInventory(it)).toList());
+              return keys.isEmpty()
+                  ? Futures.done()
+                  : vault.put(folder, PREFIX + Long.toHexString(Hashes.of(bytes)), bytes);
+            });
+  }
+
+  /** Those that there are now, and those that there were at the stop. */
+  static CompletableFuture<List<String>> parts(Vault vault, String folder) {
+    return listed(vault, folder)
+        .thenCompose(
+            keys -> {
+              var all = new TreeSet<>(keys);
+              return Futures.forEach(
+                      keys.stream().filter(Inventory::isInventory).toList(),
+                      1,
+                      key ->
+                          Refusals.orElse(
+                              vault
+                                  .get(folder, key)
+                                  .thenApply(
+                                      it -> it.map(KEYS::decode).map(all::addAll).isPresent()),
+                              false))
+                  .thenApply(_ -> List.copyOf(all));
+            });
+  }
+
+  private static CompletableFuture<List<String>> listed(Vault vault, String folder) {
+    return vault
+        .keys(folder, Layout.POSTGRES)
+        .thenApply(keys -> keys.stream().filter(key -> !key.contains(".vote/")).toList());
+  }
+
+  private static boolean isInventory(String key) {
+    return key.startsWith(PREFIX);
+  }
+}
