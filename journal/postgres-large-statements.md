@@ -12,3 +12,8 @@ Independent model-run tests of Reprise's guards and faults found these. The case
 Waiting for room in the budget was not taken: its holder may be waiting for the same client's locks. Holding a Sync back until the rows are read was not either, since a direct connection would have committed.
 
 Cost: a statement of over 8 KiB is cut into tokens once more, and waits for the replies to those before it.
+
+## Loading classes on the main loop
+
+Thread dumps of a gateway on a very busy machine showed its main loop in `Surveyor.warmUp` for 0.4 and 0.5 s, while new clients and commands waited. That may be why CI once saw
+`capture start` get "no answer in time". The warm-up now runs on another thread, and a start counts it as a session that is still to be asked. No test shows the stall, which needs a starved machine.

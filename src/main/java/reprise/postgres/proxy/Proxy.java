@@ -69,6 +69,7 @@ public final class Proxy implements FrontDoor.Service {
   private @Nullable RawWriter recording;
   private Positions positions = new Positions(Map.of());
   private @Nullable Stopped stopped;
+  private int warmingUp;
   private long holdsRunOut;
   private boolean retired;
 
@@ -226,16 +227,31 @@ public final class Proxy implements FrontDoor.Service {
       deallocation.setPossible(next.hazards().deallocatesUnnamed());
       veto.set(null);
     }
-    Surveyor.warmUp(next);
-    var writer = new RawWriter(env, vault, next.rehearsal(), "rehearsal");
-    writer.discard();
-    shareOut(new Recording.Shared(next, writer.clock), writer, Worker::survey);
+    RawWriter before = recording;
+    warmingUp++;
+    Futures.detach(
+        env,
+        env.offload(() -> Surveyor.warmUp(next))
+            .thenRun(
+                () -> {
+                  // A start may have gone on without it, and a later one has its own.
+                  if (--warmingUp == 0 && hold == null && Objects.equals(recording, before)) {
+                    rehearse(Objects.requireNonNull(survey));
+                  }
+                }));
     return Done.DONE;
   }
 
+  private void rehearse(Control.Survey next) {
+    var writer = new RawWriter(env, vault, next.rehearsal(), "rehearsal");
+    writer.discard();
+    shareOut(new Recording.Shared(next, writer.clock), writer, Worker::survey);
+  }
+
   private CompletableFuture<Long> unsurveyed() {
+    long due = warmingUp;
     return askAll(worker -> CompletableFuture.completedFuture(worker.unsurveyed()))
-        .thenApply(counts -> counts.stream().mapToLong(count -> count).sum());
+        .thenApply(counts -> due + counts.stream().mapToLong(count -> count).sum());
   }
 
   private CompletableFuture<String> hold(String folder) {

@@ -1,5 +1,6 @@
 package reprise.postgres.proxy;
 
+import reprise.model.Done;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -40,8 +41,8 @@ final class Surveyor {
     due = new ArrayDeque<>(sessions);
   }
 
-  /** Loads the libraries that a first probe needs, which would hold up every worker's sessions. */
-  static void warmUp(Control.Survey survey) {
+  /** Loads the libraries that a first probe needs, which would hold up a loop. Call it off them. */
+  static Done warmUp(Control.Survey survey) {
     Json.MAPPER.readValue(Json.MAPPER.writeValueAsBytes(KnownState.AT_LOGIN), Probes.Held.class);
     SessionState.CODEC.encode(
         new SessionState("", Map.of("", ""), Map.of("", ""), List.of(""), false));
@@ -51,6 +52,7 @@ final class Surveyor {
       var transcript = new Transcript(prepared, shapes.of(sql), survey.hints());
       transcript.complete(new Exchange(Exchange.Type.STATEMENT, 0), transcript.success(0), false);
     }
+    return Done.DONE;
   }
 
   int left() {
