@@ -57,3 +57,14 @@ Lowering the setting for the rest of the statement was not taken, since the stat
 
 `survey-swallows-a-cancel`, `cancel-at-a-first-statement-makes-a-gap`. A cancel could hit the gateway's question about a session's state, and was dropped with its error. The client's
 requests now wait for the answer, the cancel falls on the first of them, and the question is asked again. It runs under READ COMMITTED, so it waits for no safe snapshot.
+
+## What the first fixes broke
+
+An independent model-run test of these fixes found five faults.
+
+| Case | Cause | Fix |
+|---|---|---|
+| `fetches-add-up-to-a-timeout` | A portal's time was summed over Syncs and fetches. | Each starts the sum afresh. |
+| `timeout-cancels-the-next-statement` | In a batch, the server kept a tag back, so its statement's timer ran on. | A Flush follows the Execute too. Behind a slow client, the gateway sends no cancel. |
+| `comment-hides-a-routines-draws`, `comment-is-taken-for-a-revoke` | Words were looked for in a routine's comments. | Only its tokens count. |
+| `harmless-query-is-not-split` | A cast made a setting's name look computed, and a column called `names` looked like `SET NAMES`. | Both are told apart. |

@@ -204,6 +204,7 @@ final class Execution {
       long number = exchange.number;
       exchange = diary.newExchange(Exchange.Type.MORE_ROWS);
       exchange.number = number;
+      limit.restart();
       startedNanos = tap.recording.env.nanoTime();
     } else {
       exchange.set(Exchange.Flag.BOUND_EARLY, boundAfter != tap.statementsSent++);
@@ -240,6 +241,7 @@ final class Execution {
       pipe.flush();
       return;
     }
+    limit.listen();
     if (closes) {
       // A finished portal keeps its snapshot, and a Query leaves none behind. The Close ends the
       // executor, which may fail.
@@ -270,7 +272,7 @@ final class Execution {
     draws = sequences.isEmpty() ? null : new Draws(tap, sequences);
     if (draws != null) {
       draws.probeBefore(shape.listed(), failed(piece), limit::note);
-      limit.probed();
+      limit.listen();
     }
   }
 
@@ -385,7 +387,7 @@ final class Execution {
             exchange.before = reading.snapshot();
           }
         });
-    limit.probed();
+    limit.listen();
   }
 
   private void probeAfter(Piece piece) {

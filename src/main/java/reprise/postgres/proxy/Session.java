@@ -217,6 +217,13 @@ final class Session {
             client.parameters().getOrDefault("application_name", "no application name"));
   }
 
+  /** Behind a slow client, the statement may have ended unseen, so it is left to the server. */
+  private void interrupt() {
+    if (client.wire().writable()) {
+      standStill(worker.toServer(handshake.cancel()), false);
+    }
+  }
+
   private void standStill(CompletableFuture<Done> arrived, boolean byClient) {
     cancel.sent(byClient);
     arrived
@@ -260,7 +267,6 @@ final class Session {
       return next != null;
     }
     if (tap == null && recording != null && recording != spoilt) {
-      Runnable interrupt = () -> standStill(worker.toServer(handshake.cancel()), false);
       tap =
           new Tap(
               recording,
@@ -271,7 +277,7 @@ final class Session {
               memory,
               reported,
               cancel,
-              interrupt);
+              this::interrupt);
       busySince = worker.env.nanoTime();
       screening = new Screening(tap, worker, questions, memory.checkInterval, this::advance);
       greeting = new Greeting(tap, known, login, handshake.process());

@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.raw.Hazards;
 import reprise.postgres.raw.Hints;
-import reprise.postgres.text.GivenCommands;
 import reprise.postgres.text.Outside;
 import reprise.postgres.text.Repeatable;
 import reprise.postgres.text.Tokens;
@@ -253,7 +252,7 @@ final class Shapes {
 
   private boolean codePeeks(String body) {
     Tokens code = Tokens.of(body);
-    return Hazards.UNSETTLES.matcher(body).find() || GivenCommands.areRunBy(code) || peeks(code);
+    return Hazards.unsettles(code) || peeks(code);
   }
 
   /** Every sequence that a name in the text could lead to. */

@@ -124,7 +124,7 @@ final class SimpleQuery {
     if (sql.is(0, "reset", "all")) {
       return !settings.readsAsAtLogin();
     }
-    String text = sql.is(0, "set") ? sql.canonical() : sql.text();
+    String text = sql.canonical();
     if (Hazards.READING_SETTINGS.matcher(text).find() && SETS.matcher(text).find()) {
       int last = sql.find(0, Set.of(";")) - 1;
       return !sql.is(0, "set")
@@ -149,8 +149,9 @@ final class SimpleQuery {
   }
 
   private static boolean setsComputedName(Tokens sql, int index) {
+    int comma = index + (sql.is(index + 3, "::") ? 5 : 3);
     return sql.name(index).equals("set_config")
-        && !(sql.is(index + 2, Token.Kind.STRING) && sql.is(index + 3, ","));
+        && !(sql.is(index + 2, Token.Kind.STRING) && sql.is(comma, ","));
   }
 
   private static boolean isAscii(String text) {

@@ -1,12 +1,12 @@
 package reprise.postgres.proxy;
 
-import reprise.model.Done;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import reprise.model.Done;
 import reprise.model.Json;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.SessionState;

@@ -25,26 +25,37 @@ final class TimeLimit {
 
   private long resumedNanos;
   private long spentMicros;
+  private long syncs;
   private boolean fired;
 
   /** {@code underWay} tells whether the server is working on the statement. */
   TimeLimit(Tap tap, BooleanSupplier underWay) {
     this.tap = tap;
     this.underWay = underWay;
-    resume();
+    restart();
   }
 
   /**
    * Call it ahead of its Bind and its Execute. The time between a client's messages is left out.
    */
   void sending() {
-    if (tap.pipe.isAnswered()) {
+    if (syncs != tap.pipe.readiesAsked()) {
+      restart();
+    } else if (tap.pipe.isAnswered()) {
       resume();
     }
   }
 
-  /** Call it behind a probe, whose answer the server would keep until the statement has ended. */
-  void probed() {
+  /** The server's timer ends with a Sync, and with the last row that an Execute has asked for. */
+  void restart() {
+    stop();
+    syncs = tap.pipe.readiesAsked();
+    spentMicros = 0;
+    resume();
+  }
+
+  /** Call it behind a probe or the Execute, whose answer the server would keep for later. */
+  void listen() {
     if (tap.mayTimeOut()) {
       tap.pipe.flush();
     }

@@ -5,9 +5,11 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
+import reprise.postgres.text.Repeatable;
 import reprise.postgres.text.Tokens;
 import reprise.sqltext.Lexer;
 
@@ -24,7 +26,8 @@ final class Veto {
       Pattern.compile("(?i)(\\bdo(\\s+(also|instead))?|;)[\\s(]*+(select|values|with|table)\\b");
   private static final Pattern LEADS_TO_A_TABLE =
       Pattern.compile("(?i)\\b(create\\s+(\\w+\\s+){0,4}(view|rule)|rename)\\b");
-  private static final Pattern REVOKES = Pattern.compile("(?i)\\brevoke\\s[^;']*+");
+  private static final Pattern REVOKES =
+      Pattern.compile("(?i)\\brevoke\\s[^;']{0,200}?\\bon\\s[^;']*+");
   private static final Pattern WORD = Pattern.compile("[\\w$\\P{ASCII}]+");
   private static final Set<String> PROBED = probed();
 
@@ -59,7 +62,7 @@ final class Veto {
       if (!sql.isAny(0, Set.of("create", "alter", "do", "revoke"))) {
         continue;
       }
-      String text = sql.canonical();
+      String text = withoutComments(sql);
       if ((MAKES_A_RULE.matcher(text).find()
               && QUERIES.matcher(text).find()
               && !OF_A_VIEW.matcher(text).find())
@@ -71,6 +74,13 @@ final class Veto {
       }
     }
     return null;
+  }
+
+  private static String withoutComments(Tokens sql) {
+    return IntStream.range(0, sql.size())
+        .mapToObj(i -> Repeatable.isBody(sql, i) ? Tokens.of(sql.string(i)) : sql.slice(i, i + 1))
+        .map(Tokens::canonical)
+        .collect(Collectors.joining(" "));
   }
 
   private static boolean isProbed(Tokens revoke) {

@@ -4,6 +4,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import reprise.postgres.text.GivenCommands;
+import reprise.postgres.text.Tokens;
+import reprise.sqltext.Token;
 
 /**
  * What gateways must know of the catalog so that their probes do no harm.
@@ -30,10 +33,10 @@ public record Hazards(
   public static final Pattern READING_SETTINGS =
       Pattern.compile(
           "(?i)\\b(client_encoding|standard_conforming_strings|backslash_quote"
-              + "|set\\s+((local|session)\\s+)?names)\\b");
+              + "|set\\s+((local|session)\\s+)?names(?=\\s*(e?'|\\$|default\\b|;|$)))\\b");
 
   /** In code, these may read a sequence with no draw, or make its session forget one. */
-  public static final Pattern UNSETTLES =
+  private static final Pattern UNSETTLES =
       Pattern.compile("(?i)\\b(alter|discard|setval|restart|last_value|is_called|log_cnt)\\b");
 
   /**
@@ -61,7 +64,7 @@ public record Hazards(
 
   /**
    * @param countable false if not every user may run the probes that count draws
-   * @param unsettling the names that may lead to code which {@link #UNSETTLES} a sequence
+   * @param unsettling the names that may lead to code which {@link #unsettles} a sequence
    * @param drawOnInsert the tables that reach sequences only through the defaults of these columns
    * @param serials by their table's name
    * @param positions by their sequence's OID
@@ -81,6 +84,15 @@ public record Hazards(
 
   /** {@code last} is {@code Long.MIN_VALUE} if the sequence has given no value. */
   public record Position(long last, long increment) {}
+
+  /** Whether code may make {@code currval} fail behind it. Strings count if it runs dynamic SQL. */
+  public static boolean unsettles(Tokens code) {
+    boolean dynamic = code.has("execute");
+    return GivenCommands.areRunBy(code)
+        || code.list().stream()
+            .filter(token -> dynamic || token.kind() != Token.Kind.STRING)
+            .anyMatch(token -> UNSETTLES.matcher(token.text()).find());
+  }
 
   private static String checksum(String versions) {
     return """

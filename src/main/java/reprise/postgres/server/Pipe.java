@@ -67,6 +67,7 @@ public final class Pipe {
   private final Listener unasked;
   private final ArrayDeque<Awaited> awaited = new ArrayDeque<>();
   private int readiesDue;
+  private long readiesAsked;
   private boolean unsynced;
   private boolean skipping;
   private boolean copyingIn;
@@ -173,6 +174,11 @@ public final class Pipe {
     return readiesDue > 0;
   }
 
+  /** How many Syncs and Queries have been sent. */
+  public long readiesAsked() {
+    return readiesAsked;
+  }
+
   public boolean isSkipping() {
     return skipping;
   }
@@ -201,6 +207,7 @@ public final class Pipe {
       skipping = false;
       unsynced = !request.endsInReady();
       readiesDue += unsynced ? 0 : 1;
+      readiesAsked += unsynced ? 0 : 1;
       awaited.addLast(request);
     }
   }

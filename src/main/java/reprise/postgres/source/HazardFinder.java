@@ -17,7 +17,6 @@ import reprise.postgres.proxy.ProbeQuery;
 import reprise.postgres.raw.Hazards;
 import reprise.postgres.raw.Hints;
 import reprise.postgres.server.Database;
-import reprise.postgres.text.GivenCommands;
 import reprise.postgres.text.Tokens;
 
 /** Works out a database's {@link Hazards}. It goes by names alone, and errs towards more. */
@@ -117,11 +116,11 @@ final class HazardFinder {
     }
     return new Hazards(
         stateful(catalog, users),
-        leadingTo(users, routines(catalog, Hazards.READING_SETTINGS.asPredicate())),
+        leadingTo(users, routines(catalog, HazardFinder::namesReadingSetting)),
         columns,
         new Hazards.Sequences(
             revoked(database, ProbeQuery.functions(true)).isEmpty(),
-            leadingTo(users, routines(catalog, HazardFinder::unsettlesSequences)),
+            leadingTo(users, routines(catalog, body -> Hazards.unsettles(Tokens.of(body)))),
             drawingColumns(catalog, hints, drawOnInsert),
             serials(database),
             positions(database)),
@@ -165,8 +164,8 @@ final class HazardFinder {
     return found;
   }
 
-  private static boolean unsettlesSequences(String body) {
-    return Hazards.UNSETTLES.matcher(body).find() || GivenCommands.areRunBy(Tokens.of(body));
+  private static boolean namesReadingSetting(String body) {
+    return Hazards.READING_SETTINGS.matcher(Tokens.of(body).canonical()).find();
   }
 
   /** The server processes that hold advisory locks. This holds up every session for a moment. */
