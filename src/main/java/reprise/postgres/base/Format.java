@@ -18,6 +18,11 @@ public record Format(int version) {
     return version < 4;
   }
 
+  /** Whether it has the server's notices about schema changes. */
+  public boolean hasNotices() {
+    return version > 4;
+  }
+
   /** Whether its stop kept an {@link End}. */
   public boolean hasEnd() {
     return version > 1;

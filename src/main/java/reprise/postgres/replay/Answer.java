@@ -27,6 +27,9 @@ final class Answer implements Pipe.Listener {
   String tag = "";
   boolean resetsUser;
 
+  /** Whether it is a last try that was undone, with no row changes to compare its writes with. */
+  boolean undone;
+
   /** Whether no other step was under way on its connection. */
   boolean alone = true;
 

@@ -109,6 +109,19 @@ final class AsRestored {
     }
   }
 
+  /** For a run that restored for itself. Roles are the whole server's, and may be under test. */
+  void requireSameSchema() {
+    changed.values().stream()
+        .filter(it -> !it.kind().startsWith("role"))
+        .findFirst()
+        .ifPresent(
+            it -> {
+              throw Failure.refused(
+                  "someone else changed the %s %s in %s after the restore: replay again"
+                      .formatted(it.kind(), it.id(), database.url()));
+            });
+  }
+
   /** The names of the code that has changed, and those of all that may use it. */
   Set<String> changedCode() {
     return definitions.withUsers(changed.values().stream().map(Definition::name).toList());

@@ -1,9 +1,12 @@
 package reprise.postgres.replay;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import reprise.model.Outcome;
+import reprise.model.OutcomeBuilder;
 import reprise.postgres.objects.Difference;
 import reprise.postgres.server.Raised;
 
@@ -18,6 +21,10 @@ final class Errors {
       Pattern.compile("(0A|3D|3F|58|XX).*|42(501|60[12]|710|809|P0[17])");
 
   private static final Set<String> OF_NAMES = Set.of("42703", "42883");
+
+  /** No disk space, memory, files or connections, a failed read or write, and damaged pages. */
+  private static final Pattern OF_MACHINE = Pattern.compile("53[0-3]00|58030|XX00[12]");
+
   private static final String NOT_ALLOWED = "42501";
   private static final String SYNTAX = "42601";
 
@@ -43,6 +50,28 @@ final class Errors {
     }
     boolean inRoutinesText = fields.containsKey('p');
     return OF_LOOKUP.matcher(state).matches() && !inRoutinesText ? Difference.LOOKUP_ERROR : other;
+  }
+
+  /** Whether the server's machine failed the statement, whatever that was. */
+  static boolean isFault(Outcome outcome) {
+    return outcome.failed()
+        && OF_MACHINE.matcher(outcome.sqlState()).matches()
+        && !Raised.isByCode(outcome);
+  }
+
+  static boolean isDenial(Outcome outcome) {
+    return outcome.sqlState().equals(NOT_ALLOWED);
+  }
+
+  /** The server's message does not say who lacks a right. An empty name is the URL's user. */
+  static Outcome withUser(Outcome denial, String user) {
+    if (user.isEmpty()) {
+      return denial;
+    }
+    String message =
+        "%s (the session's user is %s)".formatted(new String(denial.sample(), UTF_8), user);
+    return OutcomeBuilder.failed(denial.sqlState(), message, denial.micros())
+        .withDigest(denial.digest());
   }
 
   static boolean isFromPolicy(Map<Character, String> fields) {

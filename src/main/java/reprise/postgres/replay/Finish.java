@@ -126,7 +126,7 @@ record Finish(
         foreignWrites,
         doubtful,
         String.join(" ", notes),
-        doubt(rows),
+        doubt(database, rows),
         untested);
   }
 
@@ -150,14 +150,25 @@ record Finish(
   }
 
   boolean vouchesForMismatches(Database database) {
-    return foreignWrites(database) == 0 && doubt(rowFindings(database, List.of())).isEmpty();
+    return foreignWrites(database) == 0
+        && doubt(database, rowFindings(database, List.of())).isEmpty();
   }
 
   private static long foreignWrites(Database database) {
     return database.number("SELECT count(DISTINCT xmin::text) FROM reprise.foreign_writes");
   }
 
-  private String doubt(RowFindings rows) {
+  /** A run that an earlier release began has no such table. */
+  private static boolean hasCrashed(Database database) {
+    return !database.text("SELECT to_regclass('reprise.no_crash')").isEmpty()
+        && database.number("SELECT count(*) FROM reprise.no_crash") == 0;
+  }
+
+  private String doubt(Database database, RowFindings rows) {
+    if (hasCrashed(database)) {
+      return "the test server crashed during the replay, which empties unlogged tables and may"
+          + " lose commits: see its log, and replay again";
+    }
     return firstMismatch()
         .flatMap(RowErrors::doubt)
         .orElseGet(() -> rows.doubt.isEmpty() ? doubtAboutRestore() : rows.doubt);

@@ -71,6 +71,25 @@ final class Judge {
 
   /** Gives an outcome that differs from production's if anything in the answer does. */
   CompletableFuture<Outcome> compare(Outcome outcome, Notices notices) {
+    Optional<String> remark =
+        attempt.ticket.unchanged()
+                || outcome.failed()
+                || outcome.isUndecided()
+                || directions.action == Directions.Action.TRY
+                || directions.excuses.contains(Difference.MESSAGE_WORDS)
+            ? Optional.empty()
+            : notices.contrastOthers(directions, attempt.ticket.overrides().hasNotices());
+    return remark.isEmpty()
+        ? compareAnswer(outcome, notices)
+        : compareAnswer(outcome, notices)
+            .thenCompose(
+                compared ->
+                    attempt
+                        .remark("request " + position + ": " + remark.get())
+                        .thenApply(_ -> compared));
+  }
+
+  private CompletableFuture<Outcome> compareAnswer(Outcome outcome, Notices notices) {
     Outcome expected = work.expected();
     if (outcome.isUndecided()) {
       return completedFuture(outcome);
@@ -149,7 +168,27 @@ final class Judge {
             || directions.action == Directions.Action.TRY
             || !outcome.sameResultAs(work.expected())
         ? outcome
-        : attempt.ticket.untested().despiteSuccess(text).map(Untested::because).orElse(outcome);
+        : attempt
+            .ticket
+            .untested()
+            .despiteSuccess(text)
+            .or(this::despiteUndoing)
+            .map(Untested::because)
+            .orElse(outcome);
+  }
+
+  /** An earlier try gave production's result, but nothing that the statement wrote has stayed. */
+  private Optional<String> despiteUndoing() {
+    return answer.undone
+        ? attempt
+            .ticket
+            .untested()
+            .reach()
+            .from(text)
+            .map(
+                "it raced and was undone, so no row shows what it does after a change: %s"
+                    ::formatted)
+        : Optional.empty();
   }
 
   /** It was at most planned. Production may not have come that far, so a refusal needs a cause. */
@@ -197,7 +236,9 @@ final class Judge {
     boolean recorded =
         expected.digest() != Raised.NONE
             || (!directions.isFromEarlierFormat() && Raised.isByCode(outcome));
-    if (!recorded || !compareRaised(expected.digest(), outcome.digest())) {
+    if (!recorded
+        || Raised.lacksOnlyTable(expected, answer.errorFields())
+        || !compareRaised(expected.digest(), outcome.digest())) {
       return compareNotices(outcome.withDigest(expected.digest()), notices);
     }
     if (Raised.isByCode(expected) || Raised.isByCode(outcome)) {

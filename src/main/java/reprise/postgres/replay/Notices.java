@@ -30,20 +30,38 @@ final class Notices {
 
   /** Says how the warnings of a captured statement differ from production's. */
   Optional<String> contrastWarnings(Directions directions) {
-    boolean ran =
-        switch (directions.action) {
-          case RUN, TRY, LAST_TRY -> true;
-          default -> false;
-        };
     // Only some executions of a named statement come with its Parse.
     boolean named = directions.is(Directions.Flag.PREPARED);
-    List<String> before = named ? Warnings.ofRunning(directions.warnings) : directions.warnings;
-    List<String> now = named ? Warnings.ofRunning(warnings) : warnings;
-    return !ran || directions.isFromEarlierFormat() || before.equals(now)
+    List<String> before =
+        named ? Warnings.ofRunning(directions.warnings) : Warnings.only(false, directions.warnings);
+    List<String> now = named ? Warnings.ofRunning(warnings) : Warnings.only(false, warnings);
+    return !runs(directions) || directions.isFromEarlierFormat() || before.equals(now)
         ? Optional.empty()
         : Optional.of(
             "the server's warnings have the SQLSTATEs %s, and had %s in production"
                 .formatted(now, before));
+  }
+
+  /**
+   * Says how the server's other messages differ: a statement's notices, and a commit's warnings.
+   * They prove no regression, since versions differ in them and a capture may lack a commit's.
+   */
+  Optional<String> contrastOthers(Directions directions, boolean hasNotices) {
+    boolean commits = directions.action == Directions.Action.COMMIT;
+    List<String> before = Warnings.only(!commits, directions.warnings);
+    List<String> now = Warnings.only(!commits, warnings);
+    return before.equals(now) || !(commits || (hasNotices && runs(directions)))
+        ? Optional.empty()
+        : Optional.of(
+            "the server's messages at a %s have the SQLSTATEs %s, and the capture has %s"
+                .formatted(commits ? "commit" : "schema change", now, before));
+  }
+
+  private static boolean runs(Directions directions) {
+    return switch (directions.action) {
+      case RUN, TRY, LAST_TRY -> true;
+      default -> false;
+    };
   }
 
   /** Says how they differ from production's, of which a capture keeps only the digest. */

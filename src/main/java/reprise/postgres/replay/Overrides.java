@@ -16,11 +16,16 @@ import reprise.postgres.objects.Catalog;
  *
  * @param untested those that keep a run from being consistent
  * @param mayLock those that may take locks which production did not
+ * @param hasNotices whether the capture has the server's notices about schema changes
  */
-record Overrides(List<String> untested, List<String> mayLock) {
-  static final Overrides NONE = new Overrides(List.of(), List.of());
+record Overrides(List<String> untested, List<String> mayLock, Boolean hasNotices) {
+  static final Overrides NONE = new Overrides(List.of(), List.of(), false);
 
   private static final int MAX_NAMED = 10;
+
+  Overrides {
+    hasNotices = Objects.requireNonNullElse(hasNotices, false);
+  }
 
   static Overrides of(Defaults defaults, Users users, Needs needs, AsRestored restored) {
     List<String> mayLock = mayLock(defaults.production, defaults.test, restored.changed());
@@ -40,7 +45,7 @@ record Overrides(List<String> untested, List<String> mayLock) {
         Authentication.changes(restored.database, defaults.beginning.shell(), users.names));
     boolean upgraded =
         !Objects.equals(defaults.production.majorVersion(), defaults.test.majorVersion());
-    untested.addAll(loginTriggers(restored, upgraded && !users.names.isEmpty()));
+    untested.addAll(loginTriggers(restored, users, upgraded && !users.names.isEmpty()));
     untested.addAll(Notifiers.changedRules(restored));
     untested.addAll(shadowedStandIns(defaults, needs, restored));
     var mayConflict = new ArrayList<>(mayLock);
@@ -54,21 +59,29 @@ record Overrides(List<String> untested, List<String> mayLock) {
               + " failures that these changes add: "
               + String.join(", ", mayConflict));
     }
-    return new Overrides(untested, mayLock);
+    return new Overrides(untested, mayLock, defaults.beginning.format().hasNotices());
   }
 
   /** {@code any} is true if even an unchanged one may treat other users otherwise. */
-  private static List<String> loginTriggers(AsRestored restored, boolean any) {
+  private static List<String> loginTriggers(AsRestored restored, Users users, boolean any) {
     Set<String> changedCode = restored.changedCode();
+    Reach reach = Reach.of(restored, it -> !it.kind().equals("index"), users.differences());
     Predicate<Definitions.Definition> changed =
         it -> restored.isChanged(it.kind(), it.id()) || it.mayUse(changedCode);
     return Stream.of(restored.original, restored.definitions)
         .flatMap(it -> it.only("login trigger").all().stream())
-        .filter(it -> any || changed.test(it))
+        .filter(it -> any || changed.test(it) || reach.from(it.text()).isPresent())
         .map(
             it ->
                 "the login trigger %s %s, and a replay logs in as the test URL's user only"
-                    .formatted(it.id(), changed.test(it) ? "has changed" : "is on another version"))
+                    .formatted(
+                        it.id(),
+                        changed.test(it)
+                            ? "has changed"
+                            : reach
+                                .from(it.text())
+                                .map("may meet a change (%s)"::formatted)
+                                .orElse("is on another version")))
         .distinct()
         .toList();
   }

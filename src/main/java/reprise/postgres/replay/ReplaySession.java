@@ -307,6 +307,9 @@ final class ReplaySession implements ReplayBackend.Session {
       case SKIP -> outcome = Untested.because("this statement is not replayed");
       default -> {}
     }
+    if (Errors.isDenial(outcome) && !Errors.isDenial(expected) && state != null) {
+      outcome = Errors.withUser(outcome, state.user());
+    }
     if (answer.tag.equals("DEALLOCATE ALL") || answer.tag.equals("DISCARD ALL")) {
       link.forgetPrepared();
     }

@@ -251,7 +251,11 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
     return (mending == null
             ? CompletableFuture.completedFuture(outcome.rowCount() == work.expected().rowCount())
             : mending.hasProductionsRows())
-        .thenCompose(sameRows -> endTry(fits && sameRows, mending))
+        .thenCompose(
+            sameRows -> {
+              answer.undone = mending == null && !(fits && sameRows);
+              return endTry(fits && sameRows, mending);
+            })
         .thenApply(_ -> outcome);
   }
 

@@ -144,7 +144,8 @@ final class StandIns {
             SELECT format('DROP TRIGGER IF EXISTS reprise_guard ON %1$s; CREATE TRIGGER reprise_guard'
               ' BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %1$s'
               ' WHEN (current_setting(''reprise.run'', true) IS DISTINCT FROM %2$L)'
-              ' EXECUTE FUNCTION reprise.note_foreign_write()', c.oid::regclass, run)
+              ' EXECUTE FUNCTION reprise.note_foreign_write();'
+              ' ALTER TABLE ONLY %1$s ENABLE ALWAYS TRIGGER reprise_guard', c.oid::regclass, run)
             FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace, (SELECT ?::text) AS r (run)
             WHERE relkind IN ('r', 'p') AND NOT EXISTS
               (SELECT FROM pg_trigger g WHERE tgrelid = c.oid AND tgname = 'reprise_guard'

@@ -219,6 +219,9 @@ public final class TestServer implements TestDatabase {
     var layout = new Layout(beginning.format().hasEnd() ? captured : catalog, catalog);
     Slice slice = asked.slice();
     if (start == null || slice == null) {
+      if (asked.restore()) {
+        asRestored.requireSameSchema();
+      }
       requireBase(database, capture, layout);
     } else {
       slicer.begin(database, capture, layout, start, slice);

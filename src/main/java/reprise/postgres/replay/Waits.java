@@ -11,13 +11,14 @@ import reprise.model.Failure;
 import reprise.model.Outcome;
 import reprise.model.OutcomeBuilder;
 import reprise.model.Request;
+import reprise.model.Sensitive;
 import reprise.plan.format.Step;
 import reprise.postgres.objects.Difference;
 import reprise.postgres.server.Raised;
 import reprise.postgres.text.Verb;
 
 /**
- * Keeps a lock wait, a cancel or a delay from passing for one step's result.
+ * Keeps a lock wait, a cancel, a delay or a server's fault from passing for one step's result.
  *
  * <p>Production's order leaves every lock free when it is needed. If one is not, its holder may be
  * waiting in the graph for this very step, where a live client would only have been held up. The
@@ -38,6 +39,15 @@ record Waits(
   private static final Set<String> OF_LOCKS = Set.of(LOCK_TIMED_OUT, "40P01");
 
   CompletableFuture<Outcome> judge(Outcome outcome) {
+    if (Errors.isFault(outcome)
+        && !outcome.sqlState().equals(batch.owner.work().expected().sqlState())) {
+      throw Failure.failed(
+          "%s met a fault of the test server, such as a full disk or too little memory (%s: %s)"
+              .formatted(
+                  batch.owner,
+                  outcome.sqlState(),
+                  Sensitive.of(answer.errorFields().getOrDefault('M', ""))));
+    }
     CompletableFuture<Boolean> cancelled = batch.cancelled;
     return cancelled == null
         ? judgeLock(unlessCancelled(outcome))

@@ -1,6 +1,7 @@
 package reprise.postgres.server;
 
 import java.util.ArrayList;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import reprise.model.Hashes;
@@ -71,7 +72,18 @@ public final class Raised {
     if (raised != NONE || name.isEmpty()) {
       return raised;
     }
-    return ofViolation(error.sqlState(), name);
+    // Columns of many tables have one name.
+    String table = error.fields().containsKey('n') ? null : error.fields().get('t');
+    return ofViolation(error.sqlState(), table == null ? name : table + "." + name);
+  }
+
+  /** Whether it is that error as captures before format 5 have it: by its column alone. */
+  public static boolean lacksOnlyTable(Outcome captured, Map<Character, String> error) {
+    String column = error.get('c');
+    return column != null
+        && !error.containsKey('n')
+        && !RAISERS.contains(error.getOrDefault('R', ""))
+        && captured.digest() == ofViolation(captured.sqlState(), column);
   }
 
   /** The digest of one of the server's errors that names this constraint or column. */

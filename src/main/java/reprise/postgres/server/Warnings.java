@@ -8,11 +8,18 @@ import java.util.stream.Stream;
 import reprise.pgwire.Backend;
 
 /**
- * The server's own warnings, as a sorted list of distinct SQLSTATEs. Their wording varies with the
- * version and the locale, and their number with how often a statement is analysed.
+ * The server's own warnings, and its notices about schema changes, as a sorted list of distinct
+ * SQLSTATEs. Their wording varies with the version and the locale, and their number with how often
+ * a statement is analysed.
  */
 public final class Warnings {
   private static final String OF_TEXT = " about its text";
+  private static final String AS_NOTICE = " as a notice";
+
+  /** Where the server tells what a schema change has skipped, merged or dropped besides. */
+  private static final Pattern OF_SCHEMA =
+      Pattern.compile(
+          ".*cmds\\.c|(dependency|index|heap|createas|extension|parse_utilcmd|pg_enum)\\.c");
 
   /** Transaction blocks, which a replay makes by itself, and the server's resources and setup. */
   private static final Pattern OF_SURROUNDINGS = Pattern.compile("(08|25|5.|F0|XX).*");
@@ -33,13 +40,17 @@ public final class Warnings {
 
   private Warnings() {}
 
-  /** Adds a notice, if it is a warning that a replay must get too. */
+  /** Adds a message, if it is one that a replay must get too. */
   public static List<String> with(List<String> warnings, Backend.Report notice) {
     Map<Character, String> fields = notice.fields();
     String state = notice.sqlState();
     boolean ofText = state.startsWith("22") || fields.containsKey('P') || fields.containsKey('p');
     // A session reads a routine's text only once, which may have been before the capture.
     boolean inRoutine = fields.containsKey('W') || fields.containsKey('p');
+    if ("NOTICE".equals(fields.get('V'))
+        && OF_SCHEMA.matcher(fields.getOrDefault('F', "")).matches()) {
+      return both(warnings, List.of(state + AS_NOTICE));
+    }
     if (!"WARNING".equals(fields.get('V'))
         || Raised.of(notice) != Raised.NONE
         || (ofText && inRoutine)
@@ -57,10 +68,17 @@ public final class Warnings {
         : Stream.concat(first.stream(), second.stream()).distinct().sorted().toList();
   }
 
-  /** Leaves out those that only a Parse gives. */
+  /** Only the notices, or only the rest. */
+  public static List<String> only(boolean notices, List<String> all) {
+    return all.isEmpty()
+        ? all
+        : all.stream().filter(it -> it.endsWith(AS_NOTICE) == notices).toList();
+  }
+
+  /** Leaves out notices, and the warnings that only a Parse gives. */
   public static List<String> ofRunning(List<String> warnings) {
     return warnings.isEmpty()
         ? warnings
-        : warnings.stream().filter(it -> !it.endsWith(OF_TEXT)).toList();
+        : only(false, warnings).stream().filter(it -> !it.endsWith(OF_TEXT)).toList();
   }
 }

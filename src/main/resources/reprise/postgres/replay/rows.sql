@@ -57,6 +57,7 @@ BEGIN
         OR oid IN (SELECT relid FROM pg_partition_ancestors(relation) UNION SELECT indexrelid FROM pg_index WHERE indrelid = relation)
       UNION ALL SELECT tableoid, oid FROM pg_statistic_ext WHERE stxrelid = relation
       UNION ALL SELECT tableoid, oid FROM pg_trigger WHERE tgrelid = relation AND tgenabled IN ('A', 'R')
+        AND tgname <> 'reprise_guard'
       UNION ALL SELECT tableoid, oid FROM pg_constraint WHERE conrelid = relation OR contypid <> 0
         AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = relation AND atttypid >= 16384)
       UNION ALL SELECT f.tableoid, f.oid FROM pg_attrdef f JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum

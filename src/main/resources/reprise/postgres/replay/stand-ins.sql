@@ -6,6 +6,9 @@ CREATE SEQUENCE IF NOT EXISTS reprise.spare;
 -- Holds the OID of a sequence that gave more values than in production. No rollback undoes that.
 CREATE SEQUENCE IF NOT EXISTS reprise.extra_draw;
 CREATE TABLE IF NOT EXISTS reprise.foreign_writes (at timestamptz);
+-- Recovery from a crash empties it.
+CREATE UNLOGGED TABLE IF NOT EXISTS reprise.no_crash ();
+INSERT INTO reprise.no_crash DEFAULT VALUES;
 CREATE TABLE IF NOT EXISTS reprise.identities (sequence regclass PRIMARY KEY);
 GRANT USAGE ON SCHEMA reprise TO PUBLIC;
 -- For a client's lastval, after it has drawn a spare value.
