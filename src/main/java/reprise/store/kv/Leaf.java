@@ -47,12 +47,6 @@ final class Leaf {
   /** The size of each row's newest version, together. */
   private int newestBytes;
 
-  /** Of the newest versions, as long as nothing has touched the array since they were read. */
-  private @Nullable Digest digest;
-
-  /** No version is later. */
-  private long lastWritten;
-
   /** A value where it lies, so that a bulk load copies it once. A deletion's length is negative. */
   record Value(byte[] bytes, int at, int length) {
     private static final Value DELETION = new Value(new byte[0], 0, NONE);
@@ -164,16 +158,8 @@ final class Leaf {
     return Hashes.of(data, version + KEY_LENGTH, size(version) - KEY_LENGTH);
   }
 
-  /** Whether {@link #digest} would not have to read the rows. */
-  boolean knowsDigest(int fromSlot, long snapshot) {
-    return digest != null && fromSlot == 0 && snapshot >= lastWritten;
-  }
-
   /** Of the rows from a slot on. */
   Digest digest(int fromSlot, long snapshot) {
-    if (digest != null && knowsDigest(fromSlot, snapshot)) {
-      return digest;
-    }
     long count = 0;
     long sum = 0;
     for (int slot = fromSlot; slot < rows; slot++) {
@@ -183,11 +169,7 @@ final class Leaf {
         sum += hash(version);
       }
     }
-    var found = new Digest(count, sum);
-    if (fromSlot == 0 && snapshot >= lastWritten) {
-      digest = found;
-    }
-    return found;
+    return new Digest(count, sum);
   }
 
   /** The size of the version that a put at what {@link #find} returned would replace. */
@@ -204,8 +186,6 @@ final class Leaf {
 
   /** Adds a row's newest version at what {@link #find} returned. There must be room. */
   void put(int found, byte[] key, long timestamp, Value value) {
-    digest = null;
-    lastWritten = Math.max(lastWritten, timestamp);
     newestBytes += sizeOf(key, value.length) - replacedBytes(found);
     int slot = found < 0 ? ~found : found;
     if (found < 0) {
@@ -229,8 +209,6 @@ final class Leaf {
 
   /** Takes over the rows of the leaf that follows it. */
   void absorb(Leaf upper) {
-    digest = null;
-    lastWritten = Math.max(lastWritten, upper.lastWritten);
     data = Arrays.copyOf(data, used + upper.used);
     System.arraycopy(upper.data, 0, data, used, upper.used);
     for (int slot = 0; slot < upper.rows; slot++) {
@@ -268,8 +246,6 @@ final class Leaf {
 
   /** Copies this leaf's live versions, which lie in {@code source}'s array, to its own. */
   private boolean pack(Leaf source, Retention retention, int extra, byte[] scratch) {
-    digest = null;
-    lastWritten = source.lastWritten;
     boolean large = source.used > scratch.length;
     byte[] packed = large ? new byte[withSlack(keptBytes(source, retention) + extra)] : scratch;
     int size = 0;

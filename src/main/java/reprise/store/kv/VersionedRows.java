@@ -443,7 +443,7 @@ public final class VersionedRows {
         stoppedAt = leaf.key(slot);
         return false;
       }
-      budget -= leaf.knowsDigest(slot, snapshot) ? 1 : leaf.rows() - slot;
+      budget -= leaf.rows() - slot;
       Digest found = leaf.digest(slot, snapshot);
       rows += found.rows();
       sum += found.sum();
