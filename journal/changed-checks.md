@@ -248,3 +248,8 @@ statement must still have its edges, so the judge is as strict.
 
 `SimulatedReplay` now waits ten simulated seconds before it asserts that no samples are left, so that a replaced coordinator can wake and clear up. That lets a folder linger for a while, and
 still fails if one stays.
+
+## A checkpoint's threshold in `StoreMemoryTest`
+
+`nodesStartFromACheckpointThatHoldsMoreThanTheirHeaps` needs a checkpoint to begin just after it has opened a snapshot. It got one by writing 133 MiB with heaps of 128 MiB, and so relied on a log that
+passes its promised size. Now that a checkpoint is due at 25/32 of the heap, its first heaps are 164 MiB, which puts the threshold at 128 MiB again. Its writes, its small heaps and its assertions are the same.

@@ -17,6 +17,8 @@
 **Failed fixes.** Counting a large commit's replaced rows in full ended a snapshot beside inserts and one large commit, which `StoreMemoryTest` forbids.
 Forgetting every empty table is unsafe: partitions would forget it at different times, and then disagree on its trees in a checkpoint. Only after a drop is the next write a clearing.
 
+The first fix made a checkpoint due at the smaller of 800 MiB and the heap. With the quarter that commits may add, a heap under 1 GiB then needed more disk than was promised. It is now due at 25/32 of the smaller of 1 GiB and the heap.
+
 **What is left.** If the heap is lowered within seconds of a drop, or in a term's first 30 s, the log may still need the old heap for one start.
 
 **Cost.** A checkpoint is due at 800 MiB in place of 1 GiB, and after large deletions. A store holds half as many rows of over 400 kB.

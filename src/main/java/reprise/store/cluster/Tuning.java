@@ -30,8 +30,9 @@ record Tuning(
     boolean electsEagerly) {
   static Tuning of(long heapBytes, boolean replays) {
     ToLongFunction<HeapShare> ofReplay = share -> replays ? share.of(heapBytes) : 0;
-    long spareLog = Math.min(800 << 20, heapBytes);
     int segment = (int) (Math.min(1 << 30, heapBytes) / 32);
+    // Commits may add a quarter before the checkpoint ends, which stays within 32 segments.
+    long spareLog = 25L * segment;
     long log = Math.min(384 << 20, HeapShare.LOG.of(heapBytes));
     return new Tuning(
         new Log.Sizes(segment, (int) Math.min(segment, log / 4), log),

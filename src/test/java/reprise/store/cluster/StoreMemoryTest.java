@@ -127,7 +127,8 @@ class StoreMemoryTest {
 
   @Test
   void nodesStartFromACheckpointThatHoldsMoreThanTheirHeaps() {
-    store.machines.forEach(machine -> machine.setHeap(32 * HEAP_BYTES));
+    // A checkpoint is then due at 128 MiB, which the churn just passes.
+    store.machines.forEach(machine -> machine.setHeap(41 * HEAP_BYTES));
     store.machines.forEach(Machine::restart);
     IntFunction<WriteSet> churn = _ -> put("churn", 0, "x".repeat(200_000));
     commitEach(700, churn);
