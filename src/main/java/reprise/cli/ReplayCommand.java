@@ -138,6 +138,7 @@ final class ReplayCommand extends ClusterCommand {
   }
 
   private CompletableFuture<Reply> begin(Session in, String run, Instant now) {
+    in.replays.yieldToRivalsOf(run);
     Supplier<CompletableFuture<RunInfo>> plan =
         () -> plan(in).thenCompose(built -> narrowed(options.newRun(run, name, now, built), in));
     return (options.slices != null
@@ -194,6 +195,7 @@ final class ReplayCommand extends ClusterCommand {
   }
 
   private CompletableFuture<Reply> goOn(Session in, RunInfo info) {
+    in.replays.yieldToRivalsOf(info.run());
     windDownOnInterrupt(in, info.slices() > 0);
     return (info.slices() > 0
             ? in.fleet.resume(in.capture, info)
@@ -212,9 +214,11 @@ final class ReplayCommand extends ClusterCommand {
     }
     var traces = new ArrayList<Trace>();
     long last = Math.min(options.until, whole.plan().requests());
-    return new PlanRepair(in.context.env(), in.context.cluster(), in.vault)
-        .plans()
-        .trace(whole.plan(), in.capture, new long[] {options.from}, traces::add)
+    Plans plans = new PlanRepair(in.context.env(), in.context.cluster(), in.vault).plans();
+    // A draft has only its pages, and a trace needs the graph.
+    return planStored
+        .thenCompose(
+            _ -> plans.trace(whole.plan(), in.capture, new long[] {options.from}, traces::add))
         .thenCompose(_ -> in.replays.cutBefore(in.capture, traces.getFirst().transaction()))
         .thenApply(cut -> whole.withSlice(new Slice(cut, last)));
   }

@@ -108,6 +108,38 @@ public final class Reservation {
         });
   }
 
+  /** Refused if a command of another run has the test database, having taken this one for dead. */
+  static CompletableFuture<Done> requireNoRival(Vault vault, String run) {
+    return vault
+        .folders(ROOT)
+        .thenCompose(all -> Futures.all(all.stream().map(it -> giveWay(vault, it, run)).toList()))
+        .thenApply(_ -> Done.DONE);
+  }
+
+  private static CompletableFuture<Done> giveWay(Vault vault, String other, String run) {
+    return wantsOf(vault, other)
+        .thenCompose(
+            its ->
+                its.isEmpty() || !its.get().shares() || run.equals(its.get().run)
+                    ? Futures.done()
+                    : vault
+                        .keys(other, "")
+                        .thenApply(
+                            keys -> {
+                              if (keys.contains(GRANTED) && !keys.contains(FREED + TEST_DATABASE)) {
+                                throw Failure.refused(
+                                    "this command stood still, and %s took the test database"
+                                        .formatted(its.get().holder));
+                              }
+                              return Done.DONE;
+                            }));
+  }
+
+  private static CompletableFuture<Optional<Wants>> wantsOf(Vault vault, String folder) {
+    return Refusals.orElse(vault.get(folder, WANTS), Optional.empty())
+        .thenApply(blob -> blob.map(CODEC::decode));
+  }
+
   /** Lets go of one thing early. If that fails, the thing is only held for longer. */
   public CompletableFuture<Done> free(String thing) {
     return vault.put(folder, FREED + thing, new byte[0]).exceptionally(_ -> Done.DONE);
@@ -135,13 +167,13 @@ public final class Reservation {
 
   /** One whose wants are not confirmed yet has still to look for rivals. */
   private CompletableFuture<Done> meet(String other) {
-    return Refusals.orElse(vault.get(other, WANTS), Optional.empty())
+    return wantsOf(vault, other)
         .thenCompose(
-            blob -> {
-              if (blob.isEmpty()) {
+            its -> {
+              if (its.isEmpty()) {
                 return Futures.done();
               }
-              var rival = new Rival(other, CODEC.decode(blob.get()));
+              var rival = new Rival(other, its.get());
               CompletableFuture<Done> gone = Futures.repeat(rival::isInTheWay);
               return wants.run != null && wants.run.equals(rival.its.run) ? Futures.done() : gone;
             });

@@ -272,6 +272,16 @@ public final class Runs {
             });
   }
 
+  /** Refused if another command has taken the test database from the run's. */
+  public CompletableFuture<Done> requireNoRival(String run) {
+    return Reservation.requireNoRival(vault, run);
+  }
+
+  /** Whether work of the run that was given up had found differences. */
+  public CompletableFuture<Boolean> hasAbandoned(String run) {
+    return Chain.abandoned(folder(run)).thenApply(chains -> !chains.isEmpty());
+  }
+
   /** The result with the differences that only the run's abandoned work has found. */
   public CompletableFuture<RunResult> withAbandoned(String run, RunResult result) {
     return Chain.abandoned(folder(run))

@@ -302,6 +302,22 @@ class ReplayTest {
   }
 
   @Test
+  void aRunThatIsRefusedAsItStartsOverKeepsItsMismatches() {
+    var replay = new SimulatedReplay(10, 3000, true);
+    replay.start(FLAT_OUT, false, 1000);
+    long found = replay.await().counts().mismatches();
+    replay.sim.await(replay.steering.cancel());
+    replay.database.overwrite();
+    replay.database.unfit = true;
+    replay.resume();
+
+    RunResult result = replay.await();
+    assertThat(result.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(result.reason()).contains("it is not the base");
+    assertThat(result.counts().mismatches()).isPositive().isEqualTo(found);
+  }
+
+  @Test
   void resumingStartsOverAfterARestoreBetweenTheLastRequestAndTheFinalState() {
     var replay = new SimulatedReplay(11, 500, true);
     replay.database.overwriteAtFinish = true;

@@ -50,6 +50,9 @@ final class StrictDatabase implements TestDatabase {
   /** Once set, it gives no more wrong answers. */
   boolean mended;
 
+  /** Whether it turns a new run away. */
+  boolean unfit;
+
   long foreignWrites;
   CompletableFuture<Done> durable = Futures.done();
   CompletableFuture<Done> reachable = Futures.done();
@@ -188,7 +191,7 @@ final class StrictDatabase implements TestDatabase {
 
   @Override
   public CompletableFuture<Done> checkReady(Manifest capture) {
-    return Futures.done();
+    return unfit ? failedFuture(Failure.refused("it is not the base")) : Futures.done();
   }
 
   @Override

@@ -75,6 +75,11 @@ public final class Replays {
     toAccept = names;
   }
 
+  /** Has it leave the test database alone once a command of any other run has reserved it. */
+  public void yieldToRivalsOf(String run) {
+    starter.yieldToRivalsOf(run);
+  }
+
   private CompletableFuture<Done> saveAccepted(RunInfo info) {
     List<StatementName> names = toAccept;
     toAccept = null;
@@ -152,8 +157,8 @@ public final class Replays {
   public CompletableFuture<RunResult> startSlice(Manifest capture, RunInfo info, List<Cut> known) {
     cuts = known;
     interrupted = new CompletableFuture<>();
-    return gateways
-        .clear()
+    return starter
+        .clear(gateways)
         .thenCompose(_ -> create(capture, info, Long.MAX_VALUE))
         .thenCompose(
             job -> toItsEnd(job, starter.begin(job)).thenCompose(result -> rewound(job, result)));
@@ -161,8 +166,8 @@ public final class Replays {
 
   /** Puts a slice's start in place ahead of {@link #startSlice}, on the same terms. */
   public CompletableFuture<Done> restoreSlice(Manifest capture, Cut start, List<Cut> known) {
-    return gateways
-        .clear()
+    return starter
+        .clear(gateways)
         .thenCompose(_ -> database.slicer().startingAt(start, known).restore(capture, progress));
   }
 
@@ -344,6 +349,6 @@ public final class Replays {
 
   private CompletableFuture<?> clearTestSide(Manifest capture) {
     checkReplayable(capture, cluster);
-    return gateways.refuseIfRunning("").thenCompose(_ -> gateways.clear());
+    return gateways.refuseIfRunning("").thenCompose(_ -> starter.clear(gateways));
   }
 }

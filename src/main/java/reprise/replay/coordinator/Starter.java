@@ -1,5 +1,6 @@
 package reprise.replay.coordinator;
 
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -32,6 +33,7 @@ final class Starter {
   private final TestDatabase database;
   private boolean restored;
   private @Nullable Coordinator latest;
+  private @Nullable String reservedFor;
 
   Starter(Runs runs, TestDatabase database) {
     this.runs = runs;
@@ -41,6 +43,23 @@ final class Starter {
   /** The base is in place already for the run that begins next. */
   void skipNextRestore() {
     restored = true;
+  }
+
+  void yieldToRivalsOf(String run) {
+    reservedFor = run;
+  }
+
+  /** Drops what earlier runs left in the gateways, unless the test database is now another's. */
+  CompletableFuture<?> clear(TestGateways gateways) {
+    return requireNoRival().thenCompose(_ -> gateways.clear());
+  }
+
+  private CompletableFuture<Done> requireNoRival() {
+    return reservedFor == null ? Futures.done() : runs.requireNoRival(reservedFor);
+  }
+
+  private CompletableFuture<Done> mayBegin(Job job) {
+    return job.log().checkCurrent().thenCompose(_ -> requireNoRival());
   }
 
   CompletableFuture<RunResult> begin(Job job) {
@@ -54,9 +73,10 @@ final class Starter {
             Job.PATIENCE,
             () ->
                 (restore
-                        ? job.database().restoreIf(job.log()::checkCurrent, capture, job.progress())
+                        ? job.database().restoreIf(() -> mayBegin(job), capture, job.progress())
                         : job.log().checkCurrent())
-                    .thenCompose(_ -> job.database().checkReady(capture)))
+                    .thenCompose(_ -> job.database().checkReady(capture))
+                    .thenCompose(_ -> requireNoRival()))
         .thenCompose(_ -> Coordinator.beginAttempt(job, true))
         .handle(
             (attempt, error) ->
@@ -66,17 +86,19 @@ final class Starter {
         .thenCompose(Function.identity());
   }
 
+  /** A run that has found differences, or a slice whose starting state is wrong, has a verdict. */
   private CompletableFuture<RunResult> notBegun(Job job, Throwable error) {
-    if (Failure.isRejection(error)) {
-      return job.log()
-          .checkCurrent()
-          .thenCompose(_ -> runs.delete(job.info().run()))
-          .thenCompose(_ -> failedFuture(error));
+    Supplier<CompletableFuture<RunResult>> stop =
+        () -> atOrigin(job).thenCompose(it -> it.endWith(Coordinator.stoppedBy(error, false)));
+    if (!Failure.isRejection(error)) {
+      return job.end() == null ? failedFuture(error) : stop.get();
     }
-    // A slice whose starting state is wrong must say so as its verdict.
-    return job.end() == null
-        ? failedFuture(error)
-        : atOrigin(job).thenCompose(it -> it.endWith(Coordinator.stoppedBy(error, false)));
+    String run = job.info().run();
+    return job.log()
+        .checkCurrent()
+        .thenCompose(_ -> runs.hasAbandoned(run))
+        .thenCompose(
+            found -> found ? stop.get() : runs.delete(run).thenCompose(_ -> failedFuture(error)));
   }
 
   /** Completes once the differences that the latest coordinator knows of are saved. */
@@ -100,7 +122,7 @@ final class Starter {
                     .thenCompose(
                         last ->
                             last.isEmpty() || last.get().standing().attempts() == 0
-                                ? job.gateways().clear().thenCompose(_ -> begin(job))
+                                ? clear(job.gateways()).thenCompose(_ -> begin(job))
                                 : takeUp(job, last.get(), holdings)));
   }
 
@@ -148,11 +170,11 @@ final class Starter {
   CompletableFuture<RunResult> startOver(Job job, String why) {
     LOG.warn("{}: starting the run over", why);
     Slice slice = job.info().slice();
-    return job.log()
-        .abandon(slice == null ? 1 : slice.from())
+    return requireNoRival()
+        .thenCompose(_ -> job.log().abandon(slice == null ? 1 : slice.from()))
         .thenCompose(_ -> Ledger.origin(job))
         .thenCompose(job.log()::startOver)
-        .thenCompose(_ -> job.gateways().clear())
+        .thenCompose(_ -> clear(job.gateways()))
         .thenCompose(_ -> begin(job));
   }
 

@@ -80,7 +80,7 @@ public final class Fleet {
             cuts -> {
               CompletableFuture<RunInfo> planned = plan.get();
               return drive(
-                  new SlicedRun(env, cluster, backend, capture, run, cuts, progress),
+                  new SlicedRun(env, cluster, runs, backend, capture, run, cuts, progress),
                   SliceLedger.EMPTY,
                   () ->
                       planned
@@ -101,7 +101,7 @@ public final class Fleet {
   }
 
   private CompletableFuture<RunResult> takeOver(Manifest capture, RunInfo info) {
-    var run = new SlicedRun(env, cluster, backend, capture, info.run(), info.cuts(), progress);
+    var run = new SlicedRun(env, cluster, runs, backend, capture, info.run(), info.cuts(), progress);
     return gateways
         .refuseIfRunning(info.run())
         .thenCompose(_ -> claim(capture, info))

@@ -27,6 +27,7 @@ final class Member {
   private final Env loop;
   private final Cluster cluster;
   private final Fleet.Backend backend;
+  private final String run;
 
   // These belong to its own loop.
   private @Nullable Clients clients;
@@ -34,7 +35,8 @@ final class Member {
 
   private record Clients(TestDatabase database, Replays replays) {}
 
-  Member(Env caller, Cluster cluster, Fleet.Backend backend) {
+  Member(Env caller, Cluster cluster, Fleet.Backend backend, String run) {
+    this.run = run;
     this.caller = caller;
     this.cluster = cluster;
     this.backend = backend;
@@ -77,10 +79,9 @@ final class Member {
               listener.accept(done);
             }
           };
-      clients =
-          new Clients(
-              database,
-              new Replays(loop, cluster, Vaults.connect(loop, cluster), database, progress));
+      var replays = new Replays(loop, cluster, Vaults.connect(loop, cluster), database, progress);
+      replays.yieldToRivalsOf(run);
+      clients = new Clients(database, replays);
     }
     return clients;
   }

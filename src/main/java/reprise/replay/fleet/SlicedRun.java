@@ -1,5 +1,6 @@
 package reprise.replay.fleet;
 
+import reprise.run.Runs;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -43,6 +44,7 @@ final class SlicedRun {
   private static final int FAILURES = 3;
 
   private final Env env;
+  private final Runs runs;
   private final Manifest capture;
   private final String name;
   private final List<Long> positions;
@@ -95,12 +97,14 @@ final class SlicedRun {
   SlicedRun(
       Env env,
       Cluster cluster,
+      Runs runs,
       Fleet.Backend backend,
       Manifest capture,
       String name,
       List<Long> positions,
       Progress progress) {
     this.env = env;
+    this.runs = runs;
     this.capture = capture;
     this.name = name;
     this.positions = positions;
@@ -109,7 +113,7 @@ final class SlicedRun {
     overseer.cancelled.thenRun(() -> stop("it was cancelled"));
     schedule = new Schedule(positions.size() - 1);
     for (Cluster one : cluster.testDatabases()) {
-      seats.add(new Seat(new Member(env, one, backend)));
+      seats.add(new Seat(new Member(env, one, backend, name)));
     }
   }
 
@@ -193,7 +197,21 @@ final class SlicedRun {
   /** Leaves the test databases free for another run. */
   CompletableFuture<Done> release() {
     stop("");
-    return overseer.end();
+    return mayGoOn().thenCompose(own -> own ? overseer.end() : Futures.done());
+  }
+
+  /** Stops the run if another has taken the test databases, whose gates are then left alone. */
+  private CompletableFuture<Boolean> mayGoOn() {
+    return runs.requireNoRival(name)
+        .handle(
+            (_, error) -> {
+              if (error == null || !Failure.is(Failure.Kind.REFUSED, error)) {
+                return true;
+              }
+              overseer.withdraw();
+              stop(Failure.describe(error));
+              return false;
+            });
   }
 
   private void watchClaim(RunLog log) {
@@ -201,6 +219,7 @@ final class SlicedRun {
             () ->
                 Futures.sleep(env, CLAIM_CHECK)
                     .thenCompose(_ -> log.checkCurrent())
+                    .thenCompose(_ -> mayGoOn())
                     .thenApply(_ -> !ended.isDone()))
         .whenComplete((_, error) -> failIf(error));
   }
