@@ -47,7 +47,7 @@ class TransparencyIT {
         AS $$ BEGIN RAISE NOTICE 'planned'; RETURN n; END $$;
       """;
 
-  private static final int CONVERSATIONS = Integer.getInteger("conversations", 20);
+  private static final int CONVERSATIONS = Integer.getInteger("conversations", 40);
   private static final int FIRST_SEED = Integer.getInteger("seed", 0);
 
   @TempDir Path folder;

@@ -19,7 +19,7 @@ import reprise.sim.Simulation;
 
 /** Random concurrent histories, captured mid-flight and replayed in hostile orders. */
 class RandomHistoriesTest {
-  private static final int SEEDS = Integer.getInteger("histories", 40);
+  private static final int SEEDS = Integer.getInteger("histories", 60);
 
   /**
    * Two captures in a row, with the clients running from before the first until after the second.

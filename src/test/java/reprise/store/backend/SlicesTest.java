@@ -69,7 +69,7 @@ class SlicesTest {
   }
 
   static LongStream seeds() {
-    return LongStream.range(0, Integer.getInteger("histories", 3));
+    return LongStream.range(0, Integer.getInteger("histories", 6));
   }
 
   @ParameterizedTest
