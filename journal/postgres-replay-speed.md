@@ -1,7 +1,7 @@
 # Replaying on PostgreSQL twice as fast as pgreplay
 
 The target is twice pgreplay's speed on read-only and on lightly contended autocommit work. The first release reached 1.7 and 1.8
-times on 32 cores. [The manual](../docs/postgres-speed.md#replay) has the method and the current figures. The 8-core figures here are from
+times on 32 cores. [The manual](earlier-figures.md#postgresql-against-pgreplay) has the method and the current figures. The 8-core figures here are from
 virtual machines on a busy host, and repeat only within about 20%.
 
 ## Where the time went

@@ -101,7 +101,8 @@ public final class Fleet {
   }
 
   private CompletableFuture<RunResult> takeOver(Manifest capture, RunInfo info) {
-    var run = new SlicedRun(env, cluster, runs, backend, capture, info.run(), info.cuts(), progress);
+    var run =
+        new SlicedRun(env, cluster, runs, backend, capture, info.run(), info.cuts(), progress);
     return gateways
         .refuseIfRunning(info.run())
         .thenCompose(_ -> claim(capture, info))

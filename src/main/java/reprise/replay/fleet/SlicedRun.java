@@ -1,6 +1,5 @@
 package reprise.replay.fleet;
 
-import reprise.run.Runs;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -25,6 +24,7 @@ import reprise.replay.protocol.RunStatus;
 import reprise.run.RunInfo;
 import reprise.run.RunLog;
 import reprise.run.RunResult;
+import reprise.run.Runs;
 import reprise.run.SliceLedger;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
