@@ -285,14 +285,20 @@ public final class Captures {
 
   /** The row changes that a complete capture's gateways kept, if those are all that were made. */
   public CompletableFuture<Optional<List<ChangeBlock>>> changes(Manifest capture) {
-    return Futures.done()
-        .thenCompose(_ -> seals(requireComplete(capture)))
+    return changeSizes(capture)
         .thenApply(
-            seals -> {
-              var all = seals.values().stream().flatMap(seal -> seal.changes().stream()).toList();
+            all -> {
               Long made = requireNonNull(capture.closing()).commits();
               return Optional.of(all).filter(_ -> made != null && made == ChangeBlock.commits(all));
             });
+  }
+
+  /** Its blocks of row changes, also those that are not {@linkplain ChangeBlock#isKept kept}. */
+  public CompletableFuture<List<ChangeBlock>> changeSizes(Manifest capture) {
+    return Futures.done()
+        .thenCompose(_ -> seals(requireComplete(capture)))
+        .thenApply(
+            seals -> seals.values().stream().flatMap(seal -> seal.changes().stream()).toList());
   }
 
   /** Refused, naming the place, if no good copy is left. */

@@ -35,6 +35,15 @@ public record ChangeBlock(String key, long lowest, long highest, int commits, in
     void commit(long number, int hash, ByteReader rows);
   }
 
+  /** Stands for commits whose rows were given up. It tells only how much they wrote. */
+  static ChangeBlock givenUp(long lowest, long highest, long plainBytes) {
+    return new ChangeBlock("", lowest, highest, 0, (int) Math.min(Integer.MAX_VALUE, plainBytes));
+  }
+
+  boolean isKept() {
+    return commits > 0;
+  }
+
   /** Whether it may hold a commit with a number above {@code after}, up to {@code through}. */
   public boolean overlaps(long after, long through) {
     return highest > after && lowest <= through && after < through;

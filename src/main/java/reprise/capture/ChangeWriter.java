@@ -19,7 +19,7 @@ import reprise.runtime.HeapShare;
  * Stores commits' row changes in blocks. Use it on one loop only.
  *
  * <p>It has a buffer of its own, so it never costs a capture a request. If that overflows it gives
- * up, and readers find too few commits.
+ * up, and readers find too few commits. It then still notes their sizes, which a replay needs.
  */
 public final class ChangeWriter {
   private static final Logger LOG = LoggerFactory.getLogger(ChangeWriter.class);
@@ -35,6 +35,7 @@ public final class ChangeWriter {
   private final long bufferBytes;
   private final List<ChangeBlock> confirmed = new ArrayList<>();
   private ChangeBlock.@Nullable Builder open;
+  private @Nullable ChangeBlock unkept;
   private Env.Timer timer = () -> {};
   private CompletableFuture<Done> uploads = Futures.done();
   private long blocks;
@@ -57,6 +58,7 @@ public final class ChangeWriter {
       giveUp("they do not fit in the buffer of " + (bufferBytes >> 20) + " MiB");
     }
     if (givenUp) {
+      noteSize(number, bytes);
       return;
     }
     if (open == null) {
@@ -74,15 +76,33 @@ public final class ChangeWriter {
     return heldBytes < bufferBytes / 4 ? Futures.done() : uploads;
   }
 
-  /** Completes with the blocks that are durable, once no other can become so. */
+  /** Completes with the blocks, kept ones only if durable, once no other can become so. */
   public CompletableFuture<List<ChangeBlock>> flush() {
     cut();
+    if (unkept != null) {
+      confirmed.add(unkept);
+      unkept = null;
+    }
     return uploads.thenApply(_ -> List.copyOf(confirmed));
   }
 
   /** The size of the durable blocks. */
   long storedBytes() {
     return storedBytes;
+  }
+
+  private void noteSize(long number, long bytes) {
+    unkept =
+        unkept == null
+            ? ChangeBlock.givenUp(number, number, bytes)
+            : ChangeBlock.givenUp(
+                Math.min(unkept.lowest(), number),
+                Math.max(unkept.highest(), number),
+                unkept.plainBytes() + bytes);
+    if (unkept.plainBytes() >= BLOCK_BYTES) {
+      confirmed.add(unkept);
+      unkept = null;
+    }
   }
 
   private void cut() {
@@ -113,6 +133,8 @@ public final class ChangeWriter {
                 confirmed.add(block);
                 storedBytes += bytes.length;
               } else {
+                confirmed.add(
+                    ChangeBlock.givenUp(block.lowest(), block.highest(), block.plainBytes()));
                 giveUp(Failure.describe(error));
               }
               return Done.DONE;

@@ -89,7 +89,9 @@ final class Proof {
         (stream, seal) -> {
           keys.add(Layout.SEALS + stream);
           seal.blocks().forEach(block -> keys.add(block.key()));
-          seal.changes().forEach(block -> keys.add(block.key()));
+          seal.changes().stream()
+              .filter(ChangeBlock::isKept)
+              .forEach(block -> keys.add(block.key()));
         });
     return keys;
   }

@@ -19,6 +19,7 @@ import reprise.capture.ReplayedChanges;
 import reprise.capture.block.BlockReader;
 import reprise.model.Done;
 import reprise.model.Failure;
+import reprise.model.OrderKey;
 import reprise.plan.input.BlockFetch;
 import reprise.plan.input.MergedBlocks;
 import reprise.plan.input.Ranks;
@@ -29,6 +30,7 @@ import reprise.vault.Vault;
 /** Finds what production's commits changed, by their request IDs. */
 public final class RowChanges {
   private static final int READS_AT_ONCE = 8;
+  private static final int BYTES_AT_ONCE = 16 << 20;
 
   /**
    * Where all of a capture's row changes are.
@@ -38,6 +40,49 @@ public final class RowChanges {
   public record Index(String folder, boolean byId, List<ChangeBlock> blocks) {}
 
   private record Opened(Ranks ranks, Index index) {}
+
+  /** How much a capture's commits wrote. It is known too where their rows were not kept. */
+  public final class Sizes {
+    private final Manifest capture;
+    private final Opened it;
+
+    private Sizes(Manifest capture, Opened it) {
+      this.capture = capture;
+      this.it = it;
+    }
+
+    public List<ChangeBlock> blocks() {
+      return it.index.blocks;
+    }
+
+    public long requests() {
+      return it.ranks.requests();
+    }
+
+    public CompletableFuture<Long> lastCommitBefore(long position) {
+      return RowChanges.this.lastCommitBefore(capture, it, position);
+    }
+
+    /** The position of the commit with that number. */
+    public CompletableFuture<Long> positionOf(long number) {
+      if (it.index.byId) {
+        return completedFuture(number);
+      }
+      var key = new OrderKey(number, 0);
+      long[] found = {it.ranks.surelyBefore(key)};
+      return keys(
+              capture,
+              it,
+              found[0] + 1,
+              it.ranks.possiblyUpTo(key),
+              (id, major, minor) -> {
+                if (major < number || (major == number && minor == 0)) {
+                  found[0] = id;
+                }
+              })
+          .thenApply(_ -> found[0]);
+    }
+  }
 
   private interface KeyVisitor {
     void visit(long id, long major, long minor);
@@ -79,49 +124,89 @@ public final class RowChanges {
                     .toList());
   }
 
+  public CompletableFuture<Sizes> sizes(Manifest capture) {
+    return find(capture)
+        .thenCompose(
+            kept ->
+                kept.isPresent()
+                    ? completedFuture(kept.get())
+                    : captures
+                        .changeSizes(capture)
+                        .thenApply(blocks -> new Index(capture.folder(), false, blocks)))
+        .thenCombine(
+            captures.blocks(capture),
+            (index, blocks) -> new Sizes(capture, new Opened(new Ranks(blocks), index)));
+  }
+
   /** The number up to which commits come before this position. */
   public CompletableFuture<Long> lastCommitBefore(Manifest capture, long position) {
-    return open(capture)
-        .thenCompose(
-            it -> {
-              if (position < 1 || position > it.ranks.requests() + 1) {
-                throw Failure.badInput("capture " + capture.name() + " has no request " + position);
-              }
-              long[] last = {position - 1};
-              return it.index.byId || position == 1
-                  ? completedFuture(last[0])
-                  : keys(capture, it, last[0], last[0], (_, major, _) -> last[0] = major)
-                      .thenApply(_ -> last[0]);
-            });
+    return open(capture).thenCompose(it -> lastCommitBefore(capture, it, position));
+  }
+
+  private CompletableFuture<Long> lastCommitBefore(Manifest capture, Opened it, long position) {
+    if (position < 1 || position > it.ranks.requests() + 1) {
+      throw Failure.badInput("capture " + capture.name() + " has no request " + position);
+    }
+    long[] last = {position - 1};
+    return it.index.byId || position == 1
+        ? completedFuture(last[0])
+        : keys(capture, it, last[0], last[0], (_, major, _) -> last[0] = major)
+            .thenApply(_ -> last[0]);
   }
 
   /** By request ID, the rows of each commit from {@code from} up to but without {@code to}. */
   public CompletableFuture<SortedMap<Long, byte[]>> between(Manifest capture, long from, long to) {
-    var ids = new Long2LongOpenHashMap();
+    return between(capture, from, to, Long.MAX_VALUE);
+  }
+
+  /** The same, but refused if the blocks that hold them take over {@code mostBytes}. */
+  public CompletableFuture<SortedMap<Long, byte[]>> between(
+      Manifest capture, long from, long to, long mostBytes) {
+    return index(capture)
+        .thenCompose(
+            index ->
+                numbers(capture, from, to)
+                    .thenCompose(
+                        numbers -> {
+                          List<ChangeBlock> blocks = holding(index, numbers);
+                          if (blocks.stream().mapToLong(ChangeBlock::plainBytes).sum()
+                              > mostBytes) {
+                            throw Failure.refused("those commits wrote too much to be held");
+                          }
+                          return read(index, numbers);
+                        }));
+  }
+
+  /** By request ID, the number of each commit from {@code from} up to but without {@code to}. */
+  public CompletableFuture<Long2LongOpenHashMap> numbers(Manifest capture, long from, long to) {
+    var numbers = new Long2LongOpenHashMap();
     return open(capture)
         .thenCompose(
             it ->
                 keys(
-                        capture,
-                        it,
-                        Math.max(1, from),
-                        Math.min(to - 1, it.ranks.requests()),
-                        (id, major, minor) -> {
-                          if (minor == 0) {
-                            ids.put(it.index.byId ? id : major, id);
-                          }
-                        })
-                    .thenCompose(_ -> read(it.index, ids)));
+                    capture,
+                    it,
+                    Math.max(1, from),
+                    Math.min(to - 1, it.ranks.requests()),
+                    (id, major, minor) -> {
+                      if (minor == 0) {
+                        numbers.put(id, it.index.byId ? id : major);
+                      }
+                    }))
+        .thenApply(_ -> numbers);
   }
 
-  private CompletableFuture<SortedMap<Long, byte[]>> read(Index index, Long2LongOpenHashMap ids) {
-    var wanted = ids.keySet().longStream().summaryStatistics();
+  /** By request ID, the rows of the commits with these {@link #numbers}. */
+  public CompletableFuture<SortedMap<Long, byte[]>> read(
+      Index index, Long2LongOpenHashMap numbers) {
+    var ids = new Long2LongOpenHashMap(numbers.size());
+    numbers.forEach((id, number) -> ids.put((long) number, (long) id));
+    List<ChangeBlock> blocks = holding(index, numbers);
+    int largest = blocks.stream().mapToInt(ChangeBlock::plainBytes).max().orElse(1);
     var found = new TreeMap<Long, byte[]>();
     return Futures.forEach(
-            index.blocks.stream()
-                .filter(block -> block.overlaps(wanted.getMin() - 1, wanted.getMax()))
-                .toList(),
-            READS_AT_ONCE,
+            blocks,
+            Math.clamp(BYTES_AT_ONCE / largest, 1, READS_AT_ONCE),
             block ->
                 captures
                     .readBlock(index.folder, block.key())
@@ -134,6 +219,13 @@ public final class RowChanges {
               }
               return found;
             });
+  }
+
+  private static List<ChangeBlock> holding(Index index, Long2LongOpenHashMap numbers) {
+    var wanted = numbers.values().longStream().summaryStatistics();
+    return index.blocks.stream()
+        .filter(block -> block.overlaps(wanted.getMin() - 1, wanted.getMax()))
+        .toList();
   }
 
   private static Map<Long, byte[]> pick(byte[] stored, Long2LongOpenHashMap ids) {

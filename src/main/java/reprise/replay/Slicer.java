@@ -45,8 +45,9 @@ public interface Slicer {
 
     /**
      * After a slice has finished, tries to put the rows that these commits wrote back as they were
-     * at the last {@link #digests}. It may miss some, so the next restore must check.
+     * at the last {@link #digests}. It may miss some, so the next restore must check. It is refused
+     * if those rows take over {@code mostBytes}.
      */
-    CompletableFuture<Done> rewind(String run, Collection<byte[]> commits);
+    CompletableFuture<Done> rewind(String run, Collection<byte[]> commits, long mostBytes);
   }
 }

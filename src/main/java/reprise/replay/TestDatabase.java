@@ -63,6 +63,11 @@ public interface TestDatabase {
     return Futures.done();
   }
 
+  /** How many bytes of commits may lie between a request that starts and an unfinished one. */
+  default CompletableFuture<Long> writeAhead() {
+    return CompletableFuture.completedFuture(Long.MAX_VALUE);
+  }
+
   /** Whether the text tells of an error that every later attempt would meet too. */
   default boolean isLasting(String error) {
     return false;

@@ -50,7 +50,13 @@ public enum HeapShare {
   /** Rows that clients have yet to read. */
   UNSENT(16),
   CAPTURED_REQUESTS(16),
-  CAPTURED_CHANGES(8);
+  CAPTURED_CHANGES(8),
+
+  /** Blobs that a recorder or a planner is reading, or that its callers have yet to read. */
+  ANSWERS(16),
+
+  /** The plan's pages in an agent. */
+  AGENT_PAGES(48);
 
   private static final int WHOLE = 128;
 

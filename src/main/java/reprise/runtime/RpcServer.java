@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,18 +37,35 @@ public final class RpcServer {
   private static final Logger LOG = LoggerFactory.getLogger(RpcServer.class);
 
   private final Env env;
+  private final LargeAnswers largeAnswers;
   private final Int2ObjectMap<Handler<?, ?>> handlers = new Int2ObjectOpenHashMap<>();
   private final Set<String> identities = new LinkedHashSet<>();
 
-  private record Handler<Q, R>(Method<Q, R> method, Function<Q, CompletableFuture<R>> work) {}
+  private record Handler<Q, R>(
+      Method<Q, R> method,
+      @Nullable ToLongFunction<Q> size,
+      Function<Q, CompletableFuture<R>> work) {}
 
   public RpcServer(Env env) {
     this.env = env;
+    largeAnswers = new LargeAnswers(env);
   }
 
   public <Q, R> RpcServer on(Method<Q, R> method, Function<Q, CompletableFuture<R>> work) {
-    if (handlers.put(method.id(), new Handler<>(method, work)) != null) {
-      throw new IllegalStateException("two handlers for " + method.name());
+    return add(new Handler<>(method, null, work));
+  }
+
+  /**
+   * For a handler whose answers can be large. Its calls wait for room, and others overtake them.
+   */
+  public <Q, R> RpcServer onLarge(
+      Method<Q, R> method, ToLongFunction<Q> size, Function<Q, CompletableFuture<R>> work) {
+    return add(new Handler<>(method, size, work));
+  }
+
+  private RpcServer add(Handler<?, ?> handler) {
+    if (handlers.put(handler.method.id(), handler) != null) {
+      throw new IllegalStateException("two handlers for " + handler.method.name());
     }
     return this;
   }
@@ -72,13 +90,31 @@ public final class RpcServer {
     return env.network().listen(address, Network.Trust.CLUSTER, Caller::new);
   }
 
-  private final class Caller {
+  private final class Caller implements Link.Receiver {
+    private final LargeAnswers.Queue large;
     private final Frames frames;
     private @Nullable Failure mistake;
 
     Caller(Link link) {
-      frames = new Frames(link, true, this::dispatch, () -> {});
-      link.receive(frames);
+      large = largeAnswers.new Queue(link);
+      frames = new Frames(link, true, this::dispatch, large::closed);
+      link.receive(this);
+    }
+
+    @Override
+    public void received(byte[] bytes, int offset, int length) {
+      frames.received(bytes, offset, length);
+    }
+
+    @Override
+    public void drained() {
+      frames.drained();
+      large.drained();
+    }
+
+    @Override
+    public void closed() {
+      frames.closed();
     }
 
     private void dispatch(ByteReader in) {
@@ -104,14 +140,29 @@ public final class RpcServer {
     }
 
     private <Q, R> void run(Handler<Q, R> handler, long call, ByteReader in) {
-      CompletableFuture<R> result;
+      Q request;
       try {
-        result = handler.work.apply(handler.method.request().reader().apply(in));
+        request = handler.method.request().reader().apply(in);
       } catch (Failure failure) {
         fail(call, failure);
         return;
       }
-      result
+      if (handler.size == null) {
+        reply(handler, call, request);
+      } else {
+        large.add(handler.size.applyAsLong(request), () -> reply(handler, call, request));
+      }
+    }
+
+    private <Q, R> CompletableFuture<?> reply(Handler<Q, R> handler, long call, Q request) {
+      CompletableFuture<R> result;
+      try {
+        result = handler.work.apply(request);
+      } catch (Failure failure) {
+        fail(call, failure);
+        return Futures.done();
+      }
+      return result
           .thenAccept(
               reply -> {
                 if (call != NO_REPLY) {

@@ -178,6 +178,12 @@ final class BlobStore {
     return diskError;
   }
 
+  /** Of the copy that a read would get, or 0. */
+  long size(Name name) {
+    Folder.Entry entry = entry(name);
+    return entry == null || entry.place == null ? 0 : entry.place.length();
+  }
+
   CompletableFuture<Read> read(Name name) {
     return read(name, Place::read);
   }

@@ -63,7 +63,8 @@ public final class Recorder {
         .answer(Protocol.PING, _ -> recorder.status())
         .on(Protocol.PUT, recorder.vouched(recorder::put))
         .answer(Protocol.DELETE, recorder.vouched(recorder::delete))
-        .on(Protocol.GET, recorder.vouched(recorder::get))
+        .onLarge(
+            Protocol.GET, get -> recorder.store.size(get.name()), recorder.vouched(recorder::get))
         .on(Protocol.KEYS, recorder.vouched(recorder::keys))
         .answer(Protocol.FOLDERS, recorder.vouched(recorder::folders))
         .on(Protocol.CHECK, recorder.vouched(recorder::check))

@@ -73,7 +73,7 @@ public final class Planner {
     control.on(PlannerCalls.RUN, planner::accept);
     control.answer(PlannerCalls.SILENT, planner.links::avoid);
     control.on(PlannerCalls.COPY, planner.spill::keep);
-    control.on(PlannerCalls.READ, planner.spill::read);
+    control.onLarge(PlannerCalls.READ, planner.spill::size, planner.spill::read);
     control.answer(
         PlannerCalls.HOLDINGS, folder -> new PlannerCalls.Holdings(planner.spill.finished(folder)));
     control.answer(PlannerCalls.CORES, _ -> (long) Runtime.getRuntime().availableProcessors());

@@ -82,6 +82,13 @@ final class Spill {
             });
   }
 
+  /** 0 if it is not here. */
+  long size(Name name) {
+    Held held = builds.get(name.folder());
+    Place place = held == null ? null : held.places.get(name.key());
+    return place == null ? 0 : place.length;
+  }
+
   /** Empty if it is not here, or is damaged. */
   CompletableFuture<Optional<byte[]>> read(Name name) {
     Held held = builds.get(name.folder());

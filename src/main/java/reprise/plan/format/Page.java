@@ -8,4 +8,12 @@ package reprise.plan.format;
  */
 public record Page(long number, boolean last, byte[] bytes) {
   public static final int MAX_STEPS = 1024;
+
+  /** A page that weighs more is large. */
+  public static final long USUAL_WEIGHT = 64 << 10;
+
+  /** About the heap that it takes. Large requests count twice more: inflated, and as steps. */
+  public long weight() {
+    return bytes.length + 2 * StepCursor.unusualBytes(bytes);
+  }
 }

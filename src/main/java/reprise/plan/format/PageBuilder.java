@@ -1,6 +1,8 @@
 package reprise.plan.format;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import reprise.capture.block.Flags;
 import reprise.capture.block.Packing;
 import reprise.model.ByteWriter;
@@ -21,11 +23,19 @@ public final class PageBuilder {
   /** A gate holds a page of each lane, so large arguments end a page sooner. */
   private static final int FULL_STEP_BYTES = 48 << 10;
 
+  /** A step that would take a page past this size begins the next, so it is not held early. */
+  private static final int MOST_STEP_BYTES = 64 << 10;
+
+  /** A longer statement counts among the steps' bytes, once for each page. */
+  private static final int LONG_STATEMENT_BYTES = 1 << 10;
+
   static final int USUAL_STEP_BYTES = 36;
 
   private final StatementTable statements;
   private final ByteWriter steps;
   private final IntArrayList statementNumbers;
+  private final IntSet longStatements = new IntOpenHashSet(0);
+  private long longStatementBytes;
   private int count;
 
   /** An upper bound: it counts a statement again each time that it is used. */
@@ -70,7 +80,11 @@ public final class PageBuilder {
   /** Returns where the request's body must be written next. */
   public ByteWriter work(int flags, int statement, long start, long digest) {
     statementNumbers.add(statement);
-    statementBytes += statements.get(statement).length;
+    int length = statements.get(statement).length;
+    statementBytes += length;
+    if (length > LONG_STATEMENT_BYTES && longStatements.add(statement)) {
+      longStatementBytes += length;
+    }
     steps.int8(flags).signed(start - startMicros);
     startMicros = start;
     return Flags.hasDigest(flags) ? steps.int64(digest) : steps;
@@ -82,8 +96,15 @@ public final class PageBuilder {
 
   public boolean isFull() {
     return count >= Page.MAX_STEPS
-        || steps.size() >= FULL_STEP_BYTES
+        || steps.size() + longStatementBytes >= FULL_STEP_BYTES
         || statementBytes + steps.size() >= FULL_BYTES;
+  }
+
+  /** Whether that request must begin the next page. */
+  public boolean isTooFullFor(int statement, int bodyBytes) {
+    int length = statements.get(statement).length;
+    long added = length > LONG_STATEMENT_BYTES && !longStatements.contains(statement) ? length : 0;
+    return count > 0 && steps.size() + longStatementBytes + added + bodyBytes > MOST_STEP_BYTES;
   }
 
   /** Returns the page, and starts an empty one. {@code out} is scratch space. */
@@ -96,6 +117,8 @@ public final class PageBuilder {
     statementNumbers.clear();
     count = 0;
     statementBytes = 0;
+    longStatements.clear();
+    longStatementBytes = 0;
     position = 0;
     session = 0;
     startMicros = 0;

@@ -40,13 +40,24 @@ public final class StepCursor implements Iterator<Step> {
     return page.smallVarint();
   }
 
-  /** By how much a page's steps, once inflated, are larger than as many usual ones. */
-  public static long unusualBytes(byte[] pageBytes) {
+  /** By how much a page, once inflated, is larger than as many usual steps. */
+  static long unusualBytes(byte[] pageBytes) {
     var page = new ByteReader(pageBytes);
     page.int8();
     long usual = (long) page.smallVarint() * PageBuilder.USUAL_STEP_BYTES;
+    long statements = page.varint();
+    page.skip(page.smallVarint());
+    return Math.max(0, statements + page.varint() - usual);
+  }
+
+  /** That of the first step of a page that has steps. */
+  public static long firstPosition(byte[] pageBytes) {
+    var page = new ByteReader(pageBytes);
+    readCount(page);
     Packing.skip(page);
-    return Math.max(0, page.varint() - usual);
+    ByteReader steps = Packing.unpack(page);
+    steps.smallVarint();
+    return steps.signed();
   }
 
   @Override

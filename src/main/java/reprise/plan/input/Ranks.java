@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
 import reprise.capture.BlockInfo;
+import reprise.model.OrderKey;
 
 /**
  * Finds the blocks that hold a range of request IDs, from the blocks' key ranges alone. A request's
@@ -25,7 +26,9 @@ public final class Ranks {
   }
 
   private final List<BlockInfo> blocks;
+  private final List<BlockInfo> byHighest;
   private final long[] countBefore;
+  private final long[] countEnded;
   private final long[] lowestId;
   private final long[] highestId;
   private final long[] highestIdSoFar;
@@ -34,27 +37,32 @@ public final class Ranks {
   public Ranks(List<BlockInfo> blocks) {
     this.blocks = blocks;
     int size = blocks.size();
-    List<BlockInfo> byHighest =
-        blocks.stream().sorted(Comparator.comparing(BlockInfo::highest)).toList();
+    byHighest = blocks.stream().sorted(Comparator.comparing(BlockInfo::highest)).toList();
     countBefore = runningCounts(blocks);
-    long[] countEnded = runningCounts(byHighest);
+    countEnded = runningCounts(byHighest);
     lowestId = new long[size];
     highestId = new long[size];
     highestIdSoFar = new long[size];
     for (int i = 0; i < size; i++) {
       BlockInfo block = blocks.get(i);
-      lowestId[i] =
-          1
-              + countEnded[
-                  firstWhere(j -> byHighest.get(j).highest().compareTo(block.lowest()) >= 0)];
-      highestId[i] =
-          countBefore[firstWhere(j -> blocks.get(j).lowest().compareTo(block.highest()) > 0)];
+      lowestId[i] = 1 + surelyBefore(block.lowest());
+      highestId[i] = possiblyUpTo(block.highest());
       highestIdSoFar[i] = Math.max(highestId[i], i == 0 ? 0 : highestIdSoFar[i - 1]);
     }
   }
 
   public long requests() {
     return countBefore[blocks.size()];
+  }
+
+  /** How many requests at least have lower keys. */
+  public long surelyBefore(OrderKey key) {
+    return countEnded[firstWhere(i -> byHighest.get(i).highest().compareTo(key) >= 0)];
+  }
+
+  /** How many requests at most have no higher keys. */
+  public long possiblyUpTo(OrderKey key) {
+    return countBefore[firstWhere(i -> blocks.get(i).lowest().compareTo(key) > 0)];
   }
 
   public Slice slice(long first, long last) {

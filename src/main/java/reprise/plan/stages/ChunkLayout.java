@@ -97,14 +97,15 @@ public final class ChunkLayout {
         graph.snapshotNode(id);
       }
       int bodyAt = calls.bodyAt()[index];
-      deal(id, session, statement, marks)
+      int bodyBytes = calls.bodyAt()[index + 1] - bodyAt;
+      deal(id, session, statement, marks, bodyBytes)
           .work(flags, statement, calls.startMicros()[index], calls.digest()[index])
-          .raw(calls.bodies(), bodyAt, calls.bodyAt()[index + 1] - bodyAt);
+          .raw(calls.bodies(), bodyAt, bodyBytes);
     };
   }
 
   /** Adds a request's step, after the joins that hold it back, and returns its page. */
-  private PageBuilder deal(long id, long session, int statement, int marks) {
+  private PageBuilder deal(long id, long session, int statement, int marks, int bodyBytes) {
     while (joinsDealt < joins.size() && joins.get(joinsDealt).position() == id) {
       ChunkGraph.Join join = joins.get(joinsDealt++);
       pageOf(Step.laneOf(join.chain()))
@@ -117,6 +118,9 @@ public final class ChunkLayout {
     graph
         .request(session, marks | last, statement, into.head >> PageBuilder.HEAD_BITS)
         .raw(into.bytes(), into.pairsAt, into.pairsLength);
+    if (lanes[lane].isTooFullFor(statement, bodyBytes)) {
+      turnPage(lane);
+    }
     PageBuilder page = pageOf(lane);
     page.step(id, session, into.head).raw(into.bytes(), into.pairsAt, into.pairsLength);
     return page;

@@ -20,6 +20,7 @@ import reprise.replay.protocol.Poll;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
+import reprise.runtime.HeapShare;
 import reprise.runtime.Node;
 import reprise.runtime.RpcServer;
 import reprise.vault.Vault;
@@ -37,6 +38,7 @@ public final class Agent {
   private final Env env;
   private final Vault vault;
   private final Plans plans;
+  private final PageRoom room;
   private final Map<String, GatewayFeeder> gateways = new TreeMap<>();
   private final ShapeNames shapes = new ShapeNames();
   private Map<Integer, LaneFeed> lanes = new TreeMap<>();
@@ -45,8 +47,9 @@ public final class Agent {
   private long lastPoll;
   private long judged;
 
-  private Agent(Env env, Cluster cluster, Vault vault) {
+  private Agent(Env env, Cluster cluster, Vault vault, PageRoom room) {
     this.env = env;
+    this.room = room;
     this.vault = vault;
     plans = new Plans(env, cluster, vault);
     for (Node gateway : cluster.gates()) {
@@ -57,6 +60,7 @@ public final class Agent {
   /** Adds its handler to {@code control}. */
   public static CompletableFuture<Done> start(Env env, Cluster cluster, RpcServer control) {
     Vault vault = Vaults.connect(env, cluster);
+    var room = new PageRoom(HeapShare.AGENT_PAGES.of(env));
     var agents = new TreeMap<Integer, Agent>();
     control.answer(
         Poll.METHOD,
@@ -64,7 +68,7 @@ public final class Agent {
             agents
                 .computeIfAbsent(
                     poll.testDatabase(),
-                    number -> new Agent(env, cluster.onTestDatabase(number), vault))
+                    number -> new Agent(env, cluster.onTestDatabase(number), vault, room))
                 .poll(poll));
     env.metrics()
         .counter(
@@ -125,7 +129,7 @@ public final class Agent {
             poll.attempt(),
             lease,
             (number, needed) -> page(poll, lease.lane(), number, needed),
-            new LanePages(shapes),
+            new LanePages(shapes, room),
             judge,
             gateway::hurry);
     gateway.add(feed);

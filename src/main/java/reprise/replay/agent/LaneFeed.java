@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +56,12 @@ final class LaneFeed {
   private boolean vaultAway;
   private boolean pageLost;
   private boolean gatewayAway;
-  private boolean gatewayFull;
+  private long gatewayRoom;
+
+  /** The large page that the latest offer told of, and the latest that the gateway needed. */
+  private long toldAt;
+
+  private long neededAt;
   private boolean closed;
 
   LaneFeed(
@@ -88,11 +94,11 @@ final class LaneFeed {
 
   /** False until it has a page to line results up with, and while its news wait for a poll. */
   boolean wantsExchange() {
-    return pages.head() != null && !judge.isBackedUp();
+    return (pages.head() != null || pages.putOff() != null) && !judge.isBackedUp();
   }
 
   boolean hasUnsentPages() {
-    return gatewayHas == Long.MAX_VALUE || (pages.lastNumber() > gatewayHas && !gatewayFull);
+    return gatewayHas == Long.MAX_VALUE || !fitting(1).isEmpty();
   }
 
   /** A page that has only just been asked for may yet show that the recorders are back. */
@@ -111,25 +117,46 @@ final class LaneFeed {
 
   /** Offers the pages that the gateway lacks, until they pass {@code room} bytes. */
   Exchange.Offer offer(int room) {
+    toldAt = pages.largeAfter(gatewayHas == Long.MAX_VALUE ? -1 : gatewayHas);
+    return new Exchange.Offer(
+        lease.lane(), lease.epoch(), resultPage, resultByte, toldAt, fitting(room));
+  }
+
+  private List<Page> fitting(int room) {
+    if (pages.lastNumber() <= gatewayHas) {
+      return List.of();
+    }
     var unsent = new ArrayList<Page>();
+    long weight = 0;
     for (Page page : pages.all()) {
-      if (room > 0 && !gatewayFull && page.number() > gatewayHas) {
+      if (page.number() > gatewayHas) {
+        weight += page.weight();
+        boolean needed = unsent.isEmpty() && isNeeded(pages.largeAfter(gatewayHas));
+        if (room <= 0 || (weight > gatewayRoom && !needed)) {
+          break;
+        }
         unsent.add(page);
         room -= page.bytes().length;
       }
     }
-    return new Exchange.Offer(lease.lane(), lease.epoch(), resultPage, resultByte, unsent);
+    return unsent;
+  }
+
+  private boolean isNeeded(long largeAt) {
+    return largeAt > 0 && largeAt <= neededAt;
   }
 
   /** Returns whether the lane has gone so far since the last trade that it may soon run dry. */
   boolean accept(Exchange.Answer answer) {
-    closed |= answer.fenced();
-    if (closed) {
+    if (answer.fenced() || closed) {
+      close();
       return false;
     }
     gatewayAway = false;
     gatewayHas = answer.lastPage();
-    gatewayFull = answer.full();
+    gatewayRoom = Math.max(0, answer.room());
+    boolean needed = answer.room() == Exchange.Answer.NEEDED;
+    neededAt = needed ? toldAt : neededAt;
     int taken = 0;
     int pagesBegun = 0;
     for (Exchange.Results results : answer.results()) {
@@ -139,7 +166,7 @@ final class LaneFeed {
       }
       if (pages.headNumber() != results.page()) {
         // The gateway has dropped results that a later holder of the lane has reported.
-        closed = true;
+        close();
         break;
       }
       pagesBegun += results.page() == resultPage ? 0 : 1;
@@ -152,7 +179,11 @@ final class LaneFeed {
       }
     }
     fetch();
-    return taken > BUSY_STEPS || pagesBegun >= MIN_PAGES_AHEAD - 1 || (gatewayFull && taken > 0);
+    boolean heldBack = pages.lastNumber() > gatewayHas || pages.putOff() != null;
+    return taken > BUSY_STEPS
+        || pagesBegun >= MIN_PAGES_AHEAD - 1
+        || needed
+        || (heldBack && taken > 0);
   }
 
   /** Throws if the lane cannot go on under any agent. */
@@ -165,12 +196,16 @@ final class LaneFeed {
 
   void close() {
     closed = true;
+    pages.close();
   }
 
   private void moveOn() {
     StepOutline<Shape> next = pages.head();
+    LanePages.Large putOff = pages.putOff();
     if (next != null) {
       judge.arriveAt(next.position(), pages.headNumber());
+    } else if (putOff != null) {
+      judge.arriveAt(putOff.position(), putOff.number());
     } else if (pages.isComplete()) {
       judge.arriveAtEnd();
     }
@@ -178,6 +213,10 @@ final class LaneFeed {
 
   private void fetch() {
     if (fetching || closed || pages.isComplete() || isFarEnoughAhead()) {
+      return;
+    }
+    LanePages.Large putOff = pages.putOff();
+    if (!pages.makeRoom(putOff != null && isNeeded(putOff.position()))) {
       return;
     }
     fetching = true;
@@ -190,7 +229,9 @@ final class LaneFeed {
     fetching = false;
     vaultAway = error != null && Failure.is(Failure.Kind.UNREACHABLE, error);
     pageLost = error != null && Failure.is(Failure.Kind.REFUSED, error);
-    if (error == null) {
+    if (closed) {
+      return Done.DONE;
+    } else if (error == null) {
       pastSlice |= page.isEmpty();
       page.ifPresent(pages::add);
       moveOn();

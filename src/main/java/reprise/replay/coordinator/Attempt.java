@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
 import reprise.model.Failure;
+import reprise.replay.RowChanges;
 import reprise.replay.protocol.GateControl;
 import reprise.replay.protocol.GateControl.Beat;
 import reprise.replay.protocol.GateControl.Broken;
@@ -48,6 +49,7 @@ final class Attempt {
   private final long comparedAtStart;
   private final List<Heartbeat> links;
   private final AgentPool agents;
+  private final WriteHorizon writes;
   private final @Nullable SliceEnd sliceEnd;
   private final CompletableFuture<Ending> ended = new CompletableFuture<>();
   private long agentsSeenNanos;
@@ -70,7 +72,7 @@ final class Attempt {
     }
   }
 
-  Attempt(Job job, Ledger ledger, Pacer pacer, Watch watch) {
+  Attempt(Job job, Ledger ledger, Pacer pacer, Watch watch, RowChanges changes) {
     this.job = job;
     this.ledger = ledger;
     this.pacer = pacer;
@@ -84,6 +86,7 @@ final class Attempt {
             .map(gateway -> new Heartbeat(gateway, env.nanoTime()))
             .toList();
     sliceEnd = job.end();
+    writes = new WriteHorizon(job, changes);
     var confirmations = new Confirmations(job, name);
     confirmations.refused.thenAccept(why -> ended.complete(new Ending.Lost(why, List.of())));
     agents = new AgentPool(job, ledger, confirmations);
@@ -93,6 +96,7 @@ final class Attempt {
     agents.failed.thenAccept(why -> ended.complete(new Ending.Stopped(why, true)));
     job.interrupted()
         .thenRun(() -> ended.complete(new Ending.Stopped("its command was stopped", true)));
+    keepUp(() -> ledger.pause(BEAT_INTERVAL), () -> writes.advance(earliestUnfinished()));
     links.forEach(link -> keepUp(() -> ledger.pause(BEAT_INTERVAL), () -> beat(link)));
     keepUp(() -> ledger.pause(BEAT_INTERVAL), this::supervise);
     keepUp(() -> CHECKPOINT_INTERVAL, ledger::save);
@@ -123,7 +127,9 @@ final class Attempt {
   private CompletableFuture<Done> beat(Heartbeat link) {
     Checkpoint saved = ledger.saved();
     long horizon =
-        Math.min(job.until(), Math.min(saved.compared(), Long.MAX_VALUE - RUN_AHEAD) + RUN_AHEAD);
+        Math.min(
+            Math.min(job.until(), writes.position()),
+            Math.min(saved.compared(), Long.MAX_VALUE - RUN_AHEAD) + RUN_AHEAD);
     var beat =
         new Beat(
             job.claim(),
@@ -145,6 +151,16 @@ final class Attempt {
               }
               return Done.DONE;
             });
+  }
+
+  /** A repeated transaction begins before the judged requests end, so the gates are asked. */
+  private long earliestUnfinished() {
+    long least = Math.min(ledger.settled(), Long.MAX_VALUE - 1) + 1;
+    return links.stream()
+        .mapToLong(
+            link -> link.report == null ? least : Math.max(least, link.report.oldest().position()))
+        .min()
+        .orElse(least);
   }
 
   private void heard(Heartbeat link, Report report) {

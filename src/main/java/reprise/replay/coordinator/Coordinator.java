@@ -14,6 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.model.Done;
 import reprise.model.Failure;
+import reprise.replay.RowChanges;
 import reprise.replay.protocol.GateControl;
 import reprise.replay.protocol.GateControl.Holding;
 import reprise.replay.protocol.GateControl.Join;
@@ -23,6 +24,8 @@ import reprise.run.Runs;
 import reprise.run.Timings;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
+import reprise.vault.Vault;
+import reprise.vault.Vaults;
 
 /** Takes a run through as many attempts as it needs, and saves its result. */
 final class Coordinator {
@@ -36,6 +39,7 @@ final class Coordinator {
   private final Pacer pacer;
   private final Watch watch;
   private final FirstReplay firstReplay;
+  private final RowChanges changes;
 
   private long comparedAtLoss = -1;
   private long advancedNanos;
@@ -48,7 +52,9 @@ final class Coordinator {
     ledger = new Ledger(job, from, timings);
     pacer = new Pacer(env, job.info(), ledger::nextEpoch);
     watch = new Watch(job.info(), job.requests(), ledger, pacer, job.progress());
-    firstReplay = new FirstReplay(job);
+    Vault vault = Vaults.connect(env, job.cluster());
+    firstReplay = new FirstReplay(job, vault);
+    changes = new RowChanges(env, vault);
   }
 
   /** Fences the test database's earlier attempt, and names the next. */
@@ -82,7 +88,7 @@ final class Coordinator {
   }
 
   private CompletableFuture<Ending> drive() {
-    return new Attempt(job, ledger, pacer, watch)
+    return new Attempt(job, ledger, pacer, watch, changes)
         .run()
         .thenCompose(ending -> saveDifferences().thenApply(_ -> ending));
   }

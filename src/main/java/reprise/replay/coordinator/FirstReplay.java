@@ -14,7 +14,6 @@ import reprise.run.RunInfo;
 import reprise.run.RunResult;
 import reprise.runtime.Futures;
 import reprise.vault.Vault;
-import reprise.vault.Vaults;
 
 /** Gives a capture that has no row changes those of a whole replay that was consistent. */
 final class FirstReplay {
@@ -26,9 +25,8 @@ final class FirstReplay {
   /** Whether this run is to keep its commits' rows. */
   private final CompletableFuture<Boolean> keeps;
 
-  FirstReplay(Job job) {
+  FirstReplay(Job job, Vault vault) {
     this.job = job;
-    Vault vault = Vaults.connect(job.env(), job.cluster());
     replayed = new ReplayedChanges(job.env(), vault);
     RunInfo info = job.info();
     boolean unchanged = info.restore() && info.fault().isEmpty() && !info.unordered();

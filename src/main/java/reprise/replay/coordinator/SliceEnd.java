@@ -25,6 +25,8 @@ final class SliceEnd {
   /** The rows of a longer tail would be too many to pass through the command. */
   private static final long LONGEST_REWOUND = 500_000;
 
+  private static final long LARGEST_REWOUND_BYTES = 64 << 20;
+
   final Cut cut;
 
   private final Slicer.@Nullable Rewinding database;
@@ -84,9 +86,14 @@ final class SliceEnd {
     Slicer.Rewinding store = database;
     return store == null || horizon == last || horizon - last > LONGEST_REWOUND
         ? Futures.done()
-        : changes
-            .between(job.capture(), cut.position(), horizon + 1)
-            .thenCompose(tail -> store.rewind(job.info().run(), tail.values()));
+        : job.database()
+            .writeAhead()
+            .thenApply(room -> Math.min(room, LARGEST_REWOUND_BYTES))
+            .thenCompose(
+                most ->
+                    changes
+                        .between(job.capture(), cut.position(), horizon + 1, most)
+                        .thenCompose(tail -> store.rewind(job.info().run(), tail.values(), most)));
   }
 
   private static boolean isCompared(Checkpoint.Standing standing) {

@@ -98,12 +98,15 @@ public final class Gate {
       dropAttempt();
       attemptNumber = join.number();
       var frontier = new Frontier(loops().size());
+      Env first = loops().getFirst();
+      CommittedRows rows =
+          join.slice() == null ? null : new CommittedRows(first, vaultOf(first), join.capture());
       held =
           new HeldAttempt(
               env,
               loops(),
               cluster,
-              loop -> sessions(join, loop, frontier),
+              loop -> sessions(join, loop, frontier, rows),
               frontier,
               join,
               replayed::increment);
@@ -111,12 +114,13 @@ public final class Gate {
     return held == null ? Futures.done() : held.joined();
   }
 
-  private ReplayBackend.Sessions sessions(Join join, Env loop, Frontier frontier) {
+  private ReplayBackend.Sessions sessions(
+      Join join, Env loop, Frontier frontier, @Nullable CommittedRows rows) {
     ReplayBackend.Sessions database = backend.join(join.attempt(), loop, join.asyncCommit());
     database.follow(frontier::position);
     String folder = join.changesFolder();
     return folder == null
-        ? SliceSessions.around(loop, vaultOf(loop), database, join)
+        ? SliceSessions.around(loop, rows, database, join)
         : new KeepingSessions(database, new ReplayedChanges(loop, vaultOf(loop)).keeper(folder));
   }
 

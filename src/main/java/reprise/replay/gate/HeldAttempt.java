@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -20,7 +19,6 @@ import reprise.replay.ReplayBackend;
 import reprise.replay.protocol.Exchange;
 import reprise.replay.protocol.GateControl.Beat;
 import reprise.replay.protocol.GateControl.Join;
-import reprise.replay.protocol.GateControl.Oldest;
 import reprise.replay.protocol.GateControl.Report;
 import reprise.replay.protocol.GateControl.Wish;
 import reprise.replay.protocol.GateTimes;
@@ -36,6 +34,7 @@ final class HeldAttempt {
 
   private final Env env;
   private final SessionProgress progress;
+  private final PageBudget pages;
   private final List<Member> members = new ArrayList<>();
   private final Int2ObjectOpenHashMap<Member> memberOfLane = new Int2ObjectOpenHashMap<>();
 
@@ -63,6 +62,7 @@ final class HeldAttempt {
     this.env = env;
     name = join.attempt();
     progress = new SessionProgress(join.marks());
+    pages = new PageBudget(env.heapBytes(), frontier::position);
     var deadlines = new Deadlines(join.lanes().size() * HeldLane.WINDOW);
     for (int i = 0; i < loops.size(); i++) {
       int own = i;
@@ -86,6 +86,7 @@ final class HeldAttempt {
                           lanes,
                           deadlines,
                           progress,
+                          pages,
                           own,
                           onReplayed)));
       members.add(member);
@@ -141,11 +142,7 @@ final class HeldAttempt {
   }
 
   long pageBytes() {
-    return members.stream()
-        .map(Member::group)
-        .filter(group -> group.state() == Future.State.SUCCESS)
-        .mapToLong(group -> group.join().pages.bytes())
-        .sum();
+    return pages.bytes();
   }
 
   boolean isBroken() {
@@ -163,14 +160,13 @@ final class HeldAttempt {
   private static Report report(List<LaneGroup.Standing> all, @Nullable Wish wish) {
     var times = new GateTimes();
     all.forEach(it -> times.add(it.times()));
+    LaneGroup.Standing first =
+        all.stream().min(Comparator.comparingLong(it -> it.oldest().position())).orElseThrow();
     return new Report(
-        all.stream()
-            .map(LaneGroup.Standing::oldest)
-            .min(Comparator.comparingLong(Oldest::position))
-            .orElseThrow(),
+        first.oldest(),
         all.stream().mapToLong(LaneGroup.Standing::nextDueMicros).min().orElseThrow(),
         all.stream().mapToInt(LaneGroup.Standing::running).sum(),
-        all.stream().anyMatch(LaneGroup.Standing::starved),
+        first.oldestStarved() || all.stream().anyMatch(LaneGroup.Standing::starved),
         all.stream().flatMap(it -> it.silentPeers().stream()).distinct().toList(),
         all.stream().flatMap(it -> it.outOfReach().stream()).distinct().toList(),
         all.stream().flatMap(it -> Stream.ofNullable(it.broken())).findFirst().orElse(null),

@@ -29,6 +29,13 @@ final class HeldLane {
   private long epoch;
   private long horizon;
   private long admittedThrough;
+
+  /** The first position of the latest large page that its agent has told of. */
+  private long largeAt;
+
+  /** Whether its agent has a large page that waits for room. */
+  private boolean largeWaits;
+
   private long idleSince;
   private boolean refillDue;
 
@@ -61,23 +68,25 @@ final class HeldLane {
         !unreported.isEmpty()
             ? unreported.element().page
             : pages.peek() != null ? pages.headNumber() : Long.MAX_VALUE);
+    largeAt = Math.max(largeAt, offer.largeAt());
+    largeWaits = offer.largeAt() > 0;
+    boolean needed = budget.needs(offer.largeAt());
     for (Page page : offer.pages()) {
-      if (page.number() > pages.lastNumber() && !isFull()) {
+      if (page.number() > pages.lastNumber()) {
+        if (!budget.tryAdd(page, isStarved(), needed)) {
+          break;
+        }
         pages.add(page);
-        budget.add(page);
+        needed = false;
+        largeWaits = false;
       }
     }
     admit();
     return new Exchange.Answer(
         false,
         pages.lastNumber(),
-        isFull(),
+        needed ? Exchange.Answer.NEEDED : budget.room(isStarved()),
         results.from(offer.fromPage(), offer.fromByte(), room));
-  }
-
-  /** A lane that has run all its steps always gets a page, since it may hold the earliest step. */
-  private boolean isFull() {
-    return budget.isSpent() && !isStarved();
   }
 
   void extendHorizon(long position) {
@@ -116,12 +125,17 @@ final class HeldLane {
     return unfinished == 0 && pages.peek() == null && !pages.isComplete();
   }
 
+  /** Whether it is starved for want of room, and so may stay that until earlier steps have run. */
+  boolean awaitsLargePage() {
+    return isStarved() && largeWaits;
+  }
+
   /** The position of its first unfinished step, or the least that this can be. */
   long oldestPosition() {
     Step step = oldestStep();
     return step != null
         ? step.position()
-        : pages.isComplete() ? Long.MAX_VALUE : admittedThrough + 1;
+        : pages.isComplete() ? Long.MAX_VALUE : Math.max(admittedThrough + 1, largeAt);
   }
 
   Oldest oldest() {

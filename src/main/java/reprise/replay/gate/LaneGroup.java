@@ -19,7 +19,6 @@ import reprise.runtime.HeapShare;
 /** The lanes of an attempt that run on one loop, and the parts that run them. */
 final class LaneGroup {
   final Peers peers;
-  final PageBudget pages;
 
   private final ReplayBackend.Sessions database;
   private final Scheduler scheduler;
@@ -31,6 +30,7 @@ final class LaneGroup {
       long nextDueMicros,
       int running,
       boolean starved,
+      boolean oldestStarved,
       List<String> silentPeers,
       List<String> outOfReach,
       @Nullable Broken broken,
@@ -45,6 +45,7 @@ final class LaneGroup {
       List<Integer> ownLanes,
       Deadlines deadlines,
       SessionProgress progress,
+      PageBudget pages,
       int number,
       Runnable onReplayed) {
     this.database = database;
@@ -56,7 +57,6 @@ final class LaneGroup {
     long heapBytes = loop.heapBytes() / Math.max(1, join.lanes().size()) * ownLanes.size();
     var statements = new StatementCache(HeapShare.REPLAY_RESULTS.of(heapBytes) / 2);
     var samples = new LaneResults.SampleBudget(HeapShare.REPLAY_RESULTS.of(heapBytes) / 2);
-    pages = new PageBudget(HeapShare.REPLAY_PAGES.of(heapBytes));
     for (int lane : ownLanes) {
       lanes.put(
           lane,
@@ -90,7 +90,7 @@ final class LaneGroup {
     boolean starved = false;
     for (HeldLane lane : lanes.values()) {
       lane.extendHorizon(beat.horizon());
-      starved |= lane.isStarved();
+      starved |= lane.isStarved() && !lane.awaitsLargePage();
       if (furthestBehind == null || lane.oldestPosition() < furthestBehind.oldestPosition()) {
         furthestBehind = lane;
       }
@@ -100,6 +100,7 @@ final class LaneGroup {
         scheduler.nextDueMicros(),
         scheduler.running(),
         starved,
+        furthestBehind != null && furthestBehind.isStarved(),
         peers.silent(),
         database.outOfReach(),
         scheduler.broken(),

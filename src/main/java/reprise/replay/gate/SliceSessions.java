@@ -2,7 +2,9 @@ package reprise.replay.gate;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import reprise.model.Failure;
 import reprise.model.Outcome;
 import reprise.model.Request;
@@ -11,7 +13,7 @@ import reprise.replay.ReplayBackend;
 import reprise.replay.protocol.GateControl.Join;
 import reprise.run.Slice;
 import reprise.runtime.Env;
-import reprise.vault.Vault;
+import reprise.runtime.Futures;
 
 /**
  * Runs a slice's own transactions, and stands in for the others. Their steps come through the
@@ -28,10 +30,17 @@ final class SliceSessions extends ForwardingSessions {
   private final Slice slice;
   private final CommittedRows rows;
   private final boolean unordered;
+  private final Env env;
+  private boolean closed;
 
   private SliceSessions(
-      ReplayBackend.Sessions database, Slice slice, CommittedRows rows, boolean unordered) {
+      Env env,
+      ReplayBackend.Sessions database,
+      Slice slice,
+      CommittedRows rows,
+      boolean unordered) {
     super(database);
+    this.env = env;
     this.slice = slice;
     this.rows = rows;
     this.unordered = unordered;
@@ -39,14 +48,13 @@ final class SliceSessions extends ForwardingSessions {
 
   /** A whole replay gets the database's sessions as they are. */
   static ReplayBackend.Sessions around(
-      Env env, Vault vault, ReplayBackend.Sessions database, Join join) {
+      Env env, @Nullable CommittedRows rows, ReplayBackend.Sessions database, Join join) {
     Slice slice = join.slice();
-    if (slice == null) {
+    if (slice == null || rows == null) {
       return database;
     }
-    var rows = new CommittedRows(env, vault, join.capture());
     slice.cuts().forEach(rows::prefetch);
-    return new SliceSessions(database, slice, rows, join.unordered());
+    return new SliceSessions(env, database, slice, rows, join.unordered());
   }
 
   @Override
@@ -56,8 +64,20 @@ final class SliceSessions extends ForwardingSessions {
 
   @Override
   public void close() {
-    rows.close();
+    closed = true;
     super.close();
+  }
+
+  /** After {@link #close} it fails, so that no step starts. */
+  private CompletableFuture<Optional<byte[]>> rowsOf(long position) {
+    return Futures.back(env, rows.of(position))
+        .thenApply(
+            written -> {
+              if (closed) {
+                throw Failure.failed("the attempt is over");
+              }
+              return written;
+            });
   }
 
   private final class Session implements ReplayBackend.Session {
@@ -79,7 +99,7 @@ final class SliceSessions extends ForwardingSessions {
       if (!commits || position <= slice.until()) {
         return connection.execute(position, work);
       }
-      return rows.of(position)
+      return rowsOf(position)
           .thenCompose(
               written ->
                   written.isEmpty()
@@ -103,7 +123,7 @@ final class SliceSessions extends ForwardingSessions {
 
     /** Without those rows the slice's own requests would mismatch for no fault of theirs. */
     private CompletableFuture<Outcome> apply(long position) {
-      return rows.of(position)
+      return rowsOf(position)
           .thenCompose(
               written ->
                   written.isEmpty()

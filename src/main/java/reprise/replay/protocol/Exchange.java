@@ -26,10 +26,16 @@ public record Exchange(String attempt, List<Offer> lanes) {
                   .varint(offer.epoch)
                   .varint(offer.fromPage)
                   .varint(offer.fromByte)
+                  .varint(offer.largeAt)
                   .list(offer.pages, PAGE),
           in ->
               new Offer(
-                  in.smallVarint(), in.varint(), in.varint(), in.smallVarint(), in.list(PAGE)));
+                  in.smallVarint(),
+                  in.varint(),
+                  in.varint(),
+                  in.smallVarint(),
+                  in.varint(),
+                  in.list(PAGE)));
 
   private static final Codec<Results> RESULTS =
       new Codec<>(
@@ -41,9 +47,9 @@ public record Exchange(String attempt, List<Offer> lanes) {
           (answer, out) ->
               out.bool(answer.fenced)
                   .signed(answer.lastPage)
-                  .bool(answer.full)
+                  .signed(answer.room)
                   .list(answer.results, RESULTS),
-          in -> new Answer(in.bool(), in.signed(), in.bool(), in.list(RESULTS)));
+          in -> new Answer(in.bool(), in.signed(), in.signed(), in.list(RESULTS)));
 
   /** Answers each offer in turn. Refused if the gateway does not hold the attempt. */
   public static final Method<Exchange, List<Answer>> METHOD =
@@ -54,16 +60,24 @@ public record Exchange(String attempt, List<Offer> lanes) {
               in -> new Exchange(in.string(), in.list(OFFER))),
           new Codec<>((answers, out) -> out.list(answers, ANSWER), in -> in.list(ANSWER)));
 
-  /** A lane's next pages, and the place from which the agent wants its results. */
-  public record Offer(int lane, long epoch, long fromPage, int fromByte, List<Page> pages) {}
+  /**
+   * A lane's next pages, and the place from which the agent wants its results.
+   *
+   * @param largeAt the first position of a large page that is next, offered or not, or else 0
+   */
+  public record Offer(
+      int lane, long epoch, long fromPage, int fromByte, long largeAt, List<Page> pages) {}
 
   /**
    * @param fenced true if the lane has moved to a higher epoch
    * @param lastPage the last page that the gateway has, or -1
-   * @param full true while it has no room for another
+   * @param room the weight of the pages that it has room for, or {@link #NEEDED}
    */
-  public record Answer(boolean fenced, long lastPage, boolean full, List<Results> results) {
-    public static final Answer FENCED = new Answer(true, -1, false, List.of());
+  public record Answer(boolean fenced, long lastPage, long room, List<Results> results) {
+    /** Nothing is unfinished before the offer's large page, so there is room for it. */
+    public static final long NEEDED = -1;
+
+    public static final Answer FENCED = new Answer(true, -1, 0, List.of());
   }
 
   /** The next whole entries of one page. */

@@ -50,6 +50,18 @@ public final class StoreReplay {
   /** Keys seldom depend on the time or the zone, and a wrong guess only costs a fetch. */
   private static final Inputs NO_INPUTS = new CapturedInputs();
 
+  /** Stands for a commit whose rows are production's. */
+  private static final Step.Work APPLIED =
+      new Step.Work(
+          Request.Kind.COMMIT,
+          true,
+          true,
+          false,
+          0,
+          new Call(Statement.COMMIT, List.of(), Context.NO_BYTES),
+          Outcomes.done(0),
+          Request.Check.EXACT);
+
   private final ReplayStorage storage;
   private final SqlEngine engine;
   private final Env env;
@@ -177,18 +189,10 @@ public final class StoreReplay {
 
     @Override
     public CompletableFuture<Outcome> apply(long position, byte[] rows) {
-      var call = new Call(Statement.COMMIT, List.of(), Context.rowChanges(rows).encode());
-      return execute(
-          position,
-          new Step.Work(
-              Request.Kind.COMMIT,
-              true,
-              true,
-              false,
-              0,
-              call,
-              Outcomes.done(0),
-              Request.Check.EXACT));
+      return (attempt.admission.admits(position)
+              ? Futures.done()
+              : attempt.admission.await(position))
+          .thenCompose(_ -> commit(begin(null), Codecs.WRITES.decode(rows), position, APPLIED));
     }
 
     private CompletableFuture<Outcome> run(long position, Step.Work work) {

@@ -237,6 +237,11 @@ public final class TestStore implements TestDatabase, Slicer.Rewinding {
   }
 
   @Override
+  public CompletableFuture<Long> writeAhead() {
+    return admin.writeAhead();
+  }
+
+  @Override
   public boolean isLasting(String error) {
     return error.contains(SnapshotTooOld.MESSAGE)
         || error.contains(Memory.NO_ROOM)
@@ -273,10 +278,10 @@ public final class TestStore implements TestDatabase, Slicer.Rewinding {
 
   /** A new attempt first fences the commits that are still on their way. */
   @Override
-  public CompletableFuture<Done> rewind(String run, Collection<byte[]> commits) {
+  public CompletableFuture<Done> rewind(String run, Collection<byte[]> commits, long mostBytes) {
     return admin
         .beginAttempt(run, false, "")
-        .thenCompose(_ -> Undo.of(storage, requireNonNull(digested), commits))
+        .thenCompose(_ -> Undo.of(storage, requireNonNull(digested), commits, mostBytes))
         .thenCompose(undo -> atLatest(now -> storage.commit(now, undo)))
         .thenApply(_ -> Done.DONE);
   }

@@ -2,6 +2,7 @@ package reprise.store.backend;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -9,7 +10,8 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Failure;
 import reprise.runtime.Futures;
 import reprise.store.kv.Codecs;
 import reprise.store.kv.RowSource;
@@ -21,11 +23,30 @@ final class Undo {
   /** A larger table that a commit emptied is refilled only in part. */
   private static final int MOST_REFILLED = 65_536;
 
-  private Undo() {}
+  private static final int TABLES_AT_ONCE = 8;
+  private static final int KEYS_AT_ONCE = 1024;
 
-  /** Gives each row that the encoded write sets changed the value that it had {@code before}. */
+  private final RowSource storage;
+  private final Snapshot before;
+  private long room;
+
+  private Undo(RowSource storage, Snapshot before, long room) {
+    this.storage = storage;
+    this.before = before;
+    this.room = room;
+  }
+
+  /**
+   * Gives each row that the encoded write sets changed the value that it had {@code before}. It is
+   * refused if those values take over {@code mostBytes}.
+   */
   static CompletableFuture<WriteSet> of(
-      RowSource storage, Snapshot before, Collection<byte[]> commits) {
+      RowSource storage, Snapshot before, Collection<byte[]> commits, long mostBytes) {
+    return new Undo(storage, before, mostBytes).of(commits);
+  }
+
+  private CompletableFuture<WriteSet> of(Collection<byte[]> commits) {
+    var undone = new TreeMap<String, WriteSet.TableWrites>();
     var keys = new TreeMap<String, SortedSet<byte[]>>();
     var emptied = new TreeSet<String>();
     for (byte[] commit : commits) {
@@ -43,33 +64,46 @@ final class Undo {
             1,
             table ->
                 storage
-                    .scan(before, table, new byte[0], null, MOST_REFILLED)
+                    .scanPage(before, table, new byte[0], null, MOST_REFILLED)
                     .thenAccept(
                         rows ->
                             rows.forEach(row -> requireNonNull(keys.get(table)).add(row.key()))))
         .thenCompose(
             _ ->
-                Futures.all(
-                    keys.entrySet().stream()
-                        .map(
-                            table ->
-                                read(
-                                    storage, before, table.getKey(), List.copyOf(table.getValue())))
-                        .toList()))
-        .thenApply(WriteSet::new);
+                Futures.forEach(
+                    keys.entrySet(),
+                    TABLES_AT_ONCE,
+                    table ->
+                        read(table.getKey(), List.copyOf(table.getValue()))
+                            .thenAccept(writes -> undone.put(table.getKey(), writes))))
+        .thenApply(_ -> new WriteSet(List.copyOf(undone.values())));
   }
 
-  private static CompletableFuture<WriteSet.TableWrites> read(
-      RowSource storage, Snapshot before, String table, List<byte[]> keys) {
-    return storage
-        .get(before, table, keys)
-        .thenApply(
-            values ->
-                new WriteSet.TableWrites(
-                    table,
-                    WriteSet.Scope.ROWS,
-                    IntStream.range(0, keys.size())
-                        .mapToObj(i -> new WriteSet.Change(keys.get(i), values.get(i)))
-                        .toList()));
+  private CompletableFuture<WriteSet.TableWrites> read(String table, List<byte[]> keys) {
+    var changes = new ArrayList<WriteSet.Change>();
+    return Futures.repeat(
+            () -> {
+              List<byte[]> next =
+                  keys.subList(
+                      changes.size(), Math.min(keys.size(), changes.size() + KEYS_AT_ONCE));
+              return storage
+                  .get(before, table, next)
+                  .thenApply(
+                      values -> {
+                        for (int i = 0; i < next.size(); i++) {
+                          changes.add(counted(next.get(i), values.get(i)));
+                        }
+                        return changes.size() < keys.size();
+                      });
+            })
+        .thenApply(_ -> new WriteSet.TableWrites(table, WriteSet.Scope.ROWS, changes));
+  }
+
+  private WriteSet.Change counted(byte[] key, byte @Nullable [] value) {
+    room -= key.length + (value == null ? 0 : value.length);
+    if (room < 0) {
+      throw Failure.refused("the rows that its tail replaced are too large to be held");
+    }
+    return new WriteSet.Change(key, value);
   }
 }

@@ -80,6 +80,7 @@ final class Replica implements Voter.Listener {
     ask(SequencerCalls.CLOSE_WINDOW, Ledger::closeWindow);
     ask(SequencerCalls.BEGIN_ATTEMPT, (it, a) -> it.beginAttempt(a.run(), a.first(), a.fault()));
     ask(SequencerCalls.END_RUN, (it, end) -> it.endRun(end.run(), end.attempt()));
+    ask(SequencerCalls.WRITE_AHEAD, (_, _) -> tuning.runAheadBytes());
     server.answer(SequencerCalls.CROWDED, crowded::during);
     tell(SequencerCalls.UNPIN, Ledger::unpin);
     tell(SequencerCalls.RESET, (it, reset) -> it.reset(reset.request(), reset.seen()));

@@ -190,6 +190,11 @@ public final class StoreClient implements Storage, StoreAdmin {
   }
 
   @Override
+  public CompletableFuture<Long> writeAhead() {
+    return sequencer.call(SequencerCalls.WRITE_AHEAD, Done.DONE);
+  }
+
+  @Override
   public CompletableFuture<Long> endRun(String run, long attempt) {
     return sequencer.call(SequencerCalls.END_RUN, new SequencerCalls.End(run, attempt));
   }

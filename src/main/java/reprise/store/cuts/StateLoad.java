@@ -20,9 +20,24 @@ import reprise.store.kv.StoreAdmin;
 /**
  * Loads a capture's base into a store, and then the net changes up to a cut: of each row only its
  * last version. It reads the newest changes first, so it keeps keys and no rows.
+ *
+ * <p>It deletes every changed row before it adds any. So the store never holds more than one of two
+ * states that production held.
  */
 final class StateLoad {
   private static final int PACKS_AT_ONCE = 8;
+
+  private enum Pass {
+    DELETE,
+    ADD;
+
+    RowPack.Rows into(RowPack.Rows rows) {
+      return this == ADD
+          ? rows
+          : (bytes, keyAt, keyLength, valueAt, _) ->
+              rows.row(bytes, keyAt, keyLength, valueAt, RowPack.DELETED);
+    }
+  }
 
   private final Env env;
   private final Captures captures;
@@ -104,13 +119,17 @@ final class StateLoad {
     }
     return begun
         .thenCompose(_ -> changes.index(task.capture()))
-        .thenCompose(index -> Share.cover(share -> loadShare(index, after, cut, share)))
+        .thenCompose(
+            index ->
+                Share.cover(share -> loadShare(index, after, cut, share, Pass.DELETE))
+                    .thenCompose(
+                        _ -> Share.cover(share -> loadShare(index, after, cut, share, Pass.ADD))))
         .thenCompose(_ -> loaded);
   }
 
   /** What a pass has loaded when it is given up does no harm: the next ones load it again. */
   private CompletableFuture<Done> loadShare(
-      RowChanges.Index index, long after, Cut cut, Share share) {
+      RowChanges.Index index, long after, Cut cut, Share share, Pass pass) {
     List<Map<String, Newest>> groups =
         Stream.<Map<String, Newest>>generate(HashMap::new).limit(RowBatch.GROUPS).toList();
     var rounds = new Rounds(env, captures, meter, share);
@@ -118,7 +137,7 @@ final class StateLoad {
     return rounds.run(
         batches ->
             rounds
-                .byGroup(batches, groups, (keys, versions) -> pack(keys, versions, cut))
+                .byGroup(batches, groups, (keys, versions) -> pack(keys, versions, cut, pass))
                 .thenCompose(all -> send(all.stream().flatMap(List::stream).toList()))
                 .thenApply(
                     _ ->
@@ -130,7 +149,7 @@ final class StateLoad {
 
   /** The versions that are the newest so far. Each table's come together. */
   private static List<RowPack> pack(
-      Map<String, Newest> keys, List<RowBatch.Table> tables, Cut cut) {
+      Map<String, Newest> keys, List<RowBatch.Table> tables, Cut cut, Pass pass) {
     record Winner(RowBatch.Table table, int version, Newest newest) {}
     var winners = new ArrayList<Winner>();
     for (RowBatch.Table table : tables) {
@@ -148,7 +167,7 @@ final class StateLoad {
     for (Winner winner : winners) {
       RowBatch.Table table = winner.table;
       if (winner.newest.isNewest(table.key(winner.version), table.commit(winner.version))) {
-        table.visit(winner.version, pack.table(table.name));
+        table.visit(winner.version, pass.into(pack.table(table.name)));
       }
       if (pack.size() >= RowPack.USUAL_BYTES) {
         packs.add(pack.finish());

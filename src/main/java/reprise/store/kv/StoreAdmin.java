@@ -64,6 +64,11 @@ public interface StoreAdmin {
   /** Tells up to which positions results are saved and judged, which moves the allowance on. */
   CompletableFuture<Done> reportProgress(long attempt, long saved, long judged);
 
+  /** How many bytes a replay may write ahead. */
+  default CompletableFuture<Long> writeAhead() {
+    return CompletableFuture.completedFuture(Long.MAX_VALUE);
+  }
+
   /** Stops the run's planted fault, and counts the commits since it began that had no ticket. */
   CompletableFuture<Long> endRun(String run, long attempt);
 

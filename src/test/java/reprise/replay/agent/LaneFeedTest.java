@@ -38,7 +38,7 @@ class LaneFeedTest {
               fetched.add(number);
               return completedFuture(Optional.of(page(number)));
             },
-            new LanePages(new ShapeNames()),
+            new LanePages(new ShapeNames(), new PageRoom(1 << 20)),
             new LaneJudge(mark, new ShapeNames(), true),
             () -> {});
 
@@ -52,7 +52,7 @@ class LaneFeedTest {
   }
 
   private static void feed(Simulation sim, LaneFeed feed, Exchange.Results... results) {
-    feed.accept(new Exchange.Answer(false, 6, false, List.of(results)));
+    feed.accept(new Exchange.Answer(false, 6, 1 << 20, List.of(results)));
     sim.runFor(Duration.ofSeconds(1));
   }
 

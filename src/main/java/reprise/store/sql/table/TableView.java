@@ -10,6 +10,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import reprise.model.Done;
 import reprise.runtime.Futures;
 import reprise.store.kv.Row;
 import reprise.store.kv.RowSource;
@@ -65,7 +66,7 @@ public final class TableView {
       }
     }
     if (missing.isEmpty()) {
-      return completedFuture(values);
+      return Futures.then(awaitRoom(), _ -> completedFuture(values));
     }
     return read(missing)
         .thenApply(
@@ -75,6 +76,11 @@ public final class TableView {
               }
               return values;
             });
+  }
+
+  /** Waits as a read would, for a statement that writes rows and reads none. */
+  public CompletableFuture<Done> awaitRoom() {
+    return workspace.reads.read(workspace, 0, Futures::done);
   }
 
   private CompletableFuture<List<byte @Nullable []>> read(List<byte[]> keys) {
