@@ -203,9 +203,8 @@ final class Analysis {
     trace = inner;
     follow.run();
     cut().open = wasOpen;
-    trace = outer;
     outer.include(inner);
-    effects.doubts.addAll(outer.doubts);
+    resume(outer);
     return inner;
   }
 
@@ -214,8 +213,17 @@ final class Analysis {
     Trace ended = trace;
     ended.doubts.addAll(effects.doubts);
     effects.doubts.clear();
+    ended.sums |= effects.sums;
+    effects.sums = false;
     trace = new Trace();
     return ended;
+  }
+
+  /** Goes on with a trace that was cut. */
+  void resume(Trace earlier) {
+    trace = earlier;
+    effects.doubts.addAll(earlier.doubts);
+    effects.sums |= earlier.sums;
   }
 
   /** Whether the client's statement has this parameter more than once. */
@@ -232,11 +240,15 @@ final class Analysis {
     for (Code.Step step : code.steps()) {
       var scope = new Scope(Scope.Context.CLIENT);
       if (step.command() instanceof Command.Execute(var arguments)) {
-        terms.all(arguments, scope);
+        Trace given = trace(() -> terms.all(arguments, scope));
+        if (!given.doubts.isEmpty() || !given.accesses.isEmpty()) {
+          effects.parts = null;
+        }
         continue;
       }
       own = step.command();
       Result rows = run(own, scope, Locking.NONE);
+      effects.parts = own instanceof Command.Query && !recurses ? rows.parts() : null;
       effects.totallyOrdered = rows.order() == Result.Order.FIXED;
       effects.orderOpen = rows.order() == Result.Order.OPEN;
       effects.oneRow = rows.isOneRow();

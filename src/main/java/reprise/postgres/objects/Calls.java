@@ -52,6 +52,9 @@ record Calls(Analysis analysis) {
     }
     if (window != null || call.withinGroup() || analysis.schema.isAggregate(name)) {
       scope.aggregates |= window == null;
+      if (!analysis.choices.isOrderless(name, arguments)) {
+        scope.levels().forEach(level -> level.aggregatesInOrder = true);
+      }
       scope.checks.add(() -> analysis.choices.aggregate(call, arguments, order, scope));
       String spelling = window == null ? "" : "window " + analysis.nextNumber();
       return Term.of(call, spelling, List.of(term), type).over(scope.bits());

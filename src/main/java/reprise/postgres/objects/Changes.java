@@ -162,9 +162,7 @@ final class Changes {
     if (scope.context.triggeredBy() == null) {
       target.aliases.addAll(returning.aliases());
     }
-    var shown =
-        new SelectList(
-            analysis, returning.targets(), false, scope, new PartFinder(analysis, scope, false));
+    var shown = new SelectList(analysis, returning.targets(), false, scope);
     shownSources = Term.sourcesOf(shown.terms);
     return new Result(shown.columns(), shown.complete, order, null, false, 0);
   }

@@ -28,6 +28,14 @@ record Choices(Effects effects, Schema schema) {
         || Stream.of(GATHERS, SUMS, ORDERLESS).anyMatch(it -> it.matcher(name).matches());
   }
 
+  /** Whether an aggregate gives one result for any order of any rows. */
+  boolean isOrderless(String name, List<Term> arguments) {
+    ValueType type = ValueType.from(arguments);
+    return schema.routines(name).isEmpty()
+        && (ORDERLESS.matcher(name).matches()
+            || (name.matches("sum|avg|min|max") && !isLoose(type) && !type.is(Trait.UNTYPED)));
+  }
+
   void openUnless(boolean settled) {
     if (!settled) {
       effects.doubts.add(Doubt.ARBITRARY);

@@ -3,6 +3,7 @@ package reprise.postgres.objects;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -58,6 +59,10 @@ public final class Effects {
   record Generated(@Nullable Table table, String column, String sequence) {}
 
   final List<Access> accesses = new ArrayList<>();
+
+  /** Those reads that come to the same under any plan, even if two rows have one unique key. */
+  final Set<Access> totals = Collections.newSetFromMap(new IdentityHashMap<>(0));
+
   final Set<Generated> generated = new LinkedHashSet<>();
 
   /** The columns with such values that it may fill by itself. */

@@ -100,9 +100,6 @@ public final class Footprint {
       doubts.add(Doubt.ARBITRARY);
     }
     List<Integer> types = call.statement.columnTypes();
-    if (effects.sums && Table.hasFloat(types)) {
-      doubts.add(Doubt.ARBITRARY);
-    }
     if (IntStream.range(0, types.size())
         .anyMatch(
             i ->
@@ -140,6 +137,9 @@ public final class Footprint {
     }
     executionInDoubt = !doubts.isEmpty();
     doubts.addAll(effects.doubts);
+    if (effects.sums && Table.hasFloat(types)) {
+      doubts.add(Doubt.ARBITRARY);
+    }
   }
 
   /** What a session frees as it ends, if it took advisory locks. */
@@ -233,13 +233,27 @@ public final class Footprint {
         || !changesNothing()) {
       return List.of();
     }
-    return parts.doubtedColumns(
-        ignored,
-        read ->
-            isTainted.test(
-                values.rows(read.table(), read.rows()).stream()
-                    .map(rows -> new Cells(rows, read.uses()))
-                    .toList()));
+    return parts.doubtedColumns(part -> isInDoubt(part, isTainted, ignored));
+  }
+
+  /** Those of {@link #doubtedColumns} that only aggregate sure values in an open order. */
+  public List<Integer> aggregatedColumns(Predicate<List<Cells>> isTainted) {
+    ResultParts parts = effects.parts;
+    return parts == null
+        ? List.of()
+        : parts.aggregatedColumns(part -> isInDoubt(part, isTainted, Set.of()));
+  }
+
+  private boolean isInDoubt(Trace part, Predicate<List<Cells>> isTainted, Set<Doubt> ignored) {
+    return !ignored.containsAll(part.doubts)
+        || (part.sums && Table.hasFloat(call.statement.columnTypes()))
+        || isTainted.test(
+            part.accesses.stream()
+                .flatMap(
+                    read ->
+                        values.rows(read.table(), read.rows()).stream()
+                            .map(rows -> new Cells(rows, read.uses())))
+                .toList());
   }
 
   /**
@@ -426,6 +440,12 @@ public final class Footprint {
           case LOCK -> !sql.hasAny(CUTS) || values.showsKeyOf(access.table());
           case READ, SHARE, INSERT -> false;
         };
+  }
+
+  /** Whether, if its result shows its rows, their number alone does. */
+  public boolean countShowsItsRows() {
+    return !(effects.command.hasAny(CUTS) || sortsBeforeLocking())
+        || effects.accesses.stream().noneMatch(it -> it.own() && it.mode() == Effects.Mode.LOCK);
   }
 
   /** Rows that change while a query waits for their locks keep their old places in its order. */

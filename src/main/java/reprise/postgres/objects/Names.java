@@ -44,7 +44,12 @@ record Names(Analysis analysis) {
       Term whole = resolve(row, scope);
       return parts.size() == 1 ? whole : analysis.calls.field(name, column, whole, scope);
     }
-    return found != null ? found : variable(name);
+    if (found != null) {
+      return found;
+    }
+    // It may be the name that the server gives a subquery's column with no label.
+    scope.levels().forEach(level -> level.sources.forEach(Source::useAnyPlace));
+    return variable(name);
   }
 
   /** A variable may have the name too, and a table of another schema may have its table's. */

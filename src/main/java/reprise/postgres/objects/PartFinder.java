@@ -1,77 +1,121 @@
 package reprise.postgres.objects;
 
 import java.util.ArrayList;
-import java.util.EnumSet;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import reprise.postgres.objects.ResultParts.Part;
+import java.util.function.Supplier;
 
 /**
- * Sorts what the client's query is found to depend on into {@link ResultParts}. Each call takes all
- * that has been followed since the last. For any other level of a statement it does nothing.
+ * Sorts what one level of a query is found to depend on into {@link ResultParts}. Each call takes
+ * all that has been followed since the last.
  */
 final class PartFinder {
   private final Analysis analysis;
   private final Scope scope;
-  private final boolean own;
-  private final List<Part> rows = new ArrayList<>();
-  private final List<Part> columns = new ArrayList<>();
+  private final Trace outer;
+  private final Trace whole = new Trace();
+  private final Trace rows = new Trace();
+  private final List<Trace> inputs = new ArrayList<>();
+  private final List<Trace> columns = new ArrayList<>();
+  private final BitSet decidingColumns = new BitSet();
+
+  /** The part that each of the level's checks belongs to. */
+  private final List<Trace> checked = new ArrayList<>();
 
   /** The columns of each source that earlier parts have read. */
   private final Map<Source, Long> used = new HashMap<>();
 
-  private final Set<Doubt> doubts = EnumSet.noneOf(Doubt.class);
-
-  PartFinder(Analysis analysis, Scope scope, boolean own) {
+  PartFinder(Analysis analysis, Scope scope) {
     this.analysis = analysis;
     this.scope = scope;
-    this.own = own;
+    outer = analysis.cut();
+  }
+
+  /** Follows a source of rows. If that has parts, each counts only where the level uses it. */
+  Result source(Supplier<Result> follow) {
+    Trace before = analysis.cut();
+    Result result = follow.get();
+    (result.parts() == null ? before : whole).include(analysis.cut());
+    analysis.resume(before);
+    return result;
   }
 
   void decidesRows() {
-    if (own) {
-      rows.add(take());
-    }
+    take(rows);
   }
 
   void isColumn() {
-    if (own) {
-      columns.add(take());
-    }
+    var column = new Trace();
+    take(column);
+    inputs.add(Trace.of(column));
+    columns.add(column);
   }
 
-  /** As when the query sorts by it. */
+  /** As when the query groups by it. */
   void columnDecidesRows(int index) {
-    if (own) {
-      rows.add(columns.get(index));
-    }
+    decidingColumns.set(index);
   }
 
-  /** {@code separate} is false if the columns have a say in which rows there are. */
-  void finish(boolean separate) {
+  /** Follows an ORDER BY that decides nothing but the order of the client's rows. */
+  <T> T onlyOrders(Supplier<T> follow) {
     decidesRows();
-    used.forEach((source, columns) -> source.used |= columns);
-    analysis.effects.doubts.addAll(doubts);
-    if (own && separate && !analysis.recurses) {
-      analysis.effects.parts = new ResultParts(rows, columns);
+    var deciding = (BitSet) decidingColumns.clone();
+    T result = follow.get();
+    take(new Trace());
+    decidingColumns.and(deciding);
+    return result;
+  }
+
+  /** Runs the checks that need all of the level's clauses. */
+  void check() {
+    decidesRows();
+    for (int i = 0; i < scope.checks.size(); i++) {
+      scope.checks.get(i).run();
+      take(checked.get(i));
     }
   }
 
-  private Part take() {
-    Trace trace = analysis.cut();
-    doubts.addAll(trace.doubts);
-    var reads = new ArrayList<>(trace.accesses);
+  /** Once all its clauses have been read. The whole goes on to grow until {@link #close}. */
+  ResultParts finish() {
+    decidesRows();
+    decidingColumns.stream().forEach(i -> rows.include(columns.get(i)));
+    used.forEach((source, mask) -> source.used |= mask);
+    return new ResultParts(rows, columns, inputs, whole);
+  }
+
+  /** Hands all that the level does to the code that runs it. */
+  void close() {
+    whole.include(analysis.cut());
+    outer.include(whole);
+    analysis.resume(outer);
+  }
+
+  private void take(Trace part) {
+    Trace followed = analysis.cut();
+    whole.include(followed);
+    part.include(followed);
+    while (checked.size() < scope.checks.size()) {
+      checked.add(part);
+    }
     for (Source source : scope.sources) {
       if (source.table != null && source.used != 0) {
         Rows keys = new Keys(source, scope, analysis).selected();
-        reads.add(
+        part.accesses.add(
             new Effects.Access(source.table, Effects.Mode.READ, keys, source.used, 0, 0, false));
+      }
+      ResultParts inner = source.rows.parts();
+      if (inner != null) {
+        if (!used.containsKey(source)) {
+          rows.include(inner.rows());
+          whole.include(inner.whole());
+        }
+        source.usedPlaces.stream().forEach(i -> part.include(inner.columns().get(i)));
+        source.usedPlaces.clear();
       }
       used.merge(source, source.used, (a, b) -> a | b);
       source.used = 0;
     }
-    return new Part(trace.doubts, reads);
   }
 }

@@ -3,6 +3,7 @@ package reprise.postgres.objects;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,19 +24,23 @@ record Queries(Analysis analysis) {
   Result of(Query query, Scope outer, Locking inherited) {
     Scope scope = outer.inner();
     scope.mayStop = !query.limits().isEmpty() || !analysis.isOwn(query);
+    var parts = new PartFinder(analysis, scope);
+    scope.parts = parts;
     with(query.with(), scope);
     Locking locking = query.locking().and(inherited);
     Select select =
         switch (query.body()) {
           case Select own -> own;
           case Command.Values values -> selectAll(values(values, scope), scope);
-          case Command.Combination both -> selectAll(combine(both, scope, locking), scope);
+          case Command.Combination both ->
+              selectAll(scope.source(List.of(), () -> combine(both, scope, locking)), scope);
         };
-    Result rows = select(query, select, scope, locking);
+    Result rows = select(query, select, scope, locking, parts);
     noteReads(scope, locking, analysis.isOwn(query));
     if (!select.into().isEmpty()) {
       new Definitions(analysis).selectInto(select.into(), scope);
     }
+    parts.close();
     return rows;
   }
 
@@ -45,8 +50,13 @@ record Queries(Analysis analysis) {
           .forEach(it -> scope.queries.put(it.alias().name(), Result.unlisted(Order.FIXED)));
     }
     for (Command.NamedQuery named : with.queries()) {
-      Result rows = analysis.run(named.query(), scope, Locking.NONE);
-      scope.queries.put(named.alias().name(), rows.renamed(named.alias().columns()));
+      Supplier<Result> follow =
+          () -> {
+            Result rows = analysis.run(named.query(), scope, Locking.NONE);
+            // A recursive query may pass a value from one column to another.
+            return with.recursive() ? rows.with(null) : rows;
+          };
+      scope.queries.put(named.alias().name(), scope.source(named.alias().columns(), follow));
     }
   }
 
@@ -71,13 +81,25 @@ record Queries(Analysis analysis) {
     }
     // FOR KEY SHARE gives its snapshot's version of a row whose key has not changed.
     if (!locking.locks() || locking.keyOnly()) {
-      analysis.add(
-          new Effects.Access(table, Effects.Mode.READ, rows, source.used, source.used, 0, false));
+      var read =
+          new Effects.Access(table, Effects.Mode.READ, rows, source.used, source.used, 0, false);
+      analysis.add(read);
+      if (alone && table.withCode().isEmpty() && onlyTotals(scope)) {
+        analysis.effects.totals.add(read);
+      }
     }
     if (locking.skipsLocked()) {
       analysis.effects.doubts.add(Doubt.SKIPS_LOCKED);
       analysis.effects.loose = true;
     }
+  }
+
+  /** A plan relies on a unique key only to join, group or sort. A scan comes to every row. */
+  private static boolean onlyTotals(Scope scope) {
+    return scope.aggregates
+        && scope.groups.isEmpty()
+        && scope.correlated == 0
+        && !(scope.aggregatesInOrder || scope.joinsSubquery || scope.callsInOrder || scope.draws);
   }
 
   /** The order of a level's rows as they come from its sources. */
@@ -134,30 +156,34 @@ record Queries(Analysis analysis) {
       // A parallel plan mixes the rows of both.
       boolean open =
           Stream.of(left, right).allMatch(it -> it.isOneRow() || it.order() == Order.OPEN);
+      ResultParts first = left.parts();
+      ResultParts second = right.parts();
       return rows.ordered(
-          listed ? left.order().then(right.order()) : open ? Order.OPEN : Order.UNKNOWN, null);
+              listed ? left.order().then(right.order()) : open ? Order.OPEN : Order.UNKNOWN, null)
+          .with(aligned && first != null && second != null ? first.append(second) : null);
     }
     analysis.choices.openUnless(!analysis.choices.isLoose(rows.anyType()));
     return rows;
   }
 
-  private Result select(Query query, Select select, Scope scope, Locking locking) {
+  private Result select(
+      Query query, Select select, Scope scope, Locking locking, PartFinder parts) {
     analysis.sources.from(select.from(), select.where(), scope, locking);
     scope.windows = select.windows();
-    var parts = new PartFinder(analysis, scope, analysis.isOwn(query));
     parts.decidesRows();
-    var shown =
-        new SelectList(analysis, select.targets(), mergesColumns(select.from()), scope, parts);
+    var shown = new SelectList(analysis, select.targets(), mergesColumns(select.from()), scope);
     scope.groups = select.groups().stream().map(shown::groupItem).toList();
     if (select.having() != null) {
       analysis.terms.test(select.having(), scope);
       analysis.effects.badRows.shield();
     }
     List<Term> distinctOn = select.distinctOn().stream().map(shown::sortItem).toList();
-    List<Term> sorted = sortItems(query.order(), shown, scope);
+    Supplier<List<Term>> sort = () -> sortItems(query.order(), shown, scope);
+    boolean keepsAll = query.limits().isEmpty() && distinctOn.isEmpty() && !locking.locks();
+    List<Term> sorted = analysis.isOwn(query) && keepsAll ? parts.onlyOrders(sort) : sort.get();
     analysis.terms.all(query.limits(), scope).forEach(it -> BadRows.specifies(it, scope));
 
-    scope.checks.forEach(Runnable::run);
+    parts.check();
     analysis.effects.badRows.conclude(scope);
     analysis.choices.merge(scope.groups, scope);
     analysis.choices.merge(
@@ -172,14 +198,15 @@ record Queries(Analysis analysis) {
     if (query.cutsTies() && order != Order.FIXED) {
       analysis.cutsOpenOrder(query);
     }
-    parts.finish(shown.complete && !select.distinct() && scope.sets == null);
+    ResultParts found = parts.finish();
     if (analysis.isOwn(query)) {
       analysis.effects.leavesNoChoice = new Proofs(scope, List.of()).hasOneOrder();
     }
     SequencedMap<String, ValueType> columns = shown.columns();
     List<String> key = scope.sets == null ? key(select, shown, columns, distinctOn, scope) : null;
     boolean listed = scope.sources.stream().allMatch(it -> it.rows.listed());
-    return new Result(columns, shown.complete, order, key, listed, scope.correlated);
+    return new Result(columns, shown.complete, order, key, listed, scope.correlated)
+        .with(select.distinct() || scope.sets != null ? null : found);
   }
 
   /** What a query sorts by decides which rows it locks first. */

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param key columns in which no two rows are equal, so none if there is one row at most
  * @param listed true if its rows come from no table, as those of VALUES do
  * @param correlated the bits of the outer {@link Source}s that it depends on
+ * @param parts null unless it is a query whose columns have no say in which rows it has
  */
 record Result(
     SequencedMap<String, ValueType> columns,
@@ -21,7 +22,8 @@ record Result(
     Order order,
     @Nullable List<String> key,
     boolean listed,
-    long correlated) {
+    long correlated,
+    @Nullable ResultParts parts) {
   static final Result UNKNOWN = unlisted(Order.UNKNOWN);
   static final Result ONE_ROW = UNKNOWN.ordered(Order.FIXED, List.of());
 
@@ -38,6 +40,16 @@ record Result(
     Order then(Order other) {
       return this == other ? this : UNKNOWN;
     }
+  }
+
+  Result(
+      SequencedMap<String, ValueType> columns,
+      boolean complete,
+      Order order,
+      @Nullable List<String> key,
+      boolean listed,
+      long correlated) {
+    this(columns, complete, order, key, listed, correlated, null);
   }
 
   static Result unlisted(Order order) {
@@ -59,7 +71,13 @@ record Result(
   }
 
   Result ordered(Order order, @Nullable List<String> key) {
-    return new Result(columns, complete, order, key, listed, correlated);
+    return new Result(columns, complete, order, key, listed, correlated, parts);
+  }
+
+  /** With the parts, if they are those of just its columns. */
+  Result with(@Nullable ResultParts found) {
+    boolean fit = found != null && complete && found.columns().size() == columns.size();
+    return new Result(columns, complete, order, key, listed, correlated, fit ? found : null);
   }
 
   /** The type of a column that is not listed, or of a whole row. */
@@ -90,6 +108,7 @@ record Result(
         order,
         key == null ? null : key.stream().map(name -> now.get(old.indexOf(name))).toList(),
         listed,
-        correlated);
+        correlated,
+        parts);
   }
 }

@@ -18,9 +18,6 @@ import reprise.postgres.text.Tokens;
 
 /** Follows the database's own code: routines, views, policies and checks. Each is read once. */
 final class Routines {
-  /** What an access to a table or a view gives, and which columns its policies read. */
-  record Access(Result rows, long usedByPolicies) {}
-
   private static final Trace NOTHING = new Trace();
 
   private final Analysis analysis;
@@ -73,10 +70,15 @@ final class Routines {
     }
   }
 
-  Access onAccess(Table table, Locking locking) {
+  /** Follows an access to a table or a view, and gives its rows. */
+  Result onAccess(Table table, Locking locking) {
     Trace trace = accessTrace(table, locking);
-    Result rows = table.hasKind("v") ? trace.rows : table.rows();
-    return new Access(rows, usedByPolicies.getOrDefault(table, 0L));
+    return table.hasKind("v") ? trace.rows : table.rows();
+  }
+
+  /** The columns that the policies of a table read, once an access to it has been followed. */
+  long usedByPolicies(Table table) {
+    return usedByPolicies.getOrDefault(table, 0L);
   }
 
   /** The tables that a view reads, through other views too. */
@@ -101,9 +103,11 @@ final class Routines {
     scope.sources.add(rows);
     scope.mayStop = !table.withCode().isEmpty();
     var queries = new ArrayList<Result>();
+    int allSteps = 0;
     for (Catalog.Relation part : table.withCode()) {
       noteText(part.onAccess());
       List<Code.Step> steps = schema.sql(part.onAccess()).steps();
+      allSteps += steps.size();
       int first = part.kind().equals("v") && !steps.isEmpty() ? 1 : 0;
       if (first == 1) {
         queries.add(analysis.run(steps.getFirst().command(), new Scope(scope.context), locking));
@@ -113,7 +117,7 @@ final class Routines {
     effects.badRows.conclude(scope);
     usedByPolicies.put(table, rows.used & ~Table.EXISTENCE);
     return queries.size() == 1 && table.isOneRelation()
-        ? viewRows(table, queries.getFirst())
+        ? viewRows(table, allSteps == 1 ? queries.getFirst() : queries.getFirst().with(null))
         : table.rows().ordered(Order.UNKNOWN, null);
   }
 
@@ -123,7 +127,7 @@ final class Routines {
       return Result.unlisted(query.order());
     }
     List<String> names = List.copyOf(listed.columns().keySet());
-    return listed.ordered(query.order(), query.renamed(names).key());
+    return listed.ordered(query.order(), query.renamed(names).key()).with(query.parts());
   }
 
   private Trace once(List<Object> key, Supplier<Result> follow) {

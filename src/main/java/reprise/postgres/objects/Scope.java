@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.syntax.Expr;
 
@@ -28,6 +29,9 @@ final class Scope {
   /** Its WITH queries. */
   final Map<String, Result> queries = new HashMap<>();
 
+  /** Null unless it is a query's. */
+  @Nullable PartFinder parts;
+
   Map<String, Expr.Window> windows = Map.of();
   List<Term> groups = List.of();
 
@@ -48,6 +52,9 @@ final class Scope {
 
   boolean aggregates;
   boolean hasWindows;
+
+  /** Whether it may have an aggregate whose result depends on the order of its rows. */
+  boolean aggregatesInOrder;
 
   /** The order of the rows that its select list's functions return, or null if none does. */
   Result.@Nullable Order sets;
@@ -86,6 +93,12 @@ final class Scope {
       levels.add(level);
     }
     return levels;
+  }
+
+  /** Follows what gives rows to one of its sources, which gets the result under these names. */
+  Result source(List<String> aliases, Supplier<Result> follow) {
+    Supplier<Result> named = () -> follow.get().renamed(aliases);
+    return parts == null ? named.get() : parts.source(named);
   }
 
   boolean picksRows() {

@@ -17,20 +17,15 @@ final class SelectList {
   private final List<String> names = new ArrayList<>();
   private final Analysis analysis;
   private final Scope scope;
-  private final PartFinder parts;
+  private final @Nullable PartFinder parts;
 
   /** How many of its first columns are known to be in their places. */
   private int placed;
 
   /** {@code merges} is true if a join shows each of some pairs of columns once. */
-  SelectList(
-      Analysis analysis,
-      List<Command.Target> targets,
-      boolean merges,
-      Scope scope,
-      PartFinder parts) {
+  SelectList(Analysis analysis, List<Command.Target> targets, boolean merges, Scope scope) {
     this.analysis = analysis;
-    this.parts = parts;
+    parts = scope.parts;
     this.scope = scope;
     for (Command.Target target : targets) {
       if (target.value() instanceof Expr.Name name && name.star()) {
@@ -87,7 +82,9 @@ final class SelectList {
   }
 
   private Term picking(int index) {
-    parts.columnDecidesRows(index);
+    if (parts != null) {
+      parts.columnDecidesRows(index);
+    }
     return terms.get(index);
   }
 
@@ -106,7 +103,9 @@ final class SelectList {
   }
 
   private void add(String name, Term term) {
-    parts.isColumn();
+    if (parts != null) {
+      parts.isColumn();
+    }
     names.add(name);
     terms.add(term);
     placed += complete ? 1 : 0;

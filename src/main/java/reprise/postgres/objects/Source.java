@@ -1,6 +1,7 @@
 package reprise.postgres.objects;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -29,6 +30,9 @@ final class Source {
   /** The names of the columns that it reads, if it is no table. */
   final Set<String> usedNames = new HashSet<>(0);
 
+  /** The places of those that it has read since a {@link PartFinder} last looked. */
+  final BitSet usedPlaces = new BitSet(0);
+
   /** Those of the table's that decide which rows it takes. */
   long tested;
 
@@ -55,6 +59,13 @@ final class Source {
     aliases.add(join.name());
     schema = "";
     plain &= join.columns().isEmpty();
+    if (!join.columns().isEmpty()) {
+      useAnyPlace();
+    }
+  }
+
+  void useAnyPlace() {
+    usedPlaces.set(0, rows.columns().size());
   }
 
   boolean has(String column) {
@@ -73,6 +84,11 @@ final class Source {
       usedNames.add(column);
     }
     tested |= testing ? mask : 0;
+    if (!has(column)) {
+      useAnyPlace();
+    } else if (rows.parts() != null) {
+      usedPlaces.set(List.copyOf(rows.columns().keySet()).indexOf(column));
+    }
   }
 
   /** A column. One that is not listed stands for anything that depends on the whole row. */

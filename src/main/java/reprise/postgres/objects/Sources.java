@@ -27,12 +27,14 @@ record Sources(Analysis analysis) {
   Source table(From.Relation item, Scope scope, Locking locking) {
     Table table = analysis.schema.table(item.name());
     noteKind(item, table);
-    Routines.Access code = analysis.routines.onAccess(table, locking);
+    Result rows =
+        scope.source(item.alias().columns(), () -> analysis.routines.onAccess(table, locking));
+    long usedByPolicies = analysis.routines.usedByPolicies(table);
     boolean plain = item.alias().columns().isEmpty();
-    Source source = add(item.name(), item.alias(), table, code.rows(), plain, scope);
+    Source source = add(item.name(), item.alias(), table, rows, plain, scope);
     source.schema = item.alias().name().isEmpty() ? item.schema() : "";
-    source.used |= code.usedByPolicies();
-    source.tested |= code.usedByPolicies();
+    source.used |= usedByPolicies;
+    source.tested |= usedByPolicies;
     return source;
   }
 
@@ -68,7 +70,11 @@ record Sources(Analysis analysis) {
                 : add(relation.name(), relation.alias(), null, query, false, scope));
       }
       case From.Derived(var query, From.Alias alias) ->
-          List.of(derived(analysis.run(query, scope, locking), alias, scope));
+          List.of(
+              derived(
+                  scope.source(alias.columns(), () -> analysis.run(query, scope, locking)),
+                  alias,
+                  scope));
       case From.Functions functions -> List.of(functions(functions, scope));
       case From.Join join -> join(join, scope, locking);
     };

@@ -21,8 +21,17 @@ final class Trace {
   /** Whether it draws from a sequence, or has a default make up a value. */
   boolean draws;
 
+  /** As {@link Effects#sums}. */
+  boolean sums;
+
   /** What it returns. */
   Result rows = Result.UNKNOWN;
+
+  static Trace of(Trace... parts) {
+    var all = new Trace();
+    List.of(parts).forEach(all::include);
+    return all;
+  }
 
   void include(Trace inner) {
     if (inner != this) {
@@ -30,6 +39,7 @@ final class Trace {
       doubts.addAll(inner.doubts);
       overwrites |= inner.overwrites;
       draws |= inner.draws;
+      sums |= inner.sums;
     }
   }
 

@@ -53,7 +53,7 @@ public final class UniqueKeys {
     var keys = new ArrayList<Touch>();
     for (Effects.Access access : footprint.effects.accesses) {
       Table table = access.table();
-      if (modes.contains(access.mode())) {
+      if (modes.contains(access.mode()) && !footprint.effects.totals.contains(access)) {
         List<Touch> rows = footprint.values.rows(table, access.rows());
         keys.addAll(rows);
         if ((access.mode() == Effects.Mode.SHARE || (access.uses() & table.uniqueMask()) != 0)

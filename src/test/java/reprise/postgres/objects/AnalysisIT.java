@@ -33,6 +33,7 @@ final class AnalysisIT {
       CREATE VIEW bounds AS SELECT id, weight AS xmin FROM job;
       CREATE VIEW queue AS SELECT id FROM job ORDER BY weight;
       CREATE VIEW price AS SELECT id, id * 2 AS tax FROM job;
+      CREATE VIEW quote AS SELECT id, id * 2 AS fee, clock_timestamp() AS at, note FROM job;
       CREATE VIEW tax AS SELECT id, price FROM job;
       CREATE FUNCTION n(job) RETURNS int LANGUAGE sql STABLE AS 'SELECT max(n) FROM rate';
       CREATE FUNCTION peek(int, text) RETURNS bool LANGUAGE sql STABLE
@@ -213,7 +214,29 @@ final class AnalysisIT {
           SELECT DISTINCT weight, note FROM job                           | []
           SELECT id, generate_series(1, length(note)) FROM job            | []
           SELECT * FROM job JOIN part USING (id)                          | []
-          WITH r AS (SELECT random()) SELECT version(), * FROM r          | []
+          WITH r AS (SELECT random()) SELECT version(), *, 1 FROM r       | [0, 1]
+          WITH r AS (SELECT random() x) SELECT 1, (SELECT x FROM r)       | [1]
+          WITH r AS (SELECT random() x) SELECT 1 FROM job, r WHERE x > 0  | []
+          SELECT * FROM quote                                             | [2, 3]
+          SELECT b, c FROM quote q (a, b, c)                              | [1]
+          SELECT q, id FROM quote q                                       | [0]
+          SELECT id, fee FROM quote                                       | [32767]
+          SELECT id FROM quote WHERE note = ''                            | []
+          SELECT id FROM quote a JOIN quote b USING (id, at)              | []
+          SELECT a FROM (quote JOIN rate ON true) j (a, b, c)             | []
+          SELECT s.* FROM quote, LATERAL (SELECT at, 1) s                 | []
+          SELECT * FROM (SELECT fee, at FROM quote) s                     | [1]
+          SELECT * FROM (SELECT fee FROM quote ORDER BY at, id LIMIT 1) s | []
+          SELECT * FROM (SELECT DISTINCT fee, at FROM quote) s            | []
+          SELECT 1, "case" FROM (SELECT CASE WHEN random() > 0 THEN 1 END) s | [1]
+          SELECT 1, 2, random() UNION ALL SELECT 1, random(), 3           | [1, 2]
+          SELECT 1, random() UNION SELECT 1, 2                            | []
+          WITH RECURSIVE r (a, b) AS (SELECT 0.0, random() UNION ALL SELECT b, a FROM r) SELECT a FROM r | []
+          SELECT job, count(*), sum(f) FROM part GROUP BY 1 ORDER BY 3    | [2]
+          SELECT job, sum(f) FROM part GROUP BY 1 ORDER BY 2, 1 LIMIT 1   | []
+          SELECT job, sum(f) FROM part GROUP BY 1 HAVING sum(f) > 0       | []
+          SELECT id FROM job ORDER BY random()                            | [32767]
+          PREPARE p AS SELECT $1, random(); EXECUTE p (random())          | []
           SELECT id, version() FROM job WHERE at < 'now'                  | []
           """)
   void columnsInDoubt(String sql, String columns) {
