@@ -17,12 +17,19 @@ final class Builtins {
           "set_config setval pg_get_serial_sequence pg_sleep pg_sleep_for pg_typeof pg_size_pretty"
               + " pg_notify");
 
+  static final Set<String> SYSTEM_COLUMNS = Tokens.words("xmin xmax cmin cmax ctid tableoid");
+
   private static final Set<String> SERVER_STATE =
       Tokens.words(
           "version current_database inet_client_addr inet_client_port inet_server_addr"
               + " inet_server_port txid_current txid_current_if_assigned txid_current_snapshot"
               + " current_catalog system_user has_database_privilege mxid_age txid_status"
-              + " format_type obj_description col_description shobj_description");
+              + " format_type obj_description col_description shobj_description"
+              // These work on OIDs.
+              + " oid hashenum hashenumextended hashoid"
+              + " hashoidextended hash_array hash_array_extended hash_record hash_record_extended"
+              + " array_send record_send regclasssend regtypesend");
+
   private static final Set<String> USER =
       Tokens.words("user current_user session_user current_role");
   private static final Pattern ASKS_ABOUT_USER =
@@ -112,6 +119,13 @@ final class Builtins {
     return exact ? type.as(FIX_SCALE.contains(name) ? ValueType.NUMERIC : 25) : type;
   }
 
+  /** Takes the name of a row's field. */
+  void field(String name) {
+    if (SYSTEM_COLUMNS.contains(name)) {
+      effects.doubts.add(Doubt.SERVER_STATE);
+    }
+  }
+
   void call(String name, List<Expr> arguments) {
     effects.readsClock |= CLOCKS.contains(name);
     effects.peeksAtSequences |= Hints.PEEKS.contains(name);
@@ -143,6 +157,9 @@ final class Builtins {
     } else if (RUNS_QUERIES.matcher(name).matches()) {
       effects.opaque = true;
       effects.doubts.add(Doubt.SERVER_STATE);
+    } else if (name.equals("set_config") && arguments.size() > 1 && isNull(arguments.get(1))) {
+      // It resets the setting, and gives its default.
+      call("current_setting", arguments);
     } else if (!HARMLESS.contains(name)) {
       unrepeatable(name, arguments);
     }
@@ -150,9 +167,10 @@ final class Builtins {
 
   private void unrepeatable(String name, List<Expr> arguments) {
     if (SERVER_STATE.contains(name)
+        || SYSTEM_COLUMNS.contains(name)
         || name.startsWith("pg_")
         || name.startsWith("to_reg")
-        || (name.equals("current_setting") && isServerSetting(string(arguments, 0)))) {
+        || (name.equals("current_setting") && namesServerSetting(arguments))) {
       effects.doubts.add(Doubt.SERVER_STATE);
     } else if (schema.volatileBuiltins.contains(name)
         || name.equals("statement_timestamp")
@@ -206,10 +224,31 @@ final class Builtins {
     (drawn ? effects.asksAfterDrawing : effects.asksBeforeDrawing).add(sequence);
   }
 
-  /** Most built-in settings describe the server. A name that is not known may be a parameter. */
-  private static boolean isServerSetting(String name) {
-    return !name.isEmpty()
-        && !name.contains(".")
-        && !SESSION_SETTINGS.contains(name.toLowerCase(Locale.ROOT));
+  private static boolean isNull(Expr value) {
+    return uncast(value) instanceof Expr.Constant(String source) && source.equalsIgnoreCase("null");
+  }
+
+  /**
+   * Most built-in settings describe the server, and only a custom one has a dot. A parameter or a
+   * variable is judged by the client's arguments.
+   */
+  private static boolean namesServerSetting(List<Expr> arguments) {
+    return !arguments.isEmpty()
+        && switch (uncast(arguments.getFirst())) {
+          case Expr.Parameter _, Expr.Name _ -> false;
+          case Expr name ->
+              !mayHaveDot(name)
+                  && !SESSION_SETTINGS.contains(string(arguments, 0).toLowerCase(Locale.ROOT));
+        };
+  }
+
+  private static boolean mayHaveDot(Expr name) {
+    return switch (uncast(name)) {
+      case Expr.Constant constant -> constant.string().contains(".");
+      case Expr.Parameter _ -> true;
+      case Expr.Operator operator -> operator.operands().stream().anyMatch(Builtins::mayHaveDot);
+      case Expr.Call call -> call.arguments().stream().anyMatch(Builtins::mayHaveDot);
+      default -> false;
+    };
   }
 }

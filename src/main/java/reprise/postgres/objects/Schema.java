@@ -20,7 +20,9 @@ import reprise.postgres.syntax.Parser;
  */
 public final class Schema {
   private static final int MAX_CACHED = 20_000;
-  private static final long RECORD = 2249;
+  
+  /** A row of no named type, and an array of those. */
+  private static final Set<Long> RECORDS = Set.of(2249L, 2287L);
 
   final Set<String> volatileBuiltins;
   private final Catalog catalog;
@@ -163,7 +165,8 @@ public final class Schema {
   /** Whether a type's binary form holds OIDs, which a restore changes. */
   boolean showsTypeIds(int type) {
     long oid = Integer.toUnsignedLong(type);
-    return oid == RECORD
+    return RECORDS.contains(oid)
+        || ValueType.of(oid).is(ValueType.Trait.OBJECT_ID)
         || (oid >= Catalog.FIRST_USER_OID
             && catalog.types().stream().noneMatch(own -> own.oid() == oid && own.scalar()));
   }

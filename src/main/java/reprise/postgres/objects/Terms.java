@@ -19,6 +19,9 @@ final class Terms {
   static final Pattern COMPARES =
       Pattern.compile("(not )?(in|between.*)|is.* distinct from|case.*");
 
+  private static final Pattern KEEPS_NAMES =
+      Pattern.compile("(=|<>|not in|in|is|isnull|notnull)( .*)?");
+
   private static final Set<String> GIVE_TEXT = Tokens.words("->> #>>");
 
   private final Analysis analysis;
@@ -63,12 +66,26 @@ final class Terms {
 
   /** Notes that a value is given a type: by a cast, or as it is stored or compared. */
   void convert(Term value, ValueType to, Scope scope) {
-    if (value.is(Trait.OBJECT_ID) && (to.isInteger() || to.oid() == ValueType.OID)) {
+    if (value.is(Trait.OBJECT_ID) ? to.isNumericId() : to.is(Trait.OBJECT_ID) && isNumber(value)) {
       effects.doubts.add(Doubt.SERVER_STATE);
     }
     if (to.is(Trait.TIME)) {
       asTime(value, scope);
     }
+  }
+
+  private static boolean isNumber(Term value) {
+    return value.type().isNumericId()
+        || (value.expr() instanceof Expr.Constant(String source) && source.matches("'?\\d+'?"));
+  }
+
+  /** A restore gives objects other IDs, in another order. Only their names stay. */
+  private static boolean usesObjectId(String symbol, List<Term> operands) {
+    if (symbol.equals("||") || operands.stream().noneMatch(it -> it.is(Trait.OBJECT_ID))) {
+      return false;
+    }
+    return !KEEPS_NAMES.matcher(symbol).matches()
+        || operands.stream().anyMatch(it -> isNumber(it) || it.expr() instanceof Expr.Parameter);
   }
 
   private void asTime(Term value, Scope scope) {
@@ -118,6 +135,7 @@ final class Terms {
     List<Term> operands = all(operator.operands(), scope);
     String symbol = operator.symbol();
     if (symbol.startsWith(".")) {
+      analysis.builtins.field(symbol.substring(1));
       return analysis.calls.field(operator, symbol.substring(1), operands.getFirst(), scope);
     }
     boolean own = analysis.calls.operator(symbol, scope);
@@ -126,9 +144,7 @@ final class Terms {
     if (type.is(Trait.TIME)) {
       operands.forEach(operand -> asTime(operand, scope));
     }
-    if (!isTest
-        && !symbol.equals("||")
-        && operands.stream().anyMatch(it -> it.is(Trait.OBJECT_ID))) {
+    if (usesObjectId(symbol, operands)) {
       effects.doubts.add(Doubt.SERVER_STATE);
     }
     if (own) {

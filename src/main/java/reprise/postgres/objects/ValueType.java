@@ -1,5 +1,6 @@
 package reprise.postgres.objects;
 
+import java.util.regex.Pattern;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ record ValueType(long oid, int traits) {
   static final long JSON = 114;
   static final long MACADDR8 = 774;
   static final long INT_ARRAY = 1007;
+  static final long OID_ARRAY = 1028;
   static final long NUMERIC = 1700;
   static final Set<Long> FLOATS = Set.of(700L, 701L);
   static final Set<Long> DATES = Set.of(1082L, 1114L, 1184L);
@@ -51,6 +53,16 @@ record ValueType(long oid, int traits) {
           1082L, 1083L, 1114L, 1115L, 1182L, 1183L, 1184L, 1185L, 1266L, 1270L, 3908L, 3909L, 3910L,
           3911L, 3912L, 3913L, 4533L, 4534L, 4535L);
 
+  /** The types that hold an OID and print its object's name, each with its array type. */
+  private static final Set<Long> OBJECT_ID_TYPES =
+      Set.of(
+          24L, 1008L, 2202L, 2207L, 2203L, 2208L, 2204L, 2209L, 2205L, 2210L, 2206L, 2211L, 3734L,
+          3735L, 3769L, 3770L, 4089L, 4090L, 4096L, 4097L, 4191L, 4192L);
+
+  private static final Pattern OBJECT_ID_NAMES =
+      Pattern.compile(
+          "reg(proc(edure)?|oper(ator)?|class|type|config|dictionary|namespace|role|collation)");
+
   private static final Map<String, Long> BY_NAME =
       byName(
           "16 bool boolean, 19 name, 20 int8 bigint, 21 int2 smallint, 23 int4 int integer, 25"
@@ -72,6 +84,7 @@ record ValueType(long oid, int traits) {
         oid,
         (LOOSE_TYPES.contains(oid) ? bit(Trait.LOOSE) : 0)
             | (FLOATS.contains(oid) ? bit(Trait.FLOAT) : 0)
+            | (OBJECT_ID_TYPES.contains(oid) ? bit(Trait.OBJECT_ID) : 0)
             | (TIME_TYPES.contains(oid) ? bit(Trait.TIME) : 0));
   }
 
@@ -94,7 +107,7 @@ record ValueType(long oid, int traits) {
   ValueType as(Expr.Cast cast) {
     long named = BY_NAME.getOrDefault(cast.type(), 0L);
     ValueType type = as(named);
-    if (cast.type().startsWith("reg")) {
+    if (OBJECT_ID_NAMES.matcher(cast.type()).matches()) {
       type = type.with(Trait.OBJECT_ID);
     } else if (named == 0) {
       // One of the database's own types, or a rare one.
@@ -121,6 +134,11 @@ record ValueType(long oid, int traits) {
 
   boolean isInteger() {
     return KeyValues.Family.INTEGER.has(oid);
+  }
+
+  /** Whether it can hold an object's ID as a bare number, which a restore does not translate. */
+  boolean isNumericId() {
+    return isInteger() || oid == OID || oid == OID_ARRAY;
   }
 
   private static int bit(Trait trait) {

@@ -10,6 +10,7 @@ final class CopyIn {
 
   private final Recording recording;
   private final String name;
+  private final CopiedTimes times = new CopiedTimes();
   private ByteWriter piece = new ByteWriter();
   private int pieces;
 
@@ -21,6 +22,7 @@ final class CopyIn {
 
   void add(Frame data) {
     piece.raw(data.bytes(), data.bodyOffset(), data.bodyLength());
+    times.add(data.bytes(), data.bodyOffset(), data.bodyLength());
     if (piece.size() >= PIECE_BYTES) {
       recording.store(CopyData.key(name, pieces++), piece);
       piece = new ByteWriter(PIECE_BYTES + data.bodyLength());
@@ -28,6 +30,6 @@ final class CopyIn {
   }
 
   byte[] finish() {
-    return new CopyData(name, pieces, piece.toArray()).encode();
+    return new CopyData(name, pieces, piece.toArray(), times.found()).encode();
   }
 }

@@ -12,6 +12,7 @@ import reprise.sqltext.Token;
  */
 final class FencedCode {
   private static final String REFUSE = "reprise.refuse_outside()";
+  private static final Set<String> CONTEXTS = Set.of("pg_context", "pg_exception_context");
 
   private final String text;
   private final Tokens code;
@@ -40,6 +41,7 @@ final class FencedCode {
     fenced.replaceChangesOfUser();
     if (language.equals("plpgsql")) {
       fenced.checkDynamicSql();
+      fenced.restoreContexts();
     }
     if (Outside.isInCode(body) && !body.contains(REFUSE)) {
       fenced.refuse(language);
@@ -72,6 +74,30 @@ final class FencedCode {
                 prefix(code.get(end - 1).end(), ")::pg_catalog.text) ");
               }
             });
+  }
+
+  /** An error's context quotes statements, which must read as they do on production. */
+  private void restoreContexts() {
+    for (int i = 0; i < code.size(); i++) {
+      if (!code.is(i, "get", "diagnostics") && !(code.is(i, "get") && code.is(i + 2, "diagnostics"))) {
+        continue;
+      }
+      int end = code.find(i, Set.of(";"));
+      for (Tokens item : code.slice(code.find(i, Set.of("diagnostics")) + 1, end).split(",")) {
+        if (item.isAny(item.size() - 1, CONTEXTS) && !isRestored(end)) {
+          String target = item.slice(0, item.find(0, Set.of(":", "="))).text();
+          prefix(
+              code.get(end - 1).end(),
+              "; %1$s := pg_catalog.regexp_replace(%1$s, %2$s, %3$s, 'g')"
+                  .formatted(target, literal(Repeatable.STAND_IN), literal("\\1\\2")));
+        }
+      }
+    }
+  }
+
+  private boolean isRestored(int end) {
+    return code.slice(end + 1, code.find(end + 1, Set.of(";"))).list().stream()
+        .anyMatch(it -> it.text().equals(literal(Repeatable.STAND_IN)));
   }
 
   private boolean mayChangeUser(int at) {

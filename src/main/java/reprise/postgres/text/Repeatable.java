@@ -12,6 +12,11 @@ public final class Repeatable {
   /** The functions whose calls it replaces, though the search path may lead to others. */
   public static final Set<String> REPLACED = Set.of("now", "transaction_timestamp", "nextval");
 
+  /** PostgreSQL's pattern for a stand-in. Its two groups together give what was written. */
+  static final String STAND_IN =
+      "CAST[(]reprise[.]\"[a-z_]+\"[(]/[*]([^*]*)[*]/[)] AS [a-z]+[ ]*(?:[(][ 0-9]*[)])?[)]"
+          + "|reprise[.](?:/[*]([^*]*)[*]/[a-z_]+)?";
+
   private static final Map<String, String> KEYWORD_TYPES =
       Map.of(
           "current_timestamp", "timestamptz",
@@ -45,11 +50,11 @@ public final class Repeatable {
 
   /** Gives back the same text if there is nothing to change, as after an earlier rewrite. */
   public static String rewrite(String text, DatabaseName database) {
-    return rewrite(text, database, true);
+    return rewrite(text, database, true, false);
   }
 
   /** No stand-in goes into dynamic SQL, since the capture has no values for it. */
-  private static String rewrite(String text, DatabaseName database, boolean standIns) {
+  private static String rewrite(String text, DatabaseName database, boolean standIns, boolean isCode) {
     Tokens sql = Tokens.of(text);
     var out = new StringBuilder();
     int copied = 0;
@@ -59,7 +64,7 @@ public final class Repeatable {
       int last = i;
       String replacement;
       if (isBody(sql, i) || database.isParsed(sql, i)) {
-        String code = rewrite(sql.string(i), database, standIns && isBody(sql, i));
+        String code = rewrite(sql.string(i), database, standIns && isBody(sql, i), true);
         code = standIns && isBody(sql, i) && database.known() ? FencedCode.of(sql, code) : code;
         replacement = code.equals(sql.string(i)) ? null : dollarQuoted(code);
       } else if (database.qualifies(sql, i)) {
@@ -77,9 +82,10 @@ public final class Repeatable {
         boolean precision = sql.is(i + 1, "(") && sql.is(i + 3, ")");
         last += precision ? 3 : 0;
         replacement =
-            "CAST(reprise.\"%s\"() AS %s%s)"
+            "CAST(reprise.\"%s\"(%s) AS %s%s)"
                 .formatted(
                     token.name(),
+                    isCode ? note(text.substring(token.start(), sql.get(last).end())) : "",
                     KEYWORD_TYPES.get(token.name()),
                     sql.slice(i + 1, last + 1).canonical());
       } else if (readsClock(sql, i)
@@ -87,7 +93,9 @@ public final class Repeatable {
           || database.mayChangeUserByName(sql, i)
           || (database.known() && sql.is(i, "has_database_privilege", "("))) {
         first -= sql.is(i - 2, "pg_catalog", ".") ? 2 : 0;
-        replacement = sql.is(first - 1, ".") ? null : "reprise." + token.name();
+        String written = text.substring(sql.get(first).start(), token.end());
+        String note = isCode && !written.equals(token.name()) ? note(written) : "";
+        replacement = sql.is(first - 1, ".") ? null : "reprise." + note + token.name();
       } else {
         replacement = null;
       }
@@ -97,6 +105,11 @@ public final class Repeatable {
       }
     }
     return copied == 0 ? text : out.append(text, copied, text.length()).toString();
+  }
+
+  /** Keeps the words that a stand-in replaces, for {@link #STAND_IN}. */
+  private static String note(String written) {
+    return "/*" + written.replaceAll("[*/]", "") + "*/";
   }
 
   private static String dollarQuoted(String code) {
