@@ -11,21 +11,23 @@ import java.util.stream.Stream;
  * longest, in milliseconds.
  *
  * @param defaulted the settings that the server reports, and that some client's start-up left alone
+ * @param roles words of their statements that may name roles. None before format 5.
  */
 public record Usage(
     long idle,
     long idleInTransaction,
     long transaction,
     long serializableSessions,
-    Set<String> defaulted) {
-  public static final Usage NONE = new Usage(0, 0, 0, 0, Set.of());
+    Set<String> defaulted, Set<String> roles) {
+  public static final Usage NONE = new Usage(0, 0, 0, 0, Set.of(), Set.of());
 
   /** That of a capture before format 4, which any timeout may have cut short. */
   public static final Usage UNKNOWN =
-      new Usage(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, 0, Set.of());
+      new Usage(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, 0, Set.of(), Set.of());
 
   public Usage {
     defaulted = new TreeSet<>(Objects.requireNonNullElse(defaulted, Set.of()));
+    roles = new TreeSet<>(Objects.requireNonNullElse(roles, Set.of()));
   }
 
   public Usage and(Usage other) {
@@ -34,6 +36,7 @@ public record Usage(
         Math.max(idleInTransaction, other.idleInTransaction),
         Math.max(transaction, other.transaction),
         serializableSessions + other.serializableSessions,
-        Stream.concat(defaulted.stream(), other.defaulted.stream()).collect(Collectors.toSet()));
+        Stream.concat(defaulted.stream(), other.defaulted.stream()).collect(Collectors.toSet()),
+ Stream.concat(roles.stream(), other.roles.stream()).collect(Collectors.toSet()));
   }
 }

@@ -130,6 +130,10 @@ public final class Intake {
     boolean joins = !client.arrived;
     client.arrived = true;
     boolean ended = record.type == Exchange.Type.GOODBYE && !record.isCutOff();
-    return new Arrival(client, record, Assembler.assemble(schema, survivors, client, ended), joins);
+    Transaction transaction = Assembler.assemble(schema, survivors, client, ended);
+    if (transaction != null) {
+      transaction.actions.forEach(it -> client.meter.noteRoles(it.footprint.effects, it.call));
+    }
+    return new Arrival(client, record, transaction, joins);
   }
 }

@@ -46,8 +46,8 @@ final class LockTimeouts {
     for (int i = 0; i < sql.size(); i++) {
       if (sql.is(i, "set_config", "(")) {
         List<Tokens> given = sql.inside(i + 1).split(",");
-        if (given.size() > 1 && valueOf(given.get(0), call).orElse("").equalsIgnoreCase(NAME)) {
-          note(client, valueOf(given.get(1), call).orElse(SHORTEST));
+        if (given.size() > 1 && Arguments.valueOf(given.get(0), call).orElse("").equalsIgnoreCase(NAME)) {
+          note(client, Arguments.valueOf(given.get(1), call).orElse(SHORTEST));
         }
       }
     }
@@ -76,20 +76,5 @@ final class LockTimeouts {
   private static long limit(String value) {
     long millis = Durations.millis(value);
     return millis == 0 ? Long.MAX_VALUE : millis;
-  }
-
-  /** That of a string or a parameter, with or without a cast. */
-  private static Optional<String> valueOf(Tokens argument, Exchange call) {
-    if (argument.size() != 1 && !(argument.size() == 3 && argument.is(1, "::"))) {
-      return Optional.empty();
-    } else if (argument.is(0, Token.Kind.STRING)) {
-      return Optional.of(argument.string(0));
-    }
-    for (int i = 0; i < call.arguments.size(); i++) {
-      if (argument.get(0).text().equals("$" + (i + 1))) {
-        return Optional.ofNullable(call.arguments.get(i)).map(it -> new String(it, ISO_8859_1));
-      }
-    }
-    return Optional.empty();
   }
 }

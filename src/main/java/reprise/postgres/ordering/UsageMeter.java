@@ -1,5 +1,14 @@
 package reprise.postgres.ordering;
 
+import reprise.postgres.replay.SessionSetup;
+import reprise.postgres.text.NamedRoles;
+import reprise.postgres.text.Verb;
+import reprise.postgres.objects.Effects;
+import java.util.stream.Stream;
+import java.util.Objects;
+import java.util.List;
+import java.util.HashSet;
+import java.util.Set;
 import reprise.postgres.base.Usage;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.SessionState;
@@ -16,6 +25,17 @@ final class UsageMeter {
   private long idleInTransaction;
   private long transaction;
   private boolean serializable;
+
+  private final Set<String> roles = new HashSet<>(0);
+
+  void noteRoles(Effects effects, Exchange call) {
+    if (effects.changesSession()
+        || effects.readsSession()
+        || (effects.verb() != Verb.QUERY && effects.verb() != Verb.DATA)
+        || effects.command().is(0, "do")) {
+      NamedRoles.in(effects.command(), it -> Arguments.valueOf(it, call).orElse("")).forEach(roles::add);
+    }
+  }
 
   void follow(Exchange record) {
     if (record.start == Long.MAX_VALUE) {
@@ -35,11 +55,17 @@ final class UsageMeter {
   }
 
   Usage usage(SessionState state) {
+    for (String name : List.of("role", "session_authorization")) {
+      Stream.of(SessionSetup.askedFor(state), state.settings())
+          .map(it -> it.get(name))
+          .filter(Objects::nonNull)
+          .forEach(roles::add);
+    }
     return new Usage(
         idle / 1000,
         idleInTransaction / 1000,
         transaction / 1000,
         serializable ? 1 : 0,
-        Reported.leftToDefaults(state));
+        Reported.leftToDefaults(state), roles);
   }
 }

@@ -1,5 +1,8 @@
 package reprise.postgres.replay;
 
+import reprise.postgres.text.NamedRoles;
+import java.util.function.Predicate;
+import java.util.Collections;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,6 +28,8 @@ final class Users {
   final Set<String> names;
   private final Database server;
   private final Shell shell;
+  private final Catalog catalog;
+  private final Set<String> named;
 
   /** None, in a capture that did not record them. */
   private final List<Role> captured;
@@ -32,7 +37,8 @@ final class Users {
   Users(Database server, Beginning beginning, Needs needs) {
     this.server = server;
     shell = beginning.shell();
-    Catalog catalog = beginning.moment().catalog();
+    catalog = beginning.moment().catalog();
+    named = needs.usage().roles();
     own =
         Optional.of(catalog.user())
             .filter(user -> !user.equals(server.url().user()))
@@ -50,12 +56,7 @@ final class Users {
       // Without it, a restore has neither owners nor grants.
       missing.add(shell.user());
     }
-    server.column("SELECT rolname FROM pg_roles").forEach(missing::remove);
-    if (!missing.isEmpty()) {
-      throw Failure.refused(
-          "the test server lacks the roles %s: copy them with pg_dumpall --roles-only, as in docs/postgres.md"
-              .formatted(String.join(", ", missing)));
-    }
+    require(missing);
     String grants =
         names.stream()
             .filter(name -> !server.mayActAs(name))
@@ -72,8 +73,43 @@ final class Users {
     }
   }
 
-  /** Before a restore. One that is revoked afterwards is a change to be tested. */
+  private void require(Set<String> roles) {
+    var missing = new TreeSet<>(roles);
+    server.column("SELECT rolname FROM pg_roles").forEach(missing::remove);
+    if (!missing.isEmpty()) {
+      throw Failure.refused(
+          "the test server lacks the roles %s: copy them with pg_dumpall --roles-only, as in docs/postgres.md"
+              .formatted(String.join(", ", missing)));
+    }
+  }
+
+  /** Production's roles that statements name, or that defaults or code give a session. */
+  private Set<String> usedRoles() {
+    Set<String> all = shell.accounts().stream().map(Role::name).collect(Collectors.toSet());
+    var used = new TreeSet<>(named);
+    Predicate<String> logsIn = user -> names.contains(user) || user.equals(catalog.user());
+    catalog.settings().stream()
+        .filter(it -> it.name().equals("role") && (it.role().isEmpty() || logsIn.test(it.role())))
+        .forEach(it -> used.add(it.value()));
+    for (Catalog.Routine routine : catalog.routines()) {
+      List<String> words = NamedRoles.inCode(routine.body()).toList();
+      used.addAll(words);
+      if (!words.isEmpty() && Collections.disjoint(words, all)) {
+        // It computes the name.
+        shell.accounts().stream()
+            .filter(user -> logsIn.test(user.name()))
+            .forEach(user -> used.addAll(user.settableRoles()));
+      }
+    }
+    used.retainAll(all);
+    // The test URL's user stands in for it.
+    used.remove(catalog.user());
+    return used;
+  }
+
+  /** Before a restore. One that is dropped or revoked afterwards is a change to be tested. */
   void requireMemberships() {
+    require(usedRoles());
     String grants =
         lostMemberships().stream()
             .map(lost -> "GRANT %s TO %s;".formatted(lost.get(1), lost.get(0)))
