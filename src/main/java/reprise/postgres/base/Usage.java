@@ -18,7 +18,8 @@ public record Usage(
     long idleInTransaction,
     long transaction,
     long serializableSessions,
-    Set<String> defaulted, Set<String> roles) {
+    Set<String> defaulted,
+    Set<String> roles) {
   public static final Usage NONE = new Usage(0, 0, 0, 0, Set.of(), Set.of());
 
   /** That of a capture before format 4, which any timeout may have cut short. */
@@ -37,6 +38,6 @@ public record Usage(
         Math.max(transaction, other.transaction),
         serializableSessions + other.serializableSessions,
         Stream.concat(defaulted.stream(), other.defaulted.stream()).collect(Collectors.toSet()),
- Stream.concat(roles.stream(), other.roles.stream()).collect(Collectors.toSet()));
+        Stream.concat(roles.stream(), other.roles.stream()).collect(Collectors.toSet()));
   }
 }

@@ -246,8 +246,13 @@ public record Catalog(
     }
   }
 
-  /** {@code cached} is true if each session takes its values in batches. */
-  public record Sequence(long oid, String name, String qualified, long increment, boolean cached) {}
+  /** {@code cached} is true if sessions may take its values in batches, which no probe counts. */
+  public record Sequence(long oid, String name, String qualified, long increment, boolean cached) {
+    /** For one whose cache or increment changes in a capture. */
+    Sequence uncountable() {
+      return new Sequence(oid, name, qualified, increment, true);
+    }
+  }
 
   /** {@code rejects} is true if a row can fail it: by a key, an expression or a value's size. */
   public record Index(String name, String table, boolean rejects) {}
@@ -292,13 +297,14 @@ public record Catalog(
   }
 
   /** With more definitions. */
-  Catalog with(List<Relation> moreRelations, List<Routine> moreRoutines) {
+  Catalog with(
+      List<Relation> moreRelations, List<Routine> moreRoutines, List<Sequence> moreSequences) {
     return union(
         new Catalog(
             user,
             moreRelations,
             moreRoutines,
-            List.of(),
+            moreSequences,
             List.of(),
             List.of(),
             settings,

@@ -20,7 +20,7 @@ import reprise.postgres.syntax.Parser;
  */
 public final class Schema {
   private static final int MAX_CACHED = 20_000;
-  
+
   /** A row of no named type, and an array of those. */
   private static final Set<Long> RECORDS = Set.of(2249L, 2287L);
 
@@ -74,7 +74,11 @@ public final class Schema {
     parser = catalog.parser();
     volatileBuiltins = Set.copyOf(catalog.volatileBuiltins());
     routines = catalog.routines().stream().collect(Collectors.groupingBy(Catalog.Routine::name));
-    sequences = catalog.sequences().stream().collect(Collectors.groupingBy(Catalog.Sequence::name));
+    var versions = new LinkedHashMap<List<Object>, Catalog.Sequence>();
+    for (Catalog.Sequence it : catalog.sequences()) {
+      versions.merge(List.of(it.oid(), it.qualified()), it, (first, _) -> first.uncountable());
+    }
+    sequences = versions.values().stream().collect(Collectors.groupingBy(Catalog.Sequence::name));
     var roots = new HashMap<String, String>();
     for (Catalog.Relation relation : catalog.relations()) {
       for (String ancestor : relation.ancestors()) {

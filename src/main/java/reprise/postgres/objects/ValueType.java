@@ -1,10 +1,10 @@
 package reprise.postgres.objects;
 
-import java.util.regex.Pattern;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import reprise.postgres.syntax.Expr;
 
 /**

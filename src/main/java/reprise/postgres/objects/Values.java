@@ -186,7 +186,7 @@ public final class Values {
   private boolean recoverDraws(Catalog.Sequence sequence, Effects.Generated value) {
     Exchange.Draw draw =
         call.draws.stream()
-            .filter(probed -> probed.sequence() == sequence.oid())
+            .filter(probed -> probed.sequence() == sequence.oid() && !sequence.cached())
             .findFirst()
             .orElse(new Exchange.Draw(sequence.oid(), Long.MIN_VALUE, -1, 0));
     long step = sequence.increment();

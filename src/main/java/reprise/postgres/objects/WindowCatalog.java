@@ -23,6 +23,8 @@ import reprise.postgres.text.Tokens;
  */
 final class WindowCatalog {
   private static final Pattern MAY_DEFINE = Pattern.compile("(?i)\\b(create|alter)\\s");
+  private static final Pattern ALTERS_STEPS =
+      Pattern.compile("(?i)\\balter\\s+sequence\\s[^;]*\\b(cache|increment)\\b");
   private static final int MAX_STATEMENTS = 100_000;
   private static final int MAX_VERSIONS = 64;
   private static final Map<String, Integer> TRIGGER_BITS =
@@ -46,6 +48,7 @@ final class WindowCatalog {
 
   private final List<Catalog.Relation> relations = new ArrayList<>();
   private final List<Catalog.Routine> routines = new ArrayList<>();
+  private final List<Catalog.Sequence> sequences = new ArrayList<>();
   private final Map<String, Integer> versions = new HashMap<>();
   private final KeyChanges keyChanges;
 
@@ -63,11 +66,11 @@ final class WindowCatalog {
         .filter(WindowCatalog::mayDefine)
         .distinct()
         .limit(MAX_STATEMENTS)
-        .forEach(text -> read(parser.statements(text)));
+        .forEach(this::readStatement);
   }
 
   Catalog catalog() {
-    return ends.with(relations, routines);
+    return ends.with(relations, routines, sequences);
   }
 
   static boolean mayDefine(String code) {
@@ -91,6 +94,20 @@ final class WindowCatalog {
             Collectors.groupingBy(
                 Catalog.Relation::name,
                 Collectors.mapping(Catalog.Relation::oid, Collectors.toSet())));
+  }
+
+  private void readStatement(String text) {
+    read(parser.statements(text));
+    ALTERS_STEPS
+        .matcher(text)
+        .results()
+        .map(command -> Tokens.of(command.group()))
+        .forEach(
+            sql ->
+                ends.sequences().stream()
+                    .filter(
+                        it -> sql.list().stream().anyMatch(word -> word.name().equals(it.name())))
+                    .forEach(it -> sequences.add(it.uncountable())));
   }
 
   private void readBody(Catalog.Routine routine) {

@@ -1,10 +1,9 @@
 package reprise.postgres.ordering;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.raw.Exchange;
@@ -14,7 +13,6 @@ import reprise.postgres.text.Durations;
 import reprise.postgres.text.SetCommand;
 import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
-import reprise.sqltext.Token;
 
 /**
  * Finds the statements whose code may have caught a lock timeout, on a lock that a replay need not
@@ -26,12 +24,21 @@ final class LockTimeouts {
   /** Stands for a value that is computed. */
   private static final String SHORTEST = "1ms";
 
+  private static final Pattern SET_IN_CODE =
+      Pattern.compile("(?i)\\block_timeout\\b'*\\s*(?:=|,|to\\b)\\s*'*(\\d[\\w. ]*)?");
+
   private final Catalog catalog;
+
+  /** The shortest that a routine may set. */
+  private final long ofRoutines;
+
   private final Map<String, String> serverDefaults;
 
   LockTimeouts(Catalog catalog, Map<String, String> serverDefaults) {
     this.catalog = catalog;
     this.serverDefaults = serverDefaults;
+    ofRoutines =
+        catalog.routines().stream().mapToLong(it -> setBy(it.body())).min().orElse(Long.MAX_VALUE);
   }
 
   /** Takes a session's next statement. Returns whether it may have caught a timeout. */
@@ -46,17 +53,38 @@ final class LockTimeouts {
     for (int i = 0; i < sql.size(); i++) {
       if (sql.is(i, "set_config", "(")) {
         List<Tokens> given = sql.inside(i + 1).split(",");
-        if (given.size() > 1 && Arguments.valueOf(given.get(0), call).orElse("").equalsIgnoreCase(NAME)) {
+        if (given.size() > 1
+            && Arguments.valueOf(given.get(0), call).orElse("").equalsIgnoreCase(NAME)) {
           note(client, Arguments.valueOf(given.get(1), call).orElse(SHORTEST));
         }
       }
     }
+    if (action.verb != Verb.SESSION
+        && (action.footprint.effects.changesSession() || action.footprint.effects.isOpaque())) {
+      long inBlock = sql.is(0, "do") ? setBy(call.statement.text()) : Long.MAX_VALUE;
+      client.shortestLockTimeout =
+          Math.min(client.shortestLockTimeout, Math.min(ofRoutines, inBlock));
+    }
     if (action.verb == Verb.SAVEPOINT || !action.footprint.effects.maySubcommit()) {
       return false;
     }
-    long millis = Math.max(call.outcome.micros(), call.end - call.start) / 1000;
+    Exchange end = action.footprint.effects.defersCode() ? action.transaction.end : null;
+    long millis = Math.max(millis(call), end == null ? 0 : millis(end));
     return millis >= client.shortestLockTimeout
         || initial(client.state).map(LockTimeouts::limit).anyMatch(it -> millis >= it);
+  }
+
+  private static long millis(Exchange call) {
+    return Math.max(call.outcome.micros(), call.end - call.start) / 1000;
+  }
+
+  private static long setBy(String code) {
+    return SET_IN_CODE
+        .matcher(code)
+        .results()
+        .mapToLong(it -> limit(Objects.requireNonNullElse(it.group(1), SHORTEST)))
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   private Stream<String> initial(SessionState state) {

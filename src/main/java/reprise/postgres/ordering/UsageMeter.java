@@ -1,18 +1,18 @@
 package reprise.postgres.ordering;
 
-import reprise.postgres.replay.SessionSetup;
-import reprise.postgres.text.NamedRoles;
-import reprise.postgres.text.Verb;
-import reprise.postgres.objects.Effects;
-import java.util.stream.Stream;
-import java.util.Objects;
-import java.util.List;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import reprise.postgres.base.Usage;
+import reprise.postgres.objects.Effects;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.replay.Reported;
+import reprise.postgres.replay.SessionSetup;
+import reprise.postgres.text.NamedRoles;
+import reprise.postgres.text.Verb;
 
 /** Measures one session's {@link Usage} from its records. */
 final class UsageMeter {
@@ -33,7 +33,8 @@ final class UsageMeter {
         || effects.readsSession()
         || (effects.verb() != Verb.QUERY && effects.verb() != Verb.DATA)
         || effects.command().is(0, "do")) {
-      NamedRoles.in(effects.command(), it -> Arguments.valueOf(it, call).orElse("")).forEach(roles::add);
+      NamedRoles.in(effects.command(), it -> Arguments.valueOf(it, call).orElse(""))
+          .forEach(roles::add);
     }
   }
 
@@ -66,6 +67,7 @@ final class UsageMeter {
         idleInTransaction / 1000,
         transaction / 1000,
         serializable ? 1 : 0,
-        Reported.leftToDefaults(state), roles);
+        Reported.leftToDefaults(state),
+        roles);
   }
 }

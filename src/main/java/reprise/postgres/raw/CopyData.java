@@ -41,7 +41,13 @@ public record CopyData(String name, int pieces, byte[] rest, boolean relativeTim
   public byte[] encode() {
     return pieces == 0 && !relativeTime && !isMarked(rest)
         ? rest
-        : new ByteWriter().raw(MARK).string(name).varint(pieces).bytes(rest).bool(relativeTime).toArray();
+        : new ByteWriter()
+            .raw(MARK)
+            .string(name)
+            .varint(pieces)
+            .bytes(rest)
+            .bool(relativeTime)
+            .toArray();
   }
 
   private static boolean isMarked(byte[] bytes) {

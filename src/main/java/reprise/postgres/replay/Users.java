@@ -1,9 +1,7 @@
 package reprise.postgres.replay;
 
-import reprise.postgres.text.NamedRoles;
-import java.util.function.Predicate;
-import java.util.Collections;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import reprise.model.Failure;
 import reprise.postgres.base.Beginning;
@@ -19,6 +18,7 @@ import reprise.postgres.base.Role;
 import reprise.postgres.base.Shell;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.server.Database;
+import reprise.postgres.text.NamedRoles;
 
 /** Those whom a replay's sessions become, on production and on the test server. */
 final class Users {

@@ -79,7 +79,8 @@ final class FencedCode {
   /** An error's context quotes statements, which must read as they do on production. */
   private void restoreContexts() {
     for (int i = 0; i < code.size(); i++) {
-      if (!code.is(i, "get", "diagnostics") && !(code.is(i, "get") && code.is(i + 2, "diagnostics"))) {
+      if (!code.is(i, "get", "diagnostics")
+          && !(code.is(i, "get") && code.is(i + 2, "diagnostics"))) {
         continue;
       }
       int end = code.find(i, Set.of(";"));

@@ -41,7 +41,11 @@ public final class NamedRoles {
         ? Stream.empty()
         : WORD.matcher(code)
             .results()
-            .map(it -> it.group(1) != null ? it.group(1) : it.group(2) != null ? it.group(2) : Tokens.of(it.group()).name(0));
+            .map(
+                it ->
+                    it.group(1) != null
+                        ? it.group(1)
+                        : it.group(2) != null ? it.group(2) : Tokens.of(it.group()).name(0));
   }
 
   private static boolean takesRole(Tokens sql) {

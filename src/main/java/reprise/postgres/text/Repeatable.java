@@ -54,7 +54,8 @@ public final class Repeatable {
   }
 
   /** No stand-in goes into dynamic SQL, since the capture has no values for it. */
-  private static String rewrite(String text, DatabaseName database, boolean standIns, boolean isCode) {
+  private static String rewrite(
+      String text, DatabaseName database, boolean standIns, boolean isCode) {
     Tokens sql = Tokens.of(text);
     var out = new StringBuilder();
     int copied = 0;

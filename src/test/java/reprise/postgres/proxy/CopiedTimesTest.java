@@ -9,7 +9,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class CopiedTimesTest {
   @ParameterizedTest
   @ValueSource(
-      strings = {"1\tnow\n", "1,\"Today\",2\n", "1|tomorrow 10:00 UTC", "[now,)\n", "{ yesterday }"})
+      strings = {
+        "1\tnow\n",
+        "1,\"Today\",2\n",
+        "1|tomorrow 10:00 UTC",
+        "[now,)\n",
+        "{ yesterday }"
+      })
   void findsAFieldHoweverTheDataIsSplit(String data) {
     assertThat(isFoundIn(data)).isTrue();
   }
