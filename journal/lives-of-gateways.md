@@ -27,9 +27,6 @@
 **Not built.** A later life could join the recording, and another gateway could take the slot over. Both need the stop to merge streams that overlap. Making every first client wait for the
 recorders would be simpler, but after a power loss it would keep production's clients out until all three are back.
 
-**What remains.** A gateway with a new or wiped folder, which no file of the command's lists or which was drained before, is missed if it reaches no two recorders in its
-whole life and does not answer at the stop.
-
 **Cost.** After a drain, a gateway takes no client until it reaches two recorders. A life writes one empty blob and lists the captures once. The slot's gateway cannot be drained in a capture without losing the row changes, as before, but now says so.
 
 **Tests.** The cases above, `trimmed/drained-gateway-serves-without-recorders`, `operations/up-test-undoes-a-drain` and `operations/status-hides-a-stores-gap`.

@@ -26,8 +26,9 @@ import reprise.vault.Vault;
  * Stands in front of a production gateway's proxy, and leaves word of its life in {@link Lives}. A
  * life cannot join a capture that began before it, so its first client is that capture's gap.
  *
- * <p>After a drain that word is all that a stop has, so clients wait for it. After any other end
- * the unsealed stream is a gap already, and they go on without it.
+ * <p>After a drain that word is all that a stop has, so clients wait for it. They do so too if the
+ * gateway's folder is new, as it may have been drained. After any other end the unsealed stream is
+ * a gap already, and they go on without it.
  */
 public final class Enrolment implements FrontDoor.Service {
   /** Answers whether the life has had a client of which it has yet to leave word. */
@@ -35,9 +36,12 @@ public final class Enrolment implements FrontDoor.Service {
       Method.of("postgres.unreported", Codec.DONE, Codec.json(Boolean.class));
 
   private static final String STATE = "life";
-  private static final String DRAINED = STATE + "/drained";
+
+  /** There while the recorders know of a life of this gateway that has not been drained. */
+  private static final String KNOWN = STATE + "/known";
+
   private static final Duration BRIEFLY = Duration.ofSeconds(1);
-  private static final Duration AFTER_A_DRAIN = Duration.ofSeconds(15);
+  private static final Duration IF_UNKNOWN = Duration.ofSeconds(15);
 
   private final Env env;
   private final Lives lives;
@@ -51,7 +55,7 @@ public final class Enrolment implements FrontDoor.Service {
   private final CompletableFuture<Done> cleared = new CompletableFuture<>();
 
   private @Nullable CompletableFuture<Done> word;
-  private boolean wasDrained;
+  private boolean known;
   private boolean retiring;
 
   public Enrolment(
@@ -65,7 +69,7 @@ public final class Enrolment implements FrontDoor.Service {
     this.proxy = proxy;
     lives = new Lives(vault);
     life = new Lives.Life(incarnation.name(), node.control());
-    wasDrained = !env.disk().list(STATE).isEmpty();
+    known = !env.disk().list(STATE).isEmpty();
     earlier =
         persist(
             () -> lives.announce(life).thenCompose(_ -> new Captures(env, vault).openFolders()));
@@ -90,7 +94,7 @@ public final class Enrolment implements FrontDoor.Service {
               folders ->
                   Futures.forEach(folders, 1, it -> persist(() -> lives.markLate(it, life))));
       Futures.detach(env, word.thenRun(this::clear));
-      if (!wasDrained) {
+      if (known) {
         env.schedule(BRIEFLY, this::clear);
       }
     }
@@ -113,7 +117,10 @@ public final class Enrolment implements FrontDoor.Service {
   @Override
   public CompletableFuture<Done> retire() {
     retiring = true;
-    env.disk().open(DRAINED).close();
+    if (known) {
+      known = false;
+      env.disk().delete(KNOWN);
+    }
     return (word == null ? Futures.done() : word)
         .thenCompose(_ -> Refusals.orElse(proxy.retire(), Done.DONE))
         .thenCompose(_ -> endLives().applyToEither(Futures.sleep(env, BRIEFLY), done -> done));
@@ -141,9 +148,9 @@ public final class Enrolment implements FrontDoor.Service {
   }
 
   private void clear() {
-    if (wasDrained && !retiring) {
-      wasDrained = false;
-      env.disk().delete(DRAINED);
+    if (!known && !retiring) {
+      known = true;
+      env.disk().open(KNOWN).close();
     }
     cleared.complete(Done.DONE);
   }
@@ -173,12 +180,12 @@ public final class Enrolment implements FrontDoor.Service {
     void start() {
       client.wire().handTo(this);
       client.wire().pause();
-      env.schedule(AFTER_A_DRAIN, () -> end(this::turnAway));
+      env.schedule(IF_UNKNOWN, () -> end(this::turnAway));
       Futures.detach(env, cleared.thenRun(() -> end(() -> proxy.admit(client))));
     }
 
     private void turnAway() {
-      String why = "this gateway was drained, and serves again once it reaches two recorders";
+      String why = "this gateway is new or was drained, and serves once it reaches two recorders";
       client.wire().send(Backend.Report.fatal("57P03", why));
       client.wire().close();
       client.ended().run();

@@ -1,0 +1,23 @@
+# A drained gateway loses its folder, is started again while two recorders stand still, is sent requests, and is killed before they are back.
+# Right: it turns the clients away, or the capture has a gap. Promises B1, B5, C1, X12.
+# Cause: only the folder told of the drain, so a gateway with an empty one served without leaving word on the recorders.
+. "$CASES_LIB"
+GATEWAYS=2
+servers
+setup -c 'CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)'
+cluster
+second=$(node production-gateway-2 url)
+recorders=("$(node recorder-1 pid)" "$(node recorder-2 pid)")
+before_finish() { kill -CONT "${recorders[@]}"; }
+start
+r drain production-gateway-2 >/dev/null 2>&1 || fail "set-up: drain"
+folder=$(find "$W/cluster" -type d -name production-gateway-2)
+[ -d "$folder" ] || fail "set-up: no folder"
+trigger rm -r "$folder"
+kill -STOP "${recorders[@]}"
+r up >/dev/null 2>&1
+served=$(repeat 100 'SELECT * FROM t' | q "$second" 2>/dev/null | wc -l)
+kill -9 "$(node production-gateway-2 pid)" || fail "set-up: the gateway did not start"
+kill -CONT "${recorders[@]}"
+r capture stop c >/dev/null 2>&1
+whole_or_refused "$served"
