@@ -14,8 +14,6 @@ unchanged server reported a regression, or was inconclusive where the capture sh
 The statistics' counts of deleted rows were not used: they lag, and count deletes that were rolled back. Suspecting every analysis would have
 given a doubt to each capture of a database with an unlogged table.
 
-**Left open.** An autovacuum's analysis that writes nothing can cover for one manual `ANALYZE`, if the tables do not show the write either.
-
 **Cost.** A few catalog queries and one more connection at each end. Two new passwords in a window are a doubt, and so is any reload if Reprise's user is no superuser.
 
 **Tests.** `pg-verdict/known-direct-delete-leaves-a-complete-capture`, `faults/unlogged-delete-unnoticed`, `faults/direct-role-change-unnoticed`,

@@ -22,6 +22,7 @@ import reprise.postgres.server.Database;
  * @param edited when their files were last written, or {@code loaded} if that cannot be seen
  * @param unlogged the tables of that kind
  * @param autoanalyses how many the database has had
+ * @param analyses the same for those that someone has asked for
  */
 record Surroundings(
     String database,
@@ -32,7 +33,8 @@ record Surroundings(
     long loaded,
     long edited,
     List<String> unlogged,
-    long autoanalyses) {
+    long autoanalyses,
+    long analyses) {
   private static final String ROLES =
       "SELECT rolname, ROW(oid, rolsuper, rolinherit, rolbypassrls) FROM pg_roles";
   private static final String RIGHTS =
@@ -64,7 +66,8 @@ record Surroundings(
    * @param alteredRoles those that have other attributes
    * @param otherRoles those that were made, dropped or renamed
    * @param unlogged the tables that were so at either end
-   * @param autoanalyses how many there were
+   * @param autoanalyses how many analyses can be put down to autovacuum. Those of an empty table
+   *     write nothing, so none can if someone has asked for one too.
    */
   record Change(
       String settings,
@@ -91,7 +94,8 @@ record Surroundings(
         loaded,
         superuser ? database.number(EDITED) : loaded,
         database.column(UNLOGGED),
-        database.number("SELECT sum(autoanalyze_count) FROM pg_stat_all_tables"));
+        database.number("SELECT sum(autoanalyze_count) FROM pg_stat_all_tables"),
+        database.number("SELECT sum(analyze_count) FROM pg_stat_all_tables"));
   }
 
   Change since(Surroundings start) {
@@ -106,7 +110,7 @@ record Surroundings(
         altered,
         changed.stream().filter(it -> !altered.contains(it)).toList(),
         Stream.concat(start.unlogged.stream(), unlogged.stream()).distinct().toList(),
-        autoanalyses - start.autoanalyses);
+        analyses == start.analyses ? autoanalyses - start.autoanalyses : 0);
   }
 
   private String reloadSince(Surroundings start) {
