@@ -11,10 +11,12 @@ CREATE FUNCTION shop.hides(n int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 
 CREATE TABLE shop.t (id int CHECK (id > shop.code(0))) PARTITION BY LIST (id);
 CREATE TABLE shop.one PARTITION OF shop.t FOR VALUES IN (1); CREATE TABLE shop.rest PARTITION OF shop.t DEFAULT;
 CREATE INDEX ON shop.t (shop.passes(id)); INSERT INTO shop.t VALUES (1), (2);
+CREATE INDEX ON shop.t (shop.code(coalesce(nullif(id, 0), 1)), shop.passes(CASE WHEN id IS NULL THEN 1 ELSE 2 END));
 SQL
 cluster
 clerk=${GW/postgres@/clerk@}
-for object in 'INDEX odd ON shop.one (shop.hides(id))' 'STATISTICS shop.odd ON (id + shop.code(1)) FROM shop.rest'; do
+for object in 'INDEX odd ON shop.one (shop.hides(id))' 'STATISTICS shop.odd ON (id + shop.code(1)) FROM shop.rest' \
+  'INDEX odd ON shop.one (shop.code(coalesce(1, id)))' 'INDEX odd ON shop.one (shop.code(CASE WHEN true THEN 1 ELSE id END))'; do
   q "$clerk" -c "CREATE $object" || fail "set-up: $object"
   r capture start c >"$W/start.log" 2>&1
   [ $? = 3 ] && grep -q odd "$W/start.log" || fail "the start was not refused for $object: $(tail -1 "$W/start.log")"

@@ -25,6 +25,8 @@ public final class PlannedCode {
   private static final Set<String> SHORTCUTS =
       Tokens.words("case and or not is in coalesce nullif null row select");
 
+  private static final Set<String> CHOOSE_BY_FIRST = Tokens.words("coalesce nullif");
+
   private record Routine(String sqlBody, String defaults, Set<String> parameters) {}
 
   private final Map<String, List<Routine>> routines = new HashMap<>();
@@ -98,17 +100,36 @@ public final class PlannedCode {
   }
 
   private static boolean varies(Tokens argument, Set<String> varying) {
-    return !argument.hasAny(SHORTCUTS)
-        && IntStream.range(0, argument.size())
-            .filter(i -> !argument.isAny(i - 1, Set.of("::", ".", "as", "collate")))
-            .filter(i -> !argument.isAny(i + 1, Set.of("(", ".", "=>", ":=")))
-            .filter(i -> !argument.is(i + 1, Token.Kind.STRING))
-            .anyMatch(
-                i ->
-                    varying.contains(
-                        argument.is(i, Token.Kind.PARAMETER)
-                            ? argument.get(i).text()
-                            : argument.name(i)));
+    boolean found = false;
+    for (int i = 0; i < argument.size(); i++) {
+      boolean choice = argument.is(i, "case");
+      if (choice || (argument.isAny(i, CHOOSE_BY_FIRST) && argument.is(i + 1, "("))) {
+        // Nothing is chosen ahead of time while the first operand is unknown.
+        int first = i + (choice ? 1 : 2);
+        Tokens head = argument.slice(first, argument.find(first, Set.of("then", ",")));
+        if (!varies(head, varying)) {
+          return false;
+        }
+        found = true;
+        i = argument.find(first, Set.of());
+      } else if (argument.is(i, "is", "null") || argument.is(i, "is", "not", "null")) {
+        i += argument.is(i + 1, "not") ? 2 : 1;
+      } else if (argument.isAny(i, SHORTCUTS)) {
+        return false;
+      } else {
+        found |= isOneOf(argument, i, varying);
+      }
+    }
+    return found;
+  }
+
+  private static boolean isOneOf(Tokens code, int index, Set<String> values) {
+    return !code.isAny(index - 1, Set.of("::", ".", "as", "collate"))
+        && !code.isAny(index + 1, Set.of("(", ".", "=>", ":="))
+        && !code.is(index + 1, Token.Kind.STRING)
+        && !code.is(index, "when")
+        && values.contains(
+            code.is(index, Token.Kind.PARAMETER) ? code.get(index).text() : code.name(index));
   }
 
   private static boolean isCall(Tokens code, int index, String routine) {
