@@ -38,7 +38,7 @@ Draws go uncounted without theirs, and the start refuses without the others. A `
 | Case | Fix | Cost |
 |---|---|---|
 | `replaced-procedure-cannot-commit` | On PostgreSQL 18, the gateway asks ahead of a `CALL` outside a block whether a procedure that could commit has changed. Watching clients' statements would miss a direct change. | A round trip for such a `CALL` |
-| `rule-made-in-a-capture-loses-rows` | A client's rule that returns rows ends all probing on every gateway, with a gap. A session's `PREPARE`s are checked as its queries are. A rule made past the gateways is a gap already, but is still not noticed in time. | The gap, even if no simple query meets the rule |
+| `rule-made-in-a-capture-loses-rows` | A client's rule that returns rows ends all probing on every gateway, with a gap. A session's `PREPARE`s are checked as its queries are. For one made past the gateways, see [rule-made-past-the-gateways](rule-made-past-the-gateways.md). | The gap, even if no simple query meets the rule |
 | `spliced-deallocate-fails-a-statement` | Any dynamic SQL with spliced text, and any routine in another language, may deallocate. | Probes are parsed afresh behind more routines |
 
 ## A probe in the next transaction

@@ -14,7 +14,9 @@ import reprise.runtime.RpcClient;
 
 /** Passes cancels on. Clients know the server's own keys, so any gateway can do that. */
 final class Cancels {
-  /** How long a session stands still for a cancel, and a gateway waits for its peers' answers. */
+  /**
+   * How long a session waits for its client's cancel, and a gateway waits for its peers' answers.
+   */
   static final Duration TIMEOUT = Duration.ofMillis(500);
 
   private static final Logger LOG = LoggerFactory.getLogger(Cancels.class);

@@ -14,9 +14,13 @@ import reprise.postgres.raw.Exchange;
  * statement has, or is sure to and already holds its table.
  */
 final class Draws {
+  /** A value, and {@link Positions#setBacks} as it was drawn. */
+  record Last(long value, long setBacks) {}
+
   private final Tap tap;
   private final Positions positions;
   private final List<Long> sequences;
+  private final long setBacks;
 
   /** Where they stood before the statement, as far as is known. */
   private final Map<Long, List<Long>> earlier = new HashMap<>();
@@ -25,6 +29,7 @@ final class Draws {
     this.tap = tap;
     this.sequences = sequences;
     positions = tap.recording.positions;
+    setBacks = positions.setBacks();
   }
 
   /** Call it between the Bind and the Execute. */
@@ -52,11 +57,13 @@ final class Draws {
   private Exchange.Draw draw(long sequence, Probes.Drawn drawn) {
     var values = new ArrayList<>(earlier.getOrDefault(sequence, List.of()));
     long before = Positions.UNKNOWN;
-    if (drawn.count() > 0) {
-      values.add(tap.lastDrawn.getOrDefault(sequence, Positions.UNKNOWN));
+    if (drawn.count() > 0 && setBacks == positions.setBacks()) {
+      Last own = tap.lastDrawn.put(sequence, new Last(drawn.last(), setBacks));
+      if (own != null && own.setBacks == setBacks) {
+        values.add(own.value);
+      }
       before = positions.before(sequence, drawn, values);
-      tap.lastDrawn.put(sequence, drawn.last());
-      positions.note(sequence, drawn.last());
+      positions.note(sequence, drawn.last(), setBacks);
     }
     return new Exchange.Draw(sequence, before, drawn.count(), drawn.last());
   }

@@ -21,12 +21,12 @@ final class Execution {
   private static final String MAY_NOT_COMMIT = "2D000";
 
   final Shapes.Shape shape;
+  final TimeLimit limit;
   private final Tap tap;
   private final Diary diary;
   private final Pipe pipe;
   private final Prepared prepared;
   private final Transcript transcript;
-  private final TimeLimit limit;
   private final ProbeRules rules;
   private Exchange exchange;
   private long startedNanos;
@@ -165,6 +165,15 @@ final class Execution {
       probeBefore(piece);
     }
     pipe.send(piece.frame(), relay(piece, _ -> {}));
+    if (piece.isOfAQuery() && checksRules()) {
+      diary.transaction.parsing(exchange.start);
+      tap.ruleCheck.ask(failed(piece), limit::note);
+    }
+  }
+
+  /** Whether its Execute waits for a {@link RuleCheck}, if it is a part of a Query. */
+  boolean checksRules() {
+    return shape.mayMeetRules() && tap.ruleCheck.isPossible();
   }
 
   void describe(Piece piece) {
@@ -222,6 +231,7 @@ final class Execution {
     }
     executed = true;
     probeIfFirstToTakeASnapshot(piece);
+    forgetPositions();
     probeDraws(piece);
     if (rules.isProbed() && rules.mustComeFirst()) {
       tap.probes.markTransaction(failed(piece));
@@ -261,6 +271,13 @@ final class Execution {
     } else if (isUnderWay()) {
       requireSameTransaction(false);
       stepDone(piece);
+    }
+  }
+
+  /** Call it at both ends of the statement, since others draw meanwhile. */
+  private void forgetPositions() {
+    if (shape.maySetBack()) {
+      tap.recording.positions.setBack();
     }
   }
 
@@ -537,7 +554,9 @@ final class Execution {
   }
 
   private void finish(Outcome outcome) {
-    transcript.complete(exchange, outcome, tap.secrets.follow(shape, outcome));
+    forgetPositions();
+    transcript.complete(
+        exchange, tap.secrets.censor(shape, outcome), tap.secrets.follow(shape, outcome));
     if (batched && !exchange.is(Exchange.Flag.BOUND_EARLY)) {
       exchange.start = batchedStart();
     }

@@ -144,6 +144,7 @@ final class Pin {
   }
 
   private void bindAgain() {
+    execution.limit.sending();
     tap.pipe.send(close.frame(), execution.relay(close, _ -> {}));
     bind(again);
   }

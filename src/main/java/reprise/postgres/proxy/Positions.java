@@ -6,13 +6,16 @@ import java.util.concurrent.ConcurrentHashMap;
 import reprise.postgres.raw.Hazards;
 
 /**
- * The value that each sequence was last seen to give. Later draws lie beyond it, and to ask the
- * server would lock the sequence. A gateway's workers share it.
+ * The value that each sequence was last seen to give. Later draws lie beyond it until a sequence is
+ * set back, and to ask the server would lock the sequence. A gateway's workers share it.
  */
 final class Positions {
   static final long UNKNOWN = Long.MIN_VALUE;
 
   private static final Hazards.Position NONE = new Hazards.Position(UNKNOWN, 1);
+
+  /** In the news, it stands for a set-back. No sequence has this OID. */
+  private static final long SET_BACK = 0;
 
   private final Map<Long, Hazards.Position> atStart;
   private final Map<Long, Long> seen = new ConcurrentHashMap<>();
@@ -22,29 +25,47 @@ final class Positions {
 
   private final Map<Long, Long> heard = new ConcurrentHashMap<>();
 
+  private long setBacks;
+
   Positions(Map<Long, Hazards.Position> atStart) {
     this.atStart = atStart;
+    atStart.forEach((sequence, position) -> seen.put(sequence, position.last()));
+  }
+
+  /** Values from before a change of this count are no bounds. */
+  synchronized long setBacks() {
+    return setBacks;
+  }
+
+  /** A client may have set any sequence back. */
+  synchronized void setBack() {
+    forget();
+    news.put(SET_BACK, setBacks);
   }
 
   /** Values that it has given by now. Any of them may be the latest. */
   List<Long> of(long sequence) {
-    return List.of(
-        seen.getOrDefault(sequence, atStart.getOrDefault(sequence, NONE).last()),
-        heard.getOrDefault(sequence, UNKNOWN));
+    return List.of(seen.getOrDefault(sequence, UNKNOWN), heard.getOrDefault(sequence, UNKNOWN));
   }
 
-  void note(long sequence, long value) {
-    seen.put(sequence, value);
-    news.put(sequence, value);
+  /** {@code earlier} is what {@link #setBacks} gave ahead of the draw. */
+  synchronized void note(long sequence, long value, long earlier) {
+    if (earlier == setBacks) {
+      seen.put(sequence, value);
+      news.put(sequence, value);
+    }
   }
 
-  Map<Long, Long> takeNews() {
+  synchronized Map<Long, Long> takeNews() {
     Map<Long, Long> taken = Map.copyOf(news);
-    taken.forEach(news::remove);
+    news.clear();
     return taken;
   }
 
-  void hear(Map<Long, Long> values) {
+  synchronized void hear(Map<Long, Long> values) {
+    if (values.containsKey(SET_BACK)) {
+      forget();
+    }
     heard.putAll(values);
   }
 
@@ -61,5 +82,12 @@ final class Positions {
       }
     }
     return nearest;
+  }
+
+  private synchronized void forget() {
+    seen.clear();
+    heard.clear();
+    news.keySet().retainAll(List.of(SET_BACK));
+    setBacks++;
   }
 }

@@ -23,6 +23,13 @@ public enum ProbeQuery {
           """),
   PLANNED(Hazards.PLANNED),
   COMMITTING(Hazards.COMMITTING),
+  ANY_RULE_ANSWERS(
+      """
+      SELECT pg_catalog.clock_timestamp(), pg_catalog.current_setting('statement_timeout'),
+        EXISTS (%s)
+      """
+          .formatted(Hazards.RULES_THAT_ANSWER)),
+  ANSWERING(Hazards.ANSWERING),
   /** Its constant is the start of the transaction in which it was parsed. */
   SAME_TRANSACTION("SELECT 'now'::pg_catalog.timestamptz = pg_catalog.now()"),
   /** It locks each sequence of the table that the name stands for. */

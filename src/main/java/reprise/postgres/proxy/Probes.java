@@ -123,6 +123,24 @@ final class Probes {
     ask(ProbeQuery.COMMITTING, List.of(), failed, row -> found.accept(number(row.getFirst(), 0)));
   }
 
+  /** Asks whether there are any {@link Hazards#RULES_THAT_ANSWER}. */
+  void anyRuleAnswers(Consumer<Frame> failed, BiConsumer<Timing, Boolean> found) {
+    ask(
+        ProbeQuery.ANY_RULE_ANSWERS,
+        List.of(),
+        failed,
+        row -> found.accept(timing(row), isTrue(row.get(2))));
+  }
+
+  /** Asks for {@link Hazards#ANSWERING}. It says nothing if there are none. */
+  void answering(Consumer<Frame> failed, Consumer<List<String>> found) {
+    ask(
+        ProbeQuery.ANSWERING,
+        List.of(),
+        failed,
+        names -> found.accept(names.stream().map(Probes::text).toList()));
+  }
+
   /** Call it first in a transaction of the gateway's own. */
   void readCommitted(Consumer<Frame> failed) {
     ask(ProbeQuery.READ_COMMITTED, List.of(), failed, _ -> {});
@@ -172,7 +190,7 @@ final class Probes {
         ProbeQuery.BEFORE_DRAWS,
         List.of(array(sequences)),
         failed,
-        row -> found.accept(new Timing(number(row.get(0), 0) + EPOCH_MICROS, text(row.get(1)))));
+        row -> found.accept(timing(row)));
   }
 
   void afterDraws(List<Long> sequences, Consumer<Frame> failed, BiConsumer<Long, Drawn> found) {
@@ -270,6 +288,10 @@ final class Probes {
       running.sort(null);
     }
     return new Snapshot(xmax, running.toLongArray(), clock);
+  }
+
+  private static Timing timing(List<byte @Nullable []> row) {
+    return new Timing(number(row.get(0), 0) + EPOCH_MICROS, text(row.get(1)));
   }
 
   private static String array(List<Long> numbers) {

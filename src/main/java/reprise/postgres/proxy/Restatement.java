@@ -41,6 +41,9 @@ final class Restatement {
   private boolean failed;
   private boolean ownBlock;
 
+  /** Whether the current statement is bound, and waits for its {@link RuleCheck}. */
+  private boolean checking;
+
   /** Whether the last statement was a BEGIN, which makes the proxy's block the client's. */
   private boolean adopted;
 
@@ -109,8 +112,16 @@ final class Restatement {
       sentLast();
       return List.of();
     }
+    boolean bound = checking;
+    checking = false;
+    if (bound && !tap.ruleCheck.foundNewRule()) {
+      return ending(List.of(DESCRIBE, EXECUTE), true);
+    }
     current = query.statement(next);
     var execution = new Execution(tap, current);
+    boolean probed =
+        !execution.needsNoProbe()
+            && !(execution.shape.mayMeetRules() && tap.ruleCheck.foundNewRule());
     Tokens sql = execution.tokens();
     if (tap.diary.hasOnlyProbed()
         && query.isSingle()
@@ -119,7 +130,7 @@ final class Restatement {
     }
     if (!sql.isAny(0, CONTROL)) {
       boolean needsBlock =
-          execution.needsNoProbe()
+          !probed
               || execution.verb() == Verb.SCHEMA
               || execution.shape.setsConstraints()
               || sql.isAny(0, NOTICE_A_BLOCK);
@@ -132,29 +143,38 @@ final class Restatement {
           execution.verb() == Verb.COMMIT && !execution.shape.chains() ? "COMMIT" : "ROLLBACK");
     }
     adopted = ownBlock && sql.isAny(0, OPENS);
-    List<Piece> pieces = pieces(current.sql, !execution.needsNoProbe());
-    next++;
-    offset += isRun() ? 0 : settings.characters(current.sql);
-    goesOn = !isRun() || (ownBlock && !adopted);
-    return pieces;
+    if (!probed) {
+      return ending(List.of(current.sql.query()), false);
+    }
+    Frame parse = current.sql.parse("", List.of());
+    checking = execution.checksRules();
+    return checking
+        ? pieces(List.of(parse, BIND), true)
+        : ending(List.of(parse, BIND, DESCRIBE, EXECUTE), true);
   }
 
   private boolean isRun() {
     return failed || next == query.parts.size();
   }
 
-  private List<Piece> pieces(Sql sql, boolean probed) {
+  /** The current statement's last messages. */
+  private List<Piece> ending(List<Frame> frames, boolean probed) {
+    List<Piece> pieces = pieces(frames, probed);
+    next++;
+    if (probed && isRun()) {
+      pieces.add(Tap.OWN_SYNC);
+    }
+    offset += isRun() ? 0 : settings.characters(current().sql);
+    goesOn = !isRun() || (ownBlock && !adopted);
+    return pieces;
+  }
+
+  private List<Piece> pieces(List<Frame> frames, boolean probed) {
     boolean last = next == query.parts.size() - 1;
     Piece.Audience audience = adopted ? Piece.Audience.SIMPLE_MUTED : Piece.Audience.SIMPLE;
     var pieces = new ArrayList<Piece>(5);
-    for (Frame frame :
-        probed
-            ? List.of(sql.parse("", List.of()), BIND, DESCRIBE, EXECUTE)
-            : List.of(sql.query())) {
+    for (Frame frame : frames) {
       pieces.add(new Piece(frame, audience, offset, last && (probed || (ownBlock && !adopted))));
-    }
-    if (probed && last) {
-      pieces.add(Tap.OWN_SYNC);
     }
     return pieces;
   }

@@ -22,6 +22,9 @@ final class Session {
   /** More than the sockets hold, so that a server would have noticed its client's end by then. */
   private static final int MAX_UNREAD_BYTES = 16 << 20;
 
+  /** A cancel of the gateway's own that comes late would hit a later statement. */
+  private static final Duration FOR_OWN_CANCEL = Duration.ofMinutes(5);
+
   private static final Logger LOG = LoggerFactory.getLogger(Session.class);
   private static final Frame TERMINATE = Piece.frameOf(Frontend.Signal.TERMINATE);
 
@@ -227,7 +230,9 @@ final class Session {
   private void standStill(CompletableFuture<Done> arrived, boolean byClient) {
     cancel.sent(byClient);
     arrived
-        .acceptEither(Futures.sleep(worker.env, Cancels.TIMEOUT), _ -> cancel.arrived())
+        .acceptEither(
+            Futures.sleep(worker.env, byClient ? Cancels.TIMEOUT : FOR_OWN_CANCEL),
+            _ -> cancel.arrived())
         .thenRunAsync(this::advance, worker.env);
   }
 
@@ -238,7 +243,13 @@ final class Session {
 
   /** Sends what the gateway has to send first. Returns whether the client's next may go now. */
   private boolean admits(@Nullable Frame next) {
-    if (over.isDone() || cancel.isOnItsWay() || questions.isAsking()) {
+    if (over.isDone() || questions.isAsking()) {
+      return false;
+    }
+    if (cancel.isOnItsWay()) {
+      if (tap != null) {
+        tap.proceed();
+      }
       return false;
     }
     if (waiting.isAmidMessage()) {

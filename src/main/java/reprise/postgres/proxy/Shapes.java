@@ -9,6 +9,7 @@ import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import reprise.postgres.raw.Exposure;
 import reprise.postgres.raw.Hazards;
 import reprise.postgres.raw.Hints;
 import reprise.postgres.text.Outside;
@@ -34,6 +35,8 @@ final class Shapes {
   private static final Set<String> MANY_TABLES = Tokens.words("schema database system");
   private static final Set<String> READS = Tokens.words("select values table with (");
   private static final Set<String> WRITES = Tokens.words("insert update delete merge");
+  private static final Set<String> MEET_RULES = Tokens.words("insert update delete with execute");
+  private static final Set<String> SET_BACK = Tokens.words("setval restart");
   private static final Set<String> AROUND_A_CTE = Tokens.words("( )");
   private static final Set<String> MAY_DRAW =
       Tokens.words("insert update delete merge copy call do execute nextval");
@@ -43,9 +46,11 @@ final class Shapes {
    *
    * @param sequences those to probe around it
    * @param listed set if it is sure to draw several values from some of them
+   * @param maySetBack true if it may give a sequence an earlier position
    * @param mayCommit true for a CALL or DO that may end its own transaction
    * @param mayDeallocate true if it may drop the probes' statements, whatever its tag says
    * @param secret true if its strings or arguments may hold a password
+   * @param exposure by the catalogs that it names itself
    * @param executes the name of the prepared statement that it runs, if any
    * @param storesRows true if the server runs it to its end before it sends the first row
    */
@@ -54,9 +59,11 @@ final class Shapes {
       Verb verb,
       List<Long> sequences,
       @Nullable ListedRows listed,
+      boolean maySetBack,
       boolean mayCommit,
       boolean mayDeallocate,
       boolean secret,
+      Exposure exposure,
       String executes,
       boolean storesRows,
       boolean keyLookup) {
@@ -89,6 +96,11 @@ final class Shapes {
     boolean reliesOnProcedures() {
       return !mayCommit
           && (tokens.is(0, "call") || (tokens.is(0, "do") && CALLS.matcher(tokens.text()).find()));
+    }
+
+    /** Whether a rule may add rows to its result, which only a Query gets. */
+    boolean mayMeetRules() {
+      return verb == Verb.DATA && tokens.isAny(0, MEET_RULES);
     }
 
     /** Whether it may run deferred checks, which wait for locks. */
@@ -203,10 +215,16 @@ final class Shapes {
         verb,
         drawn,
         drawn.isEmpty() ? null : ListedRows.of(tokens, sequences.serials()),
+        verb.isProbed() && peeks(tokens, SET_BACK),
         tokens.isAny(0, Set.of("call", "do")) && Hints.mayCommit(tokens, atomic),
         Hints.mayDeallocate(text, hints.deallocating())
             || (tokens.is(0, "execute") && !hints.deallocating().isEmpty()),
         Outside.mayHoldPassword(tokens, hints.outgoing()),
+        Exposure.of(text)
+            .or(
+                tokens.is(0, "show") || tokens.has("current_setting")
+                    ? Exposure.IN_TEXT
+                    : Exposure.NONE),
         executes(tokens),
         verb == Verb.DATA && storesRows(tokens),
         verb == Verb.QUERY && KeyLookup.is(tokens, hints));
@@ -241,10 +259,15 @@ final class Shapes {
   }
 
   boolean peeks(Tokens sql) {
+    return peeks(sql, Hints.PEEKS);
+  }
+
+  /** Whether it has one of the words, or leads to code that reads or sets a sequence. */
+  private boolean peeks(Tokens sql, Set<String> words) {
     return IntStream.range(0, sql.size())
         .anyMatch(
             i ->
-                Hints.PEEKS.contains(sql.name(i))
+                words.contains(sql.name(i))
                     || hints.peeking().contains(sql.name(i))
                     || sequences.unsettling().contains(sql.name(i))
                     || (Repeatable.isBody(sql, i) && codePeeks(sql.string(i))));

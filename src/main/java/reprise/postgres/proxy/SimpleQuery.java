@@ -21,6 +21,9 @@ import reprise.sqltext.Token;
 final class SimpleQuery {
   private static final Pattern SETS = Pattern.compile("(?i)\\b((re)?set|set_config)\\b");
 
+  /** The server's own view whose rule returns rows. */
+  private static final Pattern SETTINGS = Pattern.compile("pg_settings", Pattern.CASE_INSENSITIVE);
+
   final Sql whole;
   final List<String> parts = new ArrayList<>(1);
 
@@ -52,7 +55,9 @@ final class SimpleQuery {
     }
     parts.add(text.substring(from));
     Set<String> answering = hazards.answering();
-    mayAnswer = mayWriteTo(text, answering);
+    mayAnswer =
+        mayWriteTo(text, answering)
+            || (SETTINGS.matcher(text).find() && mayWriteTo(text, Set.of(SETTINGS.pattern())));
     mayExecute =
         !answering.isEmpty() && parts.stream().anyMatch(it -> Tokens.of(it).is(0, "execute"));
     canBeSplit =

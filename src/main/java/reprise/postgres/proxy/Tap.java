@@ -42,6 +42,7 @@ final class Tap {
   final SessionMemory memory;
   final Secrets secrets;
   final Batch batch = new Batch(this);
+  final RuleCheck ruleCheck = new RuleCheck(this);
   final TemporaryDraws temporaryDraws = new TemporaryDraws();
   final ReportedSettings reported;
 
@@ -49,7 +50,7 @@ final class Tap {
   final Runnable interrupt;
 
   /** The session's latest value from each sequence. */
-  final Map<Long, Long> lastDrawn = new HashMap<>(0);
+  final Map<Long, Draws.Last> lastDrawn = new HashMap<>(0);
 
   /** A probe that waits to be told whether the client's next message allows it. */
   @Nullable Consumer<Boolean> undecided;
@@ -103,7 +104,7 @@ final class Tap {
     this.probes = probes;
     copySyncs = new CopySyncs(pipe);
     settings = new HeldSettings(reported);
-    secrets = new Secrets(recording.shapes, memory);
+    secrets = new Secrets(recording.shapes, recording.hazards.exposing(), memory);
   }
 
   /** Whether a client's message of this type may go next. */
@@ -111,19 +112,24 @@ final class Tap {
     return pipe.isCopyingIn() || (!isRestating() && mayTake(type));
   }
 
-  /** Sends what is left of a restated query. */
+  /**
+   * Sends what is left of a restated query. Ahead of a cancel, it only ends one that has failed or
+   * run.
+   */
   void proceed() {
     while (isRestating()
         && mayTake(restated.isEmpty() ? 'Q' : restated.getFirst().frame().type())) {
-      if (restatement == null || !restated.isEmpty()) {
-        take(restated.removeFirst());
-      } else if (restatement.isOver()) {
+      if (restatement != null && restated.isEmpty() && restatement.isOver()) {
         restatement = null;
         memory.forgetUnnamed();
         diary.transaction.portals.computeIfPresent("", (_, it) -> it.isRestated() ? null : it);
         showTag();
         settings.release(client);
         client.send(new Backend.Ready(pipe.status()));
+      } else if (cancel.isOnItsWay() && (restatement == null || !restatement.hasFailed())) {
+        break;
+      } else if (restatement == null || !restated.isEmpty()) {
+        take(restated.removeFirst());
       } else {
         restated.addAll(restatement.proceed());
       }

@@ -3,6 +3,7 @@ package reprise.postgres.raw;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import reprise.postgres.text.GivenCommands;
 import reprise.postgres.text.Tokens;
@@ -15,6 +16,8 @@ import reprise.sqltext.Token;
  * @param rereading those that may lead to a change of {@link #READING_SETTINGS}
  * @param columns those of each table that has {@link Hints#keys}
  * @param answering the tables and views whose rules may add a query's rows to a write
+ * @param exposing the names that may lead to a catalog which holds passwords. A gateway adds those
+ *     that its clients make.
  * @param deallocatesUnnamed whether a statement may reach one of {@link Hints#deallocating} without
  *     naming it, as through a trigger
  * @param planned what {@link #PLANNED} gave, or 0 if not every user may ask that
@@ -26,9 +29,14 @@ public record Hazards(
     Map<String, Set<String>> columns,
     Sequences sequences,
     Set<String> answering,
+    Map<String, Exposure> exposing,
     boolean deallocatesUnnamed,
     long planned,
     long committing) {
+  public Hazards {
+    exposing = new ConcurrentHashMap<>(exposing);
+  }
+
   /** The settings by which a server reads a query's text. */
   public static final Pattern READING_SETTINGS =
       Pattern.compile(
@@ -61,6 +69,31 @@ public record Hazards(
           WHERE oid OPERATOR(pg_catalog.>=) '16384' AND prokind OPERATOR(pg_catalog.=) 'p'
             AND prosrc OPERATOR(pg_catalog.~*) 'commit|rollback|[[:<:]]call[[:>:]]'
           """);
+
+  /**
+   * The relations whose own rules add a query's rows to a write. It reads the stored trees, since
+   * printing a rule would lock its table.
+   */
+  public static final String RULES_THAT_ANSWER =
+      """
+      SELECT ev_class FROM pg_catalog.pg_rewrite
+      WHERE oid OPERATOR(pg_catalog.>=) '16384' AND ev_type OPERATOR(pg_catalog.<>) '1'
+        AND ev_action::pg_catalog.text OPERATOR(pg_catalog.~) '(^[(]|[}] )[{]QUERY :commandType 1 '
+      """;
+
+  /** The names for {@link #answering}, in UTF-8. */
+  public static final String ANSWERING =
+      """
+      WITH RECURSIVE answering AS (%s
+        UNION
+        SELECT r.ev_class FROM answering a
+          JOIN pg_catalog.pg_depend ON refobjid OPERATOR(pg_catalog.=) a.ev_class
+          JOIN pg_catalog.pg_rewrite r ON r.oid OPERATOR(pg_catalog.=) objid
+            AND classid OPERATOR(pg_catalog.=) r.tableoid)
+      SELECT pg_catalog.convert_to(relname::pg_catalog.text, 'UTF8') AS name
+      FROM answering JOIN pg_catalog.pg_class ON oid OPERATOR(pg_catalog.=) ev_class
+      """
+          .formatted(RULES_THAT_ANSWER);
 
   /**
    * @param countable false if not every user may run the probes that count draws

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import reprise.model.Failure;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.proxy.ProbeQuery;
+import reprise.postgres.raw.Exposure;
 import reprise.postgres.raw.Hazards;
 import reprise.postgres.raw.Hints;
 import reprise.postgres.server.Database;
@@ -31,16 +32,7 @@ final class HazardFinder {
       Tokens.words("sql plpgsql aggregate c internal");
 
   private static final String ANSWERING =
-      """
-      WITH RECURSIVE answering AS (
-        SELECT ev_class FROM pg_rewrite WHERE ev_type <> '1'
-          AND pg_get_ruledef(oid) ~ '(\\mDO( +INSTEAD)?|;)[\\s(]*(SELECT|VALUES|WITH)\\M'
-        UNION
-        SELECT r.ev_class FROM answering a JOIN pg_depend ON refobjid = a.ev_class
-          JOIN pg_rewrite r ON classid = 'pg_rewrite'::regclass AND r.oid = objid)
-      SELECT relname FROM answering JOIN pg_class ON oid = ev_class
-      WHERE relnamespace <> 'pg_catalog'::regnamespace
-      """;
+      "SELECT convert_from(name, 'UTF8') FROM (%s) AS names".formatted(Hazards.ANSWERING);
 
   /** The routines that a trigger, view, default, operator or any other object calls. */
   private static final String CALLED_UNNAMED =
@@ -53,6 +45,8 @@ final class HazardFinder {
       """
       SELECT (has_table_privilege('public', 'pg_inherits', 'SELECT')
         AND has_table_privilege('public', 'pg_class', 'SELECT')
+        AND has_table_privilege('public', 'pg_rewrite', 'SELECT')
+        AND has_table_privilege('public', 'pg_depend', 'SELECT')
         AND has_table_privilege('public', 'pg_proc', 'SELECT'))::text
       """;
 
@@ -125,6 +119,7 @@ final class HazardFinder {
             serials(database),
             positions(database)),
         Set.copyOf(database.column(ANSWERING)),
+        exposing(catalog, users),
         database.column(CALLED_UNNAMED).stream().anyMatch(hints.deallocating()::contains),
         anyoneMayAsk ? database.number(Hazards.PLANNED) : 0,
         anyoneMayAsk ? database.number(Hazards.COMMITTING) : 0);
@@ -208,6 +203,18 @@ final class HazardFinder {
         .filter(Catalog.Relation::hasRules)
         .forEach(table -> sources.add(table.name()));
     return leadingTo(users, sources);
+  }
+
+  private static Map<String, Exposure> exposing(Catalog catalog, Map<String, Set<String>> users) {
+    var found = new HashMap<String, Exposure>();
+    for (Exposure kind : List.of(Exposure.IN_TEXT, Exposure.BARE)) {
+      var sources = new ArrayList<>(routines(catalog, body -> Exposure.of(body) == kind));
+      catalog.relations().stream()
+          .filter(view -> Exposure.of(view.onAccess()) == kind)
+          .forEach(view -> sources.add(view.name()));
+      leadingTo(users, sources).forEach(name -> found.put(name, kind));
+    }
+    return found;
   }
 
   private static List<String> routines(Catalog catalog, Predicate<String> body) {

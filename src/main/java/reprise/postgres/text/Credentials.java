@@ -90,6 +90,11 @@ public final class Credentials {
     return sql.is(index, "password") && isString(sql, index + 1);
   }
 
+  /** Whether any text, code or not, has what looks like a password. */
+  public static boolean areIn(String text) {
+    return PASSWORD.matcher(text).find();
+  }
+
   /** Keeps the code's length. */
   public static String mask(String code) {
     return PASSWORD

@@ -46,7 +46,7 @@ class GreetingTest {
   }
 
   private static List<String> prepares(String query, String... names) {
-    var secrets = new Secrets(new Shapes(ProxyTest.SURVEY), new SessionMemory());
+    var secrets = new Secrets(new Shapes(ProxyTest.SURVEY), Map.of(), new SessionMemory());
     return Greeting.prepares(Map.of(query, List.of(names)), secrets);
   }
 }

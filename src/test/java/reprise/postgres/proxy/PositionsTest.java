@@ -15,12 +15,12 @@ class PositionsTest {
   @Test
   void anotherGatewaysDrawIsTheBoundOnceItIsHeardOf() {
     var there = new Positions(AT_START);
-    there.note(1, 20);
+    there.note(1, 20, 0);
     assertThat(before(1, 3, 23)).isEqualTo(10);
     here.hear(there.takeNews());
     assertThat(before(1, 3, 23)).isEqualTo(20);
     assertThat(there.takeNews()).isEmpty();
-    here.note(1, 23);
+    here.note(1, 23, 0);
     assertThat(before(1, 2, 25)).isEqualTo(23);
   }
 
@@ -29,6 +29,18 @@ class PositionsTest {
     assertThat(before(1, 3, 12)).isEqualTo(Positions.UNKNOWN);
     assertThat(before(2, 2, -14)).isEqualTo(-10);
     assertThat(before(2, 3, -14)).isEqualTo(Positions.UNKNOWN);
+  }
+
+  @Test
+  void aSetBackAtAnyGatewayEndsTheBoundsFromBeforeIt() {
+    var there = new Positions(AT_START);
+    long earlier = here.setBacks();
+    there.setBack();
+    here.hear(there.takeNews());
+    here.note(1, 10, earlier);
+    assertThat(before(1, 10, 20)).isEqualTo(Positions.UNKNOWN);
+    here.note(1, 10, here.setBacks());
+    assertThat(before(1, 10, 20)).isEqualTo(10);
   }
 
   private long before(long sequence, long count, long last) {

@@ -33,6 +33,7 @@ class ProxyTest {
               Map.of(),
               new Hazards.Sequences(true, Set.of(), Map.of(), Map.of(), Map.of()),
               Set.of(),
+              Map.of(),
               false,
               0,
               0),
