@@ -30,6 +30,8 @@ At first the stand-in also took the place of an application's own `set_config` w
 | An event trigger on server commands | None fires for shared objects. |
 | Counting writes to shared catalogs before the commit | It misses files, signals and deferred triggers. |
 | Logging in as the captured user | It is the only complete fix for the login, and needs every password. |
+| Setting a password for the run | It changes a role of the test server, and outlasts a killed run. |
+| A login role of the run's own, which is a member of the user's | It changes the test server outside the database, and `pg_hba.conf` may not admit it. `session_user` would differ, so runs would get the doubts of borrowed roles. Not tried. |
 | `session_authorization` in the start-up packet | The server overrides it with the login. |
 
 So the checks still read text, though at run time. Code that is written to evade them can: by `query_to_xml`, PL/Perl, or setting `reprise.login`.

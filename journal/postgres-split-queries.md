@@ -13,9 +13,15 @@ Independent model-run tests of PostgreSQL's clients and of Reprise's guards foun
 
 ## Not fixed: `cancel-backend-is-lost`
 
-The server discards a cancel that comes while it reads a message, and leaves no trace of it. So a signal that falls between two parts is lost, and a gateway cannot know.
-Sending the parts ahead would narrow that moment but not close it, and a query's snapshot is only known by a round trip. One Query with the probes spliced into its text would close it, but changes the client's
-SQL and cannot bind again. Passing such queries whole would give a gap to ordinary use. A cancel from the session's own client passes a gateway, and always arrives.
+The server discards a cancel that comes while it reads a message, and leaves no trace of it. So a gateway cannot know of one, and only removing that moment would help.
+
+| Way | Why not |
+|---|---|
+| Send all parts ahead, so that the server never waits | It discards the signal even if the message is there already. With no gateway, on PostgreSQL 15, 4,000 statements in one pipeline lost 40 of 150 cancels. The same statements in one Query lost none. |
+| One Query, with the probes spliced into its text | That changes the client's SQL, as `current_query()` and the logs show it, and a query cannot be bound again to find its snapshot. |
+| One Query, as it came | Its statements have no snapshots and its transaction no ID, so ordinary use would be a gap. |
+
+Any second message opens the window, and a probe needs one or a changed text. So no way keeps both the recording and the client's SQL. A cancel from the session's own client passes a gateway, and always arrives.
 
 ## Not changed: a cancel that a routine catches
 

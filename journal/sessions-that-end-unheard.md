@@ -18,7 +18,9 @@ The first fix for the disconnect took the time of the last Terminate. A gateway 
 and none after a fatal error.
 
 **Left open.** If an idle session holds an advisory lock, and its gateway hears of its end late, the order may have passed the waiter. `Slack` keeps it
-behind by a second, and by up to 60 blocks or 20,000 statements. Beyond that the run is inconclusive.
+behind by a second, and by up to 60 blocks or 20,000 statements. Beyond that the run is inconclusive: `pg-record/session-end-is-heard-very-late`.
+One try failed. Gateways stored a blob that named each lost session's last record, for the stop to list first. But that record is often a statement sent into the broken link, and so just as late.
+The blob would have to name the last answer, and the order would have to drop what follows it.
 
 **Cost.** The ordering pass holds those requests too, once a capture has taken an advisory lock.
 
