@@ -85,7 +85,8 @@ public record DatabaseName(
         && (borrowsRoles
             ? sql.name(index).equals("set_config")
             : SessionUser.mayBeSetAt(sql, index))
-        && sql.inside(index + 1).split(",").size() == 3;
+        && sql.inside(index + 1).split(",").size() == 3
+        && !sql.namesRelation(index);
   }
 
   /** Whether the token is the target of a REINDEX. */

@@ -48,7 +48,8 @@ public final class GivenCommands {
             at ->
                 body.is(at - 1, "execute")
                     && (body.isAny(at - 2, Tokens.BEFORE_COMMAND)
-                        || body.isAny(at - 2, BEFORE_QUERY)));
+                        || body.isAny(at - 2, BEFORE_QUERY))
+ && !body.isInExpression(at - 1));
   }
 
   /** Whether it is one string, or a format that takes only literals. */

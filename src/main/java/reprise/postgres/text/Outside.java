@@ -47,17 +47,18 @@ public final class Outside {
    * as it runs. It expects no comments and no double quotes.
    */
   public static String asPattern() {
+    String onShared = "\\mon\\s+%s\\s+(?!(to|from)\\M)".formatted(anyOf(SHARED_TARGETS));
     String command =
         String.join(
             "|",
             "%s\\s+%s\\M".formatted(anyOf(CHANGES), anyOf(SERVER_OBJECTS)),
             "(drop|reassign)\\s+owned\\M|copy\\s",
+            "(comment\\s+|security\\s+label\\M[^;]*)%s".formatted(onShared),
             "(grant|revoke)\\s((?!\\mon\\M)[^;])*(;|$)");
     return String.join(
         "|",
         "(^|[;'$]|\\m(begin|then|else|loop))\\s*(%s)".formatted(command),
-        "\\m(grant|revoke|comment|label)\\M[^;]*\\mon\\s+%s\\s+(?!(to|from)\\M)"
-            .formatted(anyOf(SHARED_TARGETS)),
+        "\\m(grant|revoke)\\M[^;]*" + onShared,
         "\\m(%s)\\s*\\(".formatted(SERVER_ROUTINES.pattern().replace(".*", "\\w*")),
         "\\m(update|into|delete\\s+from)\\s+(only\\s+)?(pg_catalog\\s*\\.\\s*)?%s\\M"
             .formatted(anyOf(SHARED_CATALOGS)),

@@ -16,6 +16,7 @@ public record Tokens(List<Token> list) {
   /** What a command follows in PL/pgSQL. */
   public static final Set<String> BEFORE_COMMAND = words("; begin then else loop");
 
+  private static final Set<String> AFTER_EXPRESSION = words("; loop");
   private static final int MAX_NAME = 63;
   private static final int MAX_WRAPS = 64;
 
@@ -132,6 +133,12 @@ public record Tokens(List<Token> list) {
       }
     }
     return size();
+  }
+
+  /** Whether brackets or an expression's CASE close behind a word before its command ends. */
+  boolean isInExpression(int index) {
+    int end = find(index, AFTER_EXPRESSION);
+    return end < size() && !isAny(end, AFTER_EXPRESSION);
   }
 
   /**

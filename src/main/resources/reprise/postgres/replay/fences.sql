@@ -14,15 +14,62 @@ CREATE OR REPLACE FUNCTION reprise.refuse_outside() RETURNS boolean LANGUAGE sql
   SELECT reprise.refuse('would act outside the test database')
 $$;
 
+-- A command in runs, each all code or all one string or comment. No regular expression can end a dollar quote.
+CREATE OR REPLACE FUNCTION reprise.runs(command text) RETURNS TABLE (run text, code boolean)
+LANGUAGE plpgsql STABLE STRICT PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $body$
+DECLARE
+  kept text[] := '{}';
+  piece text COLLATE "C";
+  previous text COLLATE "C" := '';
+  closer text := '';
+  escapes boolean;
+  depth int := 0;
+BEGIN
+  code := true;
+  FOR piece IN SELECT part[1] FROM regexp_matches(command COLLATE "C",
+      $re$\$(?:[a-zA-Z_]\w*)?\$|\\[\\']|''|--|/\*|\*/|\w+|.$re$, 'g') AS part LOOP
+    IF depth > 0 THEN
+      depth := depth + CASE piece WHEN '/*' THEN 1 WHEN '*/' THEN -1 ELSE 0 END;
+    ELSIF closer <> '' THEN
+      IF piece = closer OR (closer = $$'$$ AND piece = $$\'$$ AND NOT escapes) THEN
+        closer := '';
+      END IF;
+    ELSIF piece = '"' THEN
+      closer := piece;
+    ELSIF piece IN ($$'$$, '--', '/*') OR (piece ~ '^[$].*[$]$' AND previous !~ '^[a-zA-Z_]') THEN
+      depth := (piece = '/*')::int;
+      closer := CASE piece WHEN '--' THEN chr(10) WHEN '/*' THEN '' ELSE piece END;
+      escapes := previous IN ('e', 'E') OR current_setting('standard_conforming_strings') = 'off';
+      run := array_to_string(kept, '');
+      RETURN NEXT;
+      kept := '{}';
+      code := false;
+    END IF;
+    kept := kept || piece;
+    previous := piece;
+    IF NOT code AND depth = 0 AND closer = '' THEN
+      run := array_to_string(kept, '');
+      RETURN NEXT;
+      kept := '{}';
+      code := true;
+    END IF;
+  END LOOP;
+  -- A closing tag can be missed, as in $q$a$b$q$. The rest then counts as code.
+  run := array_to_string(kept, '');
+  code := closer <> chr(10);
+  RETURN NEXT;
+END $body$;
+
 -- Passes on a command of dynamic SQL. Its strings are data, unless it has code in them.
 CREATE OR REPLACE FUNCTION reprise.checked(command text) RETURNS text
 LANGUAGE plpgsql STABLE STRICT PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $body$
 DECLARE
   comment CONSTANT text := $$--[^\n]*|/\*(?:[^*]|\*+[^*/])*\*+/$$;
-  string CONSTANT text := $$\m[eE]'(?:[^'\\]|\\.|'')*'|'[^']*'$$;
-  words text COLLATE "C" := regexp_replace(command COLLATE "C", '("[^"]*")|' || string || '|' || comment, ' \1', 'g');
+  words text COLLATE "C" := (SELECT string_agg(CASE WHEN code THEN replace(run, '"', ' "') ELSE ' ' END, '' ORDER BY ordinality)
+    FROM reprise.runs(command) WITH ORDINALITY);
+  has_code CONSTANT boolean := words ~* $$(^|;)\s*(do|create\s+(or\s+replace\s+)?(function|procedure))\M$$;
 BEGIN
-  IF words ~* $$\$[a-z_]*\$|(^|;)\s*(do|create\s+(or\s+replace\s+)?(function|procedure))\M$$ THEN
+  IF has_code THEN
     words := words || ';' || command || ';' || regexp_replace(command COLLATE "C", comment, ' ', 'g');
   END IF;
   words := replace(words, '"', '');
@@ -33,8 +80,10 @@ BEGIN
     PERFORM reprise.refuse('would change its user by dynamic SQL');
   ELSIF words ~* $$\mset_config\s*\($$ AND NOT EXISTS (SELECT FROM pg_proc WHERE proname = 'set_config'
       AND pronamespace NOT IN ('pg_catalog'::regnamespace, 'reprise'::regnamespace)) THEN
-    RETURN regexp_replace(command COLLATE "C", $$(?<![\w."])(pg_catalog\.)?("set_config"|set_config)(?=\s*\()$$,
-      'reprise.set_config', 'gi');
+    RETURN (SELECT string_agg(CASE WHEN code OR has_code THEN regexp_replace(run COLLATE "C",
+        $$(?<![\w."]|\m(?:into|table|exists|references)\s+)(pg_catalog\.)?("set_config"|set_config)(?=\s*\()$$,
+        'reprise.set_config', 'gi') ELSE run END, '' ORDER BY ordinality)
+      FROM reprise.runs(command) WITH ORDINALITY);
   END IF;
   RETURN command;
 END $body$;
@@ -67,5 +116,5 @@ CREATE OR REPLACE PROCEDURE reprise.become(who text, locally boolean) LANGUAGE s
 $$;
 
 -- The database's default privileges may say otherwise.
-GRANT EXECUTE ON ROUTINE reprise.refuse, reprise.refuse_outside, reprise.checked, reprise.set_config,
+GRANT EXECUTE ON ROUTINE reprise.refuse, reprise.refuse_outside, reprise.runs, reprise.checked, reprise.set_config,
   reprise.become TO PUBLIC;

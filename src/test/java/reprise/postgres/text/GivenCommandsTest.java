@@ -12,6 +12,8 @@ class GivenCommandsTest {
       strings = {
         "BEGIN EXECUTE command; END",
         "BEGIN EXECUTE NEW.command; END",
+        "BEGIN CASE n WHEN 1 THEN EXECUTE CASE WHEN a THEN b END; END CASE; END",
+        "BEGIN FOR r IN EXECUTE command LOOP END LOOP; END",
         "BEGIN EXECUTE (SELECT command FROM jobs); END",
         "BEGIN EXECUTE format('%s ALL', verb); END",
         "DECLARE q text := 'SELECT 1'; BEGIN SELECT command INTO q FROM jobs; EXECUTE q; END",
@@ -28,6 +30,8 @@ class GivenCommandsTest {
         "BEGIN RETURN QUERY EXECUTE format('SELECT * FROM %I', name); END",
         "DECLARE q text := 'SELECT 1'; BEGIN q := q || filter; EXECUTE q; END",
         "BEGIN q = format('DELETE FROM %I', name); EXECUTE q; END",
+        "BEGIN SELECT CASE WHEN a THEN execute ELSE execute END INTO x FROM rights; END",
+        "BEGIN RETURN (SELECT position('x' IN execute) FROM rights); END",
         "BEGIN GRANT EXECUTE ON FUNCTION f TO PUBLIC; END"
       })
   void aCommandThatIsSpeltOutIsNot(String body) {
