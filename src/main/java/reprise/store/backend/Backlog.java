@@ -32,6 +32,11 @@ final class Backlog implements ReadQueue.Pressure {
   }
 
   @Override
+  public long pieceBytes() {
+    return SMALL_READ_BYTES;
+  }
+
+  @Override
   public boolean holdsBack(long position) {
     return behind > most;
   }

@@ -32,8 +32,11 @@ final class Connection implements Wire.Handler {
   final Wire wire;
   final Session session;
 
-  /** For its large messages, its prepared statements and its portals. */
+  /** For its large messages, its unnamed statement and its portals. */
   final Memory.Share memory;
+
+  /** For its named statements, which must not use up what a small transaction is always given. */
+  private final Memory.Share named;
 
   /** The rows that its portals hold. */
   long heldRowBytes;
@@ -54,8 +57,9 @@ final class Connection implements Wire.Handler {
   private boolean closed;
 
   Connection(
-      Env env, Wire wire, Session session, Backlog backlog, Memory.Share memory, Runnable ended) {
-    this.memory = memory;
+      Env env, Wire wire, Session session, Backlog backlog, Memory pool, Runnable ended) {
+    memory = pool.new Share();
+    named = pool.new Share();
     this.backlog = backlog;
     this.env = env;
     this.wire = wire;
@@ -161,6 +165,10 @@ final class Connection implements Wire.Handler {
     flow();
   }
 
+  Memory.Share memoryOf(String statement) {
+    return statement.isEmpty() ? memory : named;
+  }
+
   @Override
   public void closed() {
     closed = true;
@@ -170,6 +178,7 @@ final class Connection implements Wire.Handler {
     }
     session.close();
     memory.close();
+    named.close();
     drained.complete(Done.DONE);
     ended.run();
   }

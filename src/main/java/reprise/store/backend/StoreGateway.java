@@ -118,7 +118,7 @@ final class StoreGateway implements FrontDoor.Service {
             client.wire(),
             sessions.open(client.session(), settings),
             backlog,
-            memory.new Share(),
+            memory,
             () -> {
               cancellable.remove(process);
               client.ended().run();

@@ -11,7 +11,7 @@ import reprise.runtime.HeapShare;
  */
 public final class Memory {
   /** A transaction may always have this much, so that a large one does not stop the small ones. */
-  private static final long ALWAYS_BYTES = 16 << 10;
+  static final long ALWAYS_BYTES = 16 << 10;
 
   /** How the error begins that a transaction gets if there is no room. */
   public static final String NO_ROOM = "out of memory: the node has ";

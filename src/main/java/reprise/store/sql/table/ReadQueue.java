@@ -49,6 +49,11 @@ public final class ReadQueue {
     /** Whether there is no room now for the request at a position, or for any later one. */
     boolean holdsBack(long position);
 
+    /** Where waiting can end in an error, the size of the pieces that a small transaction reads. */
+    default long pieceBytes() {
+      return 0;
+    }
+
     /** The error for the reads that it holds back, once none has got past it for so long. */
     default @Nullable SqlError givesUpAfter(Duration standstill) {
       return null;
@@ -113,13 +118,29 @@ public final class ReadQueue {
     return known != null ? known : rowSizes.computeIfAbsent(table, _ -> new RowSize());
   }
 
+  /**
+   * How many of the wanted rows to read now. A transaction that is still small takes a piece that
+   * need not wait, since only reading shows whether it stays small.
+   */
+  int rowsNow(Workspace reader, int wanted, long bytesEach) {
+    return pressure.pieceBytes() == 0
+            || reader.bytesInPieces >= Memory.ALWAYS_BYTES
+            || mayStart(reader, wanted * bytesEach)
+        ? wanted
+        : Math.clamp(pressure.pieceBytes() / bytesEach, 1, wanted);
+  }
+
+  private boolean mayStart(Workspace reader, long bytes) {
+    return waiting.isEmpty() && hasRoomFor(bytes) && !pressure.holdsBack(reader.position());
+  }
+
   /** Runs a read of about that many bytes, once there is room. */
   <T> CompletableFuture<T> read(Workspace reader, long bytes, Supplier<CompletableFuture<T>> read) {
     if (env == null || pressure.spares(bytes, reader.memory.held())) {
       return read.get();
     }
     long position = reader.position();
-    if (waiting.isEmpty() && hasRoomFor(bytes) && !pressure.holdsBack(position)) {
+    if (mayStart(reader, bytes)) {
       heldBackSince = null;
       CompletableFuture<T> reading = read.get();
       return reading.isDone() ? reading : counted(bytes, reading, new CompletableFuture<>());

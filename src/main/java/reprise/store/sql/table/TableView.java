@@ -1,5 +1,6 @@
 package reprise.store.sql.table;
 
+import java.util.stream.Stream;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
@@ -49,7 +50,7 @@ public final class TableView {
     rowSize = workspace.reads.rowSize(name);
   }
 
-  /** Each key's value, or null where there is no row. It makes at most one call. */
+  /** Each key's value, or null where there is no row. It makes one call, unless memory is short. */
   public CompletableFuture<List<byte @Nullable []>> get(List<byte[]> keys) {
     if (!cleared && !keys.isEmpty() && !knowsAny(keys)) {
       return read(keys);
@@ -84,6 +85,15 @@ public final class TableView {
   }
 
   private CompletableFuture<List<byte @Nullable []>> read(List<byte[]> keys) {
+    int now = workspace.reads.rowsNow(workspace, keys.size(), rowSize.bytes);
+    if (now < keys.size()) {
+      return read(keys.subList(0, now))
+          .thenCompose(
+              first -> {
+                first.forEach(value -> workspace.noteInPiece(value == null ? 0 : value.length));
+                return read(keys.subList(now, keys.size())).thenApply(rest -> joined(first, rest));
+              });
+    }
     CompletableFuture<List<byte @Nullable []>> reading =
         workspace.reads.read(
             workspace,
@@ -131,16 +141,7 @@ public final class TableView {
     if (cleared) {
       return completedFuture(merge(new Page(List.of(), null), from, to, limit));
     }
-    RowSource storage = workspace.storage;
-    return workspace
-        .reads
-        .read(
-            workspace,
-            (long) RANGE_COPIES * limit * rowSize.bytes,
-            () ->
-                integerKeys
-                    ? storage.scanIntegers(workspace.snapshot, name, from, to, limit)
-                    : storage.scanPage(workspace.snapshot, name, from, to, limit))
+    return scan(from, to, limit, integerKeys)
         .thenApply(
             found -> {
               List<Row> rows = RowSource.firstPage(found);
@@ -156,6 +157,39 @@ public final class TableView {
               var page = new Page(rows, more ? Row.keyAfter(rows.getLast().key()) : null);
               return changes.isEmpty() ? page : merge(page, from, to, limit);
             });
+  }
+
+  /** Pieces are joined again, so that pages end at the same rows however short memory is. */
+  private CompletableFuture<List<Row>> scan(
+      byte[] from, byte @Nullable [] to, int limit, boolean integerKeys) {
+    int now = workspace.reads.rowsNow(workspace, limit, (long) RANGE_COPIES * rowSize.bytes);
+    RowSource storage = workspace.storage;
+    CompletableFuture<List<Row>> reading =
+        workspace.reads.read(
+            workspace,
+            (now == 1 ? 1L : RANGE_COPIES) * now * rowSize.bytes,
+            () ->
+                integerKeys
+                    ? storage.scanIntegers(workspace.snapshot, name, from, to, now)
+                    : storage.scanPage(workspace.snapshot, name, from, to, now));
+    if (now == limit) {
+      return reading;
+    }
+    return reading.thenCompose(
+        first -> {
+          for (Row row : first) {
+            rowSize.note(row.value().length);
+            workspace.noteInPiece(row.key().length + row.value().length);
+          }
+          return first.size() < now
+              ? completedFuture(first)
+              : scan(Row.keyAfter(first.getLast().key()), to, limit - now, integerKeys)
+                  .thenApply(rest -> joined(first, rest));
+        });
+  }
+
+  private static <T extends @Nullable Object> List<T> joined(List<T> first, List<T> rest) {
+    return Stream.concat(first.stream(), rest.stream()).toList();
   }
 
   /** Writes a row, or deletes it if the value is null. */

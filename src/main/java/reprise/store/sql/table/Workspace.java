@@ -47,6 +47,9 @@ public final class Workspace {
 
   long waitedNanos;
 
+  /** What it has read in pieces, while others waited for memory. */
+  long bytesInPieces;
+
   /** {@code position} gives the place of its current request among those that wait for memory. */
   public Workspace(
       RowSource storage, Snapshot snapshot, Memory pool, ReadQueue reads, LongSupplier position) {
@@ -141,5 +144,9 @@ public final class Workspace {
     } else {
       memory.giveBack(-growth);
     }
+  }
+
+  void noteInPiece(int rowBytes) {
+    bytesInPieces += CHANGE_OVERHEAD + rowBytes;
   }
 }
