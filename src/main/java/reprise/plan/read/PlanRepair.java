@@ -1,5 +1,8 @@
 package reprise.plan.read;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import reprise.plan.format.PlanFolders;
+import java.util.Optional;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.time.Duration;
@@ -43,7 +46,7 @@ public final class PlanRepair {
     if (building.isDone()) {
       LOG.warn("part of the plan is lost: building it again");
       building =
-          Futures.retry(env, PATIENCE, () -> build(plan))
+          Futures.retry(env, PATIENCE, () -> buildOrShare(plan))
               .thenCompose(
                   rebuilt ->
                       rebuilt.digest().equals(plan.digest())
@@ -55,8 +58,27 @@ public final class PlanRepair {
     return building;
   }
 
-  private CompletableFuture<Plan> build(Plan plan) {
+  /** Of commands that build it at once, the first to finish may delete the others' builds. */
+  private CompletableFuture<Plan> buildOrShare(Plan plan) {
+    return twin(plan)
+        .thenCompose(
+            before ->
+                build(plan)
+                    .exceptionallyCompose(
+                        error ->
+                            twin(plan)
+                                .thenCompose(
+                                    now ->
+                                        now.isPresent() && !now.equals(before)
+                                            ? completedFuture(now.get())
+                                            : failedFuture(error))));
+  }
 
+  private CompletableFuture<Optional<Plan>> twin(Plan plan) {
+    return new PlanFolders(vault, plan.capture()).latest(it -> it.digest().equals(plan.digest()));
+  }
+
+  private CompletableFuture<Plan> build(Plan plan) {
     return new Captures(env, vault)
         .list()
         .thenApply(

@@ -1,5 +1,6 @@
 package reprise.postgres.replay;
 
+import reprise.model.Failure;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -72,10 +73,7 @@ public final class Restored {
   String newName(Database server, String capture) {
     String plain = capture.toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9]", "_");
     long millis = server.number("SELECT (extract(epoch FROM clock_timestamp()) * 1000)::bigint");
-    Optional<Instant> latest =
-        all(server).stream()
-            .findFirst()
-            .map(name -> TIME.parse(name.substring(name.length() - 19), Instant::from));
+    Optional<Instant> latest = all(server).stream().findFirst().map(Restored::timeOf);
     millis = Math.max(millis, latest.map(time -> time.toEpochMilli() + 1).orElse(0L));
     String prefix =
         "reprise_" + number + plain.substring(0, Math.min(plain.length(), MAX_NAME_CHARS)) + "_";
@@ -88,7 +86,15 @@ public final class Restored {
         .orElseThrow();
   }
 
+  private static Instant timeOf(String name) {
+    return TIME.parse(name.substring(name.length() - 19), Instant::from);
+  }
+
   void markComplete(Database server, String database, String capture) {
+    if (all(server).stream().anyMatch(name -> timeOf(name).isAfter(timeOf(database)))) {
+      Restore.comment(server, database, mark + REPLACED + capture);
+      throw Failure.refused("this restore stood still, and a later one is the test database now");
+    }
     Optional<String> former = newest(server);
     Restore.comment(server, database, mark + capture);
     for (String name : former.stream().toList()) {

@@ -93,8 +93,8 @@ public final class StoreSource implements CaptureSource {
 
   @Override
   public CompletableFuture<Opening> start(String folder) {
-    return admin
-        .identity()
+    return endForgottenWindow()
+        .thenCompose(_ -> admin.identity())
         .thenCompose(
             identity ->
                 admin.openWindow(folder).thenCompose(base -> saveBase(folder, identity, base)))
@@ -103,6 +103,19 @@ public final class StoreSource implements CaptureSource {
                 abandon(folder)
                     .handle((_, _) -> error)
                     .thenCompose(CompletableFuture::failedFuture));
+  }
+
+  /** A start makes its folder first, so a window without one outlived the recorders' data. */
+  private CompletableFuture<Done> endForgottenWindow() {
+    return admin
+        .openFolder()
+        .thenCompose(
+            open ->
+                open.isEmpty()
+                    ? Futures.done()
+                    : vault
+                        .keys(open, "")
+                        .thenCompose(keys -> keys.isEmpty() ? abandon(open) : Futures.done()));
   }
 
   @Override
