@@ -1,11 +1,10 @@
 package reprise.plan.read;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import reprise.plan.format.PlanFolders;
-import java.util.Optional;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,6 +13,7 @@ import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.plan.build.Planning;
 import reprise.plan.format.Plan;
+import reprise.plan.format.PlanFolders;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;

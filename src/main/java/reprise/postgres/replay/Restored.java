@@ -1,6 +1,5 @@
 package reprise.postgres.replay;
 
-import reprise.model.Failure;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.LongStream;
+import reprise.model.Failure;
 import reprise.postgres.base.Restore;
 import reprise.postgres.server.Database;
 import reprise.runtime.Cluster;

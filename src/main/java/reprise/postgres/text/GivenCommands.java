@@ -49,7 +49,7 @@ public final class GivenCommands {
                 body.is(at - 1, "execute")
                     && (body.isAny(at - 2, Tokens.BEFORE_COMMAND)
                         || body.isAny(at - 2, BEFORE_QUERY))
- && !body.isInExpression(at - 1));
+                    && !body.isInExpression(at - 1));
   }
 
   /** Whether it is one string, or a format that takes only literals. */

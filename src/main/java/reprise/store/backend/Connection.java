@@ -56,8 +56,7 @@ final class Connection implements Wire.Handler {
   private boolean behind;
   private boolean closed;
 
-  Connection(
-      Env env, Wire wire, Session session, Backlog backlog, Memory pool, Runnable ended) {
+  Connection(Env env, Wire wire, Session session, Backlog backlog, Memory pool, Runnable ended) {
     memory = pool.new Share();
     named = pool.new Share();
     this.backlog = backlog;
