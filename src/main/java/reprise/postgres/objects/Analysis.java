@@ -1,5 +1,6 @@
 package reprise.postgres.objects;
 
+import java.util.stream.IntStream;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -186,6 +187,10 @@ final class Analysis {
     trace.overwrites |= !commutes;
   }
 
+  void noteBadRows(boolean possible) {
+    trace.mayMeetBadRows |= possible;
+  }
+
   void noteDraw() {
     trace.draws = true;
   }
@@ -252,10 +257,23 @@ final class Analysis {
       effects.totallyOrdered = rows.order() == Result.Order.FIXED;
       effects.orderOpen = rows.order() == Result.Order.OPEN;
       effects.oneRow = rows.isOneRow();
+      if (effects.verb == Verb.COPY && own instanceof Command.Query && copiesTypeIds(rows)) {
+        effects.doubts.add(Doubt.SERVER_STATE);
+        effects.parts = null;
+      }
     }
     if (effects.command.is(0, "explain")) {
       effects.doubts.add(Doubt.SERVER_STATE);
     }
+  }
+
+  /** The server does not describe the columns of a COPY. */
+  private boolean copiesTypeIds(Result rows) {
+    Tokens sql = effects.command;
+    return IntStream.range(0, sql.size()).anyMatch(i -> sql.is(i, "binary") || sql.string(i).equals("binary"))
+        && (!rows.complete()
+            || rows.columns().values().stream()
+                .anyMatch(it -> it.oid() == 0 || schema.showsTypeIds((int) it.oid())));
   }
 
   private static boolean isAscii(String text) {

@@ -132,14 +132,16 @@ public final class BadRows {
     shields = true;
   }
 
-  /** Once all of a level has been followed. A lone row is either needed or never met. */
-  void conclude(Scope scope) {
+  /** Once all of a level has been followed. Returns whether it may fail on several rows. A lone row is either needed or never met. */
+  boolean conclude(Scope scope) {
     shields |= scope.mayStop && !scope.sources.isEmpty();
     all.reach = all.reach.or(scope.risk.beforeKeys);
     if (!new Proofs(scope, List.of()).hasOneOrder()) {
       all.reach = all.reach.or(scope.risk.reach);
       all.besideFloats = all.besideFloats.or(scope.risk.besideFloats);
+      return scope.risk.reach != Reach.NONE;
     }
+    return false;
   }
 
   /** Once all of the statement has been followed. */

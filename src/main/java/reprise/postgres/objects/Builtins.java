@@ -119,6 +119,11 @@ final class Builtins {
     return exact ? type.as(FIX_SCALE.contains(name) ? ValueType.NUMERIC : 25) : type;
   }
 
+  /** Takes the arguments of a {@code current_setting} whose name comes from rows. */
+  void settingFromRows(List<Expr> arguments) {
+    effects.joinsSettingName |= !hasDot(arguments.getFirst());
+  }
+
   /** Takes the name of a row's field. */
   void field(String name) {
     if (SYSTEM_COLUMNS.contains(name)) {
@@ -131,6 +136,7 @@ final class Builtins {
     effects.peeksAtSequences |= Hints.PEEKS.contains(name);
     effects.changesSession |= name.equals("set_config") || name.equals("setval");
     effects.readsSettings |= name.equals("current_setting");
+    effects.joinsSettingName |= name.equals("current_setting") && isJoined(arguments);
     effects.readsUser |= USER.contains(name) || ASKS_ABOUT_USER.matcher(name).matches();
     if (!schema.routines(name).isEmpty() && Repeatable.REPLACED.contains(name)) {
       // The search path decides which is meant, and a replay always gives the server's.
@@ -170,7 +176,7 @@ final class Builtins {
         || SYSTEM_COLUMNS.contains(name)
         || name.startsWith("pg_")
         || name.startsWith("to_reg")
-        || (name.equals("current_setting") && namesServerSetting(arguments))) {
+        || (name.equals("current_setting") && isServerSetting(string(arguments, 0)))) {
       effects.doubts.add(Doubt.SERVER_STATE);
     } else if (schema.volatileBuiltins.contains(name)
         || name.equals("statement_timestamp")
@@ -228,26 +234,25 @@ final class Builtins {
     return uncast(value) instanceof Expr.Constant(String source) && source.equalsIgnoreCase("null");
   }
 
-  /**
-   * Most built-in settings describe the server, and only a custom one has a dot. A parameter or a
-   * variable is judged by the client's arguments.
-   */
-  private static boolean namesServerSetting(List<Expr> arguments) {
-    return !arguments.isEmpty()
-        && switch (uncast(arguments.getFirst())) {
-          case Expr.Parameter _, Expr.Name _ -> false;
-          case Expr name ->
-              !mayHaveDot(name)
-                  && !SESSION_SETTINGS.contains(string(arguments, 0).toLowerCase(Locale.ROOT));
-        };
+  /** Most built-in settings describe the server, and only a custom one has a dot. */
+  private static boolean isServerSetting(String name) {
+    return !name.isEmpty()
+        && !name.contains(".")
+        && !SESSION_SETTINGS.contains(name.toLowerCase(Locale.ROOT));
   }
 
-  private static boolean mayHaveDot(Expr name) {
+  /** Whether the first argument is computed, and no constant in it has a dot. */
+  private static boolean isJoined(List<Expr> arguments) {
+    return !arguments.isEmpty()
+        && (uncast(arguments.getFirst()) instanceof Expr.Operator || uncast(arguments.getFirst()) instanceof Expr.Call)
+        && !hasDot(arguments.getFirst());
+  }
+
+  private static boolean hasDot(Expr name) {
     return switch (uncast(name)) {
       case Expr.Constant constant -> constant.string().contains(".");
-      case Expr.Parameter _ -> true;
-      case Expr.Operator operator -> operator.operands().stream().anyMatch(Builtins::mayHaveDot);
-      case Expr.Call call -> call.arguments().stream().anyMatch(Builtins::mayHaveDot);
+      case Expr.Operator operator -> operator.operands().stream().anyMatch(Builtins::hasDot);
+      case Expr.Call call -> call.arguments().stream().anyMatch(Builtins::hasDot);
       default -> false;
     };
   }

@@ -28,6 +28,9 @@ record Calls(Analysis analysis) {
       operator("=", scope);
     }
     analysis.builtins.call(name, call.arguments());
+    if (name.equals("current_setting") && Term.sourcesOf(arguments.stream().limit(1).toList()) != 0) {
+      analysis.builtins.settingFromRows(call.arguments());
+    }
     if (name.equals("nextval")) {
       analysis.noteDraw();
       scope.levels().forEach(level -> level.draws = true);

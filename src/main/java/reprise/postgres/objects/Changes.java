@@ -61,6 +61,7 @@ final class Changes {
     effects.unordered |= !own && !listed;
     // Where several rows of a query may compete for one row of a write, their order decides.
     analysis.choices.openUnless(listed || insert.onConflict() != OnConflict.SKIP);
+    analysis.noteBadRows(!listed);
     if (!listed) {
       analysis.repeats.manyRows(table, own);
     }
@@ -93,13 +94,14 @@ final class Changes {
     change.assignments().forEach(it -> assign(it, target));
     boolean oneRow = new Proofs(scope, List.of()).openSources().stream().noneMatch(target::equals);
     Result returned = returning(change.returning(), target, oneRow ? Order.FIXED : Order.OPEN);
-    effects.badRows.conclude(scope);
+    analysis.noteBadRows(effects.badRows.conclude(scope));
     analysis.choices.openUnless(!change.atCursor());
 
     List<Source> joined = scope.sources.subList(1, scope.sources.size());
     joined.forEach(it -> analysis.queries.noteRead(it, scope, Locking.NONE, false, false));
     if (!oneRow || change.kind() == Change.Kind.MERGE) {
       analysis.repeats.manyRows(table, own);
+      analysis.noteBadRows(change.kind() != Change.Kind.DELETE);
       collides(writes.mayCollide(table, columns(it -> it.is(Trait.VARIES))));
     }
     var keys = new Keys(target, scope, analysis);
@@ -130,13 +132,21 @@ final class Changes {
 
   private Order insertedOrder(Insert insert, Insertion insertion, Table table) {
     Command query = insert.rows();
+    List<ValueType> types = insertion.columns.stream().map(table::typeOf).toList();
     if (query == null) {
+      effects.copiesTimes = types.isEmpty() || types.stream().anyMatch(it -> it.is(Trait.TIME));
       return Order.FIXED;
     }
     if (insertion.isFromQuery()) {
-      return analysis.run(query, scope, Locking.NONE).order();
+      Result rows = analysis.run(query, scope, Locking.NONE);
+      List<ValueType> given = List.copyOf(rows.columns().values());
+      for (int i = 0; i < Math.min(given.size(), types.size()); i++) {
+        if (given.get(i).is(Trait.OBJECT_ID) && types.get(i).isNumericId()) {
+          effects.doubts.add(Doubt.SERVER_STATE);
+        }
+      }
+      return rows.order();
     }
-    List<ValueType> types = insertion.columns.stream().map(table::typeOf).toList();
     for (List<Expr> row : insertion.rows) {
       for (int i = 0; i < row.size(); i++) {
         Term value = analysis.terms.of(row.get(i), scope);

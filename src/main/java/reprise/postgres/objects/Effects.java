@@ -158,6 +158,15 @@ public final class Effects {
   /** It uses a value that is not recorded, and is neither a time nor a new identifier. */
   boolean erratic;
 
+  /** It is a COPY into a column that may hold a date or a time. */
+  boolean copiesTimes;
+
+  /** It puts a setting's name together, from parts that its text does not show. */
+  boolean joinsSettingName;
+
+  /** It may raise the text of a caught error, which may be that of any of several bad rows. */
+  boolean raisesCaughtError;
+
   boolean readsSettings;
   boolean readsUser;
 

@@ -1,5 +1,7 @@
 package reprise.postgres.objects;
 
+import reprise.postgres.raw.CopyData;
+import java.util.Objects;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.ArrayList;
@@ -28,7 +30,8 @@ public final class Footprint {
   private static final Set<String> QUERY_STARTS = Tokens.words("select with table values (");
   private static final Pattern BAD_ROW = Pattern.compile("(22|23|P0).*");
   private static final Pattern SERVER_SETTING =
-      Pattern.compile("(?i)'?(server_version.*|transaction_.*|port|data_directory)'?");
+      Pattern.compile("(?i)'?(server_version.*|transaction_.*|\\w+_timeout|port|data_directory|config_file"
+              + "|unix_socket_directories|synchronous_commit|client_connection_check_interval)'?");
 
   /** Some columns of some rows. */
   public record Cells(Touch rows, long columns) {
@@ -205,6 +208,9 @@ public final class Footprint {
 
   /** How the messages that it raises may differ for the values that were not recorded. */
   public Set<Difference> doubtsAboutMessages() {
+    if (effects.raisesCaughtError) {
+      return Difference.OF_MESSAGES;
+    }
     if (effects.generated.isEmpty() || !(call.outcome.failed() || !values.unknown.isEmpty())) {
       return effects.readsClock && call.now == 0 ? Difference.OF_MESSAGES : Set.of();
     }
@@ -355,6 +361,18 @@ public final class Footprint {
   }
 
   private void noteArguments() {
+    if (effects.copiesTimes && CopyData.decode(call.copyData).relativeTime()) {
+      doubts.add(Doubt.VOLATILE);
+    }
+    if (effects.joinsSettingName && !anyArgument(it -> it.contains("."))) {
+      doubts.add(Doubt.SERVER_STATE);
+    }
+    // Given no value, set_config resets a setting and gives its default.
+    if (effects.changesSession
+        && call.arguments.stream().anyMatch(Objects::isNull)
+        && (anyArgument(Footprint::isServerSetting) || effects.command.text().contains("_timeout"))) {
+      doubts.add(Doubt.SERVER_STATE);
+    }
     if (call.is(Exchange.Flag.BLANKED) || effects.reachesOutside(call.arguments)) {
       doubts.add(Doubt.UNREPLAYED);
     }
@@ -367,11 +385,18 @@ public final class Footprint {
       String text = new String(argument, ISO_8859_1);
       if (isTime ? RelativeTimes.isInTime(text) : RelativeTimes.isAlone(text)) {
         doubts.add(Doubt.VOLATILE);
-      } else if (effects.readsSettings
-          && (SERVER_SETTING.matcher(text).matches() || text.contains("_timeout"))) {
+      } else if (effects.readsSettings && isServerSetting(text)) {
         doubts.add(Doubt.SERVER_STATE);
       }
     }
+  }
+
+  private boolean anyArgument(Predicate<String> test) {
+    return call.arguments.stream().anyMatch(it -> it != null && test.test(new String(it, ISO_8859_1)));
+  }
+
+  private static boolean isServerSetting(String name) {
+    return SERVER_SETTING.matcher(name).matches();
   }
 
   /** A quick test that most arguments fail. Each word that is looked for has one of the letters. */

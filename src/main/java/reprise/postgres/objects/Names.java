@@ -15,8 +15,6 @@ import reprise.postgres.text.Tokens;
  * one here.
  */
 record Names(Analysis analysis) {
-  private static final Set<String> SYSTEM_COLUMNS =
-      Tokens.words("xmin xmax cmin cmax ctid tableoid");
   static final String WHOLE_ROW = "*";
   private static final ValueType VARIABLE = ValueType.PLAIN.with(Trait.VARIES).with(Trait.UNTYPED);
 
@@ -84,7 +82,7 @@ record Names(Analysis analysis) {
     for (Scope level : scope.levels()) {
       List<Source> sources = level.sources.stream().filter(named).toList();
       boolean listed = sources.stream().anyMatch(it -> it.has(column));
-      if (!settled && !listed && SYSTEM_COLUMNS.contains(column) && !sources.isEmpty()) {
+      if (!settled && !listed && Builtins.SYSTEM_COLUMNS.contains(column) && !sources.isEmpty()) {
         analysis.effects.doubts.add(Doubt.SERVER_STATE);
       }
       for (Source source : sources) {

@@ -184,7 +184,7 @@ record Queries(Analysis analysis) {
     analysis.terms.all(query.limits(), scope).forEach(it -> BadRows.specifies(it, scope));
 
     parts.check();
-    analysis.effects.badRows.conclude(scope);
+    analysis.noteBadRows(analysis.effects.badRows.conclude(scope));
     analysis.choices.merge(scope.groups, scope);
     analysis.choices.merge(
         select.distinct() && distinctOn.isEmpty() ? shown.terms : List.of(), scope);
@@ -210,10 +210,13 @@ record Queries(Analysis analysis) {
   }
 
   /** What a query sorts by decides which rows it locks first. */
-  private static List<Term> sortItems(List<Expr> items, SelectList shown, Scope scope) {
+  private List<Term> sortItems(List<Expr> items, SelectList shown, Scope scope) {
     scope.sorting = true;
     List<Term> sorted = items.stream().map(shown::sortItem).toList();
     scope.sorting = false;
+    if (sorted.stream().anyMatch(it -> it.is(ValueType.Trait.OBJECT_ID))) {
+      analysis.effects.doubts.add(Doubt.SERVER_STATE);
+    }
     return sorted;
   }
 

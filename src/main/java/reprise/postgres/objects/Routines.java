@@ -184,6 +184,11 @@ final class Routines {
     effects.loose |= code.catches();
     var order = new Order[1];
     Trace trace = analysis.trace(() -> order[0] = steps(code, triggeredBy, firstRow));
+    if (code.catches() && trace.mayMeetBadRows) {
+      CaughtErrors.Use use = CaughtErrors.useIn(Tokens.of(text));
+      analysis.choices.openUnless(use != CaughtErrors.Use.VALUE);
+      effects.raisesCaughtError |= use == CaughtErrors.Use.MESSAGE;
+    }
     effects.mayUndoDraws |= code.catches() && trace.draws;
     return order[0];
   }

@@ -24,6 +24,9 @@ final class Trace {
   /** As {@link Effects#sums}. */
   boolean sums;
 
+  /** Whether it may fail on several rows, of which their order picks one. */
+  boolean mayMeetBadRows;
+
   /** What it returns. */
   Result rows = Result.UNKNOWN;
 
@@ -39,6 +42,7 @@ final class Trace {
       doubts.addAll(inner.doubts);
       overwrites |= inner.overwrites;
       draws |= inner.draws;
+      mayMeetBadRows |= inner.mayMeetBadRows;
       sums |= inner.sums;
     }
   }

@@ -167,6 +167,7 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
       case CHECK_AND_ROLL_BACK -> {
         link.waitBriefly(answer::noteError);
         link.send("SET CONSTRAINTS ALL IMMEDIATE", List.of(), answer);
+        link.send("CALL reprise.run_held_cursors()", List.of(), answer);
         link.sync(UNHEARD);
         link.send("ROLLBACK", List.of(), UNHEARD);
       }

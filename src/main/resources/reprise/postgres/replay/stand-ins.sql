@@ -120,6 +120,17 @@ BEGIN
   RETURN setval(seq, value::bigint);
 END $$;
 
+-- A commit runs the rest of each query that its transaction declared WITH HOLD.
+CREATE OR REPLACE PROCEDURE reprise.run_held_cursors() LANGUAGE plpgsql AS $$
+DECLARE held pg_catalog.text;
+BEGIN
+  FOR held IN SELECT name FROM pg_catalog.pg_cursors
+    WHERE is_holdable AND creation_time OPERATOR(pg_catalog.>=) pg_catalog.now()
+  LOOP
+    EXECUTE pg_catalog.format('MOVE ALL FROM %I', held);
+  END LOOP;
+END $$;
+
 -- The real nextval runs with the caller's rights.
 CREATE OR REPLACE FUNCTION reprise.nextval(seq regclass) RETURNS bigint LANGUAGE sql AS $$
   SELECT reprise.redraw(seq, pg_catalog.nextval(seq))
@@ -143,4 +154,4 @@ BEGIN
 END $$;
 
 -- The database's default privileges may say otherwise.
-GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA reprise TO PUBLIC;
+GRANT EXECUTE ON ALL ROUTINES IN SCHEMA reprise TO PUBLIC;

@@ -29,7 +29,14 @@ final class AnalysisIT {
       CREATE TABLE part (id int PRIMARY KEY, job int REFERENCES job, n int, f float8);
       CREATE TABLE event (at timestamp PRIMARY KEY, who text, open tstzrange);
       CREATE TABLE stdin (n int); CREATE TABLE rate (n int); CREATE TABLE other (n int);
-      CREATE TABLE ref (id oid);
+      CREATE TABLE ref (id oid); CREATE TABLE named (rel regclass);
+      CREATE TYPE region AS ENUM ('north'); CREATE TABLE route (id int, stops region[], start region);
+      CREATE FUNCTION why_not() RETURNS text LANGUAGE plpgsql
+        AS 'BEGIN PERFORM note::int FROM job; RETURN NULL; EXCEPTION WHEN OTHERS THEN RETURN SQLERRM; END';
+      CREATE FUNCTION why_not_one(text) RETURNS text LANGUAGE plpgsql
+        AS 'BEGIN RETURN $1::int; EXCEPTION WHEN OTHERS THEN RETURN SQLERRM; END';
+      CREATE FUNCTION warn() RETURNS void LANGUAGE plpgsql
+        AS 'BEGIN PERFORM note::int FROM job; EXCEPTION WHEN OTHERS THEN RAISE WARNING ''%'', SQLERRM; END';
       CREATE VIEW bounds AS SELECT id, weight AS xmin FROM job;
       CREATE VIEW queue AS SELECT id FROM job ORDER BY weight;
       CREATE VIEW price AS SELECT id, id * 2 AS tax FROM job;
@@ -155,6 +162,26 @@ final class AnalysisIT {
           SELECT j.ctid FROM job j                                        | SERVER_STATE
           SELECT CAST('job'::regclass AS bigint)                          | SERVER_STATE
           INSERT INTO ref VALUES ('job'::regclass)                        | SERVER_STATE
+          SELECT (j).ctid FROM job j                                      | SERVER_STATE
+          SELECT hashenum(start) FROM route                               | SERVER_STATE
+          SELECT id + 1 FROM route WHERE start < 'north'::region          |
+          SELECT rel::oid FROM named                                      | SERVER_STATE
+          SELECT id::regclass FROM ref                                    | SERVER_STATE
+          SELECT 1 FROM ref WHERE id IN ('job'::regclass)                 | SERVER_STATE
+          SELECT rel FROM named WHERE rel = 'job'::regclass               |
+          SELECT rel FROM named ORDER BY rel                              | SERVER_STATE
+          INSERT INTO ref SELECT rel FROM named                           | SERVER_STATE
+          COPY route TO STDOUT (FORMAT binary)                            | SERVER_STATE
+          COPY route TO STDOUT                                            |
+          COPY job TO STDOUT (FORMAT binary)                              |
+          SELECT set_config('lock_timeout', NULL, false)                  | SERVER_STATE
+          SELECT set_config('lock_timeout', '1s', false)                  |
+          SELECT set_config('app.user', NULL, false)                      |
+          SELECT current_setting(concat('data_', 'directory'))            | SERVER_STATE
+          SELECT current_setting(note) FROM job                           | SERVER_STATE
+          SELECT current_setting(concat('app.', note)) FROM job           |
+          SELECT why_not()                                                | ARBITRARY
+          SELECT why_not_one(note), warn() FROM job                       |
           SELECT 'job'::regclass::text                                    |
           SELECT price FROM job ORDER BY price LIMIT 1                    | any rows
           SELECT array_agg(price ORDER BY price) FROM job                 | ARBITRARY
