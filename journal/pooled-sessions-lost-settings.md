@@ -12,8 +12,14 @@ passes to a routine which computes a name. The start asks every open session, an
 
 Copying every setting that came from a default lost: it would hide a default that the test server changes.
 
-**Left.** A computed name that no code in the database spells out is not found. A `RESET` in a replay goes to today's default. A default that is an amount, and only changed its value, is not copied.
+That left three holes, which a second fix closed:
 
-**Cost.** Outside a capture, a gateway reads each Bind of a `set_config($1, …, true)`. Each start asks idle sessions too, and the question reads `pg_settings` twice.
+- An older default was given with `SET`, so `RESET` led to today's. It is now a part of the session's start-up.
+- Settings that only a superuser may give, and custom ones, were not compared with their defaults. Those that alter results now are.
+- A computed name that no code spells out cannot be asked for. If a session may have one, its reads of names that are not known are in doubt.
 
-**Tests.** `pg-record/pooled-session-has-an-older-default`, `pg-verdict/earlier-set-local-leaves-an-empty-setting`, `setting-from-a-function-before-the-start` and `pooled-session-loses-its-tenant`.
+A default that is an amount, and only changed its value, is not copied. It alters no result.
+
+**Cost.** Outside a capture, a gateway reads each Bind of a `set_config($1, …, true)`. Each start asks idle sessions too, and the question reads the database's defaults.
+
+**Tests.** `pg-record/pooled-session-has-an-older-default`, `pg-verdict/earlier-set-local-leaves-an-empty-setting`, `setting-from-a-function-before-the-start`, `pooled-session-loses-its-tenant` and `pooled-session-has-unnamed-settings`, and `pg-record/pooled-session-resets-a-setting`.

@@ -324,8 +324,9 @@ class BypassIT {
               Rig.execute(client, "SELECT v FROM t WHERE id = 1 FOR UPDATE SKIP LOCKED");
             });
     Rig.execute(direct, "ROLLBACK");
-    assertThat(rig.replay(capture).expect(4).json().get("reason").asString())
-        .contains("may have been open during a SKIP LOCKED");
+    var run = rig.replay(capture).expect(4).json();
+    assertThat(run.get("mismatches").asInt()).isZero();
+    assertThat(run.get("undecidable").asInt()).isOne();
   }
 
   @Test

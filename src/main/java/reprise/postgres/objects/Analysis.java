@@ -1,9 +1,9 @@
 package reprise.postgres.objects;
 
-import java.util.stream.IntStream;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.syntax.Code;
 import reprise.postgres.syntax.Command;
@@ -270,7 +270,8 @@ final class Analysis {
   /** The server does not describe the columns of a COPY. */
   private boolean copiesTypeIds(Result rows) {
     Tokens sql = effects.command;
-    return IntStream.range(0, sql.size()).anyMatch(i -> sql.is(i, "binary") || sql.string(i).equals("binary"))
+    return IntStream.range(0, sql.size())
+            .anyMatch(i -> sql.is(i, "binary") || sql.string(i).equals("binary"))
         && (!rows.complete()
             || rows.columns().values().stream()
                 .anyMatch(it -> it.oid() == 0 || schema.showsTypeIds((int) it.oid())));

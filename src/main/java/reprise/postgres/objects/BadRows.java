@@ -132,7 +132,10 @@ public final class BadRows {
     shields = true;
   }
 
-  /** Once all of a level has been followed. Returns whether it may fail on several rows. A lone row is either needed or never met. */
+  /**
+   * Once all of a level has been followed. Returns whether it may fail on several rows. A lone row
+   * is either needed or never met.
+   */
   boolean conclude(Scope scope) {
     shields |= scope.mayStop && !scope.sources.isEmpty();
     all.reach = all.reach.or(scope.risk.beforeKeys);

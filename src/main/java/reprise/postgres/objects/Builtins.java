@@ -244,7 +244,8 @@ final class Builtins {
   /** Whether the first argument is computed, and no constant in it has a dot. */
   private static boolean isJoined(List<Expr> arguments) {
     return !arguments.isEmpty()
-        && (uncast(arguments.getFirst()) instanceof Expr.Operator || uncast(arguments.getFirst()) instanceof Expr.Call)
+        && (uncast(arguments.getFirst()) instanceof Expr.Operator
+            || uncast(arguments.getFirst()) instanceof Expr.Call)
         && !hasDot(arguments.getFirst());
   }
 

@@ -28,7 +28,8 @@ record Calls(Analysis analysis) {
       operator("=", scope);
     }
     analysis.builtins.call(name, call.arguments());
-    if (name.equals("current_setting") && Term.sourcesOf(arguments.stream().limit(1).toList()) != 0) {
+    if (name.equals("current_setting")
+        && Term.sourcesOf(arguments.stream().limit(1).toList()) != 0) {
       analysis.builtins.settingFromRows(call.arguments());
     }
     if (name.equals("nextval")) {

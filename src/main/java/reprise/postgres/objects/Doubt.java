@@ -56,6 +56,10 @@ public enum Doubt {
   HIDDEN_STATE(
       "belongs to a session with a temporary table, cursor or lock from before the start",
       Reach.SCHEMA),
+  EARLIER_SETTING(
+      "may read a custom setting that its session got before the start, and that could not be"
+          + " copied",
+      Reach.SERVER),
   BEFORE_BASE(
       "belongs to a transaction that was open at the start, and saw older rows than the base"),
   SCHEMA_CHANGE(

@@ -1,18 +1,18 @@
 package reprise.postgres.objects;
 
-import reprise.postgres.raw.CopyData;
-import java.util.Objects;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import reprise.model.Statement;
 import reprise.model.Touch;
+import reprise.postgres.raw.CopyData;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.server.Raised;
 import reprise.postgres.server.Warnings;
@@ -30,7 +30,8 @@ public final class Footprint {
   private static final Set<String> QUERY_STARTS = Tokens.words("select with table values (");
   private static final Pattern BAD_ROW = Pattern.compile("(22|23|P0).*");
   private static final Pattern SERVER_SETTING =
-      Pattern.compile("(?i)'?(server_version.*|transaction_.*|\\w+_timeout|port|data_directory|config_file"
+      Pattern.compile(
+          "(?i)'?(server_version.*|transaction_.*|\\w+_timeout|port|data_directory|config_file"
               + "|unix_socket_directories|synchronous_commit|client_connection_check_interval)'?");
 
   /** Some columns of some rows. */
@@ -370,7 +371,8 @@ public final class Footprint {
     // Given no value, set_config resets a setting and gives its default.
     if (effects.changesSession
         && call.arguments.stream().anyMatch(Objects::isNull)
-        && (anyArgument(Footprint::isServerSetting) || effects.command.text().contains("_timeout"))) {
+        && (anyArgument(Footprint::isServerSetting)
+            || effects.command.text().contains("_timeout"))) {
       doubts.add(Doubt.SERVER_STATE);
     }
     if (call.is(Exchange.Flag.BLANKED) || effects.reachesOutside(call.arguments)) {
@@ -392,7 +394,8 @@ public final class Footprint {
   }
 
   private boolean anyArgument(Predicate<String> test) {
-    return call.arguments.stream().anyMatch(it -> it != null && test.test(new String(it, ISO_8859_1)));
+    return call.arguments.stream()
+        .anyMatch(it -> it != null && test.test(new String(it, ISO_8859_1)));
   }
 
   private static boolean isServerSetting(String name) {

@@ -73,7 +73,7 @@ final class HintFinder {
                         == 0);
     return new Hints(
         drawn,
-        SettingNames.in(catalog),
+        List.copyOf(new SettingNames(catalog).spelt),
         peeking,
         atomicRoutines(),
         outgoing,

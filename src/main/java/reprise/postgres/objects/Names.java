@@ -7,7 +7,6 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.objects.ValueType.Trait;
 import reprise.postgres.syntax.Expr;
-import reprise.postgres.text.Tokens;
 
 /**
  * Resolves a name to a column, a whole row or a variable. It means what the innermost level has for

@@ -51,6 +51,9 @@ final class Client {
   /** Whether a replay may have given one of its settings another value. */
   boolean settingsInDoubt;
 
+  /** The custom settings that it has set in the capture, if it has {@link EarlierSettings}. */
+  final Set<String> ownSettings = new HashSet<>(0);
+
   /** Whether a lost race may have left it other settings or sequence values. */
   boolean afterRace;
 

@@ -58,6 +58,7 @@ final class Doubts {
   final ChanceTracker chance;
   private final AdvisoryKeys advisoryKeys = new AdvisoryKeys();
   private final LockTimeouts lockTimeouts;
+  private final EarlierSettings earlierSettings;
   private final Taints taints;
   private final UnreplayedCommands unreplayed;
   private final Map<Doubt, Tally> tallies = new EnumMap<>(Doubt.class);
@@ -71,6 +72,7 @@ final class Doubts {
   Doubts(Schema schema, UnseenLockers unseen, LockTimeouts lockTimeouts) {
     this.lockTimeouts = lockTimeouts;
     lockers = new Lockers(unseen);
+    earlierSettings = new EarlierSettings(schema.catalog());
     taints = new Taints(schema);
     chance = new ChanceTracker(schema);
     unreplayed = new UnreplayedCommands(schema);
@@ -106,6 +108,9 @@ final class Doubts {
     }
     if (action.transaction.client.state.hidden()) {
       doubts.add(Doubt.HIDDEN_STATE);
+    }
+    if (earlierSettings.follow(action)) {
+      doubts.add(Doubt.EARLIER_SETTING);
     }
     if (Prelude.putsInDoubt(action)) {
       doubts.add(Doubt.BEFORE_BASE);

@@ -43,11 +43,10 @@ public final class Ledger {
   /** The strays whose row changes cannot be applied, each with its name and why, in words. */
   public final Map<Long, String> unapplied = new LinkedHashMap<>();
 
-  final UnseenLockers lockers;
-
   private final Snapshot first;
   private final long base;
   private final BitSet recorded = new BitSet();
+  private final BitSet shown = new BitSet();
   private final BitSet applied = new BitSet();
   private final Map<Unseen, BitSet> claimed = new EnumMap<>(Unseen.class);
   private final List<Claim> claims = new ArrayList<>();
@@ -58,13 +57,11 @@ public final class Ledger {
   private long notedAt;
   private Snapshot latest;
   private boolean drops;
-  private boolean lockedUnseen;
 
   Ledger(Schema schema, Snapshot first) {
     balance = new RowBalance(schema);
     this.first = first;
     latest = first;
-    lockers = new UnseenLockers(first);
     base = first.lowestUnseen();
     lowestNext.put(Long.MIN_VALUE, first.xmax());
     for (Unseen work : Unseen.values()) {
@@ -89,7 +86,7 @@ public final class Ledger {
 
   /** Whether the stray is a recorded transaction, whose gateway did not hear of its commit. */
   public boolean passedAGateway(long stray) {
-    return lockers.isRecorded(stray);
+    return shown.get(bit(stray));
   }
 
   /** Whether a replay makes the stray's changes to logged tables. */
@@ -97,27 +94,12 @@ public final class Ledger {
     return applied.get(bit(stray));
   }
 
-  /** Whether a client may have skipped an applied stray's locks, and is not in doubt for that. */
-  boolean lockedUnseen() {
-    return lockedUnseen;
-  }
-
-  void noteApplied(long stray, boolean mayHaveBeenSkipped) {
+  void noteApplied(long stray) {
     applied.set(bit(stray));
-    lockedUnseen |= mayHaveBeenSkipped;
   }
 
   public LongStream strays() {
     return LongStream.range(base, latest.xmax()).filter(this::isStray);
-  }
-
-  /**
-   * The IDs of no recorded transaction whose row locks a lone client may have skipped.
-   *
-   * @param unlisted how many IDs from the last snapshot's {@code xmax} on had been given out
-   */
-  public LongStream unseenLockers(long unlisted) {
-    return lockers.ids(latest.xmax() + unlisted);
   }
 
   public boolean mayBe(Unseen work, long stray) {
@@ -138,7 +120,7 @@ public final class Ledger {
     if (transaction.stray) {
       return;
     }
-    lockers.account(transaction);
+    noteShown(transaction);
     if (transaction.committed && transaction.xid != 0) {
       recorded.set(bit(transaction.xid));
       drops |= transaction.mayDrop;
@@ -151,6 +133,12 @@ public final class Ledger {
       return;
     }
     claimUnseenWork(transaction);
+  }
+
+  private void noteShown(Transaction transaction) {
+    if (transaction.xid >= base) {
+      shown.set(bit(transaction.xid));
+    }
   }
 
   private void claimUnseenWork(Transaction transaction) {
@@ -181,7 +169,7 @@ public final class Ledger {
 
   /** Takes a transaction that had not ended at the last snapshot. */
   void accountForOpen(Transaction transaction) {
-    lockers.account(transaction);
+    noteShown(transaction);
     claimUnseenWork(transaction);
     observe(latest);
   }

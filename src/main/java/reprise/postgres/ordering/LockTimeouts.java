@@ -8,7 +8,6 @@ import java.util.stream.Stream;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.SessionState;
-import reprise.postgres.replay.SessionSetup;
 import reprise.postgres.text.Durations;
 import reprise.postgres.text.SetCommand;
 import reprise.postgres.text.Tokens;
@@ -93,7 +92,7 @@ final class LockTimeouts {
         catalog.settings().stream()
             .filter(it -> it.name().equals(NAME) && (it.role().isEmpty() || it.role().equals(user)))
             .map(Catalog.Setting::value),
-        Stream.of(serverDefaults, SessionSetup.askedFor(state), state.settings())
+        Stream.of(serverDefaults, state.askedFor(), state.settings())
             .map(it -> it.getOrDefault(NAME, "0")));
   }
 

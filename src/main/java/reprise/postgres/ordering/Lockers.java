@@ -1,18 +1,14 @@
 package reprise.postgres.ordering;
 
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import reprise.model.Touch;
-import reprise.postgres.objects.RowObjects;
 
 /** Which tables have had their rows locked by one session only, which then had none to skip. */
 final class Lockers {
   private static final Long SEVERAL = Long.MIN_VALUE;
 
   private final Map<String, Long> byTable = new HashMap<>();
-  private final Set<String> searchedAlone = new HashSet<>();
   private final UnseenLockers unseen;
 
   Lockers(UnseenLockers unseen) {
@@ -33,21 +29,11 @@ final class Lockers {
    */
   boolean isAlone(Action action) {
     Long own = action.transaction.client.id;
-    boolean alone =
-        !action.footprint.effects.usesAdvisoryLocks()
-            && !action.footprint.effects.maySubcommit()
-            && own.equals(byTable.getOrDefault(Touch.EVERY_TABLE, own))
-            && action.footprint.needs.stream()
-                .allMatch(it -> own.equals(byTable.getOrDefault(it.table(), own)));
-    if (alone) {
-      unseen.searchedAlone(action);
-      action.footprint.needs.forEach(it -> searchedAlone.add(it.table()));
-    }
-    return alone;
-  }
-
-  /** A stray shows only at its commit, and may have held its rows long before. */
-  boolean mayHaveBeenSkipped(Action stray) {
-    return RowObjects.lockedBy(stray.footprint.effects).anyMatch(searchedAlone::contains);
+    return !action.footprint.effects.usesAdvisoryLocks()
+        && !action.footprint.effects.maySubcommit()
+        && own.equals(byTable.getOrDefault(Touch.EVERY_TABLE, own))
+        && action.footprint.needs.stream()
+            .allMatch(it -> own.equals(byTable.getOrDefault(it.table(), own)))
+        && !unseen.mayOverlap(action);
   }
 }

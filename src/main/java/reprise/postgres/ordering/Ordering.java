@@ -92,6 +92,7 @@ public final class Ordering {
       Snapshot last,
       List<String> jumps,
       @Nullable Rows rows,
+      UnseenLockers lockers,
       Consumer<Supplier<List<Request>>> batches) {
     this.schema = schema;
     this.first = first;
@@ -103,7 +104,7 @@ public final class Ordering {
             rows == null ? null : rows.authors,
             rows == null ? null : new CutSurvey(schema, rows.index, rows.cuts),
             batches);
-    doubts = new Doubts(schema, ledger.lockers, new LockTimeouts(schema.catalog(), serverDefaults));
+    doubts = new Doubts(schema, lockers, new LockTimeouts(schema.catalog(), serverDefaults));
     mender =
         rows != null && rows.mends ? new Mender(new Mends(schema, rows.index.keys), doubts) : null;
     stamper = new Stamper(output, doubts, ledger, mender);

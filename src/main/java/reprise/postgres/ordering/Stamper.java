@@ -157,7 +157,7 @@ final class Stamper {
     Action write = transaction.actions.getFirst();
     deferrals.releaseBefore(write);
     advance(transaction);
-    ledger.noteApplied(transaction.xid, doubts.lockers.mayHaveBeenSkipped(write));
+    ledger.noteApplied(transaction.xid);
     doubts.followStray(write);
     for (byte[] edits : stray.steps()) {
       var directions = new Directions(Directions.Action.APPLY);

@@ -61,8 +61,7 @@ final class Strays {
   }
 
   RowUse use(boolean mends) {
-    return new RowUse(
-        transactions, List.copyOf(tables), first, mends, ledger.drops(), ledger.lockedUnseen());
+    return new RowUse(transactions, List.copyOf(tables), first, mends, ledger.drops());
   }
 
   private Transaction transaction(RowIndex.Commit commit) {

@@ -10,7 +10,6 @@ import reprise.postgres.objects.Effects;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.replay.Reported;
-import reprise.postgres.replay.SessionSetup;
 import reprise.postgres.text.NamedRoles;
 import reprise.postgres.text.Verb;
 
@@ -57,7 +56,7 @@ final class UsageMeter {
 
   Usage usage(SessionState state) {
     for (String name : List.of("role", "session_authorization")) {
-      Stream.of(SessionSetup.askedFor(state), state.settings())
+      Stream.of(state.askedFor(), state.settings())
           .map(it -> it.get(name))
           .filter(Objects::nonNull)
           .forEach(roles::add);

@@ -53,13 +53,21 @@ final class Greeting {
   private void record(Probes.Held held) {
     List<String> prepares = prepares(held.prepared(), tap.secrets);
     prepares.forEach(tap::notePrepare);
+    var startup = new LinkedHashMap<>(held.defaults());
+    startup.keySet().removeIf(login.askedFor()::containsKey);
+    startup.putAll(login.startup());
+    var unsure = new ArrayList<>(held.unset());
+    if (tap.memory.computesSettings && !held.settings().isEmpty()) {
+      unsure.add(SessionState.ANY_SETTING);
+    }
     var state =
         new SessionState(
             login.user(),
-            login.startup(),
+            startup,
             held.settings(),
             prepares,
-            held.hidden() || tap.recording.advisoryLockers.contains(process));
+            held.hidden() || tap.recording.advisoryLockers.contains(process),
+            unsure);
     hello.arguments = List.of(SessionState.CODEC.encode(state));
     tap.recording.append(hello);
   }

@@ -13,7 +13,8 @@ import reprise.postgres.raw.Hints;
  * for as long as no statement can have changed it.
  */
 final class KnownState {
-  static final Probes.Held AT_LOGIN = new Probes.Held(Map.of(), Map.of(), false);
+  static final Probes.Held AT_LOGIN =
+      new Probes.Held(Map.of(), Map.of(), List.of(), Map.of(), false);
 
   private final Probes probes;
   private final SessionMemory memory;

@@ -81,36 +81,49 @@ public enum ProbeQuery {
   /** SHOW takes no snapshot. */
   CHECK_INTERVAL("SHOW client_connection_check_interval"),
   /**
-   * A session keeps the defaults that it logged in with, so its settings include those whose
-   * default has been given, changed or reset since. Amounts have too many spellings to compare.
+   * A session keeps the defaults that it logged in with, so it is asked for those that have been
+   * given, changed or reset since. Amounts have too many spellings, and alter no result. An
+   * extension's settings are no custom ones, and may be closed to the user.
    */
   STATE(
       """
+      WITH today AS (
+        SELECT DISTINCT ON (1) pg_catalog.lower(pg_catalog.split_part(item, '=', 1)) AS key,
+          pg_catalog.substring(item, '=(.*)') AS given
+        FROM pg_catalog.pg_db_role_setting, pg_catalog.unnest(setconfig) AS item
+        WHERE (setrole = '0' OR setrole = pg_catalog.to_regrole(
+            pg_catalog.quote_ident(session_user))::pg_catalog.oid)
+          AND (setdatabase = '0' OR setdatabase = (SELECT oid FROM pg_catalog.pg_database
+            WHERE datname = pg_catalog.current_database()))
+        ORDER BY 1, setrole DESC, setdatabase DESC
+      ), listed AS (
+        SELECT name, source, reset_val, (context = 'user' OR name = ANY (
+            '{session_replication_role,lo_compat_privileges,plpgsql.variable_conflict}')) AND CASE
+          WHEN source = ANY ('{client,override}') THEN false
+          WHEN source <> ALL ('{global,database,user,database user,session}') THEN given IS NOT NULL
+          WHEN given IS NULL THEN source <> 'session'
+          WHEN vartype = 'bool' THEN given::boolean <> reset_val::boolean
+          WHEN name = 'DateStyle' THEN pg_catalog.strpos(pg_catalog.lower(reset_val),
+            pg_catalog.lower(given)) = 0
+          ELSE unit IS NULL AND pg_catalog.lower(given) <> pg_catalog.lower(reset_val) END AS older
+        FROM pg_catalog.pg_settings LEFT JOIN today ON key = pg_catalog.lower(name)
+        WHERE name !~~ 'transaction%'
+      ), custom AS (
+        SELECT key, given, pg_catalog.current_setting(key, true) AS value FROM today
+        WHERE pg_catalog.strpos(key, '.') > 0
+          AND pg_catalog.split_part(key, '.', 1) <> ALL (
+            SELECT pg_catalog.lower(pg_catalog.split_part(name, '.', 1)) FROM listed
+            UNION ALL SELECT extname::pg_catalog.text FROM pg_catalog.pg_extension))
       SELECT pg_catalog.convert_to(pg_catalog.json_build_object(
         'settings', (SELECT coalesce(pg_catalog.json_object_agg(name, value), '{}') FROM (
           SELECT name, pg_catalog.current_setting(name, true) AS value FROM (
-            SELECT name FROM pg_catalog.pg_settings
-              WHERE source = 'session' AND name !~~ 'transaction%'
-            UNION ALL SELECT name FROM pg_catalog.pg_settings LEFT JOIN (
-                SELECT DISTINCT ON (1) pg_catalog.lower(pg_catalog.split_part(item, '=', 1)) AS key,
-                  pg_catalog.substring(item, '=(.*)') AS given
-                FROM pg_catalog.pg_db_role_setting, pg_catalog.unnest(setconfig) AS item
-                WHERE (setrole = '0' OR setrole = pg_catalog.to_regrole(
-                    pg_catalog.quote_ident(session_user))::pg_catalog.oid)
-                  AND (setdatabase = '0' OR setdatabase = (SELECT oid FROM pg_catalog.pg_database
-                    WHERE datname = pg_catalog.current_database()))
-                ORDER BY 1, setrole DESC, setdatabase DESC) AS today ON key = pg_catalog.lower(name)
-              WHERE context = 'user' AND name !~~ 'transaction%' AND CASE
-                WHEN source = ANY ('{client,override,session}') THEN false
-                WHEN source <> ALL ('{global,database,user,database user}') THEN given IS NOT NULL
-                WHEN given IS NULL THEN true
-                WHEN vartype = 'bool' THEN given::boolean <> setting::boolean
-                WHEN name = 'DateStyle' THEN pg_catalog.strpos(pg_catalog.lower(setting),
-                  pg_catalog.lower(given)) = 0
-                ELSE unit IS NULL AND vartype <> 'real'
-                  AND pg_catalog.lower(given) <> pg_catalog.lower(setting) END
+            SELECT name FROM listed WHERE source = 'session'
+            UNION ALL SELECT key FROM custom WHERE value <> given
             UNION ALL SELECT pg_catalog.unnest(pg_catalog.string_to_array($1, ','))) AS names
           ) AS known WHERE value IS NOT NULL),
+        'defaults', (SELECT coalesce(pg_catalog.json_object_agg(name, reset_val), '{}')
+          FROM listed WHERE older AND reset_val IS NOT NULL),
+        'unset', ARRAY(SELECT key FROM custom WHERE value IS NULL),
         'prepared', (SELECT coalesce(pg_catalog.json_object_agg(statement, names), '{}') FROM (
           SELECT statement, pg_catalog.array_agg(name) AS names
           FROM pg_catalog.pg_prepared_statements WHERE from_sql GROUP BY statement) AS queries),

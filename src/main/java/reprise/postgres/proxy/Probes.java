@@ -62,9 +62,16 @@ final class Probes {
   /**
    * The part of a session's state that only the server knows.
    *
+   * @param defaults those that it logged in with, where a new session would get others
+   * @param unset the custom settings that it lacks, and that a new session would have
    * @param prepared each query that held a PREPARE, and the names that are left of it
    */
-  record Held(Map<String, String> settings, Map<String, List<String>> prepared, boolean hidden) {}
+  record Held(
+      Map<String, String> settings,
+      Map<String, String> defaults,
+      List<String> unset,
+      Map<String, List<String>> prepared,
+      boolean hidden) {}
 
   private final Pipe pipe;
   private final Deallocation deallocation;

@@ -38,12 +38,19 @@ final class SessionMemory {
   private static final Pattern SETS_BY_PARAMETER =
       Pattern.compile("(?i)set_config\\s*\\(\\s*\\$(\\d{1,5})\\b");
 
+  private static final Pattern SETS_COMPUTED_NAME =
+      Pattern.compile("(?i)set_config\\s*\\(\\s*+(?!('[\\w.]+'|\\$\\d+)(::\\w+)?\\s*,)");
+
   private final Map<String, Prepared> confirmed = new HashMap<>();
 
   /** Parsed statements whose answer is still due. Later requests may already use them. */
   private final Map<String, Prepared> unconfirmed = new HashMap<>();
 
   final Set<String> customSettings = new TreeSet<>();
+
+  /** Whether its own SQL may have set others too. */
+  boolean computesSettings;
+
   final CheckInterval checkInterval = new CheckInterval();
 
   /** Taken for the text of any Execute, since drivers parse each DEALLOCATE afresh. */
@@ -223,11 +230,15 @@ final class SessionMemory {
   void noteSettings(String text) {
     checkInterval.note(text);
     usesTimeout |= text.contains("ent_timeout") || text.contains("ENT_TIMEOUT");
+    computesSettings |=
+        (text.contains("_config") || text.contains("_CONFIG"))
+            && SETS_COMPUTED_NAME.matcher(text).find();
     if (text.indexOf('.') >= 0) {
       Matcher names = CUSTOM_SETTING.matcher(text);
       while (names.find() && customSettings.size() < MAX_SETTINGS) {
         customSettings.add(names.group(1).toLowerCase(Locale.ROOT));
       }
+      computesSettings |= customSettings.size() == MAX_SETTINGS;
     }
   }
 

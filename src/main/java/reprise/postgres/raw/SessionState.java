@@ -1,27 +1,70 @@
 package reprise.postgres.raw;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
 import reprise.model.Codec;
 
 /**
  * A session as its first recorded statement found it.
  *
  * @param user empty for the user of production's URL, whom the test URL's user stands in for
- * @param startup the settings of its start-up packet
+ * @param startup the settings of its start-up packet, and the older defaults that it logged in with
  * @param settings those that it had changed since
  * @param prepared its PREPARE statements
  * @param hidden true if it held what cannot be copied: a temporary table, a cursor or a lock
+ * @param unsure the custom settings that a replay may give other values. None before format 5.
  */
 public record SessionState(
     String user,
     Map<String, String> startup,
     Map<String, String> settings,
     List<String> prepared,
-    boolean hidden) {
+    boolean hidden,
+    List<String> unsure) {
+  /** Stands for the custom settings whose names are not known. */
+  public static final String ANY_SETTING = "*";
+
+  private static final Pattern OPTION =
+      Pattern.compile("(?:^|\\s)(?:-c\\s*|--)([\\w.-]+)=((?:\\\\.|\\S)*)");
+
   public static final Codec<SessionState> CODEC = Codec.json(SessionState.class);
 
+  public SessionState {
+    unsure = Objects.requireNonNullElse(unsure, List.of());
+  }
+
+  public SessionState(
+      String user,
+      Map<String, String> startup,
+      Map<String, String> settings,
+      List<String> prepared,
+      boolean hidden) {
+    this(user, startup, settings, prepared, hidden, List.of());
+  }
+
+  /** All that the client's start-up set. */
+  public Map<String, String> askedFor() {
+    var asked = new TreeMap<String, String>(String.CASE_INSENSITIVE_ORDER);
+    asked.putAll(options());
+    asked.putAll(startup);
+    return asked;
+  }
+
+  /** The part of that which came as command-line options. */
+  public Map<String, String> options() {
+    var options = new HashMap<String, String>();
+    OPTION
+        .matcher(startup.getOrDefault("options", ""))
+        .results()
+        .forEach(it -> options.put(it.group(1).replace('-', '_'), it.group(2).replace("\\", "")));
+    return options;
+  }
+
   public SessionState as(String other) {
-    return new SessionState(other, startup, settings, prepared, hidden);
+    return new SessionState(other, startup, settings, prepared, hidden, unsure);
   }
 }

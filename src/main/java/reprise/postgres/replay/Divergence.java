@@ -73,10 +73,6 @@ final class Divergence {
     }
     return use.thenCompose(
         rows -> {
-          if (rows.filter(RowUse::lockedUnseen).isPresent()) {
-            return completedFuture(
-                "a client may have skipped the locks of a write past the gateways");
-          }
           return rows.filter(RowUse::isApplied).isEmpty() && attempt.ticket.slice() == null
               ? completedFuture("")
               : failedBefore(position)

@@ -65,7 +65,7 @@ public final class Reported {
 
   /** Those that a session's start-up did not set. */
   public static Set<String> leftToDefaults(SessionState state) {
-    Map<String, String> asked = SessionSetup.askedFor(state);
+    Map<String, String> asked = state.askedFor();
     return SINCE.keySet().stream().filter(it -> !asked.containsKey(it)).collect(Collectors.toSet());
   }
 

@@ -126,7 +126,6 @@ final class RowFindings {
 
   private void judgeStrays(RowUse strays) {
     notes.addAll(strays.note());
-    diverged = strays.lockedUnseen();
     if (strays.strays() > 0) {
       // No capture has their statements, which may have used anything.
       ticket

@@ -3,13 +3,11 @@ package reprise.postgres.replay;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.regex.Pattern;
 import reprise.model.Failure;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.server.Database;
@@ -49,8 +47,6 @@ public final class SessionSetup {
           "1s");
 
   private static final List<String> IDENTITY = List.of("session_authorization", "role");
-  private static final Pattern OPTION =
-      Pattern.compile("(?:^|\\s)(?:-c\\s*|--)([\\w.-]+)=((?:\\\\.|\\S)*)");
 
   private SessionSetup() {}
 
@@ -80,25 +76,8 @@ public final class SessionSetup {
   static ClientTimeouts timeouts(SessionState state, Attempt.Ticket ticket) {
     var startup = new TreeMap<String, String>(String.CASE_INSENSITIVE_ORDER);
     startup.putAll(ticket.defaults().getOrDefault(state.user(), Map.of()));
-    startup.putAll(askedFor(state));
+    startup.putAll(state.askedFor());
     return new ClientTimeouts(startup, state.settings());
-  }
-
-  /** All that the client's start-up set. */
-  public static Map<String, String> askedFor(SessionState state) {
-    var asked = new TreeMap<String, String>(String.CASE_INSENSITIVE_ORDER);
-    asked.putAll(options(state));
-    asked.putAll(state.startup());
-    return asked;
-  }
-
-  private static Map<String, String> options(SessionState state) {
-    var options = new HashMap<String, String>();
-    OPTION
-        .matcher(state.startup().getOrDefault("options", ""))
-        .results()
-        .forEach(it -> options.put(it.group(1).replace('-', '_'), it.group(2).replace("\\", "")));
-    return options;
   }
 
   /** What the client asked for comes before its user's defaults. */
@@ -106,7 +85,7 @@ public final class SessionSetup {
       SessionState state, Attempt.Ticket ticket, boolean asyncCommit) {
     var startup = new TreeMap<String, String>(String.CASE_INSENSITIVE_ORDER);
     startup.putAll(ticket.defaults().getOrDefault(state.user(), Map.of()));
-    options(state).keySet().forEach(startup::remove);
+    state.options().keySet().forEach(startup::remove);
     startup.putAll(state.startup());
     OWN_SETTINGS.keySet().forEach(startup::remove);
     ticket
@@ -151,11 +130,11 @@ public final class SessionSetup {
       return List.of();
     }
     var statements = new ArrayList<>(List.of(set("session_authorization", state.user())));
-    options(state).keySet().stream()
+    state.options().keySet().stream()
         .filter(name -> !name.equalsIgnoreCase("role"))
         .forEach(name -> statements.add(setAgainIfRestricted(name)));
     // A login fails if its client asks for a role that it lacks, and ignores such a default.
-    boolean asked = options(state).containsKey("role") || state.startup().containsKey("role");
+    boolean asked = state.options().containsKey("role") || state.startup().containsKey("role");
     statements.add("RESET ROLE");
     statements.add(
         """

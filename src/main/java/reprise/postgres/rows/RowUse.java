@@ -1,7 +1,6 @@
 package reprise.postgres.rows;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import reprise.model.Codec;
@@ -18,23 +17,12 @@ import reprise.vault.Vault;
  * @param first the ID and time of the first of them, in words
  * @param mends whether any statement may be mended
  * @param schemaChanged whether clients may have altered a table, which changes rows unrecorded
- * @param lockedUnseen whether a client that is in no doubt may have skipped a stray's locks
  */
 public record RowUse(
-    long strays,
-    List<String> tables,
-    String first,
-    boolean mends,
-    boolean schemaChanged,
-    Boolean lockedUnseen) {
+    long strays, List<String> tables, String first, boolean mends, boolean schemaChanged) {
   private static final String KEY = "postgres/rows/use";
   private static final Codec<RowUse> CODEC = Codec.json(RowUse.class);
   private static final int NAMED_TABLES = 10;
-
-  /** Before format 5, such locks were a doubt on the whole capture. */
-  public RowUse {
-    lockedUnseen = Objects.requireNonNullElse(lockedUnseen, false);
-  }
 
   /** Empty if the capture has no row changes. */
   public static CompletableFuture<Optional<RowUse>> read(Vault vault, String folder) {

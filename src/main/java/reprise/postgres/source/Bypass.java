@@ -53,7 +53,6 @@ final class Bypass {
   private final BitSet early = new BitSet();
   private final BitSet traceless = new BitSet();
   private final BitSet committed = new BitSet();
-  private final BitSet lockedNoRows = new BitSet();
   private final BitSet analyses = new BitSet();
   private final BitSet changedRoles = new BitSet();
   private final BitSet alteredRoles = new BitSet();
@@ -97,7 +96,6 @@ final class Bypass {
     }
     search(early, tables(), "a transaction of another client was open at the start");
     judgeUnlogged(log.madeUnlogged());
-    judgeLockers();
     if (doubt == null && !surroundings.settings().isEmpty()) {
       doubt = "a replay has the settings of the capture's start, though " + surroundings.settings();
     }
@@ -175,13 +173,12 @@ final class Bypass {
       return;
     }
     committed.set(bit(xid));
-    lockedNoRows.set(bit(xid), writer.isHarmless() || writer.mayBeAnalysis());
     if (!ledger.mayBe(Unseen.CHANGES_CATALOG, xid)) {
       changedRoles.set(bit(xid), writer.has(Mark.ROLES));
       alteredRoles.set(bit(xid), writer.has(Mark.ALTERS_ROLE));
       analyses.set(
           bit(xid),
-          lockedNoRows.get(bit(xid))
+          writer.lockedNoRows()
               && !writer.has(Mark.ELSEWHERE)
               && !ledger.mayBe(Unseen.ANALYZES, xid));
     }
@@ -224,23 +221,6 @@ final class Bypass {
               + " table");
     } else if (writer.has(Mark.ACCESS)) {
       doubt("roles' memberships or default settings changed on the server");
-    }
-  }
-
-  /** Neither the log nor a row change tells what a transaction locked, or what it rolled back. */
-  private void judgeLockers() {
-    if (doubt == null) {
-      ledger
-          .unseenLockers(Objects.requireNonNullElse(ending.unlisted(), 0L))
-          .filter(xid -> !lockedNoRows.get(bit(xid)))
-          .findFirst()
-          .ifPresent(
-              xid ->
-                  doubt =
-                      "a client may have skipped the locks of a write past the gateways, as no"
-                          + " gateway saw transaction "
-                          + xid
-                          + ", which may have been open during a SKIP LOCKED");
     }
   }
 

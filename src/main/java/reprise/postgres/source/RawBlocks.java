@@ -43,6 +43,13 @@ record RawBlocks(OffLoop loop, Vault vault, String folder, List<String> keys)
         .map(Statement::text);
   }
 
+  /** From a pass of their own. */
+  Stream<Exchange> records() {
+    return keys.stream()
+        .gather(Gatherers.mapConcurrent(READS_AT_ONCE, key -> decode(OffLoop.await(fetch(key)))))
+        .flatMap(List::stream);
+  }
+
   private CompletableFuture<byte[]> fetch(String key) {
     return loop.start(() -> new Captures(loop.env(), vault).readBlock(folder, key));
   }

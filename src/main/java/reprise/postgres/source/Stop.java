@@ -4,12 +4,14 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.capture.CaptureSource;
@@ -25,6 +27,7 @@ import reprise.postgres.objects.Schema;
 import reprise.postgres.objects.Survivors;
 import reprise.postgres.ordering.Intake;
 import reprise.postgres.ordering.Ordering;
+import reprise.postgres.ordering.UnseenLockers;
 import reprise.postgres.proxy.Control;
 import reprise.postgres.raw.ClockJumps;
 import reprise.postgres.raw.Snapshot;
@@ -190,6 +193,7 @@ final class Stop {
             ending.moment().snapshot(),
             jumps,
             forOrdering,
+            unseenLockers(first, ending, streams),
             draft::append);
     long blocks = streams.stream().mapToLong(stream -> stream.keys().size()).sum();
     RawStream.merge(
@@ -232,6 +236,24 @@ final class Stop {
         summary.caveats(),
         null,
         bypass.doubt());
+  }
+
+  private UnseenLockers unseenLockers(Snapshot first, Ending ending, List<RawBlocks> streams) {
+    return new UnseenLockers(
+        first,
+        ending.moment().snapshot().xmax() + Objects.requireNonNullElse(ending.unlisted(), 0L),
+        () -> streams.stream().flatMap(RawBlocks::records),
+        () -> {
+          LongStream.Builder harmless = LongStream.builder();
+          new Trail(loop, vault, Control.rawFolder(folder))
+              .forEach(
+                  writer -> {
+                    if (writer.lockedNoRows()) {
+                      harmless.add(first.widen(writer.xid()));
+                    }
+                  });
+          return harmless.build();
+        });
   }
 
   private List<List<String>> written(Survivors.Wanted table, Snapshot first, Ending ending) {

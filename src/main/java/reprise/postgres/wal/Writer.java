@@ -75,6 +75,10 @@ public record Writer(int xid, int marks, int file) {
     return has(Mark.HARMLESS) && (marks & ~HARMLESS_MARKS) == 0;
   }
 
+  public boolean lockedNoRows() {
+    return isHarmless() || mayBeAnalysis();
+  }
+
   /** Whether it changed no more than a few rows of the catalog, under no exclusive lock. */
   public boolean mayBeAnalysis() {
     return (marks & ~HARMLESS_MARKS) == Mark.CATALOG.bit();

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import reprise.host.PostgresServer;
 import reprise.model.Outcome;
@@ -61,6 +63,8 @@ class OrderingIT {
             new Snapshot(XID + 1, new long[0], 99),
             List.of(),
             null,
+            new UnseenLockers(
+                new Snapshot(XID, new long[0], 0), XID, Stream::empty, LongStream::empty),
             batch -> requests.addAll(batch.get()));
     new Intake(schema, Survivors.none(schema), new Snapshot(XID, new long[0], 0))
         .take(List.of(hello(1), hello(2), hello(3), write, loser, commit, seen))

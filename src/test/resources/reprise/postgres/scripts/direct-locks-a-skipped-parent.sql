@@ -9,5 +9,6 @@ CREATE TABLE note (job int PRIMARY KEY REFERENCES jobs);
 SELECT id FROM jobs ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED
 @direct COMMIT
 \expect quiet
-\says
-a client may have skipped the locks of a write past the gateways
+\counts undecidable=1
+\shows
+skips or tests locks that other sessions hold

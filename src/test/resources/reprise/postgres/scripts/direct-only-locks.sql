@@ -7,7 +7,7 @@ CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs VALUES (1), (2);
 @direct SELECT FROM jobs WHERE id = 1 FOR UPDATE
 SELECT id FROM jobs ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED
 @direct COMMIT
-\expect inconclusive
-\counts mismatches=1
-\says
-which may have been open during a SKIP LOCKED
+\expect quiet
+\counts undecidable=1
+\shows
+skips or tests locks that other sessions hold

@@ -6,7 +6,7 @@ CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs VALUES (1), (2);
 @direct DELETE FROM jobs WHERE id = 1
 SELECT id FROM jobs ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED
 @direct ROLLBACK
-\expect inconclusive
-\counts mismatches=1
-\says
-which may have been open during a SKIP LOCKED
+\expect quiet
+\counts undecidable=1
+\shows
+skips or tests locks that other sessions hold

@@ -1,0 +1,76 @@
+package reprise.postgres.ordering;
+
+import static reprise.postgres.raw.SessionState.ANY_SETTING;
+
+import java.util.ArrayList;
+import java.util.List;
+import reprise.postgres.objects.Catalog;
+import reprise.postgres.objects.Effects;
+import reprise.postgres.objects.SettingNames;
+import reprise.postgres.raw.SessionState;
+import reprise.postgres.text.Tokens;
+
+/**
+ * Finds the reads of custom settings that a session brought from before the start, and that the
+ * capture lacks. The server lists none, so a gateway gets only those whose names it can guess.
+ */
+final class EarlierSettings {
+  private final SettingNames names;
+
+  EarlierSettings(Catalog catalog) {
+    names = new SettingNames(catalog);
+  }
+
+  /** Takes a session's next statement. Returns whether it may read such a setting. */
+  boolean follow(Action action) {
+    Client client = action.transaction.client;
+    SessionState state = client.state;
+    // Only a session that was open at the start has settings.
+    boolean any =
+        state.unsure().contains(ANY_SETTING) || (names.setsOthers() && !state.settings().isEmpty());
+    Effects effects = action.footprint.effects;
+    if (!any && state.unsure().isEmpty()) {
+      return false;
+    }
+    if (!effects.readsSettings()) {
+      if (effects.changesSession() && !action.failed()) {
+        namedBy(action).stream()
+            .filter(it -> !it.equals(ANY_SETTING))
+            .forEach(client.ownSettings::add);
+      }
+      return false;
+    }
+    List<String> named = namedBy(action);
+    return state.unsure().stream()
+            .anyMatch(
+                it ->
+                    !client.ownSettings.contains(it)
+                        && (named.contains(it)
+                            || named.contains(ANY_SETTING)
+                            || names.spelt.contains(it)))
+        || (any && (names.readsOthers() || !named.stream().allMatch(it -> isKnown(it, client))));
+  }
+
+  private boolean isKnown(String name, Client client) {
+    return names.spelt.contains(name)
+        || client.state.settings().containsKey(name)
+        || client.ownSettings.contains(name);
+  }
+
+  private List<String> namedBy(Action action) {
+    Tokens sql = action.footprint.effects.command();
+    var named = new ArrayList<String>();
+    for (int i = 0; i < sql.size(); i++) {
+      String function = sql.name(i);
+      if (sql.is(i + 1, "(") && names.takesName(function)) {
+        named.addAll(
+            sql.inside(i + 1).split(",").stream()
+                .findFirst()
+                .flatMap(it -> Arguments.valueOf(it, action.call))
+                .map(word -> names.meantBy(function, word))
+                .orElse(List.of(ANY_SETTING)));
+      }
+    }
+    return named;
+  }
+}
