@@ -9,6 +9,12 @@ check could come first.
 most of `deadlock_timeout` before the check. The dump, and each repeated read, first waits for such sessions with no lock held. Locking all tables
 with `NOWAIT` ahead of the dump was dropped, as it would double the dump's share of the lock table.
 
-**Left open.** The dump and another client would both have to begin their waits within one look of the guard, just ahead of the check.
+A review of that fix found a wide window left: the dump waits for a third client, and meets the waiting one just ahead of its check. So the guard now ends a reader that
+holds a table and waits for, or is locking, any other, as soon as anyone who keeps readers out of a table waits.
 
-**Test.** `pg-clients/start-deadlocks-a-client`.
+**Left open.** The dump would have to take its first lock, meet the migration's and be waited for, all within one look of the guard. Or the failed client is a third one in the cycle.
+Neither was reproduced. `pg_dump` has no `NOWAIT`, and also locks views as it prints them, so locking the tables ahead of it would not close that.
+
+**Cost.** Beside a migration that waits, the dump starts over sooner.
+
+**Tests.** `pg-clients/start-deadlocks-a-client` and `start-deadlocks-a-client-in-two-steps`.

@@ -54,7 +54,9 @@ public final class RowBalance {
         if (access.mode() == Mode.DELETE) {
           gained = counted ? -rows : UNKNOWN;
         } else if (access.mode() == Mode.INSERT && counted && lasts) {
-          gained = effects.count(access.table(), Mode.UPDATE) == 0 ? rows : 0;
+          // COPY TO counts its lines, a header or a trailer included.
+          boolean exact = !effects.command.has("stdout");
+          gained = exact && effects.count(access.table(), Mode.UPDATE) == 0 ? rows : 0;
         }
         leastGained.merge(access.table().name, gained, RowBalance::sum);
       }

@@ -25,18 +25,19 @@ BEGIN
       looked := began;
       EXIT WHEN NOT EXISTS (SELECT FROM pg_stat_activity WHERE application_name = command || ' waits');
       WITH locks AS MATERIALIZED (
-        SELECT pid, relation, granted, mode, locktype FROM pg_locks
+        SELECT pid, database, relation, granted, mode, locktype FROM pg_locks
         WHERE locktype = ANY (shared_kinds) OR NOT granted
       ), waits AS MATERIALIZED (
         SELECT relation, unnest(pg_blocking_pids(pid)) AS blocker FROM locks
         WHERE NOT granted AND mode <> ALL (weak) AND locktype = ANY (shared_kinds)
         UNION ALL
-        -- A reader that holds a table, and waits for a client who waits too, is one request short of a
-        -- cycle. The server could fail that client before the next look.
-        SELECT asked.relation, asked.pid FROM locks asked JOIN locks held USING (relation)
-        WHERE NOT asked.granted AND held.granted AND held.mode = 'AccessExclusiveLock'
+        -- A reader that holds a table and is asking for more may come to wait for a client who waits too.
+        -- The server could fail that client for a cycle before the next look.
+        SELECT held.relation, reader.pid FROM locks held JOIN pg_class c ON c.oid = held.relation, pg_stat_activity reader
+        WHERE held.granted AND held.mode = 'AccessExclusiveLock' AND relpersistence <> 't' AND held.database = reader.datid
           AND held.pid IN (SELECT pid FROM locks WHERE NOT granted)
-          AND asked.pid IN (SELECT pid FROM locks WHERE granted AND relation >= 16384)
+          AND (reader.wait_event = 'relation' OR reader.query ^@ 'LOCK ')
+          AND reader.pid IN (SELECT pid FROM locks WHERE granted AND relation >= 16384)
         UNION ALL
         -- A client's VACUUM waits for readers without queueing for a lock.
         SELECT relation, other.pid
