@@ -2,6 +2,7 @@ package reprise.postgres.base;
 
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -35,6 +36,15 @@ public record Definitions(List<Definition> all) {
       };
     }
 
+    /** A constraint's, index's or NOT NULL's, as TABLE.NAME, which other schemas may have too. */
+    public String bareId() {
+      return id.replaceFirst(" in the schema .*", "");
+    }
+
+    public String inWords() {
+      return "the %s %s".formatted(kind.replace("right within", "rights"), id);
+    }
+
     private static String lastName(String qualified) {
       Tokens parts = Tokens.of(qualified);
       return parts.name(parts.size() - 1);
@@ -66,10 +76,32 @@ public record Definitions(List<Definition> all) {
   }
 
   public static Definitions of(Database database) {
+    return read(database, Database.script(Definitions.class, "definitions.sql"));
+  }
+
+  public static Definitions stored(Database database, String table) {
+    return read(database, "TABLE " + table);
+  }
+
+  private static Definitions read(Database database, String query) {
     return new Definitions(
-        database.rows(Database.script(Definitions.class, "definitions.sql")).stream()
+        database.rows(query).stream()
             .map(row -> new Definition(row.get(0), row.get(1), row.get(2), row.get(3)))
             .toList());
+  }
+
+  public void storeIn(Database database, String table) {
+    database.rows(
+        "INSERT INTO %s SELECT * FROM unnest(?, ?, ?, ?) RETURNING 1".formatted(table),
+        all.stream().map(Definition::kind).toArray(String[]::new),
+        all.stream().map(Definition::id).toArray(String[]::new),
+        all.stream().map(Definition::name).toArray(String[]::new),
+        all.stream().map(Definition::text).toArray(String[]::new));
+  }
+
+  public List<Definition> without(Definitions others) {
+    var known = new HashSet<>(others.all);
+    return all.stream().filter(it -> !known.contains(it)).toList();
   }
 
   /** The names, and those of all that may use them. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import reprise.model.Failure;
@@ -56,6 +57,16 @@ public final class Digests {
       "CASE nspname WHEN 'pg_catalog' THEN '' ELSE quote_ident(nspname) || '.' END"
           + " || quote_ident(relname)";
 
+  private static final String WIDEN =
+      """
+      SELECT set_config('search_path', %s, false) WHERE EXISTS (
+        SELECT FROM pg_statistic_ext s JOIN pg_depend ON classid = s.tableoid AND objid = s.oid,
+          LATERAL (SELECT stxrelid UNION SELECT relid FROM pg_partition_ancestors(stxrelid)) AS tree (member)
+        WHERE refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass)
+          AND strpos(translate(? || ' ', ')', ' '), translate(member::regclass || ' ', ')', ' ')) > 0)
+      """
+          .formatted(SearchPaths.EVERY_SCHEMA);
+
   /**
    * Something that has a digest of its rows.
    *
@@ -102,6 +113,26 @@ public final class Digests {
     database.execute(
         "SET constraint_exclusion = off; SELECT set_config('search_path', coalesce(%s, ''), false); SELECT FROM %s r LIMIT 0; SET search_path = pg_catalog"
             .formatted(SearchPaths.EVERY_SCHEMA, from));
+  }
+
+  /**
+   * Runs work that plans one query of an open table. The server reads the SQL functions in
+   * statistics anew for each plan, so their table needs that path again. The query must qualify
+   * each function whose argument types it does not give exactly, since a user's overload could fit
+   * better.
+   *
+   * @param work takes the same rows in a form that puts the usual path back before any is printed
+   */
+  public static <T> T plan(Database database, String from, Function<String, T> work) {
+    if (database.rows(WIDEN, from).isEmpty()) {
+      return work.apply(from);
+    }
+    T result =
+        work.apply(
+            "(SELECT * FROM %s r WHERE (SELECT pg_catalog.set_config('search_path', 'pg_catalog', false)) IS NOT NULL)"
+                .formatted(from));
+    database.execute("SET search_path = pg_catalog");
+    return result;
   }
 
   public static Digest of(Database database, Piece piece) {
@@ -174,9 +205,13 @@ public final class Digests {
   }
 
   private static Digest digest(Database database, String source, String text) {
-    String sum = "coalesce(sum(hashtextextended(" + text + " COLLATE \"C\", 0)), 0)";
+    String sum = "coalesce(sum(pg_catalog.hashtextextended(" + text + " COLLATE \"C\", 0)), 0)";
     List<String> row =
-        database.rows("SELECT count(*), " + sum + " FROM " + source + " r").getFirst();
+        plan(
+                database,
+                source,
+                from -> database.rows("SELECT count(*), " + sum + " FROM " + from + " r"))
+            .getFirst();
     return new Digest(Long.parseLong(row.get(0)), new BigInteger(row.get(1)).longValue());
   }
 

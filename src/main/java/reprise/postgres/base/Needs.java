@@ -21,6 +21,7 @@ import reprise.vault.Vault;
  * @param hasRaces whether any statement raced, even one that locks no table
  * @param chanceChannels those whose payloads may differ by chance, each with the texts of the
  *     statements in doubt that notify on it. An empty name may be any.
+ * @param changesSchema whether a request may alter a definition that is not temporary
  */
 public record Needs(
     int connections,
@@ -31,7 +32,8 @@ public record Needs(
     Usage usage,
     Boolean hasRaces,
     Map<String, Set<String>> chanceChannels,
-    ChanceSummary chance) {
+    ChanceSummary chance,
+    Boolean changesSchema) {
   public static final String KEY = "postgres/needs";
   public static final Codec<Needs> CODEC = Codec.json(Needs.class);
 
@@ -52,6 +54,7 @@ public record Needs(
     hasRaces = Objects.requireNonNullElse(hasRaces, !racedTables.isEmpty());
     chanceChannels = Objects.requireNonNullElse(chanceChannels, Map.of());
     chance = Objects.requireNonNullElse(chance, ChanceSummary.UNKNOWN);
+    changesSchema = Objects.requireNonNullElse(changesSchema, true);
   }
 
   public static Needs read(OffLoop loop, Vault vault, String folder) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -26,6 +27,7 @@ public final class Restore {
 
   private static final Logger LOG = LoggerFactory.getLogger(Restore.class);
   private static final String REFRESH = "MATERIALIZED VIEW DATA";
+  private static final String DATA = "TABLE DATA|" + REFRESH;
   private static final String EVENT_TRIGGER = "(COMMENT - )?EVENT TRIGGER";
   private static final String BUILDING = "-c " + Remotes.BUILDING + "=on";
   private static final String FOREIGN_KEY = "FK CONSTRAINT";
@@ -89,11 +91,31 @@ public final class Restore {
    * @param trusted the functions, languages and extensions that are not to be cut off
    */
   public List<String> run(Set<String> trusted) {
+    return run(trusted, true);
+  }
+
+  /** Those that a restore would leave. It loads no row, and leaves nothing behind. */
+  public Definitions definitions(Set<String> trusted) {
+    run(trusted, false);
+    try (var database = new Database(url)) {
+      return Definitions.of(database);
+    } finally {
+      drop();
+    }
+  }
+
+  /** For a database that is dropped again. */
+  public static String scratchName() {
+    return "reprise_rehearsal_" + UUID.randomUUID().toString().replace("-", "");
+  }
+
+  private List<String> run(Set<String> trusted, boolean withRows) {
     create();
     try (var database = open()) {
       requireDecidingSettings();
       Archive.Listing listing = archive.list(url);
-      List<Entry> entries = listing.entries();
+      List<Entry> entries =
+          listing.entries().stream().filter(it -> withRows || !it.is(DATA)).toList();
       var remotes = new Remotes(database, trusted);
       database.execute(
           "CREATE TABLE reprise.production AS SELECT %s::text AS database"
@@ -101,11 +123,14 @@ public final class Restore {
       var paths = new SearchPaths(database, shell, production);
       var owners = new OwnersRights(database);
       define(database, entries, () -> prepareCode(remotes, paths, owners));
-      if (!remotes.neededByRows().isEmpty()) {
+      if (withRows && !remotes.neededByRows().isEmpty()) {
         throw Failure.refused(needsTrust(remotes));
       }
       var checks = LiftedChecks.changeable(database);
-      load(database, entries);
+      if (withRows) {
+        load(database);
+      }
+      buildRest(database, entries);
       leftOut.addAll(remotes.dropIndexes());
       leftOut.addAll(remotes.unforeseen(doubtsImmutableCode));
       owners.takeBack();
@@ -254,7 +279,7 @@ public final class Restore {
             String.join(", ", remotes.neededByRows()), String.join(", ", remotes.immutable()));
   }
 
-  private void load(Database database, List<Entry> entries) {
+  private void load(Database database) {
     hasRows = true;
     String encoding = Rows.encodingOf(database);
     // The caller's own session would keep the settings of a load.
@@ -267,6 +292,9 @@ public final class Restore {
       Archive others = base.select(parts.others());
       restore(others, others.list(url).entries(), List.of(), _ -> false, BUILDING);
     }
+  }
+
+  private void buildRest(Database database, List<Entry> entries) {
     build(
             buildIndexes(database, entries),
             List.of("--section=data", "--section=post-data"),

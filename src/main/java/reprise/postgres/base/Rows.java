@@ -29,10 +29,16 @@ public final class Rows {
   /** Gives the rows in the order in which they are stored. */
   public static void dump(Database database, Piece piece, String encoding, Consumer<byte[]> parts) {
     var out = new Packer(parts);
-    database.copyOut(
-        "COPY (SELECT %s FROM %s r) TO STDOUT (ENCODING %s)"
-            .formatted(piece.columns(), piece.from(), Database.literal(encoding)),
-        out);
+    Digests.plan(
+        database,
+        piece.from(),
+        from -> {
+          database.copyOut(
+              "COPY (SELECT %s FROM %s r) TO STDOUT (ENCODING %s)"
+                  .formatted(piece.columns(), from, Database.literal(encoding)),
+              out);
+          return out;
+        });
     out.emit();
   }
 

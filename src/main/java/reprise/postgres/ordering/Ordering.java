@@ -79,6 +79,7 @@ public final class Ordering {
   private List<Runnable> events = new ArrayList<>(BATCH);
   private int connections;
   private boolean asItself;
+  private boolean changesSchema;
   private Usage usage = Usage.NONE;
 
   /**
@@ -163,7 +164,8 @@ public final class Ordering {
             usage,
             doubts.aftermath.hasRaces,
             doubts.channels.statements,
-            doubts.chance.summary());
+            doubts.chance.summary(),
+            changesSchema);
     return new Summary(
         doubts.caveats(),
         needs,
@@ -191,6 +193,10 @@ public final class Ordering {
     slack.count(transaction);
     Client client = transaction.client;
     asItself |= transaction.dependsOnUser && client.state.user().isEmpty();
+    for (Action action : transaction.actions) {
+      changesSchema |=
+          action.footprint.effects.isExclusive() || action.footprint.effects.isOpaque();
+    }
     if (transaction.runsAtItsCommit) {
       Action write = transaction.actions.getFirst();
       transaction.block = false;

@@ -70,6 +70,9 @@ final class Greeting {
             unsure);
     hello.arguments = List.of(SessionState.CODEC.encode(state));
     tap.recording.append(hello);
+    if (!tap.early) {
+      tap.diary.unrun.addEarlier(tap.memory.namedStatements(), state);
+    }
   }
 
   /**

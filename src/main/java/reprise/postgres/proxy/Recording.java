@@ -1,5 +1,6 @@
 package reprise.postgres.proxy;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -46,6 +47,9 @@ final class Recording {
   final Positions positions;
   final Hazards hazards;
   Set<Integer> advisoryLockers = Set.of();
+
+  /** The hashes of the recorded statements that were prepared before the capture. */
+  final LongOpenHashSet earlierStatements = new LongOpenHashSet();
 
   /** Whether the capture's first snapshot is still to come. */
   boolean early = true;

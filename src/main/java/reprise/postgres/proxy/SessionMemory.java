@@ -80,6 +80,7 @@ final class SessionMemory {
           }
           yield next;
         }
+        case 'D' -> describing((Frontend.Describe) Frontend.parse(frame), next);
         case 'C' -> closing((Frontend.Close) Frontend.parse(frame), next);
         case 'E' -> running(lastParsed, next);
         case 'Q' -> {
@@ -93,6 +94,25 @@ final class SessionMemory {
       // The server answers it with an error, and goes on.
       return next;
     }
+  }
+
+  private Pipe.Listener describing(Frontend.Describe describe, Pipe.Listener next) {
+    Prepared named =
+        describe.portal() || describe.name().isEmpty() ? null : statement(describe.name());
+    return named == null
+        ? next
+        : new Pipe.Listener() {
+          @Override
+          public void reply(Frame frame) {
+            named.describeToClient(frame);
+            next.reply(frame);
+          }
+
+          @Override
+          public void skipped() {
+            next.skipped();
+          }
+        };
   }
 
   /** Wraps the listener of a request that runs this text, to hear of what it deallocates. */
@@ -138,6 +158,10 @@ final class SessionMemory {
   /** Lets go of a restatement's last part, which may be large. */
   void forgetUnnamed() {
     confirmed.remove("");
+  }
+
+  List<Prepared> namedStatements() {
+    return confirmed.values().stream().filter(it -> it.named).toList();
   }
 
   @Nullable Prepared statement(String name) {

@@ -7,6 +7,7 @@ import reprise.model.Hashes;
 import reprise.model.Statement;
 import reprise.pgwire.Backend;
 import reprise.postgres.raw.Exchange;
+import reprise.postgres.raw.SessionState;
 import reprise.postgres.server.ResultColumns;
 import reprise.postgres.text.Verb;
 
@@ -37,6 +38,19 @@ final class UnrunStatements {
     }
   }
 
+  /**
+   * Records those from before the capture. A pool's sessions mostly have the same ones, so one
+   * session speaks for all that are in its state.
+   */
+  void addEarlier(List<Prepared> statements, SessionState state) {
+    int alike = List.of(state.user(), state.startup(), state.settings()).hashCode();
+    for (Prepared statement : statements) {
+      if (recording.earlierStatements.add(Hashes.of(hashOf(statement), alike))) {
+        record(statement);
+      }
+    }
+  }
+
   /** Call it when no transaction is open. */
   void flush() {
     for (Prepared statement : pending) {
@@ -51,9 +65,13 @@ final class UnrunStatements {
     if (recorded.size() == MOST) {
       recorded.clear();
     }
+    return recorded.add(hashOf(statement));
+  }
+
+  private static long hashOf(Prepared statement) {
     int described = List.of(statement.parameterTypes, statement.describedParameters).hashCode();
     long text = Hashes.of(Hashes.of(statement.sql.text()), statement.describedColumns.size());
-    return recorded.add(Hashes.of(text, described));
+    return Hashes.of(text, described);
   }
 
   private void record(Prepared statement) {

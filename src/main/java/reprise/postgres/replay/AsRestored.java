@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import reprise.model.Failure;
 import reprise.postgres.base.Definitions;
 import reprise.postgres.base.Definitions.Definition;
@@ -24,6 +25,9 @@ final class AsRestored {
       "SELECT rolname FROM pg_roles WHERE rolcanlogin"
           + " AND has_database_privilege(oid, current_database(), 'CONNECT')";
 
+  private static final String KEPT = "reprise.restored_definitions";
+  private static final String VERSION = "SELECT current_setting('server_version_num')::int / 10000";
+
   /** As they are now. */
   final Definitions definitions;
 
@@ -37,19 +41,33 @@ final class AsRestored {
 
   AsRestored(Database database) {
     this.database = database;
-    if (database.text("SELECT to_regclass('reprise.restored_definitions')").isEmpty()) {
-      throw Failure.refused(
-          database.url() + " was restored by an earlier release: restore it again");
-    }
-    var restored = new HashSet<Definition>();
-    for (List<String> row : database.rows("TABLE reprise.restored_definitions")) {
-      restored.add(new Definition(row.get(0), row.get(1), row.get(2), row.get(3)));
-    }
+    var restored = new HashSet<>(Definitions.stored(database, KEPT).all());
     restored.forEach(it -> changed.put(key(it), it));
     original = new Definitions(List.copyOf(changed.values()));
     definitions = Definitions.of(database);
     for (Definition now : definitions.all()) {
       changed.compute(key(now), (_, _) -> restored.contains(now) ? null : now);
+    }
+  }
+
+  static void requireKept(Database database) {
+    if (database.text("SELECT to_regclass(?)", KEPT).isEmpty()) {
+      throw Failure.refused(
+          database.url() + " was restored by an earlier release: restore it again");
+    }
+  }
+
+  /**
+   * After pg_upgrade the server prints the same definitions otherwise. So those count as restored
+   * that it prints as it does a new restore's. Roles are the whole server's, and so prove nothing.
+   */
+  static void followUpgrade(Database database, Supplier<Definitions> ofNewRestore) {
+    if (!database.text("SELECT to_regclass('reprise.restored_on')").isEmpty()
+        && database.rows("TABLE reprise.restored_on INTERSECT " + VERSION).isEmpty()) {
+      var reprinted = new HashSet<>(ofNewRestore.get().only("(?!role$).*").all());
+      reprinted.retainAll(
+          new HashSet<>(Definitions.of(database).without(Definitions.stored(database, KEPT))));
+      note(database, List.copyOf(reprinted));
     }
   }
 
@@ -63,9 +81,10 @@ final class AsRestored {
         CREATE TABLE reprise.restored_definitions (kind text, id text, name text, definition text);
         CREATE TABLE reprise.restored_settings AS SELECT setrole, split_part(setting, '=', 1) AS name
           FROM pg_db_role_setting, unnest(setconfig) AS setting WHERE setdatabase = 0;
+        CREATE TABLE reprise.restored_on AS %s;
         CREATE TABLE reprise.left_out (what text)
         """
-            .formatted(WHO_MAY_CONNECT));
+            .formatted(WHO_MAY_CONNECT, VERSION));
     note(database, Definitions.of(database).all());
     leftOut.forEach(
         what -> database.rows("INSERT INTO reprise.left_out VALUES (?) RETURNING 1", what));
@@ -117,8 +136,8 @@ final class AsRestored {
         .ifPresent(
             it -> {
               throw Failure.refused(
-                  "someone else changed the %s %s in %s after the restore: replay again"
-                      .formatted(it.kind(), it.id(), database.url()));
+                  "someone else changed %s in %s after the restore: replay again"
+                      .formatted(it.inWords(), database.url()));
             });
   }
 
@@ -152,12 +171,7 @@ final class AsRestored {
   }
 
   private static void note(Database database, List<Definition> definitions) {
-    database.rows(
-        "INSERT INTO reprise.restored_definitions SELECT * FROM unnest(?, ?, ?, ?) RETURNING 1",
-        definitions.stream().map(Definition::kind).toArray(String[]::new),
-        definitions.stream().map(Definition::id).toArray(String[]::new),
-        definitions.stream().map(Definition::name).toArray(String[]::new),
-        definitions.stream().map(Definition::text).toArray(String[]::new));
+    new Definitions(definitions).storeIn(database, KEPT);
   }
 
   private static List<String> key(Definition definition) {

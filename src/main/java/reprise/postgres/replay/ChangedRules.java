@@ -28,7 +28,7 @@ record ChangedRules(
     var dropped = new HashSet<>(constraintNames(restored.replaced()));
     dropped.removeAll(constraintNames(restored.definitions));
     return new ChangedRules(
-        each(changed.only("constraint|not null|index"), Definition::id),
+        each(changed.only("constraint|not null|index"), Definition::bareId),
         each(changed.only("type"), Definition::name),
         each(changed.only("policy|row security"), Definition::name),
         dropped);
@@ -49,7 +49,8 @@ record ChangedRules(
 
   private static Set<String> constraintNames(Definitions definitions) {
     return each(
-        definitions.only("constraint|index"), it -> it.id().substring(it.id().indexOf('.') + 1));
+        definitions.only("constraint|index"),
+        it -> it.bareId().substring(it.id().indexOf('.') + 1));
   }
 
   private static Set<String> each(Definitions definitions, Function<Definition, String> part) {

@@ -88,6 +88,13 @@ final class Contents {
         .toList();
   }
 
+  /** The tables and views of which production has no digest. */
+  List<String> unknown() {
+    return uncompared.stream()
+        .filter(name -> Digests.UNKNOWN.equals(expected.tables().get(name)))
+        .toList();
+  }
+
   /** The materialized views. A refresh may see other commits in a replay, or another clock. */
   List<String> views() {
     return found.keySet().stream().filter(name -> name.startsWith(Digests.VIEW)).toList();

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Json;
+import reprise.postgres.base.Digests;
 import reprise.postgres.rows.Authors;
 import reprise.postgres.rows.RowChange;
 import reprise.postgres.rows.RowLog;
@@ -218,7 +219,9 @@ final class FinalRows {
                     .collect(joining(",")),
                 table,
                 MOST);
-    return database.column(query).stream().map(json -> Json.MAPPER.readValue(json, CELLS)).toList();
+    return Digests.plan(database, table, _ -> database.column(query)).stream()
+        .map(json -> Json.MAPPER.readValue(json, CELLS))
+        .toList();
   }
 
   private void lookUp(

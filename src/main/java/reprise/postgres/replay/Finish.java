@@ -55,7 +55,9 @@ record Finish(
     contents.excuseStaleViews(capture.opening().digests());
     var notes = new ArrayList<>(format.caveat());
     var doubtful = new ArrayList<>(contents.views());
-    long foreignWrites = foreignWrites(database);
+    Disturbances disturbances = disturbances(database);
+    notes.addAll(disturbances.notes());
+    long foreignWrites = disturbances.commits();
     if (!ticket.racesSettled() && foreignWrites == 0) {
       Needs needs = Needs.read(loop, vault, capture.folder());
       List<String> raced = needs.racedTables();
@@ -119,14 +121,14 @@ record Finish(
     if (!ticket.changes().isEmpty()) {
       notes.add("Unlike on production, " + String.join("; ", ticket.changes()) + ".");
     }
-    String untested = untested(positions, rows, last, catalog);
+    String untested = untested(positions, rows, contents, last, catalog);
     notes.addAll(notifications.notes());
     return new FinalState(
         contents.digests(),
         foreignWrites,
         doubtful,
         String.join(" ", notes),
-        doubt(database, rows),
+        doubt(disturbances, rows),
         untested);
   }
 
@@ -150,24 +152,18 @@ record Finish(
   }
 
   boolean vouchesForMismatches(Database database) {
-    return foreignWrites(database) == 0
-        && doubt(database, rowFindings(database, List.of())).isEmpty();
+    Disturbances disturbances = disturbances(database);
+    return disturbances.commits() == 0
+        && doubt(disturbances, rowFindings(database, List.of())).isEmpty();
   }
 
-  private static long foreignWrites(Database database) {
-    return database.number("SELECT count(DISTINCT xmin::text) FROM reprise.foreign_writes");
+  private Disturbances disturbances(Database database) {
+    return Disturbances.of(database, Needs.read(loop, vault, capture.folder()).changesSchema());
   }
 
-  /** A run that an earlier release began has no such table. */
-  private static boolean hasCrashed(Database database) {
-    return !database.text("SELECT to_regclass('reprise.no_crash')").isEmpty()
-        && database.number("SELECT count(*) FROM reprise.no_crash") == 0;
-  }
-
-  private String doubt(Database database, RowFindings rows) {
-    if (hasCrashed(database)) {
-      return "the test server crashed during the replay, which empties unlogged tables and may"
-          + " lose commits: see its log, and replay again";
+  private String doubt(Disturbances disturbances, RowFindings rows) {
+    if (!disturbances.doubt().isEmpty()) {
+      return disturbances.doubt();
     }
     return firstMismatch()
         .flatMap(RowErrors::doubt)
@@ -190,7 +186,8 @@ record Finish(
             .formatted(String.join(", or ", ticket.unlike()), Baselines.ADVICE);
   }
 
-  private String untested(Positions positions, RowFindings rows, Catalog production, Catalog test) {
+  private String untested(
+      Positions positions, RowFindings rows, Contents contents, Catalog production, Catalog test) {
     var untested = new ArrayList<>(positions.findings());
     var changed = new HashSet<>(ticket.changedCode());
     if (ticket.changes().stream().anyMatch(it -> it.startsWith("session_replication_role"))) {
@@ -207,6 +204,20 @@ record Finish(
     untested.addAll(ticket.overrides().untested());
     untested.addAll(ticket.borrowed().untested());
     untested.addAll(rows.untested);
+    Integer version = production.majorVersion();
+    boolean upgraded = version != null && !version.equals(test.majorVersion());
+    if (!contents.unknown().isEmpty()) {
+      ticket
+          .untested()
+          .reach()
+          .fromAnywhere()
+          .or(() -> Optional.of("the server's version").filter(_ -> upgraded))
+          .map(
+              it ->
+                  "the capture lacks the last rows of %s, which may differ after these changes: %s"
+                      .formatted(TableDigests.some(contents.unknown()), it))
+          .ifPresent(untested::add);
+    }
     if (format().needsMigration()) {
       ticket
           .untested()

@@ -28,6 +28,9 @@ import reprise.postgres.text.Tokens;
  * one of the step's doubts can bring about that very {@link Difference}.
  */
 final class Judge {
+  private static final Pattern TOLD_BY_NOTICE =
+      Pattern.compile("(?i)\\bif\\s+(not\\s+)?exists\\s+[^(\\s]|(?<!delete |update )\\bcascade\\b");
+
   /** Stands for notices or writes that differ. It is a warning's code, which no real error has. */
   static final String OTHER_EFFECT = "01000";
 
@@ -78,7 +81,9 @@ final class Judge {
                 || directions.action == Directions.Action.TRY
                 || directions.excuses.contains(Difference.MESSAGE_WORDS)
             ? Optional.empty()
-            : notices.contrastOthers(directions, attempt.ticket.overrides().hasNotices());
+            : notices
+                .contrastOthers(directions, attempt.ticket.overrides().hasNotices())
+                .or(this::lacksNotices);
     return remark.isEmpty()
         ? compareAnswer(outcome, notices)
         : compareAnswer(outcome, notices)
@@ -87,6 +92,18 @@ final class Judge {
                     attempt
                         .remark("request " + position + ": " + remark.get())
                         .thenApply(_ -> compared));
+  }
+
+  /** Only a notice tells whether such a command has done anything, or what else it dropped. */
+  private Optional<String> lacksNotices() {
+    return attempt.ticket.overrides().hasNotices()
+        ? Optional.empty()
+        : Optional.of(text)
+            .filter(it -> TOLD_BY_NOTICE.matcher(it).find())
+            .flatMap(attempt.ticket.untested()::changeBehind)
+            .map(
+                "the capture is too old to show what this schema change did, and %s has changed"
+                    ::formatted);
   }
 
   private CompletableFuture<Outcome> compareAnswer(Outcome outcome, Notices notices) {

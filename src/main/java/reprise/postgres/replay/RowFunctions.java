@@ -34,11 +34,11 @@ final class RowFunctions {
 
   static void install(Database database, String folder) {
     database.execute("BEGIN READ WRITE; SET LOCAL check_function_bodies = off");
-    database.execute(Database.script(RowFunctions.class, "rows.sql"));
-    database.execute(Database.script(RowFunctions.class, "mend.sql"));
-    database.execute(
-        Database.script(RowFunctions.class, "runners.sql")
-            .replace("{schemas}", SearchPaths.EVERY_SCHEMA));
+    for (String script : List.of("rows.sql", "mend.sql", "runners.sql")) {
+      database.execute(
+          Database.script(RowFunctions.class, script)
+              .replace("{schemas}", SearchPaths.EVERY_SCHEMA));
+    }
     database.rows(
         "INSERT INTO reprise.rows_run VALUES (sha256(convert_to(?, 'UTF8')),"
             + " pg_current_xact_id()::xid) RETURNING true",

@@ -13,7 +13,7 @@ import reprise.postgres.text.Repeatable;
  * just before a replay, so that it covers what the user changed after the restore.
  */
 final class StandIns {
-  private static final String OURS =
+  static final String OURS =
       "nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'reprise')";
 
   /** Gives a row in any database but the one that the session's run prepared, such as a copy. */
@@ -83,11 +83,9 @@ final class StandIns {
     standIns.policies();
     standIns.triggers();
     LiftedChecks.rewrite(database, check -> Repeatable.rewrite(check, standIns.name));
-    standIns.guards(run);
     restored.noteStandIns();
     database.execute("COMMENT ON SCHEMA reprise IS " + Database.literal(run));
-    database.execute(
-        "TRUNCATE reprise.foreign_writes; ALTER SEQUENCE reprise.extra_draw RESTART; COMMIT");
+    database.execute("ALTER SEQUENCE reprise.extra_draw RESTART; COMMIT");
   }
 
   private void code() {
@@ -131,29 +129,6 @@ final class StandIns {
               WHERE part.tgname = g.tgname)
         FROM pg_trigger g WHERE tgqual IS NOT NULL AND tgparentid = 0
         """);
-  }
-
-  /**
-   * Notes any write from a session that is not this run's. Making the triggers waits for the writes
-   * that are under way, such as those that an earlier run left behind.
-   */
-  private void guards(String run) {
-    database
-        .column(
-            """
-            SELECT format('DROP TRIGGER IF EXISTS reprise_guard ON %1$s; CREATE TRIGGER reprise_guard'
-              ' BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %1$s'
-              ' WHEN (current_setting(''reprise.run'', true) IS DISTINCT FROM %2$L)'
-              ' EXECUTE FUNCTION reprise.note_foreign_write();'
-              ' ALTER TABLE ONLY %1$s ENABLE ALWAYS TRIGGER reprise_guard', c.oid::regclass, run)
-            FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace, (SELECT ?::text) AS r (run)
-            WHERE relkind IN ('r', 'p') AND NOT EXISTS
-              (SELECT FROM pg_trigger g WHERE tgrelid = c.oid AND tgname = 'reprise_guard'
-                AND strpos(pg_get_triggerdef(g.oid), quote_literal(run)) > 0) AND
-            """
-                + OURS,
-            run)
-        .forEach(database::execute);
   }
 
   /** Runs those of a query's definitions that need a stand-in. */

@@ -24,6 +24,7 @@ import reprise.model.Failure;
 import reprise.model.Json;
 import reprise.postgres.base.Archive;
 import reprise.postgres.base.Beginning;
+import reprise.postgres.base.Definitions;
 import reprise.postgres.base.Dump;
 import reprise.postgres.base.Needs;
 import reprise.postgres.base.Remotes;
@@ -193,12 +194,18 @@ public final class TestServer implements TestDatabase {
     Catalog catalog = Catalog.read(database);
     Needs needs = Needs.read(loop, vault, capture.folder());
     var roles = new Users(database, beginning, needs);
-    var asRestored = new AsRestored(database);
+    AsRestored.requireKept(database);
     database.execute("SET default_transaction_read_only = off");
     var asked = loop.call(() -> new Runs(env, vault).info(run));
     // Before any refusal, which would leave it for good.
     if (asked.restore()) {
       restored.markSpent(database, capture.name());
+    }
+    Disturbances.watch(database, run);
+    AsRestored.followUpgrade(database, () -> definitionsOf(capture, beginning));
+    var asRestored = new AsRestored(database);
+    if (asked.restore()) {
+      asRestored.requireSameSchema();
     }
     asRestored.requireLogins(roles.names);
     var defaults = new Defaults(beginning, database, catalog, asRestored);
@@ -219,14 +226,12 @@ public final class TestServer implements TestDatabase {
     var layout = new Layout(beginning.format().hasEnd() ? captured : catalog, catalog);
     Slice slice = asked.slice();
     if (start == null || slice == null) {
-      if (asked.restore()) {
-        asRestored.requireSameSchema();
-      }
       requireBase(database, capture, layout);
     } else {
       slicer.begin(database, capture, layout, start, slice);
     }
     new Positions(database, run).checkStart(asRestored);
+    Disturbances.begin(database);
     var startups = new TreeMap<>(Map.of("", defaults.startupOf("")));
     users.forEach(user -> startups.put(user, defaults.startupOf(user)));
     List<String> changes =
@@ -264,6 +269,17 @@ public final class TestServer implements TestDatabase {
         asked.unordered(),
         isControl,
         slice);
+  }
+
+  private Definitions definitionsOf(Manifest capture, Beginning beginning) {
+    var captures = new Captures(env, vault);
+    var archive =
+        new Archive(
+            capture.opening().baseParts() - 1,
+            part -> loop.call(() -> captures.readBase(capture, part + 1)));
+    try (var server = new Database(url)) {
+      return new Restore(server, Restore.scratchName(), beginning, archive).definitions(trusted);
+    }
   }
 
   private BorrowedRoles.Terms borrowing(

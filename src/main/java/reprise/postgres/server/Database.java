@@ -242,7 +242,7 @@ public final class Database implements AutoCloseable {
   public void muteEventTriggers() {
     execute(
         "SELECT set_config('session_replication_role', 'replica', false) FROM pg_event_trigger"
-            + " WHERE evtname <> 'reprise_cut_off'");
+            + " WHERE evtname !~ '^reprise_(cut_off|commands|drops|tables)$'");
   }
 
   /** Where the server's log ends. */

@@ -310,7 +310,7 @@ final class Bypass {
       return reader.read(
           it -> {
             Digests.open(it, table.from());
-            return it.column(query, writers.toByteArray());
+            return Digests.plan(it, table.from(), _ -> it.column(query, writers.toByteArray()));
           });
     } catch (Overtaken _) {
       reader.requireSnapshot();

@@ -1,7 +1,6 @@
 package reprise.postgres.source;
 
 import java.util.TreeSet;
-import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -66,9 +65,8 @@ record Rehearsal(OffLoop loop, Vault vault, ServerUrl test) {
           new Archive(
               opening.baseParts() - 1,
               part -> loop.require(vault, folder, Captures.baseKey(part + 1)));
-      String name = "reprise_rehearsal_" + UUID.randomUUID().toString().replace("-", "");
       try {
-        new Restore(server, name, beginning, archive).rehearse();
+        new Restore(server, Restore.scratchName(), beginning, archive).rehearse();
       } catch (Failure failure) {
         if (failure.kind == Failure.Kind.UNREACHABLE) {
           throw failure;

@@ -34,7 +34,7 @@ record WrittenRows(OffLoop loop, Vault vault, String folder) {
   private static final int PART_BYTES = 2 << 20;
 
   /** By the type's own output function. A cast to text may be a user's code. */
-  private static final String PRINTED = "concat(r.%s)";
+  private static final String PRINTED = "pg_catalog.concat(r.%s)";
 
   /** One table's rows. {@code whole} is false if there were too many to keep. */
   record Saved(List<String> columns, String key, int parts, boolean whole) {}
@@ -54,14 +54,21 @@ record WrittenRows(OffLoop loop, Vault vault, String folder) {
     int count = 0;
     for (String from : scopes(database, table, oid)) {
       database.execute("SAVEPOINT scope");
-      Digests.open(database, from);
-      database.execute(
+      String declare =
           """
           DECLARE %s NO SCROLL CURSOR FOR SELECT xmin, cmin%s FROM %s r
           WHERE (xmin::text::bigint - %d) & 4294967295 < %d LIMIT %d
           """
               .formatted(
-                  cursor, list(table.columns(), PRINTED), from, fromXid, xids, MAX_ROWS - count));
+                  cursor, list(table.columns(), PRINTED), from, fromXid, xids, MAX_ROWS - count);
+      Digests.open(database, from);
+      Digests.plan(
+          database,
+          from,
+          _ -> {
+            database.execute(declare);
+            return cursor;
+          });
       List<List<String>> rows;
       do {
         rows = database.rows("FETCH " + FETCH_ROWS + " FROM " + cursor);

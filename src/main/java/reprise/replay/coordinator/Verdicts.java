@@ -121,7 +121,8 @@ public final class Verdicts {
     if (state.foreignWrites() > 0) {
       return "someone else wrote to the test database during the replay ("
           + state.foreignWrites()
-          + " commits)";
+          + " commits)"
+          + (state.note().isEmpty() ? "" : ". " + state.note());
     }
     return info.slice() != null || counts.requests() == capture.requests()
         ? ""

@@ -3,13 +3,13 @@ WITH spaces AS (
   SELECT oid FROM pg_namespace
   WHERE nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'reprise')
 ), relations AS (
-  SELECT oid, relname::text, relkind, relrowsecurity, relforcerowsecurity, reloptions
+  SELECT oid, relname::text, coalesce(' in the schema ' || nullif(relnamespace::regnamespace::text, 'public'), '') AS place, relkind, relrowsecurity, relforcerowsecurity, reloptions
   FROM pg_class WHERE relnamespace IN (TABLE spaces)
 ), columns AS (
   SELECT format('%s.%s', attrelid::regclass, attname) AS id, relname, attidentity, attgenerated,
-    attname, attnotnull,
+    place, attname, attnotnull,
     concat_ws(' ', format_type(atttypid, atttypmod), nullif(attcollation, 0)::regcollation,
-      (SELECT to_jsonb(o) - 'collowner' FROM pg_collation o WHERE o.oid = attcollation AND o.oid >= 16384)) AS type,
+      (SELECT to_jsonb(o) - '{oid,collnamespace,collowner}'::text[] FROM pg_collation o WHERE o.oid = attcollation AND o.oid >= 16384)) AS type,
     coalesce(pg_get_expr(adbin, adrelid), pg_get_expr(typdefaultbin, 0)) AS fill
   FROM pg_attribute JOIN relations c ON c.oid = attrelid JOIN pg_type t ON t.oid = atttypid
     LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
@@ -48,7 +48,7 @@ UNION ALL
 SELECT 'check', format('%s.%I', conrelid::regclass, conname), relname, pg_get_expr(conbin, conrelid)
 FROM pg_constraint JOIN relations c ON c.oid = conrelid WHERE contype = 'c'
 UNION ALL
-SELECT 'constraint', format('%s.%s', relname, conname), '', pg_get_constraintdef(k.oid)
+SELECT 'constraint', format('%s.%s%s', relname, conname, place), '', pg_get_constraintdef(k.oid)
 FROM pg_constraint k JOIN relations c ON c.oid = conrelid WHERE contype IN ('c', 'f', 'p', 'u', 'x')
 UNION ALL
 SELECT 'parent', format('%s of %s', inhparent::regclass, inhrelid::regclass), c.relname,
@@ -56,9 +56,9 @@ SELECT 'parent', format('%s of %s', inhparent::regclass, inhrelid::regclass), c.
 FROM pg_inherits JOIN pg_class c ON c.oid = inhrelid JOIN relations p ON p.oid = inhparent
 WHERE c.relkind IN ('r', 'p', 'f')
 UNION ALL
-SELECT 'not null', format('%s.%s', relname, attname), '', id FROM columns WHERE attnotnull
+SELECT 'not null', format('%s.%s%s', relname, attname, place), '', id FROM columns WHERE attnotnull
 UNION ALL
-SELECT 'index', format('%s.%s', c.relname, i.relname), '', pg_get_indexdef(indexrelid)
+SELECT 'index', format('%s.%s%s', c.relname, i.relname, c.place), '', pg_get_indexdef(indexrelid)
 FROM pg_index JOIN relations c ON c.oid = indrelid JOIN relations i ON i.oid = indexrelid
 UNION ALL
 SELECT 'row security', oid::regclass::text, relname, relforcerowsecurity::text

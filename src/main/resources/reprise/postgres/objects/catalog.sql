@@ -164,7 +164,7 @@ SELECT json_build_object(
   'indexes', (SELECT coalesce(json_agg(indexes), '[]') FROM indexes),
   'types', (SELECT coalesce(json_agg(types ORDER BY oid), '[]') FROM types),
   'event_triggers', ARRAY(SELECT proname FROM pg_event_trigger JOIN pg_proc p ON p.oid = evtfoid
-    WHERE evtname <> 'reprise_cut_off'),
+    WHERE evtname !~ '^reprise_(cut_off|commands|drops|tables)$'),
   'settings', (SELECT coalesce(json_agg(settings), '[]') FROM settings),
   'volatile_builtins', ARRAY(SELECT DISTINCT proname FROM pg_proc
     WHERE pronamespace = 'pg_catalog'::regnamespace AND provolatile = 'v'))

@@ -62,13 +62,19 @@ DECLARE
   newest bigint := pg_current_xact_id()::text::bigint + age(pg_current_xact_id()::xid);
   part jsonb[];
   found jsonb[] := '{}';
+  oldest int := age(savepoint);
+  first tid;
+  last tid;
+  query text := format('SELECT pg_catalog.array_agg(jsonb_object($1, ARRAY[%s]::text[])) FROM ONLY %s WHERE ctid >= $2 AND ctid < $3'
+      ' AND CASE WHEN age(xmin) <= $4 THEN pg_xact_status(($5 - age(xmin))::text::xid8) = ''in progress'' END',
+    (SELECT string_agg(format('reprise.printed(%I)', name), ',') FROM unnest(columns) AS name), relation);
 BEGIN
   WHILE low > 0 AND cardinality(found) < wanted AND (whole OR span <= 128) LOOP
-    EXECUTE format('SELECT array_agg(jsonb_object($1, ARRAY[%s]::text[])) FROM ONLY %s WHERE ctid >= $2 AND ctid < $3'
-        ' AND CASE WHEN age(xmin) <= $4 THEN pg_xact_status(($5 - age(xmin))::text::xid8) = ''in progress'' END',
-      (SELECT string_agg(format('reprise.printed(%I)', name), ',') FROM unnest(columns) AS name), relation)
-    INTO part
-    USING columns, format('(%s,0)', greatest(0, low - span))::tid, format('(%s,0)', low)::tid, age(savepoint), newest;
+    first := format('(%s,0)', greatest(0, low - span));
+    last := format('(%s,0)', low);
+    PERFORM reprise.path_for(relation);
+    EXECUTE query INTO part USING columns, first, last, oldest, newest;
+    PERFORM pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true);
     found := found || part;
     low := low - span;
     span := span * 8;

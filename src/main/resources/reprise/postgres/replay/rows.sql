@@ -72,6 +72,15 @@ BEGIN
   WHERE EXISTS (SELECT FROM pg_index WHERE indrelid = relation AND num_nonnulls(indexprs, indpred) > 0);
 END $$;
 
+-- Sets the path that planning a query of the table needs, as Digests.plan does. The caller sets it back.
+CREATE OR REPLACE FUNCTION reprise.path_for(relation regclass) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF EXISTS (SELECT FROM pg_statistic_ext s JOIN pg_depend ON classid = s.tableoid AND objid = s.oid
+      WHERE stxrelid = relation AND refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass)) THEN
+    PERFORM set_config('search_path', concat_ws(', ', 'pg_catalog', {schemas}, 'pg_temp'), true);
+  END IF;
+END $$;
+
 -- The equality that a type's indexes use.
 CREATE OR REPLACE FUNCTION reprise.equality(type regtype) RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
@@ -102,15 +111,18 @@ END $$;
 -- A row with that key, or nulls. Its age is that of the transaction that wrote it.
 CREATE OR REPLACE FUNCTION reprise.find(relation regclass, sought jsonb, is_unique boolean, columns text[],
   OUT place tid, OUT age int, OUT cells jsonb) LANGUAGE plpgsql AS $$
-BEGIN
-  EXECUTE format('SELECT ctid, age(xmin), jsonb_object($1, ARRAY[%s]::text[]) FROM ONLY %s WHERE %s ORDER BY 2 LIMIT 1',
+DECLARE
+  query text := format('SELECT ctid, age(xmin), jsonb_object($1, ARRAY[%s]::text[]) FROM ONLY %s WHERE %s ORDER BY 2 LIMIT 1',
     (SELECT string_agg(format('reprise.printed(%I)', name), ',') FROM unnest(columns) AS name),
     relation,
     (SELECT string_agg(CASE WHEN is_unique
         THEN format('%1$I::%3$s %4$s %2$L::%3$s', key, value, type, reprise.equality(type::regtype))
         ELSE format('reprise.printed(%I) IS NOT DISTINCT FROM %L', key, value) END, ' AND ')
-      FROM jsonb_each_text(sought), coalesce(reprise.base_type(relation, key), 'text') AS type))
-  INTO place, age, cells USING columns;
+      FROM jsonb_each_text(sought), coalesce(reprise.base_type(relation, key), 'text') AS type));
+BEGIN
+  PERFORM reprise.path_for(relation);
+  EXECUTE query INTO place, age, cells USING columns;
+  PERFORM pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true);
 END $$;
 
 CREATE OR REPLACE FUNCTION reprise.set_columns(edit jsonb, place tid, columns text[]) RETURNS void

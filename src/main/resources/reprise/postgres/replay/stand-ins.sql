@@ -5,10 +5,6 @@ CREATE SCHEMA IF NOT EXISTS reprise;
 CREATE SEQUENCE IF NOT EXISTS reprise.spare;
 -- Holds the OID of a sequence that gave more values than in production. No rollback undoes that.
 CREATE SEQUENCE IF NOT EXISTS reprise.extra_draw;
-CREATE TABLE IF NOT EXISTS reprise.foreign_writes (at timestamptz);
--- Recovery from a crash empties it.
-CREATE UNLOGGED TABLE IF NOT EXISTS reprise.no_crash ();
-INSERT INTO reprise.no_crash DEFAULT VALUES;
 CREATE TABLE IF NOT EXISTS reprise.identities (sequence regclass PRIMARY KEY);
 GRANT USAGE ON SCHEMA reprise TO PUBLIC;
 -- For a client's lastval, after it has drawn a spare value.
@@ -144,13 +140,6 @@ BEGIN
     RAISE insufficient_privilege;
   END IF;
   RETURN reprise.redraw(seq, pg_catalog.nextval(seq));
-END $$;
-
-CREATE OR REPLACE FUNCTION reprise.note_foreign_write() RETURNS trigger
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog AS $$
-BEGIN
-  INSERT INTO reprise.foreign_writes VALUES (clock_timestamp());
-  RETURN NULL;
 END $$;
 
 -- The database's default privileges may say otherwise.

@@ -1,0 +1,105 @@
+package reprise.postgres.replay;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import reprise.postgres.base.Definitions;
+import reprise.postgres.base.Definitions.Definition;
+import reprise.postgres.base.ServerSettings;
+import reprise.postgres.server.Database;
+
+/**
+ * What has happened to a test database during a run, and was not the run's doing.
+ *
+ * @param commits how many of someone else's have changed its rows or its schema, at least
+ * @param notes sentences on those that changed the schema
+ * @param doubt a fault or a change of the server that may explain a difference, or empty
+ */
+record Disturbances(long commits, List<String> notes, String doubt) {
+  private static final String DATABASE_SETTINGS =
+      """
+      SELECT ARRAY(SELECT setconfig::text FROM pg_db_role_setting LEFT JOIN pg_database d ON d.oid = setdatabase
+        WHERE setrole = 0 AND (setdatabase = 0 OR datname = current_database()) ORDER BY 1)::text
+      """;
+
+  /**
+   * Begins to note them. Guarding a table waits for the writes that are under way, such as those
+   * that an earlier run left behind. This session's own schema changes do not count.
+   */
+  static void watch(Database database, String run) {
+    database.muteEventTriggers();
+    database.text("SELECT set_config('reprise.preparing', ?, false)", run);
+    database.execute("BEGIN READ WRITE");
+    database.execute(
+        Database.script(Disturbances.class, "guards.sql").replace("{run}", Database.literal(run)));
+    database.execute("COMMIT; BEGIN READ WRITE");
+    database
+        .column(
+            "SELECT format('CALL reprise.guard(%s)', c.oid) FROM pg_class c JOIN pg_namespace n"
+                + " ON n.oid = relnamespace WHERE relkind IN ('r', 'p') AND "
+                + StandIns.OURS)
+        .forEach(database::execute);
+    database.execute(
+        "TRUNCATE reprise.foreign_writes, reprise.foreign_commands, reprise.begun; COMMIT");
+  }
+
+  /** Keeps the definitions and settings with which the run begins. */
+  static void begin(Database database) {
+    state(database).storeIn(database, "reprise.begun");
+  }
+
+  /** {@code changesSchema} tells whether the run's own requests may have. */
+  static Disturbances of(Database database, boolean changesSchema) {
+    long writes = database.number("SELECT count(DISTINCT xmin::text) FROM reprise.foreign_writes");
+    if (database.text("SELECT to_regclass('reprise.begun')").isEmpty()) {
+      // An earlier release began the run.
+      return new Disturbances(writes, List.of(), "");
+    }
+    Definitions begun = Definitions.stored(database, "reprise.begun");
+    Definitions now = state(database);
+    List<Definition> gone = begun.without(now);
+    boolean isWatched =
+        !database.rows("SELECT FROM pg_event_trigger WHERE evtname = 'reprise_commands'").isEmpty();
+    List<String> changes =
+        isWatched || changesSchema
+            ? database.column(
+                "SELECT 'ran ' || min(tag) FROM reprise.foreign_commands GROUP BY xmin::text")
+            : Stream.concat(gone.stream(), now.without(begun).stream())
+                .filter(it -> !isOfServer(it))
+                .limit(1)
+                .map(it -> "changed " + it.inWords())
+                .toList();
+    return new Disturbances(
+        writes + changes.size(),
+        changes.stream().distinct().sorted().map("Someone else %s."::formatted).toList(),
+        doubt(database, gone));
+  }
+
+  /** What is new among roles and rights turns nobody away. */
+  private static String doubt(Database database, List<Definition> gone) {
+    if (database.number("SELECT count(*) FROM reprise.no_crash") == 0) {
+      return "the test server crashed during the replay, which empties unlogged tables and may"
+          + " lose commits: see its log, and replay again";
+    }
+    return gone.stream()
+        .filter(Disturbances::isOfServer)
+        .findFirst()
+        .map(it -> "someone changed %s during the replay: replay again".formatted(it.inWords()))
+        .orElse("");
+  }
+
+  /** No replayed request alters these, and no event trigger sees them. */
+  private static boolean isOfServer(Definition it) {
+    return it.kind().matches("role|setting") || it.id().startsWith("on the database ");
+  }
+
+  private static Definitions state(Database database) {
+    var all = new ArrayList<>(Definitions.of(database).all());
+    var settings = new TreeMap<>(ServerSettings.of(database.url()));
+    settings.keySet().removeIf(ServerSettings::onlyTunes);
+    settings.put("of the database", database.text(DATABASE_SETTINGS));
+    settings.forEach((name, value) -> all.add(new Definition("setting", name, "", value)));
+    return new Definitions(all);
+  }
+}

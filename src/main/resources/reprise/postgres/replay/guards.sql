@@ -1,0 +1,71 @@
+-- What notices a fault of the test server, or someone else's work on it. See Disturbances.java.
+CREATE TABLE IF NOT EXISTS reprise.foreign_writes (at timestamptz);
+CREATE TABLE IF NOT EXISTS reprise.foreign_commands (tag text);
+CREATE TABLE IF NOT EXISTS reprise.begun (kind text, id text, name text, definition text);
+-- Recovery from a crash empties it.
+CREATE UNLOGGED TABLE IF NOT EXISTS reprise.no_crash ();
+INSERT INTO reprise.no_crash DEFAULT VALUES;
+
+CREATE OR REPLACE FUNCTION reprise.note_foreign_write() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  INSERT INTO reprise.foreign_writes VALUES (clock_timestamp());
+  RETURN NULL;
+END $$;
+
+-- Has a table note each write from a session that is not this run's.
+CREATE OR REPLACE PROCEDURE reprise.guard(relation regclass) LANGUAGE plpgsql
+SET search_path = pg_catalog, pg_temp SET client_min_messages = error AS $$
+BEGIN
+  EXECUTE format('DROP TRIGGER IF EXISTS reprise_guard ON %1$s; CREATE TRIGGER reprise_guard'
+    ' BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %1$s'
+    ' WHEN (current_setting(''reprise.run'', true) IS DISTINCT FROM %2$L)'
+    ' EXECUTE FUNCTION reprise.note_foreign_write();'
+    ' ALTER TABLE ONLY %1$s ENABLE ALWAYS TRIGGER reprise_guard', relation, {run});
+END $$;
+
+CREATE OR REPLACE FUNCTION reprise.note_foreign_command() RETURNS event_trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF {run} IN (current_setting('reprise.run', true), current_setting('reprise.preparing', true)) THEN
+    RETURN;
+  ELSIF TG_EVENT = 'sql_drop' THEN
+    PERFORM FROM pg_event_trigger_dropped_objects() WHERE original AND NOT is_temporary;
+  ELSE
+    PERFORM FROM pg_event_trigger_ddl_commands() WHERE schema_name IS DISTINCT FROM 'pg_temp';
+  END IF;
+  IF FOUND THEN
+    INSERT INTO reprise.foreign_commands VALUES (TG_TAG);
+  END IF;
+END $$;
+
+-- Guards the tables that the run makes, unless the database has event triggers which would see that.
+CREATE OR REPLACE FUNCTION reprise.guard_new() RETURNS event_trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  made oid;
+BEGIN
+  FOR made IN SELECT DISTINCT objid FROM pg_event_trigger_ddl_commands()
+    WHERE object_type = 'table' AND schema_name <> 'pg_temp' AND command_tag = TG_TAG AND NOT in_extension
+      AND current_setting('reprise.run', true) = {run}
+      AND NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname !~ '^reprise_(cut_off|commands|drops|tables)$')
+  LOOP
+    CALL reprise.guard(made);
+  END LOOP;
+END $$;
+
+DO $$
+BEGIN
+  DROP EVENT TRIGGER IF EXISTS reprise_commands;
+  DROP EVENT TRIGGER IF EXISTS reprise_drops;
+  DROP EVENT TRIGGER IF EXISTS reprise_tables;
+  CREATE EVENT TRIGGER reprise_commands ON ddl_command_end EXECUTE FUNCTION reprise.note_foreign_command();
+  CREATE EVENT TRIGGER reprise_drops ON sql_drop EXECUTE FUNCTION reprise.note_foreign_command();
+  CREATE EVENT TRIGGER reprise_tables ON ddl_command_end WHEN TAG IN ('CREATE TABLE', 'CREATE TABLE AS', 'SELECT INTO')
+    EXECUTE FUNCTION reprise.guard_new();
+  ALTER EVENT TRIGGER reprise_commands ENABLE ALWAYS;
+  ALTER EVENT TRIGGER reprise_drops ENABLE ALWAYS;
+  ALTER EVENT TRIGGER reprise_tables ENABLE ALWAYS;
+EXCEPTION WHEN insufficient_privilege THEN
+  -- The definitions at the run's end tell instead.
+END $$;
