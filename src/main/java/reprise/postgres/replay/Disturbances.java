@@ -37,7 +37,8 @@ record Disturbances(long commits, List<String> notes, String doubt) {
     database
         .column(
             "SELECT format('CALL reprise.guard(%s)', c.oid) FROM pg_class c JOIN pg_namespace n"
-                + " ON n.oid = relnamespace WHERE relkind IN ('r', 'p') AND "
+                + " ON n.oid = relnamespace WHERE relkind IN ('r', 'p')"
+                + " AND pg_has_role(relowner, 'USAGE') AND "
                 + StandIns.OURS)
         .forEach(database::execute);
     database.execute(

@@ -52,11 +52,9 @@ final class Errors {
     return OF_LOOKUP.matcher(state).matches() && !inRoutinesText ? Difference.LOOKUP_ERROR : other;
   }
 
-  /** Whether the server's machine failed the statement, whatever that was. */
+  /** Whether the server's machine failed the statement. A handler may raise that again. */
   static boolean isFault(Outcome outcome) {
-    return outcome.failed()
-        && OF_MACHINE.matcher(outcome.sqlState()).matches()
-        && !Raised.isByCode(outcome);
+    return outcome.failed() && OF_MACHINE.matcher(outcome.sqlState()).matches();
   }
 
   static boolean isDenial(Outcome outcome) {

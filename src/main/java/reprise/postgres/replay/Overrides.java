@@ -65,7 +65,8 @@ record Overrides(List<String> untested, List<String> mayLock, Boolean hasNotices
   /** {@code any} is true if even an unchanged one may treat other users otherwise. */
   private static List<String> loginTriggers(AsRestored restored, Users users, boolean any) {
     Set<String> changedCode = restored.changedCode();
-    Reach reach = Reach.of(restored, it -> !it.kind().equals("index"), users.differences());
+    Reach reach =
+        Reach.of(restored, it -> !it.text().startsWith("CREATE INDEX "), users.differences());
     Predicate<Definitions.Definition> changed =
         it -> restored.isChanged(it.kind(), it.id()) || it.mayUse(changedCode);
     return Stream.of(restored.original, restored.definitions)
