@@ -13,6 +13,4 @@ Reserving a message's whole size at its header lost: a client that then stalls w
 
 **Cost.** A message can be at most a twelfth of the gateway's heap. A workload with more distinct statements than fit plans them again. Not timed.
 
-**Left.** The tokens and the parse tree of one very long statement are not counted while it is parsed.
-
 **Tests.** `store/sessions-fill-a-gateway`, and `store-sql/open-cursors-fill-a-gateway`, `large-messages-fill-a-gateway`, `batch-inserts-fill-the-plan-cache` and `returning-fills-a-gateway`.

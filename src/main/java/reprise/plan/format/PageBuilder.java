@@ -32,7 +32,7 @@ public final class PageBuilder {
   static final int USUAL_STEP_BYTES = 36;
 
   private final StatementTable statements;
-  private final ByteWriter steps;
+  private ByteWriter steps;
   private final IntArrayList statementNumbers;
   private final IntSet longStatements = new IntOpenHashSet(0);
   private long longStatementBytes;
@@ -100,6 +100,11 @@ public final class PageBuilder {
         || statementBytes + steps.size() >= FULL_BYTES;
   }
 
+  /** Whether it is one large step, which should not wait uncompressed for the lane's next. */
+  public boolean isLarge() {
+    return steps.size() > 2 * MOST_STEP_BYTES;
+  }
+
   /** Whether that request must begin the next page. */
   public boolean isTooFullFor(int statement, int bodyBytes) {
     int length = statements.get(statement).length;
@@ -113,6 +118,7 @@ public final class PageBuilder {
     out.int8(VERSION).varint(count);
     packing.pack(statements.section(statementNumbers), out);
     packing.pack(steps, out);
+    steps = isLarge() ? new ByteWriter() : steps;
     steps.truncate(0);
     statementNumbers.clear();
     count = 0;

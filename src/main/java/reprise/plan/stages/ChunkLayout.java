@@ -101,6 +101,10 @@ public final class ChunkLayout {
       deal(id, session, statement, marks, bodyBytes)
           .work(flags, statement, calls.startMicros()[index], calls.digest()[index])
           .raw(calls.bodies(), bodyAt, bodyBytes);
+      int lane = Step.laneOf(session);
+      if (lanes[lane].isLarge()) {
+        turnPage(lane);
+      }
     };
   }
 

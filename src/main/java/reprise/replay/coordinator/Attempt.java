@@ -40,6 +40,9 @@ final class Attempt {
   /** And a silent one after this. It may only be busy, as when hundreds of agents call at once. */
   private static final Duration SILENT_PATIENCE = Duration.ofSeconds(10);
 
+  /** What the database keeps for each request that may be repeated. */
+  private static final int TICKET_BYTES = 8;
+
   private final Job job;
   private final Env env;
   private final Ledger ledger;
@@ -254,7 +257,10 @@ final class Attempt {
   /** Only a checkpoint that every gateway took from this coordinator counts. */
   private CompletableFuture<Done> tellDatabase() {
     long saved = Math.max(comparedAtStart, leastTold(Checkpoint::compared));
-    return forget(leastTold(Checkpoint::settled))
+    // An idle transaction holds its lane's mark back, and gives way like any old snapshot.
+    long oldestKept = leastTold(Checkpoint::compared) - writes.writeAhead() / TICKET_BYTES;
+    long settled = leastTold(Checkpoint::settled);
+    return forget(saved == Mark.END.compared() ? settled : Math.max(settled, oldestKept))
         .thenCompose(_ -> job.database().reportProgress(name, saved, ledger.compared()))
         .exceptionally(
             error -> {

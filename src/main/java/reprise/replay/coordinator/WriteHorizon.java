@@ -25,7 +25,7 @@ final class WriteHorizon {
   private final RowChanges changes;
   private RowChanges.@Nullable Sizes sizes;
   private @Nullable Stretches stretches;
-  private long writeAhead;
+  private long writeAhead = Long.MAX_VALUE;
 
   /** The position of the current stretch's last commit, or 0 if that has yet to be found. */
   private long currentEnd;
@@ -40,6 +40,11 @@ final class WriteHorizon {
   /** No step above this position may start. */
   long position() {
     return horizon;
+  }
+
+  /** The database's, or {@code Long.MAX_VALUE} until that is known. */
+  long writeAhead() {
+    return writeAhead;
   }
 
   /** Takes the position of the earliest unfinished request, or less. One call at a time. */

@@ -1,5 +1,7 @@
 package reprise.store.backend;
 
+import reprise.sqltext.Lexer;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,11 @@ final class LargeMessage {
 
   /** Parsing makes these besides, but only for one message at a time. */
   private static final int PASSING_COPIES = 4;
+
+  /** About what a token of SQL takes with its part of the parse tree, the plan and the values. */
+  private static final int TOKEN_BYTES = 128;
+
+  private static final int HEADER_BYTES = 5;
 
   final char type;
 
@@ -40,8 +47,7 @@ final class LargeMessage {
     received += part.length();
     if (refusal == null) {
       try {
-        memory.reserve((long) COPIES * part.length());
-        held += (long) COPIES * part.length();
+        hold((long) COPIES * part.length());
         parts.add(part.copy().bytes());
       } catch (SqlError noRoom) {
         refusal = noRoom;
@@ -61,7 +67,23 @@ final class LargeMessage {
     var whole = new ByteWriter(size);
     parts.forEach(whole::raw);
     parts.clear();
+    if (type == 'Q' || type == 'P') {
+      hold(TOKEN_BYTES * tokens(whole.array()));
+    }
     return new Frame(whole.array(), 0, size);
+  }
+
+  /** Every byte beyond ASCII is part of a word or a string, so the encoding does not matter. */
+  private long tokens(byte[] message) {
+    String body = new String(message, HEADER_BYTES, size - HEADER_BYTES, ISO_8859_1);
+    long[] count = {0};
+    Lexer.forEach(type == 'P' ? body.substring(body.indexOf(0) + 1) : body, _ -> count[0]++);
+    return count[0];
+  }
+
+  private void hold(long bytes) {
+    memory.reserve(bytes);
+    held += bytes;
   }
 
   /** Call it once the message is answered. */

@@ -192,7 +192,7 @@ public final class StoreReplay {
       return (attempt.admission.admits(position)
               ? Futures.done()
               : attempt.admission.await(position))
-          .thenCompose(_ -> commit(begin(null), Codecs.WRITES.decode(rows), position, APPLIED));
+          .thenCompose(_ -> commitRows(Codecs.WRITES.decode(rows), position, APPLIED));
     }
 
     private CompletableFuture<Outcome> run(long position, Step.Work work) {
@@ -331,7 +331,12 @@ public final class StoreReplay {
         return completedFuture(Outcomes.done(0));
       }
       WriteSet changes = new ByteReader(pieces.array(), 0, pieces.size()).value(Codecs.WRITES);
-      return commit(begin(null), changes, position, work);
+      return commitRows(changes, position, work);
+    }
+
+    private CompletableFuture<Outcome> commitRows(WriteSet rows, long position, Step.Work work) {
+      return commit(begin(null), rows, position, work)
+          .exceptionallyCompose(error -> skipIfSaved(position, work, error));
     }
 
     private CompletableFuture<Outcome> commit(

@@ -98,6 +98,7 @@ final class Replica implements Voter.Listener {
           voter.expectStall(Duration.ofMillis(millis));
           return Done.DONE;
         });
+    env.metrics().gauge("store_ticket_bytes", "First answers that a replay may ask for again.", () -> ledger.ticketBytes());
     env.metrics().gauge("store_sequencer", "1 on the sequencer.", () -> sequencer == null ? 0 : 1);
     server.answer(NodeStatus.DETAIL, _ -> sequencer != null ? "sequencer" : voter.standing());
     server.answer(NodeStatus.JOINING, _ -> voter.joining());

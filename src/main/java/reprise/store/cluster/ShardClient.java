@@ -52,6 +52,7 @@ final class ShardClient {
   private final Env env;
   final Layout layout;
   private final List<RpcClient> shards;
+  private final KeyLists lists;
 
   /** A shard that failed a read is avoided until it shows that it keeps up. */
   private final boolean[] avoided;
@@ -61,6 +62,7 @@ final class ShardClient {
   ShardClient(Env env, Layout layout) {
     this.env = env;
     this.layout = layout;
+    this.lists = new KeyLists(env);
     this.shards = layout.shards().stream().map(shard -> new RpcClient(env, shard)).toList();
     this.avoided = new boolean[shards.size()];
   }
@@ -71,45 +73,10 @@ final class ShardClient {
       return get(
           new Get(layout.partitionOf(table, keys.getFirst()), snapshot.timestamp(), table, keys));
     }
-    long[] bytes = {0};
-    var places = new TreeMap<Integer, IntArrayList>();
-    for (int i = 0; i < keys.size(); i++) {
-      places
-          .computeIfAbsent(layout.partitionOf(table, keys.get(i)), _ -> new IntArrayList())
-          .add(i);
-    }
-    var values = new ArrayList<byte @Nullable []>(keys.size());
-    keys.forEach(_ -> values.add(null));
-    return Futures.forEach(
-            places.entrySet(),
-            places.size(),
-            part -> {
-              IntArrayList at = part.getValue();
-              List<byte[]> wanted = at.intStream().mapToObj(keys::get).toList();
-              int[] got = {0};
-              return Futures.repeat(
-                  () -> {
-                    List<byte[]> rest = wanted.subList(got[0], wanted.size());
-                    return get(new Get(part.getKey(), snapshot.timestamp(), table, rest))
-                        .thenApply(
-                            found -> {
-                              for (byte[] value : found) {
-                                values.set(at.getInt(got[0]++), value);
-                                bytes[0] += value == null ? 0 : value.length;
-                              }
-                              requireRoomFor(bytes[0]);
-                              return got[0] < wanted.size();
-                            });
-                  });
-            })
-        .thenApply(_ -> values);
-  }
-
-  private void requireRoomFor(long bytes) {
-    if (bytes > env.heapBytes() / 4) {
-      throw Failure.badInput(
-          "the rows of one list of keys take over a quarter of the node's heap: name fewer");
-    }
+    return lists.get(
+        keys,
+        key -> layout.partitionOf(table, key),
+        (partition, some) -> get(new Get(partition, snapshot.timestamp(), table, some)));
   }
 
   private CompletableFuture<List<byte @Nullable []>> get(Get get) {

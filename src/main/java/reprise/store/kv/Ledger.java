@@ -265,6 +265,11 @@ public final class Ledger {
     return Optional.ofNullable(run).map(it -> it.name);
   }
 
+  public long ticketBytes() {
+    Run current = run;
+    return current == null ? 0 : current.ticketBytes();
+  }
+
   /** The attempt that began last. */
   public Attempt attempt() {
     return new Attempt(attempt, run().firstNewPosition(), run().faultAt(0));

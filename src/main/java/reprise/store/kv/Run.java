@@ -63,10 +63,10 @@ final class Run {
     return fault != null && fault.kind() == PlantedFault.Kind.STALE_READ;
   }
 
-  /** Refused if its answer may have been forgotten. */
+  /** A request whose answer may have been forgotten is {@link SnapshotTooOld} to be repeated. */
   boolean isAnswered(Ticket ticket) {
     if (ticket.position() < forgottenBelow) {
-      throw Failure.refused("the store was told to forget request " + ticket.position());
+      throw Failure.refused(SnapshotTooOld.MESSAGE + ". It was told to forget request " + ticket.position());
     }
     return answer(ticket.position()).kind() != Kind.UNANSWERED;
   }
@@ -139,6 +139,10 @@ final class Run {
   long firstNewPosition() {
     long end = pages.keySet().longStream().map(page -> (page + 1) * PAGE).max().orElse(0);
     return Math.max(end, forgottenBelow);
+  }
+
+  long ticketBytes() {
+    return (long) pages.size() * PAGE * Long.BYTES;
   }
 
   /** No ticket that may be repeated has an older snapshot. */

@@ -15,6 +15,6 @@ public final class SnapshotTooOld {
   }
 
   public static boolean is(Throwable error) {
-    return Failure.describe(error).equals(MESSAGE);
+    return Failure.describe(error).startsWith(MESSAGE);
   }
 }

@@ -159,7 +159,7 @@ final class Ordering {
       return order;
     }
 
-    private static long weight(@Nullable Object[] values) {
+    static long weight(@Nullable Object[] values) {
       long weight = 24L * values.length;
       for (Object value : values) {
         weight += value instanceof byte[] string ? string.length : 0;

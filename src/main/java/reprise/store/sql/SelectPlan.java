@@ -1,5 +1,6 @@
 package reprise.store.sql;
 
+import reprise.store.sql.table.Memory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,13 @@ import reprise.store.sql.table.Table;
 /** SELECT, and COPY TO. Rows stream through unless they must be sorted or aggregated. */
 final class SelectPlan implements TablePlan {
   private static final int PAGE_ROWS = 1024;
+
+  /** Within a page, it waits for its sink after this much. */
+  private static final int BURST_BYTES = 1 << 20;
+
+  /** Rows that wait, stored and decoded, and room for the next list to arrive in both forms. */
+  private static final int KEYED_COPIES = 4;
+
   private static final List<Match> ONE_EMPTY_ROW = List.of(new Match(new byte[0], new Object[0]));
 
   private final Aggregates aggregates;
@@ -123,6 +131,9 @@ final class SelectPlan implements TablePlan {
 
     private long skip;
 
+    /** Whether the page that waits for the sink is counted as memory. */
+    private boolean counted;
+
     Run(Execution execution) {
       this.execution = execution;
       frame = execution.frame;
@@ -210,15 +221,43 @@ final class SelectPlan implements TablePlan {
     }
 
     private CompletableFuture<Done> emit(List<Match> page, int first) {
+      long bytes = 0;
       for (int i = first; i < page.size(); i++) {
+        if (bytes >= BURST_BYTES) {
+          CompletableFuture<Done> ready = execution.sink.ready();
+          if (!Futures.succeeded(ready)) {
+            return emitAfter(ready, page, i);
+          }
+          bytes = 0;
+        }
         if (copy == null) {
           outputs.emit(execution, page.get(i).values());
         } else {
           CopyLines.emit(copy, outputs.values, page.get(i).values(), execution);
         }
+        bytes += execution.buffer.size();
         ordering.emit(execution);
       }
       return Futures.done();
+    }
+
+    /** A sort has counted its rows, and a range's page is small. A list of keys is neither. */
+    private CompletableFuture<Done> emitAfter(
+        CompletableFuture<Done> ready, List<Match> page, int next) {
+      if (counted || needsSort || access == null || !access.isByKey()) {
+        return ready.thenCompose(_ -> emit(page, next));
+      }
+      Memory.Share memory = execution.transaction.workspace.memory;
+      long bytes = KEYED_COPIES * page.stream().mapToLong(row -> Ordering.Sorter.weight(row.values())).sum();
+      memory.reserve(bytes);
+      counted = true;
+      return ready
+          .thenCompose(_ -> emit(page, next))
+          .whenComplete(
+              (_, _) -> {
+                counted = false;
+                memory.giveBack(bytes);
+              });
     }
   }
 }

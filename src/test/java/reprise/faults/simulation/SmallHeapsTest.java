@@ -39,6 +39,7 @@ import reprise.vault.Vaults;
 @ValueSource(longs = {1, 2})
 class SmallHeapsTest {
   private static final int WRITES = 600;
+  private static final int READS = 30_000;
 
   private final World world;
   private final Simulation sim;
@@ -119,6 +120,32 @@ class SmallHeapsTest {
     sim.runUntil(timestampMoves(Side.TEST, WRITES / 2), Duration.ofMinutes(5));
     restartGate();
     assertConsistentAfterRepeats(result);
+  }
+
+  @Test
+  void anIdleTransactionDoesNotKeepEveryTicket() {
+    CompletableFuture<RunResult> result = replay(readsBesideAnIdleTransaction());
+    Machine node = world.sequencers(Side.TEST).getFirst();
+    sim.runUntil(() -> node.metric("replayed_requests") > READS * 4 / 5, Duration.ofMinutes(10));
+    // The replay stands still until what it has judged is saved.
+    List<Machine> agents = world.machines(Role.AGENT, null);
+    agents.forEach(Machine::pause);
+    sim.runFor(Duration.ofSeconds(2));
+    assertThat(node.metric("store_ticket_bytes")).isPositive().isLessThan(Long.BYTES * READS * 2 / 3);
+    agents.forEach(Machine::resume);
+    restartGate();
+    assertConsistentAfterRepeats(result);
+  }
+
+  private Manifest readsBesideAnIdleTransaction() {
+    sim.await(start());
+    SqlConnection idle = connect();
+    run(idle, "begin; select n from big");
+    for (int i = 0; i < READS; i++) {
+      run(writer, "select k from small where k = 1");
+    }
+    run(idle, "commit");
+    return sim.await(stop());
   }
 
   @Test
