@@ -1,13 +1,14 @@
 package reprise.store.backend;
 
-import reprise.sqltext.Lexer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reprise.model.ByteWriter;
 import reprise.pgtypes.SqlError;
 import reprise.pgwire.Frame;
+import reprise.sqltext.Lexer;
 import reprise.store.sql.table.Memory;
 
 /** A client's message that arrives in parts. It is read to its end and dropped if it cannot fit. */

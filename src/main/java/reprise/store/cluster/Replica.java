@@ -28,6 +28,9 @@ import reprise.store.kv.LogRecord;
  * log's end and handed to a {@link Sequencer}.
  */
 final class Replica implements Voter.Listener {
+  /** A commit is copied for the log, and for each voter and shard, beside the rows. */
+  private static final int HEAP_PER_COMMIT_BYTE = 12;
+
   private final Env env;
   private final Layout layout;
   private final Tuning tuning;
@@ -80,6 +83,7 @@ final class Replica implements Voter.Listener {
     ask(SequencerCalls.CLOSE_WINDOW, Ledger::closeWindow);
     ask(SequencerCalls.BEGIN_ATTEMPT, (it, a) -> it.beginAttempt(a.run(), a.first(), a.fault()));
     ask(SequencerCalls.END_RUN, (it, end) -> it.endRun(end.run(), end.attempt()));
+    ask(SequencerCalls.LARGEST_COMMIT, (_, _) -> env.heapBytes() / HEAP_PER_COMMIT_BYTE);
     ask(SequencerCalls.WRITE_AHEAD, (_, _) -> tuning.runAheadBytes());
     server.answer(SequencerCalls.CROWDED, crowded::during);
     tell(SequencerCalls.UNPIN, Ledger::unpin);
@@ -98,7 +102,11 @@ final class Replica implements Voter.Listener {
           voter.expectStall(Duration.ofMillis(millis));
           return Done.DONE;
         });
-    env.metrics().gauge("store_ticket_bytes", "First answers that a replay may ask for again.", () -> ledger.ticketBytes());
+    env.metrics()
+        .gauge(
+            "store_ticket_bytes",
+            "First answers that a replay may ask for again.",
+            () -> ledger.ticketBytes());
     env.metrics().gauge("store_sequencer", "1 on the sequencer.", () -> sequencer == null ? 0 : 1);
     server.answer(NodeStatus.DETAIL, _ -> sequencer != null ? "sequencer" : voter.standing());
     server.answer(NodeStatus.JOINING, _ -> voter.joining());

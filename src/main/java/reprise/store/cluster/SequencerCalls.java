@@ -103,6 +103,8 @@ final class SequencerCalls {
       Method.of("store.openWindow", Codec.STRING, SNAPSHOT_CODEC);
   static final Method<Done, String> OPEN_FOLDER =
       Method.of("store.openFolder", Codec.DONE, Codec.STRING);
+  static final Method<Done, Long> LARGEST_COMMIT =
+      Method.of("store.largestCommit", Codec.DONE, Codec.LONG);
   static final Method<Done, Long> WRITE_AHEAD =
       Method.of("store.writeAhead", Codec.DONE, Codec.LONG);
   static final Method<String, String> CROWDED =

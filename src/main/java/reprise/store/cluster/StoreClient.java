@@ -85,8 +85,33 @@ public final class StoreClient implements Storage, StoreAdmin {
   public SentCommit send(Snapshot snapshot, WriteSet writes) {
     long transaction = sequencer.newRequest();
     return new SentCommit(
-        sized(sequencer, writes, () -> sequencer.commit(transaction, snapshot.timestamp(), writes)),
+        sized(
+            sequencer,
+            writes,
+            () ->
+                Futures.then(
+                    requireRoomFor(writes),
+                    _ -> sequencer.commit(transaction, snapshot.timestamp(), writes))),
         () -> sequencer.settle(transaction, snapshot.timestamp()));
+  }
+
+  /** It asks first, since a commit that is too large for a node would kill it by arriving. */
+  private CompletableFuture<Done> requireRoomFor(WriteSet writes) {
+    long bytes = writes.bytes(LENGTH_BYTES_PER_ROW);
+    if (bytes <= STALLING_BYTES) {
+      return Futures.done();
+    }
+    return sequencer
+        .call(SequencerCalls.LARGEST_COMMIT, Done.DONE)
+        .thenApply(
+            largest -> {
+              if (bytes > largest) {
+                throw Failure.badInput(
+                    "a transaction may write at most %d MiB to this store. Use smaller transactions, or raise its nodes' heap_mib"
+                        .formatted(Math.max(largest, STALLING_BYTES) >> 20));
+              }
+              return Done.DONE;
+            });
   }
 
   /** Refuses a commit that is too large, and warns the voters of one that is large. */

@@ -1,6 +1,5 @@
 package reprise.store.sql;
 
-import reprise.store.sql.table.Memory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +17,7 @@ import reprise.store.sql.expr.Frame;
 import reprise.store.sql.expr.Scope;
 import reprise.store.sql.syntax.Command;
 import reprise.store.sql.syntax.Node;
+import reprise.store.sql.table.Memory;
 import reprise.store.sql.table.Table;
 
 /** SELECT, and COPY TO. Rows stream through unless they must be sorted or aggregated. */
@@ -248,7 +248,8 @@ final class SelectPlan implements TablePlan {
         return ready.thenCompose(_ -> emit(page, next));
       }
       Memory.Share memory = execution.transaction.workspace.memory;
-      long bytes = KEYED_COPIES * page.stream().mapToLong(row -> Ordering.Sorter.weight(row.values())).sum();
+      long bytes =
+          KEYED_COPIES * page.stream().mapToLong(row -> Ordering.Sorter.weight(row.values())).sum();
       memory.reserve(bytes);
       counted = true;
       return ready

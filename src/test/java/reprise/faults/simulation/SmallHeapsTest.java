@@ -131,7 +131,9 @@ class SmallHeapsTest {
     List<Machine> agents = world.machines(Role.AGENT, null);
     agents.forEach(Machine::pause);
     sim.runFor(Duration.ofSeconds(2));
-    assertThat(node.metric("store_ticket_bytes")).isPositive().isLessThan(Long.BYTES * READS * 2 / 3);
+    assertThat(node.metric("store_ticket_bytes"))
+        .isPositive()
+        .isLessThan(Long.BYTES * READS * 2 / 3);
     agents.forEach(Machine::resume);
     restartGate();
     assertConsistentAfterRepeats(result);
