@@ -1,5 +1,6 @@
 package reprise.postgres.base;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,7 +34,8 @@ public record Needs(
     Boolean hasRaces,
     Map<String, Set<String>> chanceChannels,
     ChanceSummary chance,
-    Boolean changesSchema) {
+    Boolean changesSchema,
+    Causes causes) {
   public static final String KEY = "postgres/needs";
   public static final Codec<Needs> CODEC = Codec.json(Needs.class);
 
@@ -43,6 +45,37 @@ public record Needs(
    */
   public record ChanceSummary(List<String> tables, boolean sparesRequests) {
     static final ChanceSummary UNKNOWN = new ChanceSummary(List.of(Touch.EVERY_TABLE), false);
+  }
+
+  /**
+   * The writes that a replay mostly repeats, and may not. A set of them is a mask. Each statement
+   * that raced has a bit, which it shares once those run out. All that may fail on a bad row have
+   * one.
+   *
+   * @param tables those that may differ if such a write comes out differently, each with its causes
+   * @param followingPlans the races that a query's plan may decide
+   */
+  public record Causes(Map<String, Long> tables, long followingPlans) {
+    public static final long ALL = -1;
+    public static final long BAD_ROWS = Long.MIN_VALUE;
+    public static final long RACES = ~BAD_ROWS;
+
+    /** For a capture that does not tell them apart. */
+    static Causes anyOf(List<String> racedTables, boolean followPlans) {
+      var tables = new HashMap<>(Map.of(Touch.EVERY_TABLE, BAD_ROWS));
+      racedTables.forEach(table -> tables.put(table, ALL));
+      return new Causes(tables, followPlans ? ALL : 0);
+    }
+
+    public long of(String table) {
+      return tables.getOrDefault(table, 0L) | tables.getOrDefault(Touch.EVERY_TABLE, 0L);
+    }
+
+    public List<String> tablesOf(long causes) {
+      return tables.keySet().stream()
+          .filter(it -> (tables.getOrDefault(it, 0L) & causes) != 0)
+          .toList();
+    }
   }
 
   /** Captures from earlier releases lack some of these. */
@@ -55,6 +88,7 @@ public record Needs(
     chanceChannels = Objects.requireNonNullElse(chanceChannels, Map.of());
     chance = Objects.requireNonNullElse(chance, ChanceSummary.UNKNOWN);
     changesSchema = Objects.requireNonNullElse(changesSchema, true);
+    causes = Objects.requireNonNullElse(causes, Causes.anyOf(racedTables, racesFollowPlans));
   }
 
   public static Needs read(OffLoop loop, Vault vault, String folder) {

@@ -9,6 +9,7 @@ import reprise.postgres.syntax.Code;
 import reprise.postgres.syntax.Command;
 import reprise.postgres.syntax.Command.Locking;
 import reprise.postgres.text.Outside;
+import reprise.postgres.text.Sums;
 import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
 
@@ -87,6 +88,8 @@ final class Analysis {
       effects.doubts.add(Doubt.UNREPLAYED);
     }
     effects.commandsServer = Outside.hasServerCommand(sql);
+    effects.overloadsSums =
+        Sums.CALLED.stream().anyMatch(name -> !schema.routines(name).isEmpty() && sql.has(name));
     noteWords(text);
     switch (effects.verb) {
       case QUERY, DATA, COPY, SCHEMA, MAINTENANCE, LOCK ->

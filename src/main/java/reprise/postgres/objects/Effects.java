@@ -173,6 +173,9 @@ public final class Effects {
   /** It adds values up, which for floating-point ones depends on their order. */
   boolean sums;
 
+  /** It may call a routine of the database's own that has the name of sum, round or the like. */
+  boolean overloadsSums;
+
   /** It is opaque only for dynamic SQL that is built from parts of plain queries. */
   boolean opaqueByQueries;
 

@@ -16,6 +16,7 @@ import reprise.postgres.raw.CopyData;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.server.Raised;
 import reprise.postgres.server.Warnings;
+import reprise.postgres.text.Sums;
 import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
 
@@ -243,12 +244,17 @@ public final class Footprint {
     return parts.doubtedColumns(part -> isInDoubt(part, isTainted, ignored));
   }
 
-  /** Those of {@link #doubtedColumns} that only aggregate sure values in an open order. */
-  public List<Integer> aggregatedColumns(Predicate<List<Cells>> isTainted) {
+  /** Those of {@link #doubtedColumns} that are {@link Sums} of values in no doubt. */
+  public List<Integer> summedColumns(Predicate<List<Cells>> isTainted) {
     ResultParts parts = effects.parts;
-    return parts == null
-        ? List.of()
-        : parts.aggregatedColumns(part -> isInDoubt(part, isTainted, Set.of()));
+    if (parts == null || effects.overloadsSums) {
+      return List.of();
+    }
+    List<Integer> columns = parts.aggregatedColumns(part -> isInDoubt(part, isTainted, Set.of()));
+    return columns.isEmpty()
+        ? columns
+        : Sums.among(
+            Tokens.of(call.statement.text()), columns, call.statement.columnTypes().size());
   }
 
   private boolean isInDoubt(Trace part, Predicate<List<Cells>> isTainted, Set<Doubt> ignored) {

@@ -216,9 +216,15 @@ final class Action {
         : footprint.releases.isEmpty() ? Doubt.RACED : Doubt.RACED_WRITE;
   }
 
-  /** Whether, as such a write, it may do something else and still give the same result. */
-  boolean mayLoseRaceUnseen() {
-    return overtakenUnseen || loose || queriedDoubledKey;
+  /** What its result shows, as such a write. */
+  Directions.Race race() {
+    if (overtakenUnseen || loose || queriedDoubledKey) {
+      return Directions.Race.UNSEEN;
+    }
+    // Only one that waited runs where it ended.
+    return waited && !metDoubledKey && footprint.countShowsItsRows()
+        ? Directions.Race.COUNTED
+        : Directions.Race.SHOWN;
   }
 
   /** Whether it carries its transaction's one snapshot. */

@@ -1,65 +1,91 @@
 package reprise.postgres.ordering;
 
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Map;
+import java.util.TreeMap;
+import reprise.model.Statement;
 import reprise.model.Touch;
+import reprise.postgres.base.Needs.Causes;
 import reprise.postgres.objects.Effects;
 import reprise.postgres.objects.Schema;
 import reprise.postgres.objects.Table;
 
 /**
- * Follows, in order, all that depends on writes that raced. A replay mostly repeats such a write,
- * so these requests are in doubt only in a run where it may not have.
+ * Follows, in order, all that depends on each of the {@link Causes}. A replay mostly repeats such a
+ * write, so these requests are in doubt only in a run where it may not have.
  */
 final class Aftermath {
+  private final Schema schema;
+  private final Map<String, Long> racesByText = new HashMap<>();
+  private final Map<Long, Taints> taints = new HashMap<>();
+
   /** By their names in digests. */
-  final Set<String> tables = new TreeSet<>();
+  private final Map<String, Long> tables = new TreeMap<>();
 
-  /** Whether one of those writes met a doubled key. */
-  boolean followsPlans;
-
-  boolean hasRaces;
-
-  private final Taints taints;
-  private boolean advisoryLocks;
+  private long followingPlans;
+  private long advisoryLocks;
 
   Aftermath(Schema schema) {
-    taints = new Taints(schema);
+    this.schema = schema;
   }
 
-  /** Takes the next statement, and tells whether it raced or depends on one that did. */
-  boolean follow(Action action, boolean raced) {
+  /** The cause that stands for a statement's races. */
+  long raceOf(Statement statement) {
+    int place = racesByText.size() % Long.bitCount(Causes.RACES);
+    return racesByText.computeIfAbsent(statement.text(), _ -> 1L << place);
+  }
+
+  /** Takes the next statement with its own race, if any, and gives all races that it depends on. */
+  long follow(Action action, long own) {
     Transaction transaction = action.transaction;
-    Client client = transaction.client;
     Effects effects = action.footprint.effects;
-    if (!(raced
-        || transaction.afterRace
-        || taints.reach(action.footprint.uses)
-        || (client.afterRace && effects.readsSession())
-        || (advisoryLocks && effects.usesAdvisoryLocks()))) {
-      return false;
+    long causes = own | transaction.causes;
+    if (transaction.client.causes != 0 && effects.readsSession()) {
+      causes |= transaction.client.causes;
     }
-    followsPlans |= raced && action.metDoubledKey;
-    if (transaction.afterRace) {
-      taint(action.locks());
+    causes |= effects.usesAdvisoryLocks() ? advisoryLocks : 0;
+    for (Map.Entry<Long, Taints> cause : taints.entrySet()) {
+      if ((causes & cause.getKey()) == 0 && cause.getValue().reach(action.footprint.uses)) {
+        causes |= cause.getKey();
+      }
     }
-    include(transaction);
-    return true;
+    followingPlans |= action.metDoubledKey ? own : 0;
+    taint(action.locks(), transaction.causes);
+    include(transaction, causes);
+    return causes & Causes.RACES;
   }
 
   /** One of its requests may fail, and take all that it has done with it. */
-  void include(Transaction transaction) {
-    if (!transaction.afterRace) {
-      taint(transaction.held());
+  void include(Transaction transaction, long causes) {
+    if ((causes & ~transaction.causes) != 0) {
+      taint(transaction.held(), causes & ~transaction.causes);
     }
-    hasRaces = true;
-    transaction.afterRace = true;
-    transaction.client.afterRace = true;
-    advisoryLocks |= transaction.client.advisoryLocks;
+    transaction.causes |= causes;
+    transaction.client.causes |= causes;
+    advisoryLocks |= transaction.client.advisoryLocks ? causes : 0;
   }
 
-  private void taint(List<Touch> locked) {
-    locked.forEach(rows -> tables.addAll(taints.add(rows, Table.ALL)));
+  boolean hasRaces() {
+    return !racesByText.isEmpty();
+  }
+
+  Causes summary() {
+    return new Causes(tables, followingPlans);
+  }
+
+  /** Whether one of the races met a doubled key. */
+  boolean followsPlans(long races) {
+    return (followingPlans & races) != 0;
+  }
+
+  private void taint(List<Touch> locked, long causes) {
+    for (long left = locked.isEmpty() ? 0 : causes; left != 0; left &= left - 1) {
+      long cause = Long.lowestOneBit(left);
+      Taints own = taints.computeIfAbsent(cause, _ -> new Taints(schema));
+      for (Touch rows : locked) {
+        own.add(rows, Table.ALL).forEach(name -> tables.merge(name, cause, (a, b) -> a | b));
+      }
+    }
   }
 }

@@ -135,6 +135,7 @@ final class Assembler {
     first.outcome = new Outcome(all.sqlState(), all.rowCount(), all.digest(), all.sample(), micros);
     first.rowOrder = later.rowOrder;
     first.chosenRows = later.chosenRows;
+    first.columnSums = later.columnSums;
     first.orderHash = later.orderHash;
     first.notices = Raised.both(first.notices, later.notices);
     first.warnings = Warnings.both(first.warnings, later.warnings);

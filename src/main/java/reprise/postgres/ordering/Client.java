@@ -54,8 +54,8 @@ final class Client {
   /** The custom settings that it has set in the capture, if it has {@link EarlierSettings}. */
   final Set<String> ownSettings = new HashSet<>(0);
 
-  /** Whether a lost race may have left it other settings or sequence values. */
-  boolean afterRace;
+  /** All of its transactions' {@link Transaction#causes}. */
+  long causes;
 
   /** The shortest {@code lock_timeout} that its statements have set, in milliseconds. */
   long shortestLockTimeout = Long.MAX_VALUE;

@@ -159,6 +159,12 @@ final class Doubts {
     if (!doubted.isEmpty()) {
       step.directions.doubtedColumns = doubted;
       step.directions.steadyRows = SteadyColumns.hashes(doubted, action.call.outcome.sample());
+      step.directions.columnSums = action.call.columnSums;
+      step.directions.summedColumns = action.footprint.summedColumns(taints::reach);
+    }
+    if (!step.directions.summedColumns.isEmpty()) {
+      step.directions.firstRows = action.call.outcome.sample();
+      step.directions.flags.add(Directions.Flag.REPEATABLE);
     }
   }
 
@@ -180,26 +186,31 @@ final class Doubts {
    */
   void relateToRaces(Step step, Action action, Directions.Race own) {
     boolean raced = own != Directions.Race.NONE;
-    boolean follows = aftermath.follow(action, raced);
-    if (follows) {
-      step.directions.doubtedColumns = List.of();
+    if (raced) {
+      step.directions.ownRace = aftermath.raceOf(action.call.statement);
     }
-    if (follows && step.check != Request.Check.UNDECIDABLE && step.kind != Request.Kind.AUXILIARY) {
+    long races = aftermath.follow(action, raced ? step.directions.ownRace : 0);
+    if (races == 0) {
+      return;
+    }
+    step.directions.races = races;
+    if (!step.directions.doubtedColumns.isEmpty()) {
+      step.directions.race = Directions.Race.AFTER;
+    } else if (step.check != Request.Check.UNDECIDABLE && step.kind != Request.Kind.AUXILIARY) {
       step.directions.race = raced ? own : Directions.Race.AFTER;
       Doubt cause = action.metDoubledKey ? Doubt.DOUBLED_KEY : Doubt.RACED_WRITE;
       tally(raced ? cause : Doubt.AFTER_RACE, action.call.statement).requests++;
       chance.describe(step.directions, action, Set.of());
     }
-    if (follows) {
-      ChanceTracker.followRace(step.directions, aftermath.followsPlans);
-    }
+    ChanceTracker.followRace(step.directions, aftermath.followsPlans(races));
   }
 
-  /** For a commit whose deferred trigger may have seen other rows than it does in a replay. */
-  void noteRaceAtCommit(Transaction transaction, Step commit) {
-    aftermath.include(transaction);
-    commit.directions.race = Directions.Race.UNSEEN;
-    tally(Doubt.RACED_WRITE, commit.statement).requests++;
+  /** For a commit whose deferred code or keys may have met other rows than they do in a replay. */
+  void noteRaceAtCommit(Transaction transaction, Step commit, Directions.Race race) {
+    commit.directions.race = race;
+    commit.directions.ownRace = aftermath.raceOf(commit.statement);
+    aftermath.include(transaction, commit.directions.ownRace);
+    commit.directions.races = transaction.races();
   }
 
   /** Follows what neither undoing nor mending puts right: advisory locks and notifications. */
@@ -266,7 +277,7 @@ final class Doubts {
       write.footprint.changes.forEach(
           it -> taint(it.rows(), Table.ALL, Doubt.INHERITED, write.call.statement, true));
     }
-    aftermath.follow(write, false);
+    aftermath.follow(write, 0);
   }
 
   /** Whether a statement with these doubts may lock other rows, or fail. */

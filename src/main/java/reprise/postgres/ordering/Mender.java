@@ -49,7 +49,7 @@ final class Mender {
     boolean writes =
         action.insertedNothing || (!action.hadNoEffect && !footprint.changes.isEmpty());
     Mends.Open open = mends.open(footprint, reasons);
-    boolean afterRace = action.transaction.afterRace;
+    boolean afterRace = action.transaction.races() != 0;
     if (open.isSteady() && !afterRace && footprint.effects.command().isAny(0, Verb.CHANGES)) {
       step.directions.excuses.remove(Difference.ROW_COUNT);
     }

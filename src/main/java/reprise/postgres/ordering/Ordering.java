@@ -154,18 +154,20 @@ public final class Ordering {
       disconnect(client, last.clock());
     }
     output.flush();
+    Needs.Causes causes = doubts.aftermath.summary();
     var needs =
         new Needs(
             connections,
             List.copyOf(users),
             asItself,
-            List.copyOf(doubts.aftermath.tables),
-            doubts.aftermath.followsPlans,
+            causes.tablesOf(Needs.Causes.RACES),
+            causes.followingPlans() != 0,
             usage,
-            doubts.aftermath.hasRaces,
+            doubts.aftermath.hasRaces(),
             doubts.channels.statements,
             doubts.chance.summary(),
-            changesSchema);
+            changesSchema,
+            causes);
     return new Summary(
         doubts.caveats(),
         needs,

@@ -8,6 +8,7 @@ import reprise.model.Outcome;
 import reprise.model.Request;
 import reprise.model.Statement;
 import reprise.model.Touch;
+import reprise.postgres.base.Needs;
 import reprise.postgres.objects.Difference;
 import reprise.postgres.objects.Doubt;
 import reprise.postgres.objects.Footprint;
@@ -320,7 +321,7 @@ final class Stamper {
     Directions.Race race = Directions.Race.NONE;
     if (raced || action.metDoubledKey || (action.waited && action.loose)) {
       if (reasons.isEmpty() && !action.hadNoEffect && !footprint.releases.isEmpty()) {
-        race = action.mayLoseRaceUnseen() ? Directions.Race.UNSEEN : Directions.Race.SHOWN;
+        race = action.race();
       } else {
         reasons.add(action.raceDoubt());
       }
@@ -362,6 +363,9 @@ final class Stamper {
       step.directions.flags.add(
           action.transaction.block ? Directions.Flag.UNDONE : Directions.Flag.LONE_READ);
     }
+    if (footprint.mayMeetBadRow() && !action.mayBeTried()) {
+      doubts.aftermath.include(action.transaction, Needs.Causes.BAD_ROWS);
+    }
     if (!reasons.isEmpty() && footprint.mayMeetBadRow() && !Doubts.upsets(action, reasons)) {
       step.directions.flags.add(Directions.Flag.ALONE_IN_DOUBT);
     }
@@ -370,7 +374,7 @@ final class Stamper {
     if (!action.tooLate && !covered) {
       step.touch(footprint.reads).touch(ownStamp ? footprint.releases : List.of());
     }
-    if (!action.tooLate && (!reasons.isEmpty() || action.transaction.afterRace)) {
+    if (!action.tooLate && (!reasons.isEmpty() || action.transaction.races() != 0)) {
       // It may lock other rows than in production, and must not keep an earlier statement from
       // them.
       step.touch(footprint.searched);
@@ -450,15 +454,16 @@ final class Stamper {
     } else if (commit && transaction.doubtful) {
       doubts.judge(step, EnumSet.of(Doubt.INHERITED), step.statement);
     } else if (transaction.committed && deferredCodeRaced(transaction)) {
-      doubts.noteRaceAtCommit(transaction, step);
+      doubts.noteRaceAtCommit(transaction, step, Directions.Race.UNSEEN);
+      doubts.count(Doubt.RACED_WRITE, step.statement);
     } else if (transaction.committed
         && !transaction.deferred.isEmpty()
         && open.isLockedByOthers(transaction, transaction.deferred)) {
       // Nothing shows for sure that its checks did not need those locks.
-      doubts.aftermath.include(transaction);
-      step.directions.race = Directions.Race.SHOWN;
-    } else if (transaction.afterRace) {
+      doubts.noteRaceAtCommit(transaction, step, Directions.Race.SHOWN);
+    } else if (transaction.races() != 0) {
       step.directions.race = Directions.Race.AFTER;
+      step.directions.races = transaction.races();
     }
     return step;
   }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Touch;
+import reprise.postgres.base.Needs.Causes;
 import reprise.postgres.objects.Footprint;
 import reprise.postgres.objects.UniqueKeys;
 import reprise.postgres.raw.Exchange;
@@ -53,8 +54,8 @@ final class Transaction {
   /** Whether its reads or writes rest on something that a replay lacks. */
   boolean doubtful;
 
-  /** Whether it has raced so far, or depends on a write that did. */
-  boolean afterRace;
+  /** The {@link Causes} that it has been so far, or depends on. */
+  long causes;
 
   /** Whether replay must open a block for it. A lone statement may do without. */
   boolean block;
@@ -124,6 +125,11 @@ final class Transaction {
             && committed
             && xid != 0
             && actions.getFirst().locksAllItReads();
+  }
+
+  /** Those of its causes that are races. */
+  long races() {
+    return causes & Causes.RACES;
   }
 
   boolean failedDeferredCheck() {

@@ -129,6 +129,7 @@ final class Transcript {
       if (exchange.is(Exchange.Flag.SUSPENDED) || prepared.hasLimit(shape.tokens())) {
         exchange.chosenRows = digest.rowOrder();
       }
+      exchange.columnSums = digest.columnSums();
       exchange.orderHash = orderBy().isAbsent() ? digest.orderHash() : 0;
     }
     if (shape.verb() == Verb.DATA) {
@@ -161,6 +162,9 @@ final class Transcript {
   private ResultDigest digest() {
     if (digest == null) {
       digest = new ResultDigest(orderBy().shown(), orderBy().hides() || shape.verb() == Verb.QUERY);
+      if (shape.verb() == Verb.QUERY) {
+        digest.sumColumns();
+      }
     }
     return digest;
   }

@@ -50,7 +50,8 @@ public final class Exchange {
           .with(Codecs.listOf(Codec.STRING), e -> e.warnings, (e, v) -> e.warnings = v)
           .with(Codecs.NATURAL, e -> e.endedWhileBinding, (e, v) -> e.endedWhileBinding = v)
           .with(Codec.LONG, e -> e.loggedFrom, (e, v) -> e.loggedFrom = v)
-          .with(Codec.LONG, e -> e.loggedTo, (e, v) -> e.loggedTo = v);
+          .with(Codec.LONG, e -> e.loggedTo, (e, v) -> e.loggedTo = v)
+          .with(Codec.BYTES, e -> e.columnSums, (e, v) -> e.columnSums = v);
 
   /** What a record stands for. */
   public enum Type {
@@ -175,6 +176,9 @@ public final class Exchange {
 
   /** The same, if it has a LIMIT. */
   public byte[] chosenRows = RowOrder.NONE;
+
+  /** Digests of each column of a query, if its outcome's sample lacks some rows. */
+  public byte[] columnSums = RowOrder.NONE;
 
   /** A hash of the order of its rows, if it has no ORDER BY. */
   public long orderHash;

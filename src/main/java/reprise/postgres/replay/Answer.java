@@ -43,6 +43,9 @@ final class Answer implements Pipe.Listener {
   /** For a captured statement. */
   Answer(Directions directions) {
     digest = new ResultDigest(directions.sortColumns, directions.rowOrder.length > 0);
+    if (directions.columnSums.length > 0) {
+      digest.sumColumns();
+    }
     next =
         directions.doubtedColumns.isEmpty()
             ? Pipe.UNHEARD

@@ -55,6 +55,7 @@ public final class Attempt implements ReplayBackend.Sessions {
    * @param changedCode as {@link AsRestored#changedCode} gives them
    * @param earlierFormat whether the capture's steps need a {@link Migration}
    * @param user whom the sessions of production's URL's user become, or empty for the test URL's
+   * @param settledRaces as {@link Races#settled} gives them
    * @param added the tables and columns that production did not have at the start
    * @param changedDefaults as {@link ReplacedValues#untested} gives them
    * @param unlike what no restore has as production had, unless a run has shown it to be harmless
@@ -73,7 +74,7 @@ public final class Attempt implements ReplayBackend.Sessions {
       Set<String> changedCode,
       Boolean earlierFormat,
       String user,
-      Boolean racesSettled,
+      Long settledRaces,
       Set<String> added,
       List<String> changedDefaults,
       List<String> unlike,
@@ -94,7 +95,7 @@ public final class Attempt implements ReplayBackend.Sessions {
       changedCode = Objects.requireNonNullElse(changedCode, Set.of());
       earlierFormat = Objects.requireNonNullElse(earlierFormat, true);
       user = Objects.requireNonNullElse(user, "");
-      racesSettled = Objects.requireNonNullElse(racesSettled, true);
+      settledRaces = Objects.requireNonNullElse(settledRaces, 0L);
       added = Objects.requireNonNullElse(added, Set.of());
       changedDefaults = Objects.requireNonNullElse(changedDefaults, List.of());
       unchanged = Objects.requireNonNullElse(unchanged, false);
@@ -157,7 +158,7 @@ public final class Attempt implements ReplayBackend.Sessions {
     this.ticket = ticket;
     outages = new Outages(env);
     runs = new Runs(env, vault);
-    races = new Races(runs, ticket.run);
+    races = new Races(runs, ticket);
     divergence = new Divergence(this, outages, runs, vault);
     borrowedRoles = new BorrowedRoles(ticket.borrowed, runs, ticket.run);
     ServerUrl restored = url.withDatabase(ticket.database);
@@ -250,10 +251,12 @@ public final class Attempt implements ReplayBackend.Sessions {
                     login.open(ticket.database, SessionSetup.startup(state, ticket, asyncCommit))));
   }
 
-  CompletableFuture<Outcome> judgeRace(Directions.Race race, Outcome expected, Outcome outcome) {
-    return race == Directions.Race.NONE || ticket.racesSettled
+  CompletableFuture<Outcome> judgeRace(
+      Directions.Race race, Directions directions, Outcome expected, Outcome outcome) {
+    return race == Directions.Race.NONE || !races.reach(directions)
         ? CompletableFuture.completedFuture(outcome)
-        : outages.outlast(Outages.RECORDERS, () -> races.judge(race, expected, outcome));
+        : outages.outlast(
+            Outages.RECORDERS, () -> races.judge(race, directions, expected, outcome));
   }
 
   CompletableFuture<Outcome> judgeLogin(

@@ -6,6 +6,7 @@ import java.util.Set;
 import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
 import reprise.model.Codec;
+import reprise.postgres.base.Needs.Causes;
 import reprise.postgres.objects.Difference;
 import reprise.postgres.objects.Values;
 import reprise.postgres.raw.Codecs;
@@ -18,6 +19,7 @@ import reprise.postgres.server.RowOrder;
 import reprise.postgres.server.SteadyColumns;
 import reprise.postgres.server.Warnings;
 import reprise.postgres.text.AccessMode;
+import reprise.postgres.text.Sums;
 
 /**
  * How to run one step: the context that the ordering pass gives each call. Its enums and optional
@@ -64,7 +66,10 @@ public final class Directions {
     PREPARED,
     /** An earlier statement with its text may have had other columns, and is not used again. */
     NEWLY_PREPARED,
-    /** It changes nothing, so it may be run again to find which rows tie, or could be chosen. */
+    /**
+     * It changes nothing, so it may be run again to find which rows tie or could be chosen, or to
+     * bound its sums.
+     */
     REPEATABLE,
     /** The plan and the order of rows may decide whether a row's values make it fail. */
     MAY_MEET_BAD_ROW,
@@ -99,7 +104,9 @@ public final class Directions {
     /** It raced, and may have another effect with the same result. */
     UNSEEN,
     /** It depends on a write that raced. */
-    AFTER
+    AFTER,
+    /** It raced, and can have had another effect only if it comes to more rows. */
+    COUNTED
   }
 
   /** What chance can do to the result of a step that is in doubt. */
@@ -155,10 +162,20 @@ public final class Directions {
           .with(Codec.BYTES, d -> d.edits, (d, v) -> d.edits = v)
           .with(Codecs.listOf(Codec.STRING), d -> d.writtenTables, (d, v) -> d.writtenTables = v)
           .with(Codecs.oneOf(ChanceReach.class), d -> d.chance, (d, v) -> d.chance = v)
-          .with(Codecs.listOf(Codecs.NATURAL), d -> d.chanceColumns, (d, v) -> d.chanceColumns = v);
+          .with(Codecs.listOf(Codecs.NATURAL), d -> d.chanceColumns, (d, v) -> d.chanceColumns = v)
+          .with(Codec.BYTES, d -> d.columnSums, (d, v) -> d.columnSums = v)
+          .with(Codecs.listOf(Codecs.NATURAL), d -> d.summedColumns, (d, v) -> d.summedColumns = v)
+          .with(Codec.BYTES, d -> d.firstRows, (d, v) -> d.firstRows = v)
+          .with(Codec.LONG, d -> d.races, (d, v) -> d.races = v)
+          .with(Codec.LONG, d -> d.ownRace, (d, v) -> d.ownRace = v);
 
   public Action action;
   public Race race = Race.NONE;
+
+  /** If it has to do with races, the {@link Causes} that it depends on, and its own among them. */
+  public long races = Causes.ALL;
+
+  public long ownRace = Causes.ALL;
   public final Set<Flag> flags = EnumSet.noneOf(Flag.class);
 
   /** That of a transaction which begins here. Formats 1 to 3 did not record it. */
@@ -212,6 +229,15 @@ public final class Directions {
 
   /** What production's first rows have in the other columns, as {@link SteadyColumns#hashes}. */
   public byte[] steadyRows = RowOrder.NONE;
+
+  /** Production's {@link Exchange#columnSums}, if its doubts are confined. */
+  public byte[] columnSums = RowOrder.NONE;
+
+  /** Those of the doubted columns that are {@link Sums} of values in no doubt. */
+  public List<Integer> summedColumns = List.of();
+
+  /** If there are such columns, production's sample. */
+  public byte[] firstRows = RowOrder.NONE;
 
   /** Production's row changes, as {@link Edit#encode} gives them, or nothing. */
   public byte[] edits = RowOrder.NONE;

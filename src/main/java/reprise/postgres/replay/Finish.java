@@ -58,23 +58,20 @@ record Finish(
     Disturbances disturbances = disturbances(database);
     notes.addAll(disturbances.notes());
     long foreignWrites = disturbances.commits();
-    if (!ticket.racesSettled() && foreignWrites == 0) {
-      Needs needs = Needs.read(loop, vault, capture.folder());
-      List<String> raced = needs.racedTables();
-      List<String> differing = expected.differences(contents.digests());
-      var races = new Races(new Runs(loop.env(), vault), ticket.run());
-      boolean alike =
-          differing.stream().noneMatch(it -> covers(raced, it) && !isInDoubt(closing, it));
-      if (!(alike && !needs.racesFollowPlans() && loop.call(races::settle))
-          && loop.call(races::isLost)) {
-        doubtful.addAll(raced);
-        notes.add(
-            "Writes that raced in production may have come out differently."
-                + (needs.racesFollowPlans()
-                    ? ""
-                    : " A replay without --no-restore in which all that depends on them matches"
-                        + " would settle that."));
-      }
+    Needs.Causes causes = Needs.read(loop, vault, capture.folder()).causes();
+    List<String> differing =
+        expected.differences(contents.digests()).stream()
+            .filter(table -> !isInDoubt(closing, table))
+            .toList();
+    long lost = foreignWrites == 0 ? lostRaces(causes, differing) : 0;
+    if (lost != 0) {
+      doubtful.addAll(causes.tablesOf(lost));
+      notes.add(
+          "Writes that raced in production may have come out differently."
+              + ((lost & ~causes.followingPlans()) == 0
+                  ? ""
+                  : " A replay without --no-restore in which all that depends on them matches"
+                      + " would settle that."));
     }
     RowFindings rows = rowFindings(database, doubtful);
     rows.compareRows(expected.differences(contents.digests()), commits);
@@ -128,8 +125,20 @@ record Finish(
         foreignWrites,
         doubtful,
         String.join(" ", notes),
-        doubt(disturbances, rows),
+        doubt(disturbances, rows, RowErrors.mayExplainAll(unexplained, causes, last)),
         untested);
+  }
+
+  /** Settles the races that it can, and gives those of the others that may have been lost. */
+  private long lostRaces(Needs.Causes causes, List<String> differing) {
+    long open = Needs.Causes.RACES & ~ticket.settledRaces();
+    if (open == 0) {
+      return 0;
+    }
+    var races = new Races(new Runs(loop.env(), vault), ticket);
+    long unproved =
+        differing.stream().mapToLong(causes::of).reduce(causes.followingPlans(), (a, b) -> a | b);
+    return open & ~loop.call(() -> races.settle(unproved)) & loop.call(races::lost);
   }
 
   private RowFindings rowFindings(Database database, List<String> doubtful) {
@@ -154,18 +163,20 @@ record Finish(
   boolean vouchesForMismatches(Database database) {
     Disturbances disturbances = disturbances(database);
     return disturbances.commits() == 0
-        && doubt(disturbances, rowFindings(database, List.of())).isEmpty();
+        && doubt(disturbances, rowFindings(database, List.of()), true).isEmpty();
   }
 
   private Disturbances disturbances(Database database) {
     return Disturbances.of(database, Needs.read(loop, vault, capture.folder()).changesSchema());
   }
 
-  private String doubt(Disturbances disturbances, RowFindings rows) {
+  /** {@code byBadRow} is false if a table differs that no failure on a bad row can reach. */
+  private String doubt(Disturbances disturbances, RowFindings rows, boolean byBadRow) {
     if (!disturbances.doubt().isEmpty()) {
       return disturbances.doubt();
     }
     return firstMismatch()
+        .filter(_ -> byBadRow)
         .flatMap(RowErrors::doubt)
         .orElseGet(() -> rows.doubt.isEmpty() ? doubtAboutRestore() : rows.doubt);
   }

@@ -21,6 +21,7 @@ import reprise.postgres.server.Pipe;
 import reprise.postgres.server.Raised;
 import reprise.postgres.text.Limit;
 import reprise.postgres.text.OrderBy;
+import reprise.postgres.text.Sums;
 import reprise.postgres.text.Tokens;
 
 /**
@@ -139,12 +140,15 @@ final class Judge {
       found.add(
           outcome.rowCount() == expected.rowCount() ? Difference.VALUES : Difference.ROW_COUNT);
       if (!directions.doubtedColumns.isEmpty()
-          && (found.contains(Difference.ROW_COUNT) || answer.lacksSteadyValues())) {
+          && (found.contains(Difference.ROW_COUNT)
+              || answer.lacksSteadyValues()
+              || answer.digest.differsFrom(directions.columnSums, directions.doubtedColumns))) {
         found.add(Difference.STEADY_VALUES);
       }
-      return work.check() == Request.Check.ROW_COUNT && found.equals(Set.of(Difference.VALUES))
-          ? judgeChoice(outcome)
-          : completedFuture(outcome);
+      if (!found.equals(Set.of(Difference.VALUES))) {
+        return completedFuture(outcome);
+      }
+      return work.check() == Request.Check.ROW_COUNT ? judgeChoice(outcome) : judgeSums(outcome);
     }
     Outcome noted = otherColumns.orElseGet(() -> compareNotices(outcome, notices));
     return found.isEmpty() && !hasProductionsOrder() ? judgeOrder(outcome) : completedFuture(noted);
@@ -161,11 +165,14 @@ final class Judge {
       return completedFuture(
           ServerObjects.excuse(position, outcome, answer.errorFields(), lostNothing()));
     }
-    if (directions.race == Directions.Race.NONE) {
+    // A difference in columns that are in doubt anyway says nothing of a race.
+    if (directions.race == Directions.Race.NONE
+        || (!directions.doubtedColumns.isEmpty() && excuses().containsAll(found))) {
       return completedFuture(unlessUntested(judged));
     }
+    found.remove(Difference.STEADY_VALUES);
     return attempt
-        .judgeRace(directions.race, work.expected(), outcome)
+        .judgeRace(directions.race, directions, work.expected(), outcome)
         .thenApply(
             raced ->
                 raced.isUndecided() && areCausedBy(Doubt.RACED_WRITE.causes())
@@ -354,6 +361,24 @@ final class Judge {
             _ -> {
               shape.overflows += candidates.overflowed() ? 1 : 0;
               return candidates.lackOneOfProductions() ? outcome : outcome.undecided();
+            });
+  }
+
+  /** For as many rows with other values, which rounding may explain. */
+  private CompletableFuture<Outcome> judgeSums(Outcome outcome) {
+    if (directions.summedColumns.isEmpty()) {
+      return completedFuture(outcome);
+    }
+    Statement statement = work.call().statement();
+    var bounds = new SumBounds(statement, directions);
+    String query = Sums.boundsQuery(Tokens.of(statement.text()), directions.summedColumns);
+    return ask(query, bounds.formats(), bounds)
+        .thenApply(
+            _ -> {
+              if (bounds.lackOneOfProductions()) {
+                found.add(Difference.STEADY_VALUES);
+              }
+              return outcome;
             });
   }
 

@@ -109,7 +109,7 @@ final class Mending {
     // Its rows may show chance, and a control's answer must be comparable with this one.
     Outcome wrong =
         new Outcome("", judged.rowCount(), 0, new byte[0], judged.micros()).mended(difference);
-    return attempt.judgeRace(race(), expected, wrong);
+    return attempt.judgeRace(race(), directions, expected, wrong);
   }
 
   private Directions.Race race() {

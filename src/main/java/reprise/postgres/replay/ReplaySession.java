@@ -215,7 +215,8 @@ final class ReplaySession implements ReplayBackend.Session {
       Directions directions, String text, Outcome judged) {
     boolean inDoubt =
         judged.isUndecided()
-            && directions.excuses.contains(Difference.VALUES)
+            && (directions.excuses.contains(Difference.VALUES)
+                || directions.race != Directions.Race.NONE)
             && directions.writtenTables.isEmpty();
     return (inDoubt ? attempt.ticket.untested().despiteDoubt(text) : Optional.<String>empty())
         .map(why -> attempt.remark(why).thenApply(_ -> judged))

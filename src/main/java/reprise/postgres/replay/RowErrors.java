@@ -2,6 +2,7 @@ package reprise.postgres.replay;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import reprise.model.Failure;
@@ -9,7 +10,9 @@ import reprise.model.Outcome;
 import reprise.model.OutcomeBuilder;
 import reprise.model.Request;
 import reprise.plan.format.Step;
+import reprise.postgres.base.Needs;
 import reprise.postgres.objects.BadRows;
+import reprise.postgres.objects.Catalog;
 import reprise.run.Finding;
 
 /**
@@ -48,6 +51,15 @@ final class RowErrors {
     throw Failure.failed(
         "request %d failed with %s on a row that production may have skipped, and its transaction with it"
             .formatted(position, outcome.sqlState()));
+  }
+
+  /** Whether a write that failed on a bad row can have led to each of these differing tables. */
+  static boolean mayExplainAll(List<String> differing, Needs.Causes causes, Catalog production) {
+    return production.relations().stream()
+        .filter(it -> it.kind().matches("[rp]"))
+        .map(Catalog.Relation::qualified)
+        .filter(differing::contains)
+        .allMatch(table -> (causes.of(table) & Needs.Causes.BAD_ROWS) != 0);
   }
 
   /** Why a run that has this as its first mismatch proves nothing, if it is such an error. */

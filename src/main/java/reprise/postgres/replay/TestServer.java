@@ -253,8 +253,9 @@ public final class TestServer implements TestDatabase {
         asRestored.changedCode(),
         beginning.format().needsMigration(),
         roles.own.orElse(""),
-        !needs.hasRaces()
-            || loop.call(() -> Races.areSettled(new Runs(env, vault), capture.folder())),
+        needs.hasRaces()
+            ? loop.call(() -> Races.settled(new Runs(env, vault), capture.folder()))
+            : Needs.Causes.ALL,
         layout.added(),
         replaced.untested(),
         unlike(capture, beginning, layout, asRestored),

@@ -89,7 +89,7 @@ record Waits(
       return completedFuture(outcome.undecided());
     }
     return attempt
-        .judgeRace(directions.race, work.expected(), outcome)
+        .judgeRace(directions.race, directions, work.expected(), outcome)
         .thenApply(
             judged -> {
               if (!judged.isUndecided()) {

@@ -2,6 +2,7 @@ package reprise.postgres.server;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import reprise.model.ByteWriter;
 import reprise.model.Hashes;
 import reprise.pgwire.Frame;
@@ -11,6 +12,7 @@ final class LargeRow {
   private final HashStream64 row = Hashes.stream();
   private final HashStream64 value = Hashes.stream();
   private final List<Integer> sortColumns;
+  private final @Nullable ColumnSums sums;
   private int missing;
   private int skipped;
   private long sortKey;
@@ -23,7 +25,8 @@ final class LargeRow {
   private int lengthBytes;
 
   /** A line of COPY TO counts as a row of one column, without its first {@code skipped} bytes. */
-  LargeRow(Frame first, List<Integer> sortColumns, int skipped) {
+  LargeRow(Frame first, List<Integer> sortColumns, int skipped, @Nullable ColumnSums sums) {
+    this.sums = sums;
     missing = first.bodyLength() + first.missingBytes();
     this.skipped = skipped;
     this.sortColumns = first.type() == 'D' ? sortColumns : List.of();
@@ -38,7 +41,7 @@ final class LargeRow {
     skipped -= skip;
     missing -= count;
     row.putBytes(bytes, offset + skip, count - skip);
-    for (int at = offset, end = offset + count; at < end && isSorted(); ) {
+    for (int at = offset, end = offset + count; at < end && (isSorted() || sums != null); ) {
       at += valueLeft > 0 ? addToValue(bytes, at, end - at) : addToLength(bytes[at]);
     }
   }
@@ -79,8 +82,12 @@ final class LargeRow {
 
   private void endValueIfWhole() {
     if (valueLeft == 0) {
+      long hash = length < 0 ? -1 : value.getAsLong();
       if (sortColumns.contains(column)) {
-        sortKey = Hashes.of(sortKey, length < 0 ? -1 : value.getAsLong());
+        sortKey = Hashes.of(sortKey, hash);
+      }
+      if (sums != null && column >= 0) {
+        sums.add(column, hash);
       }
       value.reset();
       column++;

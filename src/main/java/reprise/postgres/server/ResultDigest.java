@@ -19,6 +19,12 @@ public final class ResultDigest {
   private final List<Integer> sortColumns;
   private final @Nullable RowOrder order;
   private @Nullable LargeRow large;
+  private boolean sumsColumns;
+
+  /** Begun once the rows outgrow the sample. */
+  private @Nullable ColumnSums sums;
+
+  private long rowBytes;
   private boolean binaryCopy;
   private long header;
   private long rowCount;
@@ -30,6 +36,11 @@ public final class ResultDigest {
     order = listsRows ? new RowOrder() : null;
   }
 
+  /** Has it keep {@link #columnSums}. Call it before the first row. */
+  public void sumColumns() {
+    sumsColumns = true;
+  }
+
   /** The outcome that an ErrorResponse stands for. */
   public static Outcome failure(Frame error, long micros) {
     var report = (Backend.Report) Backend.parse(error);
@@ -39,9 +50,10 @@ public final class ResultDigest {
 
   /** Takes a row, a line of COPY TO or the command's tag, and ignores other messages. */
   public void add(Frame frame) {
+    ColumnSums wanted = sumsColumns && frame.type() == 'D' ? sumsFor(frame) : null;
     if (frame.missingBytes() > 0) {
-      large =
-          new LargeRow(frame, sortColumns, binaryCopy && rowCount == 0 ? BINARY_HEADER_BYTES : 0);
+      int skipped = binaryCopy && rowCount == 0 ? BINARY_HEADER_BYTES : 0;
+      large = new LargeRow(frame, sortColumns, skipped, wanted);
       return;
     }
     switch (frame.type()) {
@@ -49,6 +61,9 @@ public final class ResultDigest {
         count(rows.row(frame.bytes(), frame.bodyOffset(), frame.bodyLength()));
         if (!sortColumns.isEmpty()) {
           rows.sortKey(sortKey(frame));
+        }
+        if (wanted != null) {
+          wanted.addRow(frame.body());
         }
       }
       case 'H' -> binaryCopy = frame.body().bool();
@@ -108,6 +123,34 @@ public final class ResultDigest {
         .int16(1)
         .int32(length)
         .raw(line.bytes(), line.bodyOffset() + skipped, length);
+  }
+
+  /** The {@link ColumnSums} so far, or none if the sample has all the rows. */
+  public byte[] columnSums() {
+    return sums == null ? RowOrder.NONE : sums.toArray();
+  }
+
+  /** Whether it differs from a result that has those sums, in the columns that are in no doubt. */
+  public boolean differsFrom(byte[] columnSums, List<Integer> doubted) {
+    return columnSums.length > 0
+        && ColumnSums.differ(columnSums, (sums == null ? sumsOfSample() : sums).toArray(), doubted);
+  }
+
+  /** Those to add a row to, if the sample cannot hold it. */
+  private @Nullable ColumnSums sumsFor(Frame row) {
+    rowBytes += row.bodyLength();
+    if (sums == null && (rowBytes > OutcomeBuilder.SAMPLE_BYTES || row.missingBytes() > 0)) {
+      sums = sumsOfSample();
+    }
+    return sums;
+  }
+
+  private ColumnSums sumsOfSample() {
+    var found = new ColumnSums();
+    for (var sample = new ByteReader(rows.succeeded(0, 0).sample()); sample.hasMore(); ) {
+      found.addRow(sample);
+    }
+    return found;
   }
 
   /** The {@link RowOrder} so far. */

@@ -11,7 +11,7 @@ import reprise.pgwire.Frame;
 
 /**
  * Looks for production's rows in a result, by the columns that are in no doubt. The capture has the
- * values of the first rows only, so only those are looked for.
+ * values of the first rows only, so only those are looked for. {@link ColumnSums} cover the rest.
  */
 public final class SteadyColumns implements Pipe.Listener {
   /** Doubts a column that no result has. */
@@ -51,7 +51,8 @@ public final class SteadyColumns implements Pipe.Listener {
     return !missing.isEmpty();
   }
 
-  private static int hashOfNext(ByteReader rows, List<Integer> doubted) {
+  /** That of the next row, without the doubted columns. */
+  public static int hashOfNext(ByteReader rows, List<Integer> doubted) {
     long hash = 0;
     for (int column = 0, count = rows.int16(); column < count; column++) {
       int length = rows.int32();

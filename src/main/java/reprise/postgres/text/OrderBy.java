@@ -138,7 +138,12 @@ public record OrderBy(List<Integer> shown, boolean hides) {
     return item.slice(0, item.find(0, DIRECTION)).unwrapped();
   }
 
-  private static int endOfSelectList(Tokens query) {
+  /** None unless a SELECT outside brackets has them. */
+  static List<Tokens> selectList(Tokens query) {
+    return query.slice(query.find(0, Set.of("select")) + 1, endOfSelectList(query)).split(",");
+  }
+
+  static int endOfSelectList(Tokens query) {
     int end = query.find(0, Set.of("from", "order"));
     while (query.isComparison(end)) {
       end = query.find(end + 1, Set.of("from", "order"));
