@@ -138,7 +138,8 @@ final class ReplayCommand extends ClusterCommand {
   }
 
   private CompletableFuture<Reply> begin(Session in, String run, Instant now) {
-    in.replays.yieldToRivalsOf(run);
+    in.replays.relyOnReservationOf(run);
+    in.fleet.relyOnReservationOf(run);
     Supplier<CompletableFuture<RunInfo>> plan =
         () -> plan(in).thenCompose(built -> narrowed(options.newRun(run, name, now, built), in));
     return (options.slices != null
@@ -195,7 +196,8 @@ final class ReplayCommand extends ClusterCommand {
   }
 
   private CompletableFuture<Reply> goOn(Session in, RunInfo info) {
-    in.replays.yieldToRivalsOf(info.run());
+    in.replays.relyOnReservationOf(info.run());
+    in.fleet.relyOnReservationOf(info.run());
     windDownOnInterrupt(in, info.slices() > 0);
     return (info.slices() > 0
             ? in.fleet.resume(in.capture, info)

@@ -104,35 +104,26 @@ public final class Reservation {
     return Refusals.recover(
         write(GRANTED, new byte[0]),
         _ -> {
-          throw Failure.refused("this command stood still, and another took its place meanwhile");
+          throw replaced();
         });
   }
 
-  /** Refused if a command of another run has the test database, having taken this one for dead. */
-  static CompletableFuture<Done> requireNoRival(Vault vault, String run) {
+  /** Refused unless a command of the run has a reservation. A rival deletes those that it takes. */
+  static CompletableFuture<Done> requireReserved(Vault vault, String run) {
     return vault
         .folders(ROOT)
-        .thenCompose(all -> Futures.all(all.stream().map(it -> giveWay(vault, it, run)).toList()))
-        .thenApply(_ -> Done.DONE);
+        .thenCompose(all -> Futures.all(all.stream().map(it -> wantsOf(vault, it)).toList()))
+        .thenApply(
+            all -> {
+              if (all.stream().flatMap(Optional::stream).noneMatch(its -> run.equals(its.run))) {
+                throw replaced();
+              }
+              return Done.DONE;
+            });
   }
 
-  private static CompletableFuture<Done> giveWay(Vault vault, String other, String run) {
-    return wantsOf(vault, other)
-        .thenCompose(
-            its ->
-                its.isEmpty() || !its.get().shares() || run.equals(its.get().run)
-                    ? Futures.done()
-                    : vault
-                        .keys(other, "")
-                        .thenApply(
-                            keys -> {
-                              if (keys.contains(GRANTED) && !keys.contains(FREED + TEST_DATABASE)) {
-                                throw Failure.refused(
-                                    "this command stood still, and %s took the test database"
-                                        .formatted(its.get().holder));
-                              }
-                              return Done.DONE;
-                            }));
+  private static Failure replaced() {
+    return Failure.refused("this command stood still, and another took its place meanwhile");
   }
 
   private static CompletableFuture<Optional<Wants>> wantsOf(Vault vault, String folder) {

@@ -273,8 +273,8 @@ public final class Runs {
   }
 
   /** Refused if another command has taken the test database from the run's. */
-  public CompletableFuture<Done> requireNoRival(String run) {
-    return Reservation.requireNoRival(vault, run);
+  public CompletableFuture<Done> requireReserved(String run) {
+    return Reservation.requireReserved(vault, run);
   }
 
   /** Whether work of the run that was given up had found differences. */

@@ -75,9 +75,9 @@ public final class Replays {
     toAccept = names;
   }
 
-  /** Has it leave the test database alone once a command of any other run has reserved it. */
-  public void yieldToRivalsOf(String run) {
-    starter.yieldToRivalsOf(run);
+  /** Has it leave the test database alone once the run has lost its reservation. */
+  public void relyOnReservationOf(String run) {
+    starter.relyOnReservationOf(run);
   }
 
   private CompletableFuture<Done> saveAccepted(RunInfo info) {

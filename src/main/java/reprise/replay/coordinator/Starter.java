@@ -45,21 +45,21 @@ final class Starter {
     restored = true;
   }
 
-  void yieldToRivalsOf(String run) {
+  void relyOnReservationOf(String run) {
     reservedFor = run;
   }
 
   /** Drops what earlier runs left in the gateways, unless the test database is now another's. */
   CompletableFuture<?> clear(TestGateways gateways) {
-    return requireNoRival().thenCompose(_ -> gateways.clear());
+    return requireReserved().thenCompose(_ -> gateways.clear());
   }
 
-  private CompletableFuture<Done> requireNoRival() {
-    return reservedFor == null ? Futures.done() : runs.requireNoRival(reservedFor);
+  private CompletableFuture<Done> requireReserved() {
+    return reservedFor == null ? Futures.done() : runs.requireReserved(reservedFor);
   }
 
   private CompletableFuture<Done> mayBegin(Job job) {
-    return job.log().checkCurrent().thenCompose(_ -> requireNoRival());
+    return job.log().checkCurrent().thenCompose(_ -> requireReserved());
   }
 
   CompletableFuture<RunResult> begin(Job job) {
@@ -76,7 +76,7 @@ final class Starter {
                         ? job.database().restoreIf(() -> mayBegin(job), capture, job.progress())
                         : job.log().checkCurrent())
                     .thenCompose(_ -> job.database().checkReady(capture))
-                    .thenCompose(_ -> requireNoRival()))
+                    .thenCompose(_ -> requireReserved()))
         .thenCompose(_ -> Coordinator.beginAttempt(job, true))
         .handle(
             (attempt, error) ->
@@ -170,7 +170,7 @@ final class Starter {
   CompletableFuture<RunResult> startOver(Job job, String why) {
     LOG.warn("{}: starting the run over", why);
     Slice slice = job.info().slice();
-    return requireNoRival()
+    return requireReserved()
         .thenCompose(_ -> job.log().abandon(slice == null ? 1 : slice.from()))
         .thenCompose(_ -> Ledger.origin(job))
         .thenCompose(job.log()::startOver)

@@ -37,6 +37,7 @@ public final class Fleet {
   private final Progress progress;
   private final CompletableFuture<Done> interrupted = new CompletableFuture<>();
   private @Nullable List<StatementName> toAccept;
+  private @Nullable String reservedFor;
 
   /** Reaches the database that is the cluster's test side. */
   public interface Backend {
@@ -56,6 +57,11 @@ public final class Fleet {
   /** Has the run accept these statements, and no others. */
   public void accept(List<StatementName> names) {
     toAccept = names;
+  }
+
+  /** Has it leave the test databases alone once the run has lost its reservation. */
+  public void relyOnReservationOf(String run) {
+    reservedFor = run;
   }
 
   /** Stops the run soon. Its finished slices are kept. */
@@ -80,7 +86,7 @@ public final class Fleet {
             cuts -> {
               CompletableFuture<RunInfo> planned = plan.get();
               return drive(
-                  new SlicedRun(env, cluster, runs, backend, capture, run, cuts, progress),
+                  new SlicedRun(env, cluster, runs, reservedFor, backend, capture, run, cuts, progress),
                   SliceLedger.EMPTY,
                   () ->
                       planned
@@ -102,7 +108,7 @@ public final class Fleet {
 
   private CompletableFuture<RunResult> takeOver(Manifest capture, RunInfo info) {
     var run =
-        new SlicedRun(env, cluster, runs, backend, capture, info.run(), info.cuts(), progress);
+        new SlicedRun(env, cluster, runs, reservedFor, backend, capture, info.run(), info.cuts(), progress);
     return gateways
         .refuseIfRunning(info.run())
         .thenCompose(_ -> claim(capture, info))

@@ -27,7 +27,7 @@ final class Member {
   private final Env loop;
   private final Cluster cluster;
   private final Fleet.Backend backend;
-  private final String run;
+  private final @Nullable String reservedFor;
 
   // These belong to its own loop.
   private @Nullable Clients clients;
@@ -35,8 +35,8 @@ final class Member {
 
   private record Clients(TestDatabase database, Replays replays) {}
 
-  Member(Env caller, Cluster cluster, Fleet.Backend backend, String run) {
-    this.run = run;
+  Member(Env caller, Cluster cluster, Fleet.Backend backend, @Nullable String reservedFor) {
+    this.reservedFor = reservedFor;
     this.caller = caller;
     this.cluster = cluster;
     this.backend = backend;
@@ -80,7 +80,9 @@ final class Member {
             }
           };
       var replays = new Replays(loop, cluster, Vaults.connect(loop, cluster), database, progress);
-      replays.yieldToRivalsOf(run);
+      if (reservedFor != null) {
+replays.relyOnReservationOf(reservedFor);
+}
       clients = new Clients(database, replays);
     }
     return clients;

@@ -1,5 +1,6 @@
 package reprise.replay.fleet;
 
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -44,7 +45,7 @@ final class SlicedRun {
   private static final int FAILURES = 3;
 
   private final Env env;
-  private final Runs runs;
+  private final Supplier<CompletableFuture<Done>> requireReserved;
   private final Manifest capture;
   private final String name;
   private final List<Long> positions;
@@ -98,13 +99,14 @@ final class SlicedRun {
       Env env,
       Cluster cluster,
       Runs runs,
+      @Nullable String reservedFor,
       Fleet.Backend backend,
       Manifest capture,
       String name,
       List<Long> positions,
       Progress progress) {
     this.env = env;
-    this.runs = runs;
+    requireReserved = () -> reservedFor == null ? Futures.done() : runs.requireReserved(reservedFor);
     this.capture = capture;
     this.name = name;
     this.positions = positions;
@@ -113,7 +115,7 @@ final class SlicedRun {
     overseer.cancelled.thenRun(() -> stop("it was cancelled"));
     schedule = new Schedule(positions.size() - 1);
     for (Cluster one : cluster.testDatabases()) {
-      seats.add(new Seat(new Member(env, one, backend, name)));
+      seats.add(new Seat(new Member(env, one, backend, reservedFor)));
     }
   }
 
@@ -202,7 +204,7 @@ final class SlicedRun {
 
   /** Stops the run if another has taken the test databases, whose gates are then left alone. */
   private CompletableFuture<Boolean> mayGoOn() {
-    return runs.requireNoRival(name)
+    return requireReserved.get()
         .handle(
             (_, error) -> {
               if (error == null || !Failure.is(Failure.Kind.REFUSED, error)) {
