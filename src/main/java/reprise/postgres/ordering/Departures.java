@@ -27,9 +27,11 @@ final class Departures {
     }
   }
 
-  /** Takes a statement that has got all its locks. */
+  /**
+   * Takes a statement that has ended. One that a replay does not run may never have got its locks.
+   */
   void before(Action action) {
-    while (!due.isEmpty() && !action.failed() && action.footprint.effects.awaitsAdvisoryLocks()) {
+    while (!due.isEmpty() && !action.isForced() && action.footprint.effects.awaitsAdvisoryLocks()) {
       hasLeft(due.getFirst(), action.call.end);
     }
   }

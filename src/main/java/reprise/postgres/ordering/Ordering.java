@@ -274,7 +274,12 @@ public final class Ordering {
       timeline.at(client.line, call.start, () -> failures.then(client, mayWait, begin));
     }
     if (action.isRepeatedFailure()) {
-      timeline.at(client.line, call.end, () -> failures.add(action));
+      Runnable fail =
+          () -> {
+            departures.before(action);
+            failures.add(action);
+          };
+      timeline.at(client.line, call.end, fail);
       timeline.at(new Timeline.Line(), action.latestEnd, () -> failures.expire(action));
     } else if (!instant) {
       Runnable end =

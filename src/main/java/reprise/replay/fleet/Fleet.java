@@ -86,7 +86,8 @@ public final class Fleet {
             cuts -> {
               CompletableFuture<RunInfo> planned = plan.get();
               return drive(
-                  new SlicedRun(env, cluster, runs, reservedFor, backend, capture, run, cuts, progress),
+                  new SlicedRun(
+                      env, cluster, runs, reservedFor, backend, capture, run, cuts, progress),
                   SliceLedger.EMPTY,
                   () ->
                       planned
@@ -108,7 +109,8 @@ public final class Fleet {
 
   private CompletableFuture<RunResult> takeOver(Manifest capture, RunInfo info) {
     var run =
-        new SlicedRun(env, cluster, runs, reservedFor, backend, capture, info.run(), info.cuts(), progress);
+        new SlicedRun(
+            env, cluster, runs, reservedFor, backend, capture, info.run(), info.cuts(), progress);
     return gateways
         .refuseIfRunning(info.run())
         .thenCompose(_ -> claim(capture, info))

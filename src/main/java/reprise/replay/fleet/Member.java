@@ -81,8 +81,8 @@ final class Member {
           };
       var replays = new Replays(loop, cluster, Vaults.connect(loop, cluster), database, progress);
       if (reservedFor != null) {
-replays.relyOnReservationOf(reservedFor);
-}
+        replays.relyOnReservationOf(reservedFor);
+      }
       clients = new Clients(database, replays);
     }
     return clients;

@@ -1,6 +1,5 @@
 package reprise.replay.fleet;
 
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -106,7 +106,8 @@ final class SlicedRun {
       List<Long> positions,
       Progress progress) {
     this.env = env;
-    requireReserved = () -> reservedFor == null ? Futures.done() : runs.requireReserved(reservedFor);
+    requireReserved =
+        () -> reservedFor == null ? Futures.done() : runs.requireReserved(reservedFor);
     this.capture = capture;
     this.name = name;
     this.positions = positions;
@@ -204,7 +205,8 @@ final class SlicedRun {
 
   /** Stops the run if another has taken the test databases, whose gates are then left alone. */
   private CompletableFuture<Boolean> mayGoOn() {
-    return requireReserved.get()
+    return requireReserved
+        .get()
         .handle(
             (_, error) -> {
               if (error == null || !Failure.is(Failure.Kind.REFUSED, error)) {
