@@ -57,7 +57,9 @@ final class QueryTrees {
         boolean keyOnly = clause.KEY() != null && clause.SHARE() != null;
         locking = locking.and(new Locking(true, keyOnly, clause.LOCKED() != null));
       } else {
-        limits.addAll(expressions.within(clause));
+        List<Expr> counts = expressions.within(clause);
+        boolean fetchesOne = counts.isEmpty() && clause.FETCH() != null;
+        limits.addAll(fetchesOne ? List.of(new Expr.Constant("1")) : counts);
         cutsTies |= clause.ALL() == null && clause.TIES() == null && !isNoOffset(clause);
       }
     }

@@ -66,7 +66,7 @@ LANGUAGE plpgsql STABLE STRICT PARALLEL SAFE SET search_path = pg_catalog, pg_te
 DECLARE
   comment CONSTANT text := $$--[^\n]*|/\*(?:[^*]|\*+[^*/])*\*+/$$;
   words text COLLATE "C" := (SELECT string_agg(CASE WHEN code THEN replace(run, '"', ' "') ELSE ' ' END, '' ORDER BY ordinality)
-    FROM reprise.runs(command) WITH ORDINALITY);
+    FROM reprise.runs(command COLLATE "C") WITH ORDINALITY);
   has_code CONSTANT boolean := words ~* $$(^|;)\s*(do|create\s+(or\s+replace\s+)?(function|procedure))\M$$;
 BEGIN
   IF has_code THEN
@@ -83,7 +83,7 @@ BEGIN
     RETURN (SELECT string_agg(CASE WHEN code OR has_code THEN regexp_replace(run COLLATE "C",
         $$(?<![\w."]|\m(?:into|table|exists|references)\s+)(pg_catalog\.)?("set_config"|set_config)(?=\s*\()$$,
         'reprise.set_config', 'gi') ELSE run END, '' ORDER BY ordinality)
-      FROM reprise.runs(command) WITH ORDINALITY);
+      FROM reprise.runs(command COLLATE "C") WITH ORDINALITY);
   END IF;
   RETURN command;
 END $body$;
