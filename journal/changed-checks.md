@@ -253,3 +253,8 @@ still fails if one stays.
 
 `nodesStartFromACheckpointThatHoldsMoreThanTheirHeaps` needs a checkpoint to begin just after it has opened a snapshot. It got one by writing 133 MiB with heaps of 128 MiB, and so relied on a log that
 passes its promised size. Now that a checkpoint is due at 25/32 of the heap, its first heaps are 164 MiB, which puts the threshold at 128 MiB again. Its writes, its small heaps and its assertions are the same.
+
+## The stale indexes in `ControlIT`
+
+The test needs a difference between production and every restore that only a control can show. It replaced an index's function, which 2d5f3bb made an omission, so CI's runs were `inconclusive` before the control
+was asked. The function now stays, and reads a setting that only the session that built the indexes had. The indexes hold the same stale entries as before, and no assertion changed.

@@ -15,7 +15,10 @@ import reprise.harness.Ran;
 import reprise.host.PostgresServer;
 import tools.jackson.databind.JsonNode;
 
-/** Production has an index that is out of date. No restore can copy that, and no doubt names it. */
+/**
+ * Production's indexes were built under a setting that their function reads, and that is gone. No
+ * restore can copy their entries, and no doubt or omission names them.
+ */
 class ControlIT {
   private static final String SCHEMA =
       """
@@ -24,7 +27,8 @@ class ControlIT {
       CREATE TABLE marks (id int, v int);
       INSERT INTO marks SELECT * FROM t;
       CREATE FUNCTION price(int) RETURNS int LANGUAGE sql AS 'SELECT $1 * 2';
-      CREATE FUNCTION slot(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1; END';
+      CREATE FUNCTION slot(int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+        AS $$ BEGIN RETURN $1 + coalesce(nullif(current_setting('shop.step', true), ''), '1')::int; END $$;
       CREATE FUNCTION ask(q text, OUT n int) LANGUAGE plpgsql
         AS $$ BEGIN EXECUTE 'SELECT ' || q INTO n; END $$;
       CREATE FUNCTION run(q text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE q; END';
@@ -34,10 +38,10 @@ class ControlIT {
       CREATE TABLE stock AS SELECT 1 AS n;
       CREATE MATERIALIZED VIEW stale AS TABLE stock;
       UPDATE stock SET n = 2;
+      SET shop.step = 0;
       CREATE INDEX ON t (slot(id));
       CREATE INDEX ON marks (slot(id));
-      """
-          + slotPlus(1);
+      """;
 
   private static final String OTHER_PRICE =
       "CREATE OR REPLACE FUNCTION price(int) RETURNS int LANGUAGE sql AS 'SELECT 9'";
