@@ -11,6 +11,10 @@ A back reference does not do it: the server takes the longest match, which runs 
 
 The same tester found `set_config` replaced by Reprise's stand-in inside a value of dynamic SQL, and as a table's name, which gave false regressions. It is now replaced only in code, and only where it is a call.
 
-**Cost.** One step of PL/pgSQL for each word of a dynamic command, in the replay's time of that statement.
+The lexer takes a second a megabyte, and an independent model-run test of this fix had a large value outlast its client's timeout with it. The earlier check now runs first, and the lexer only where that sees something.
 
-**Tests.** `lost-work/dynamic-sql-is-taken-for-a-server-command`, `rights/quotes-in-dynamic-sql-hide-no-command`, `false-alarms/set-config-is-replaced-outside-calls`.
+That tester also found `THEN copy` taken for a command. Outside code, a command now begins only behind a semicolon.
+
+**Cost.** A command with such words, or a dollar quote that has them, takes that second a megabyte, in the replay's time of its statement.
+
+**Tests.** `lost-work/dynamic-sql-is-taken-for-a-server-command`, `rights/quotes-in-dynamic-sql-hide-no-command`, `false-alarms/set-config-is-replaced-outside-calls`, `lost-work/large-value-in-dynamic-sql-outlasts-its-timeout`, `lost-work/column-named-copy-ends-a-replay`.

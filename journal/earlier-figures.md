@@ -137,3 +137,20 @@ These figures are from work that commit eaa99d0 holds, in three runs of about te
 Under overlapping faults, on machines that each restarted about ten nodes at once, the store took no commit for up to 49 s, and a replay stood still for up to 68 s.
 
 These runs did not cover PostgreSQL's slices, row changes, mending or control server, nor torn writes, large rows or the other jobs.
+
+## One test database, on a busy host
+
+"Now" is work that commit eaa99d0 holds.
+
+These are three alternating runs of `bench/replay WORKLOAD REQUESTS` on newly started nodes, so they include the time in which the nodes compile their code. Nothing else ran
+on the machine, but its host was busy. A bare commit took 0.29 to 0.39 ms. The [floor](../docs/store-replay.md#how-near-a-replay-is-to-its-floor) is given for 0.35 ms.
+
+| Thousand requests/s | Release 4776682 | Now | For 180 million, **extrapolated** | Floor | Target |
+|---|---|---|---|---|---|
+| hot-row, 6 million | 181, 211, 196 | 269, 231, 297 | 11 min | 1.9 min | 1.3 times the floor: **missed** |
+| The same with `--async-commit` | 453, 389, 425 | 448, 385, 423 | 7 min | | 1 min: **missed** |
+| hot-write, 2 million | 114, 107, 123 | 133, 110, 120 | 25 min | 6.4 min | 1.3 times the floor: **missed** |
+
+So hot-row is about 1.4 times as fast as in the last release, and the other two are unchanged. Each takes 15 to 35% less processor time in the replay loops. On a quieter host,
+5 million requests of hot-row ran at 394,000 to 409,000 a second. hot-table has not been timed on this release. On three machines, hot-write with small tables takes
+1.4 times its floor. [journal/gate-loops.md](gate-loops.md) and [journal/durable-commit.md](durable-commit.md) say where the time goes.

@@ -8,6 +8,8 @@
 
 **Fix.** A restore that finds a later one marks itself as replaced, and exits 3.
 
-**Cost.** None.
+That missed a restore that stood still before it chose its name, as an independent model-run test of the fix showed: `--no-restore` then tested no change. So a restore also checks its reservation, at its start and just before it marks its database.
 
-**Test.** `operations/waking-restore-replaces-a-newer-one`.
+**Cost.** Two small writes to the recorders.
+
+**Tests.** `operations/waking-restore-replaces-a-newer-one` and `early-waking-restore-replaces-a-newer-one`. The second no longer fails its set-up if the pause comes late, since the same verdict is right then.

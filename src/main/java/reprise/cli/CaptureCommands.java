@@ -201,7 +201,7 @@ final class CaptureCommands {
                 return context.reserving(
                     "capture delete",
                     List.of(Reservation.capture(name)),
-                    () -> captures(context).delete(name, source(context)));
+                    _ -> captures(context).delete(name, source(context)));
               })
           .thenApply(_ -> new Reply(0, Map.of("deleted", name), "Deleted " + name + "."));
     }

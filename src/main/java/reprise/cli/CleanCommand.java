@@ -24,7 +24,7 @@ final class CleanCommand extends ClusterCommand {
                 context.reserving(
                     "clean",
                     List.of(Reservation.RESTORES),
-                    () -> context.env().offload(() -> OldRestores.clean(context.cluster()))))
+                    _ -> context.env().offload(() -> OldRestores.clean(context.cluster()))))
         .thenApply(
             swept ->
                 new Reply(

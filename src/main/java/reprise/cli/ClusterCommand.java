@@ -3,7 +3,7 @@ package reprise.cli;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import reprise.host.deploy.Deployment;
 import reprise.host.deploy.NodeProcesses;
 import reprise.model.Failure;
@@ -27,9 +27,9 @@ abstract class ClusterCommand extends BaseCommand {
 
     /** Does the work with the things {@linkplain Reservation reserved} for this command. */
     <T> CompletableFuture<T> reserving(
-        String command, List<String> things, Supplier<CompletableFuture<T>> work) {
+        String command, List<String> things, Function<Reservation, CompletableFuture<T>> work) {
       var wants = new Reservation.Wants("`reprise " + command + "`", null, things);
-      return Reservation.during(env, Vaults.connect(env, cluster), wants, _ -> work.get());
+      return Reservation.during(env, Vaults.connect(env, cluster), wants, work);
     }
   }
 

@@ -131,10 +131,10 @@ final class ReplayCommands {
           .reserving(
               "restore",
               List.of(Reservation.TEST_DATABASE, Reservation.capture(name)),
-              () ->
+              held ->
                   new Captures(env, vault)
                       .requireComplete(name)
-                      .thenCompose(replays(context, vault, trust)::restore))
+                      .thenCompose(it -> replays(context, vault, trust).restore(it, held)))
           .thenApply(
               _ -> {
                 double seconds = Duration.ofNanos(env.nanoTime() - start).toMillis() / 1000.0;
@@ -258,7 +258,7 @@ final class ReplayCommands {
                   throw Failure.refused("run " + run + " is running; `reprise cancel` it first");
                 }
                 return context.reserving(
-                    "runs delete", List.of(Reservation.run(run)), () -> runs(context).delete(run));
+                    "runs delete", List.of(Reservation.run(run)), _ -> runs(context).delete(run));
               })
           .thenApply(_ -> did("Deleted", run));
     }

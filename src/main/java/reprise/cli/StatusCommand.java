@@ -75,7 +75,17 @@ final class StatusCommand extends BaseCommand {
                 .thenCompose(lines -> withSections(context, deployment, lines)));
   }
 
+  /** If no node answers, it may be this command that was slow, while it loaded its code. */
   static CompletableFuture<List<Line>> survey(Env env, Deployment deployment) {
+    return askAll(env, deployment)
+        .thenCompose(
+            lines ->
+                lines.stream().anyMatch(line -> line.state == State.RUNNING)
+                    ? completedFuture(lines)
+                    : askAll(env, deployment));
+  }
+
+  private static CompletableFuture<List<Line>> askAll(Env env, Deployment deployment) {
     return Futures.all(
         deployment.settings().entries().stream().map(e -> survey(env, deployment, e)).toList());
   }

@@ -42,7 +42,7 @@ final class TestServerChange {
           deployment,
           context ->
               context
-                  .reserving("up", List.of(Reservation.TEST_DATABASE), Futures::done)
+                  .reserving("up", List.of(Reservation.TEST_DATABASE), _ -> Futures.done())
                   .exceptionallyCompose(
                       error ->
                           Failure.is(Failure.Kind.UNREACHABLE, error)

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -107,8 +108,16 @@ public final class TestServer implements TestDatabase {
 
   @Override
   public CompletableFuture<Done> restore(Manifest capture, Progress progress) {
+    return restoreIf(Futures::done, capture, progress);
+  }
+
+  /** It asks again at its end, since only then does its database replace the test database. */
+  @Override
+  public CompletableFuture<Done> restoreIf(
+      Supplier<CompletableFuture<Done>> stillWanted, Manifest capture, Progress progress) {
     return onServer(
         server -> {
+          loop.call(stillWanted);
           Accepted accepted = accept(server, capture);
           accepted.users.requireMemberships();
           Beginning beginning = accepted.beginning;
@@ -127,6 +136,7 @@ public final class TestServer implements TestDatabase {
           try (var database = new Database(url.withDatabase(name))) {
             AsRestored.keep(database, leftOut);
           }
+          loop.call(stillWanted);
           restored.markComplete(server, name, capture.name());
           LOG.warn("restored {} into the new database {}", capture.name(), url.withDatabase(name));
           return Done.DONE;

@@ -22,6 +22,7 @@ import reprise.replay.Cut;
 import reprise.replay.RowChanges;
 import reprise.replay.TestDatabase;
 import reprise.run.Baselines;
+import reprise.run.Reservation;
 import reprise.run.RunInfo;
 import reprise.run.RunResult;
 import reprise.run.Runs;
@@ -118,8 +119,9 @@ public final class Replays {
   }
 
   /** Puts the capture's base into the test database. Refused while a replay is running. */
-  public CompletableFuture<Done> restore(Manifest capture) {
-    return clearTestSide(capture).thenCompose(_ -> database.restore(capture, progress));
+  public CompletableFuture<Done> restore(Manifest capture, Reservation held) {
+    return clearTestSide(capture)
+        .thenCompose(_ -> database.restoreIf(held::requireHeld, capture, progress));
   }
 
   /** Restores for the run that is started next. It shows progress once the other work is done. */
@@ -131,7 +133,12 @@ public final class Replays {
           }
         };
     return clearTestSide(capture)
-        .thenCompose(_ -> Futures.retry(env, Job.PATIENCE, () -> database.restore(capture, later)))
+        .thenCompose(
+            _ ->
+                Futures.retry(
+                    env,
+                    Job.PATIENCE,
+                    () -> database.restoreIf(starter::requireReserved, capture, later)))
         .thenRun(starter::skipNextRestore);
   }
 

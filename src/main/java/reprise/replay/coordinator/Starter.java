@@ -54,7 +54,7 @@ final class Starter {
     return requireReserved().thenCompose(_ -> gateways.clear());
   }
 
-  private CompletableFuture<Done> requireReserved() {
+  CompletableFuture<Done> requireReserved() {
     return reservedFor == null ? Futures.done() : runs.requireReserved(reservedFor);
   }
 

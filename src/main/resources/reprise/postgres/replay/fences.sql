@@ -64,16 +64,29 @@ END $body$;
 CREATE OR REPLACE FUNCTION reprise.checked(command text) RETURNS text
 LANGUAGE plpgsql STABLE STRICT PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $body$
 DECLARE
-  comment CONSTANT text := $$--[^\n]*|/\*(?:[^*]|\*+[^*/])*\*+/$$;
-  words text COLLATE "C" := (SELECT string_agg(CASE WHEN code THEN replace(run, '"', ' "') ELSE ' ' END, '' ORDER BY ordinality)
-    FROM reprise.runs(command COLLATE "C") WITH ORDINALITY);
-  has_code CONSTANT boolean := words ~* $$(^|;)\s*(do|create\s+(or\s+replace\s+)?(function|procedure))\M$$;
+  comment CONSTANT text COLLATE "C" := $$--[^\n]*|/\*(?:[^*]|\*+[^*/])*\*+/$$;
+  string CONSTANT text COLLATE "C" := $$\m[eE]'(?:[^'\\]|\\.|'')*'|'[^']*'$$;
+  outside CONSTANT text COLLATE "C" := {outside};
+  words text COLLATE "C" := command;
+  has_code boolean;
 BEGIN
+  -- Reading runs takes a second a megabyte, so a glance that sees too much rules most commands out.
+  words := replace(CASE WHEN words ~ '[$]\w*[$]' THEN words || ';' || regexp_replace(words, comment, ' ', 'g')
+    ELSE regexp_replace(words, '("[^"]*")|' || string || '|' || comment, ' \1', 'g') END, '"', ' ');
+  IF words !~* outside AND words !~* $$\m(do|create|set_config)\M|authorization|/\*|\*/$$ THEN
+    RETURN command;
+  END IF;
+  words := (SELECT string_agg(CASE WHEN code THEN replace(run, '"', ' "') ELSE ' ' END, '' ORDER BY ordinality)
+    FROM reprise.runs(command COLLATE "C") WITH ORDINALITY);
+  has_code := words ~* $$(^|;)\s*(do|create\s+(or\s+replace\s+)?(function|procedure))\M$$;
   IF has_code THEN
     words := words || ';' || command || ';' || regexp_replace(command COLLATE "C", comment, ' ', 'g');
+  ELSE
+    -- No command begins behind these in plain SQL.
+    words := regexp_replace(words, '\m(begin|then|else|loop)\M', ',', 'gi');
   END IF;
   words := replace(words, '"', '');
-  IF words ~* {outside} THEN
+  IF words ~* outside THEN
     PERFORM reprise.refuse_outside();
   ELSIF words ~* $$\m(re)?set\s+(local\s+|session\s+)?session(_|\s+)authorization\M$$
       AND current_setting('reprise.login', true) <> '' THEN
