@@ -39,7 +39,8 @@ final class Proofs {
 
   /** For the rows of one group, or of all if there are no groups. */
   static Proofs inGroup(Scope scope, List<Term> items) {
-    return new Proofs(scope, Stream.concat(items.stream(), scope.groups.stream()).toList());
+    List<Term> shared = scope.groupingSets ? List.of() : scope.groups;
+    return new Proofs(scope, Stream.concat(items.stream(), shared.stream()).toList());
   }
 
   List<Source> openSources() {

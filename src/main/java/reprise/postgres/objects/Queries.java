@@ -173,6 +173,7 @@ record Queries(Analysis analysis) {
     parts.decidesRows();
     var shown = new SelectList(analysis, select.targets(), mergesColumns(select.from()), scope);
     scope.groups = select.groups().stream().map(shown::groupItem).toList();
+    scope.groupingSets = select.groupingSets();
     if (select.having() != null) {
       analysis.terms.test(select.having(), scope);
       analysis.effects.badRows.shield();

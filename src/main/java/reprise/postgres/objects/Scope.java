@@ -35,6 +35,9 @@ final class Scope {
   Map<String, Expr.Window> windows = Map.of();
   List<Term> groups = List.of();
 
+  /** Whether a group's rows may differ in those, as a ROLLUP's total does. */
+  boolean groupingSets;
+
   /** The bits of the outer sources that it depends on. */
   long correlated;
 

@@ -50,6 +50,9 @@ final class Judge {
   private final String text;
   private final Set<Difference> found = EnumSet.noneOf(Difference.class);
 
+  /** Whether the server's other messages differ, as one of the step's doubts can make them. */
+  private boolean noticesInDoubt;
+
   /** {@code text} is as {@link Shape#meaning} gives it. */
   Judge(
       Attempt attempt,
@@ -80,12 +83,12 @@ final class Judge {
                 || outcome.failed()
                 || outcome.isUndecided()
                 || directions.action == Directions.Action.TRY
-                || directions.excuses.contains(Difference.MESSAGE_WORDS)
             ? Optional.empty()
             : notices
                 .contrastOthers(directions, attempt.ticket.overrides().hasNotices())
                 .or(this::lacksNotices);
-    return remark.isEmpty()
+    noticesInDoubt = remark.isPresent() && directions.excuses.contains(Difference.MESSAGE_WORDS);
+    return remark.isEmpty() || noticesInDoubt
         ? compareAnswer(outcome, notices)
         : compareAnswer(outcome, notices)
             .thenCompose(
@@ -198,7 +201,7 @@ final class Judge {
             .despiteSuccess(text)
             .or(this::despiteUndoing)
             .map(Untested::because)
-            .orElse(outcome);
+            .orElse(noticesInDoubt ? outcome.undecided() : outcome);
   }
 
   /** An earlier try gave production's result, but nothing that the statement wrote has stayed. */

@@ -27,7 +27,9 @@ record Overrides(List<String> untested, List<String> mayLock, Boolean hasNotices
     hasNotices = Objects.requireNonNullElse(hasNotices, false);
   }
 
-  static Overrides of(Defaults defaults, Users users, Needs needs, AsRestored restored) {
+  /** {@code changes} are those to settings and users, in words. */
+  static Overrides of(
+      Defaults defaults, Users users, Needs needs, AsRestored restored, List<String> changes) {
     List<String> mayLock = mayLock(defaults.production, defaults.test, restored.changed());
     var untested = new ArrayList<>(defaults.overridden(needs));
     untested.addAll(users.loginLimits(needs.connections()));
@@ -45,7 +47,7 @@ record Overrides(List<String> untested, List<String> mayLock, Boolean hasNotices
         Authentication.changes(restored.database, defaults.beginning.shell(), users.names));
     boolean upgraded =
         !Objects.equals(defaults.production.majorVersion(), defaults.test.majorVersion());
-    untested.addAll(loginTriggers(restored, users, upgraded && !users.names.isEmpty()));
+    untested.addAll(loginTriggers(restored, changes, upgraded && !users.names.isEmpty()));
     untested.addAll(Notifiers.changedRules(restored));
     untested.addAll(shadowedStandIns(defaults, needs, restored));
     var mayConflict = new ArrayList<>(mayLock);
@@ -63,10 +65,10 @@ record Overrides(List<String> untested, List<String> mayLock, Boolean hasNotices
   }
 
   /** {@code any} is true if even an unchanged one may treat other users otherwise. */
-  private static List<String> loginTriggers(AsRestored restored, Users users, boolean any) {
+  private static List<String> loginTriggers(
+      AsRestored restored, List<String> changes, boolean any) {
     Set<String> changedCode = restored.changedCode();
-    Reach reach =
-        Reach.of(restored, it -> !it.text().startsWith("CREATE INDEX "), users.differences());
+    Reach reach = Reach.ofWrites(restored, changes);
     Predicate<Definitions.Definition> changed =
         it -> restored.isChanged(it.kind(), it.id()) || it.mayUse(changedCode);
     return Stream.of(restored.original, restored.definitions)

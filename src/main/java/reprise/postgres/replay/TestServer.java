@@ -269,7 +269,7 @@ public final class TestServer implements TestDatabase {
         layout.added(),
         replaced.untested(),
         unlike(capture, beginning, layout, asRestored),
-        Overrides.of(defaults, roles, needs, asRestored),
+        Overrides.of(defaults, roles, needs, asRestored, changes),
         Untested.of(asRestored, changes, roles, needs.connections()),
         ChangedRules.of(asRestored),
         StandIns.nameOf(database),

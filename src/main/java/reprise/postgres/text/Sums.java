@@ -51,12 +51,15 @@ public final class Sums {
 
   private Sums() {}
 
-  /** Those of the columns that are such, in a result with {@code width} of them. */
+  /**
+   * Those of the columns that are such, in a result with {@code width} of them. There are none if
+   * the text does not list them, as that of an EXECUTE does not.
+   */
   public static List<Integer> among(Tokens sql, List<Integer> columns, int width) {
     List<Tokens> items = OrderBy.selectList(OrderBy.query(sql));
     return items.size() != width || items.stream().anyMatch(it -> it.is(it.size() - 1, "*"))
         ? List.of()
-        : columns.stream().filter(i -> read(items.get(i)).isPresent()).toList();
+        : columns.stream().filter(i -> i < width && read(items.get(i)).isPresent()).toList();
   }
 
   /** The query with more columns for each of those: its two bounds, and whether it sums floats. */
