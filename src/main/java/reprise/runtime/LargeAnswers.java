@@ -80,9 +80,10 @@ final class LargeAnswers {
       if (!calls.isEmpty()) {
         waiting.add(this);
       }
+      CompletableFuture<?> answer = call.answer.get();
       working += call.bytes;
       held += call.bytes;
-      call.answer.get().whenComplete((_, _) -> sent(call.bytes));
+      answer.whenComplete((_, _) -> sent(call.bytes));
     }
 
     private void sent(long bytes) {
@@ -103,15 +104,18 @@ final class LargeAnswers {
       return;
     }
     starting = true;
-    for (boolean any = true; any && !waiting.isEmpty(); ) {
-      any = false;
-      for (Queue caller : List.copyOf(waiting)) {
-        if (caller.mayStart()) {
-          caller.start();
-          any = true;
+    try {
+      for (boolean any = true; any && !waiting.isEmpty(); ) {
+        any = false;
+        for (Queue caller : List.copyOf(waiting)) {
+          if (caller.mayStart()) {
+            caller.start();
+            any = true;
+          }
         }
       }
+    } finally {
+      starting = false;
     }
-    starting = false;
   }
 }

@@ -65,7 +65,10 @@ final class Build {
         .thenCompose(
             chunks ->
                 vault
-                    .put(job.folder(), PlanFolders.INDEX_KEY, PlanIndex.encode(chunks))
+                    .put(
+                        job.folder(),
+                        PlanFolders.INDEX_KEY,
+                        PlanIndex.encode(chunks, job.earlierLayout()))
                     .thenRun(
                         () -> drafted.accept(describe(chunks, new CriticalPath.Measure(0, 0)))))
         .thenCompose(_ -> publish(storeDrafts()))
@@ -126,7 +129,7 @@ final class Build {
               List<LaidOut> chunks =
                   chunksOf(results.stream().map(CompletableFuture::join).toList());
               Plan plan = describe(chunks, measure);
-              byte[] index = PlanIndex.encode(chunks);
+              byte[] index = PlanIndex.encode(chunks, job.earlierLayout());
               return replaceLost(PlanIndex.decode(index), 0)
                   .thenCompose(_ -> folders.publish(plan, index))
                   .thenApply(_ -> plan);

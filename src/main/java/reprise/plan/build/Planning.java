@@ -75,6 +75,7 @@ public final class Planning {
                     options,
                     progress,
                     null,
+                    false,
                     build -> build.run(drafted::complete)));
     return drafted.applyToEither(stored, plan -> new Draft(plan, stored));
   }
@@ -99,14 +100,27 @@ public final class Planning {
    */
   public static CompletableFuture<Plan> build(
       Env env, Cluster cluster, Vault vault, Manifest capture, Options options, Progress progress) {
-    return build(env, cluster, vault, capture, options, progress, null, Build::run);
+    return build(env, cluster, vault, capture, options, progress, null, false, Build::run);
   }
 
   /** Builds a plan again that the recorders have lost part of. The current plan stays current. */
   public static CompletableFuture<Plan> rebuild(
       Env env, Cluster cluster, Vault vault, Manifest capture, Plan lost) {
     var options = new Options(0, lost.chunks(), lost.objects());
-    return build(env, cluster, vault, capture, options, Progress.NONE, lost, Build::run);
+    return new PlanFolders(vault, capture.folder())
+        .hasEarlierLayout(lost)
+        .thenCompose(
+            earlier ->
+                build(
+                    env,
+                    cluster,
+                    vault,
+                    capture,
+                    options,
+                    Progress.NONE,
+                    lost,
+                    earlier,
+                    Build::run));
   }
 
   private static CompletableFuture<Plan> build(
@@ -117,6 +131,7 @@ public final class Planning {
       Options options,
       Progress progress,
       @Nullable Plan lost,
+      boolean earlierLayout,
       Function<Build, CompletableFuture<Plan>> run) {
     List<Node> planners = cluster.nodes(Node.Role.PLANNER);
     if (planners.isEmpty()) {
@@ -134,7 +149,7 @@ public final class Planning {
                       : folders.chooseForRepair(lost, env.random()))
                   .thenCompose(
                       chosen -> {
-                        Job job = job(capture, options, chosen.folder(), chunks);
+                        Job job = job(capture, options, chosen.folder(), chunks, earlierLayout);
                         var dispatcher = new Dispatcher(env, planners, options.workers);
                         var tasks = new Tasks(dispatcher, job, ranks, capture);
                         return (chosen.begunBefore()
@@ -157,14 +172,16 @@ public final class Planning {
         options.chunks > 0 ? options.chunks : usual, 1, Math.clamp(requests, 1, MAX_CHUNKS));
   }
 
-  private static Job job(Manifest capture, Options options, String folder, Chunks chunks) {
+  private static Job job(
+      Manifest capture, Options options, String folder, Chunks chunks, boolean earlierLayout) {
     return new Job(
         capture.folder(),
         folder,
         chunks,
         parts(chunks.requests(), chunks.count()),
         options.objects,
-        capture.opening().backend().equals("import"));
+        capture.opening().backend().equals("import"),
+        earlierLayout);
   }
 
   /** Parts grow with the capture, so that a seam task's memory does not. */

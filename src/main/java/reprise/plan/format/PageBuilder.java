@@ -32,6 +32,7 @@ public final class PageBuilder {
   static final int USUAL_STEP_BYTES = 36;
 
   private final StatementTable statements;
+  private final boolean earlierLayout;
   private ByteWriter steps;
   private final IntArrayList statementNumbers;
   private final IntSet longStatements = new IntOpenHashSet(0);
@@ -46,6 +47,12 @@ public final class PageBuilder {
   private long startMicros;
 
   public PageBuilder(StatementTable statements, int expectedSteps) {
+    this(statements, expectedSteps, false);
+  }
+
+  /** {@code earlierLayout} ends pages as plans did before version 3, with no limit on steps. */
+  public PageBuilder(StatementTable statements, int expectedSteps, boolean earlierLayout) {
+    this.earlierLayout = earlierLayout;
     this.statements = statements;
     steps = new ByteWriter(USUAL_STEP_BYTES * expectedSteps);
     statementNumbers = new IntArrayList(expectedSteps);
@@ -96,20 +103,22 @@ public final class PageBuilder {
 
   public boolean isFull() {
     return count >= Page.MAX_STEPS
-        || steps.size() + longStatementBytes >= FULL_STEP_BYTES
+        || (!earlierLayout && steps.size() + longStatementBytes >= FULL_STEP_BYTES)
         || statementBytes + steps.size() >= FULL_BYTES;
   }
 
   /** Whether it is one large step, which should not wait uncompressed for the lane's next. */
   public boolean isLarge() {
-    return steps.size() > 2 * MOST_STEP_BYTES;
+    return !earlierLayout && steps.size() > 2 * MOST_STEP_BYTES;
   }
 
   /** Whether that request must begin the next page. */
   public boolean isTooFullFor(int statement, int bodyBytes) {
     int length = statements.get(statement).length;
     long added = length > LONG_STATEMENT_BYTES && !longStatements.contains(statement) ? length : 0;
-    return count > 0 && steps.size() + longStatementBytes + added + bodyBytes > MOST_STEP_BYTES;
+    return !earlierLayout
+        && count > 0
+        && steps.size() + longStatementBytes + added + bodyBytes > MOST_STEP_BYTES;
   }
 
   /** Returns the page, and starts an empty one. {@code out} is scratch space. */

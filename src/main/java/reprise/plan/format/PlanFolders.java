@@ -81,6 +81,13 @@ public final class PlanFolders {
     return vault.get(folder, DESCRIPTION_KEY).thenApply(blob -> blob.map(CODEC::decode));
   }
 
+  /** Whether its pages end as before version 3. Only a twin of the plan may still be there. */
+  public CompletableFuture<Boolean> hasEarlierLayout(Plan plan) {
+    return latest(twin -> twin.digest().equals(plan.digest()))
+        .thenCompose(twin -> vault.get(twin.orElse(plan).folder(), INDEX_KEY))
+        .thenApply(index -> index.filter(PlanIndex::hasEarlierLayout).isPresent());
+  }
+
   /** Whether the build has been neither finished nor deleted. */
   public CompletableFuture<Boolean> isUnderWay(String folder) {
     return vault

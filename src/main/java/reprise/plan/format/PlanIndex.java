@@ -17,6 +17,9 @@ import reprise.model.Failure;
 public final class PlanIndex {
   private static final int VERSION = 3;
 
+  /** The last version whose pages have no limit on their steps' bytes. */
+  private static final int EARLIER_LAYOUT = 2;
+
   private final long[] joinsBefore;
   private final long[] snapshotsBefore;
   private final int[][] pages;
@@ -27,14 +30,21 @@ public final class PlanIndex {
     pages = new int[chunks][Step.LANES];
   }
 
-  public static byte[] encode(List<LaidOut> chunks) {
+  public static byte[] encode(List<LaidOut> chunks, boolean earlierLayout) {
     var counts = new ByteWriter().varint(chunks.size());
     for (LaidOut chunk : chunks) {
       counts.varint(chunk.joins());
       Arrays.stream(chunk.pages()).forEach(counts::varint);
     }
     chunks.forEach(chunk -> counts.varint(chunk.snapshots()));
-    return new ByteWriter().int8(VERSION).raw(Packing.of(counts)).toArray();
+    return new ByteWriter()
+        .int8(earlierLayout ? EARLIER_LAYOUT : VERSION)
+        .raw(Packing.of(counts))
+        .toArray();
+  }
+
+  static boolean hasEarlierLayout(byte[] blob) {
+    return new ByteReader(blob).int8() <= EARLIER_LAYOUT;
   }
 
   public static PlanIndex decode(byte[] blob) {

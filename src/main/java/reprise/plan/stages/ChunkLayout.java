@@ -51,7 +51,9 @@ public final class ChunkLayout {
       for (var in = new ByteReader(part); in.hasMore(); lane++) {
         readJoins(Runs.next(in), first);
         edges[lane] = new SettledEdges(Runs.next(in), first);
-        lanes[lane] = new PageBuilder(statements, Math.min(Page.MAX_STEPS, size / Step.LANES));
+        lanes[lane] =
+            new PageBuilder(
+                statements, Math.min(Page.MAX_STEPS, size / Step.LANES), job.earlierLayout());
       }
     }
     joins.sort(ChunkGraph.Join.ORDER);

@@ -1,5 +1,7 @@
 package reprise.plan.stages;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import reprise.plan.format.Chunks;
 import reprise.plan.format.Plan;
 import reprise.plan.format.Step;
@@ -11,6 +13,7 @@ import reprise.plan.format.Step;
  * @param folder the plan's vault folder
  * @param parts how many tasks merge seams by object, and how many by session
  * @param imported true for stamps that are taken as given, with no transactions to check
+ * @param earlierLayout true to repair a plan from before version 3, whose pages end elsewhere
  */
 public record Job(
     String capture,
@@ -18,7 +21,8 @@ public record Job(
     Chunks chunks,
     int parts,
     Plan.Granularity objects,
-    boolean imported) {
+    boolean imported,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) boolean earlierLayout) {
   /** The first lane of a part of the sessions, and the first group of a part of the objects. */
   int firstOfPart(int part) {
     return part * Step.LANES / parts;

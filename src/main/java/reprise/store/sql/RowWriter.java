@@ -64,7 +64,7 @@ final class RowWriter {
   private CompletableFuture<Done> place(
       List<@Nullable Object[]> rows, List<byte[]> oldKeys, Conflict conflict) {
     if (table.key().isEmpty()) {
-      return Futures.then(view.awaitRoom(), _ -> append(rows));
+      return Futures.then(view.awaitRoom(rows.size()), _ -> append(rows));
     }
     var keys = new ArrayList<byte[]>(rows.size());
     while (keys.size() < rows.size() && table.hasKey(rows.get(keys.size()))) {

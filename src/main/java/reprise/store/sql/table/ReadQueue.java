@@ -9,6 +9,7 @@ import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import reprise.model.Done;
 import reprise.pgtypes.SqlError;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
@@ -134,9 +135,19 @@ public final class ReadQueue {
     return waiting.isEmpty() && hasRoomFor(bytes) && !pressure.holdsBack(reader.position());
   }
 
+  /** Completes once there is room for a write of about that many bytes. */
+  CompletableFuture<Done> awaitRoom(Workspace writer, long bytes) {
+    return admit(writer, 0, writer.memory.held() + bytes, Futures::done);
+  }
+
   /** Runs a read of about that many bytes, once there is room. */
   <T> CompletableFuture<T> read(Workspace reader, long bytes, Supplier<CompletableFuture<T>> read) {
-    if (env == null || pressure.spares(bytes, reader.memory.held())) {
+    return admit(reader, bytes, reader.memory.held(), read);
+  }
+
+  private <T> CompletableFuture<T> admit(
+      Workspace reader, long bytes, long held, Supplier<CompletableFuture<T>> read) {
+    if (env == null || pressure.spares(bytes, held)) {
       return read.get();
     }
     long position = reader.position();

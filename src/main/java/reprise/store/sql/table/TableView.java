@@ -67,7 +67,7 @@ public final class TableView {
       }
     }
     if (missing.isEmpty()) {
-      return Futures.then(awaitRoom(), _ -> completedFuture(values));
+      return Futures.then(awaitRoom(keys.size()), _ -> completedFuture(values));
     }
     return read(missing)
         .thenApply(
@@ -79,9 +79,9 @@ public final class TableView {
             });
   }
 
-  /** Waits as a read would, for a statement that writes rows and reads none. */
-  public CompletableFuture<Done> awaitRoom() {
-    return workspace.reads.read(workspace, 0, Futures::done);
+  /** Waits as a read would, for a statement that writes that many rows and reads none. */
+  public CompletableFuture<Done> awaitRoom(int rows) {
+    return workspace.reads.awaitRoom(workspace, (long) rows * rowSize.bytes);
   }
 
   private CompletableFuture<List<byte @Nullable []>> read(List<byte[]> keys) {
