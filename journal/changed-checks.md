@@ -258,3 +258,6 @@ passes its promised size. Now that a checkpoint is due at 25/32 of the heap, its
 
 The test needs a difference between production and every restore that only a control can show. It replaced an index's function, which 2d5f3bb made an omission, so CI's runs were `inconclusive` before the control
 was asked. The function now stays, and reads a setting that only the session that built the indexes had. The indexes hold the same stale entries as before, and no assertion changed.
+
+This change and that of `StoreMemoryTest` were each read by a model that did not write it, and found as strict. So was this one: `BypassIT` and the three scripts with `SKIP LOCKED` past the gateways pinned a doubt on the whole capture, which is deleted.
+They now demand no mismatch and exactly one undecidable request, which is stricter.
