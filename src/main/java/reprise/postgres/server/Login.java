@@ -86,7 +86,7 @@ public final class Login {
           }
         }
         case Backend.Report report when report.error() -> {
-          String why = url.address() + " refused a connection: " + report.message();
+          String why = server() + " refused a connection: " + report.message();
           boolean full = report.sqlState().equals("53300");
           ready.completeExceptionally(full ? Failure.unreachable(why) : Failure.failed(why));
         }
@@ -98,13 +98,12 @@ public final class Login {
 
     @Override
     public void violated(String why) {
-      ready.completeExceptionally(
-          Failure.failed("could not log in to " + url.address() + ": " + why));
+      ready.completeExceptionally(Failure.failed("could not log in to " + server() + ": " + why));
     }
 
     @Override
     public void closed() {
-      ready.completeExceptionally(Failure.unreachable(url.address() + " closed a new connection"));
+      ready.completeExceptionally(Failure.unreachable(server() + " closed a new connection"));
     }
 
     private void answer(Backend.Authentication request) throws ScramException {
@@ -146,6 +145,10 @@ public final class Login {
           .nonceSupplier(() -> nonce)
           .build();
     }
+  }
+
+  private String server() {
+    return "the server at " + url.address();
   }
 
   private byte[] salted(ServerFirstMessage challenge) {
