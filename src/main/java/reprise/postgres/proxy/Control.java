@@ -59,7 +59,17 @@ public final class Control {
   public static final Method<String, String> HOLD =
       Method.of("postgres.hold", Codec.STRING, Codec.STRING);
 
-  /** Ends the hold and records from there on. Fails if the hold has run out. */
+  /** Fails if the hold for the folder has run out. */
+  public static final Method<String, Done> REQUIRE_HOLD =
+      Method.of("postgres.require-hold", Codec.STRING);
+
+  /** Ends the hold for the folder. An early recording goes on. */
+  public static final Method<String, Done> RELEASE = Method.of("postgres.release", Codec.STRING);
+
+  /**
+   * Ends the hold and records from there on. Fails if the hold has run out, unless the gateway
+   * records early, and so has missed nothing.
+   */
   public static final Method<Start, Done> RECORD =
       Method.of("postgres.record", Codec.json(Start.class));
 

@@ -123,6 +123,8 @@ public final class Proxy implements FrontDoor.Service {
         .answer(Control.VETO, this::veto)
         .answer(Control.RECORD_EARLY, this::recordEarly)
         .on(Control.HOLD, this::hold)
+        .answer(Control.REQUIRE_HOLD, this::requireHold)
+        .answer(Control.RELEASE, this::release)
         .answer(Control.RECORD, this::record)
         .answer(Control.EARLIEST, this::earliest)
         .on(Control.STOP, folder -> stop(folder).thenApply(_ -> stream(folder)))
@@ -319,9 +321,17 @@ public final class Proxy implements FrontDoor.Service {
     return Done.DONE;
   }
 
-  private Done record(Control.Start start) {
-    if (hold == null || !hold.folder.equals(start.folder())) {
+  private Done requireHold(String folder) {
+    if (hold == null || !hold.folder.equals(folder)) {
       throw Failure.failed(Control.LAPSED);
+    }
+    return Done.DONE;
+  }
+
+  private Done record(Control.Start start) {
+    // An order from before the early recording is an earlier try's.
+    if (recording == null || start.clock() < recording.began) {
+      requireHold(start.folder());
     }
     recordEarly(start);
     Objects.requireNonNull(recording).clock.observe(start.clock(), 0, env.nanoTime());
@@ -392,9 +402,7 @@ public final class Proxy implements FrontDoor.Service {
   }
 
   private Done abandon(String folder) {
-    if (hold != null && hold.folder.equals(folder)) {
-      release();
-    }
+    release(folder);
     if (recording != null && recording.folder.equals(folder)) {
       LOG.info("abandoning {}", folder);
       abandoned.merge(folder, 1, Integer::sum);
@@ -408,6 +416,13 @@ public final class Proxy implements FrontDoor.Service {
   private void runOut() {
     holdsRunOut++;
     release();
+  }
+
+  private Done release(String folder) {
+    if (hold != null && hold.folder.equals(folder)) {
+      release();
+    }
+    return Done.DONE;
   }
 
   private void release() {

@@ -25,10 +25,10 @@ final class RawWriter {
 
   final String folder;
   final ServerClock clock;
+  final long began;
   private final Vault vault;
   private final Env env;
   private final StreamWriter stream;
-  private final long began;
   private final List<Feed> feeds = new ArrayList<>();
 
   /** The memory of the COPY pieces that are not durable yet. Every worker adds to it. */

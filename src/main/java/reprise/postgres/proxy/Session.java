@@ -123,9 +123,9 @@ final class Session {
         };
   }
 
-  /** A transaction that is open now may yet take advisory locks, which outlast it. */
-  void captureOpened() {
-    if (isBusy()) {
+  /** A transaction that the hold did not stop may take advisory locks, which outlast it. */
+  void captureOpened(long heldSince) {
+    if (isBusy() || (tap != null && busySince - heldSince > 0)) {
       known.doubtLocks();
     }
   }

@@ -38,6 +38,7 @@ final class Worker {
   private @Nullable Recording recording;
   private @Nullable Surveyor surveyor;
   private boolean holding;
+  private long heldSince;
 
   Worker(Env env, ServerUrl url, Commons commons) {
     this.env = env;
@@ -111,6 +112,7 @@ final class Worker {
   /** Holds new transactions back. */
   void hold() {
     holding = true;
+    heldSince = env.nanoTime();
     if (surveyor != null) {
       surveyor.stop();
     }
@@ -182,7 +184,7 @@ final class Worker {
   void open(Set<Integer> advisoryLockers) {
     endSurvey();
     Objects.requireNonNull(recording).open(advisoryLockers);
-    sessions.forEach(Session::captureOpened);
+    sessions.forEach(session -> session.captureOpened(heldSince));
   }
 
   /** Completes once its last records have been handed over. */

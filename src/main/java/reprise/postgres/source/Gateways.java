@@ -159,6 +159,24 @@ final class Gateways {
     inThePause(Control.RECORD, start);
   }
 
+  void requireHold(String folder) {
+    inThePause(Control.REQUIRE_HOLD, folder);
+  }
+
+  /** As {@link #record}, for gateways that record early. They can be waited for. */
+  void endEarlyRecording(Control.Start start) {
+    try {
+      all(Control.RECORD, start);
+    } catch (Failure failure) {
+      // One was restarted, and the others cannot go back.
+      throw Control.mayPass(failure) ? new Overtaken(Failure.describe(failure)) : failure;
+    }
+  }
+
+  void release(String folder) {
+    all(Control.RELEASE, folder);
+  }
+
   /** Has them follow the server's log. */
   void watch(String folder) {
     String leader = names().iterator().next();

@@ -60,6 +60,9 @@ final class Start {
   /** Completes once nothing is left to read that needs a lock on a contended table. */
   private final CompletableFuture<Done> urgentWork = new CompletableFuture<>();
 
+  /** Whether the gateways record ahead of the snapshot. That outlasts a failed pause. */
+  private boolean early;
+
   Start(
       OffLoop loop,
       Vault vault,
@@ -158,47 +161,76 @@ final class Start {
     }
   }
 
-  /** Production pauses here: from the hold until the gateways are told to record. */
   private Begun beginRecording(Control.Survey survey, Duration patience) {
     gateways.survey(survey);
     var lull = new Lull(loop, gateways, patience);
-    for (int tried = 1; ; tried++) {
+    for (int failed = 0; ; ) {
       try {
-        lull.await(() -> gateways.recordEarly(startNow()));
-        // This rehearsal fails after an abort, so that nobody pauses in vain.
-        HazardFinder.advisoryLockers(reader.present());
-        long began = System.nanoTime();
-        List<String> held = gateways.hold(folder);
-        Snapshot snapshot = reader.freeze();
-        Set<Integer> lockers = HazardFinder.advisoryLockers(reader.present());
-        Runnable resume =
-            () -> {
-              gateways.record(new Control.Start(folder, snapshot.clock(), lockers));
-              LOG.info("production paused for {} ms", (System.nanoTime() - began) / 1_000_000);
-            };
-        if (tries.failures() < TRIES_BEFORE_LONG_PAUSE) {
-          resume.run();
-          return new Begun(snapshot, held, Futures.done());
-        }
-        long left = began + LONG_PAUSE.toNanos() - System.nanoTime();
-        return new Begun(
-            snapshot,
-            held,
-            urgentWork
-                .completeOnTimeout(Done.DONE, left, TimeUnit.NANOSECONDS)
-                .thenRunAsync(resume, Thread::startVirtualThread));
+        lull.await(this::recordEarly);
+        return pause();
       } catch (Failure failure) {
-        gateways.abandon(folder);
-        if (tried == PAUSES || !Control.mayPass(failure)) {
+        if (++failed == PAUSES || !Control.mayPass(failure)) {
+          gateways.abandon(folder);
           throw new Failure(failure.kind, "the capture could not start: " + failure.getMessage());
         }
         LOG.warn("trying again: {}", failure.getMessage());
-        reader.thaw();
-        gateways.reset(folder);
-        loop.call(() -> Futures.sleep(loop.env(), BETWEEN_PAUSES));
-        gateways.survey(survey);
+      } catch (Overtaken overtaken) {
+        if (!early) {
+          throw overtaken;
+        }
+        tries.count(overtaken);
       }
+      if (early) {
+        gateways.release(folder);
+      } else {
+        gateways.reset(folder);
+      }
+      reader.thaw();
+      loop.call(() -> Futures.sleep(loop.env(), BETWEEN_PAUSES));
+      gateways.survey(survey);
     }
+  }
+
+  private void recordEarly() {
+    early = true;
+    gateways.recordEarly(startNow());
+  }
+
+  /** Production pauses here: from the hold until the gateways are told to record. */
+  private Begun pause() {
+    // This rehearsal fails after an abort, so that nobody pauses in vain.
+    HazardFinder.advisoryLockers(reader.present());
+    long began = System.nanoTime();
+    List<String> held = gateways.hold(folder);
+    Snapshot snapshot = reader.freeze();
+    var start =
+        new Control.Start(folder, snapshot.clock(), HazardFinder.advisoryLockers(reader.present()));
+    if (early) {
+      // No gateway can go back to recording early, so all agree first.
+      gateways.requireHold(folder);
+    }
+    Runnable resume =
+        () -> {
+          if (early) {
+            // From here on, a failure takes a new recording.
+            early = false;
+            gateways.endEarlyRecording(start);
+          } else {
+            gateways.record(start);
+          }
+          LOG.info("production paused for {} ms", (System.nanoTime() - began) / 1_000_000);
+        };
+    if (tries.failures() < TRIES_BEFORE_LONG_PAUSE) {
+      resume.run();
+      return new Begun(snapshot, held, Futures.done());
+    }
+    long left = began + LONG_PAUSE.toNanos() - System.nanoTime();
+    return new Begun(
+        snapshot,
+        held,
+        urgentWork
+            .completeOnTimeout(Done.DONE, left, TimeUnit.NANOSECONDS)
+            .thenRunAsync(resume, Thread::startVirtualThread));
   }
 
   private Control.Start startNow() {
