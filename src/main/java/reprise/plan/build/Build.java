@@ -75,6 +75,20 @@ final class Build {
         .exceptionallyCompose(this::afterFailure);
   }
 
+  /** Publishes the plan if it has the bytes of the lost one, and otherwise deletes it. */
+  CompletableFuture<Plan> repeat(Plan lost) {
+    return beforeLayout()
+        .thenCompose(_ -> Futures.all(start(Stage.LAYOUT)))
+        .thenCompose(
+            results -> {
+              Plan plan = describe(chunksOf(results), new CriticalPath.Measure(0, 0));
+              return plan.digest().equals(lost.digest())
+                  ? publish(results.stream().map(CompletableFuture::completedFuture).toList())
+                  : folders.abandon(job.folder()).thenApply(_ -> plan);
+            })
+        .exceptionallyCompose(this::afterFailure);
+  }
+
   private CompletableFuture<Done> beforeLayout() {
     List<Stage> stages = List.of(Stage.ORDER, Stage.SCAN, Stage.OBJECTS, Stage.SESSIONS);
     return Futures.forEach(stages, 1, stage -> Futures.all(start(stage)));

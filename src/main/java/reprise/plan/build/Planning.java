@@ -103,24 +103,30 @@ public final class Planning {
     return build(env, cluster, vault, capture, options, progress, null, false, Build::run);
   }
 
-  /** Builds a plan again that the recorders have lost part of. The current plan stays current. */
+  /**
+   * Builds a plan again that the recorders have lost part of, in today's layout or else in the
+   * earlier one. The current plan stays current. A plan with another digest is not kept.
+   */
   public static CompletableFuture<Plan> rebuild(
       Env env, Cluster cluster, Vault vault, Manifest capture, Plan lost) {
     var options = new Options(0, lost.chunks(), lost.objects());
-    return new PlanFolders(vault, capture.folder())
-        .hasEarlierLayout(lost)
+    Function<Boolean, CompletableFuture<Plan>> repeat =
+        earlierLayout ->
+            build(
+                env,
+                cluster,
+                vault,
+                capture,
+                options,
+                Progress.NONE,
+                lost,
+                earlierLayout,
+                build -> build.repeat(lost));
+    return repeat
+        .apply(false)
         .thenCompose(
-            earlier ->
-                build(
-                    env,
-                    cluster,
-                    vault,
-                    capture,
-                    options,
-                    Progress.NONE,
-                    lost,
-                    earlier,
-                    Build::run));
+            plan ->
+                plan.digest().equals(lost.digest()) ? completedFuture(plan) : repeat.apply(true));
   }
 
   private static CompletableFuture<Plan> build(
@@ -145,8 +151,8 @@ public final class Planning {
               var chunks = new Chunks(ranks.requests(), chunks(capture, options, ranks.requests()));
               var folders = new PlanFolders(vault, capture.folder());
               return (lost == null
-                      ? folders.choose(options.objects, chunks.count(), env.random())
-                      : folders.chooseForRepair(lost, env.random()))
+                      ? folders.choose(options.objects, chunks.count(), earlierLayout, env.random())
+                      : folders.chooseForRepair(lost, earlierLayout, env.random()))
                   .thenCompose(
                       chosen -> {
                         Job job = job(capture, options, chosen.folder(), chunks, earlierLayout);

@@ -81,13 +81,6 @@ public final class PlanFolders {
     return vault.get(folder, DESCRIPTION_KEY).thenApply(blob -> blob.map(CODEC::decode));
   }
 
-  /** Whether its pages end as before version 3. Only a twin of the plan may still be there. */
-  public CompletableFuture<Boolean> hasEarlierLayout(Plan plan) {
-    return latest(twin -> twin.digest().equals(plan.digest()))
-        .thenCompose(twin -> vault.get(twin.orElse(plan).folder(), INDEX_KEY))
-        .thenApply(index -> index.filter(PlanIndex::hasEarlierLayout).isPresent());
-  }
-
   /** Whether the build has been neither finished nor deleted. */
   public CompletableFuture<Boolean> isUnderWay(String folder) {
     return vault
@@ -96,12 +89,12 @@ public final class PlanFolders {
   }
 
   /**
-   * The latest build if it is unfinished and has these options, or else a new folder. That is
-   * marked before any task can write there, so that a later command finds it.
+   * The latest build if it is unfinished and has these options and this layout, or else a new
+   * folder. That is marked before any task can write there, so that a later command finds it.
    */
   public CompletableFuture<Chosen> choose(
-      Plan.Granularity objects, int chunks, RandomGenerator random) {
-    String options = options(objects, chunks);
+      Plan.Granularity objects, int chunks, boolean earlierLayout, RandomGenerator random) {
+    String options = options(objects, chunks) + "layout" + PlanIndex.version(earlierLayout) + "-";
     return builds()
         .thenCompose(
             folders -> {
@@ -121,7 +114,8 @@ public final class PlanFolders {
   }
 
   /** A folder in which to build a lost plan again. A plan that was made since stays the latest. */
-  public CompletableFuture<Chosen> chooseForRepair(Plan lost, RandomGenerator random) {
+  public CompletableFuture<Chosen> chooseForRepair(
+      Plan lost, boolean earlierLayout, RandomGenerator random) {
     return latest(twin -> twin.digest().equals(lost.digest()))
         .thenApply(twin -> serial(twin.orElse(lost).folder()))
         .thenCompose(
@@ -130,7 +124,7 @@ public final class PlanFolders {
                     .thenCompose(
                         folders ->
                             folders.isEmpty() || serial(folders.getLast()) <= serial
-                                ? choose(lost.objects(), lost.chunks(), random)
+                                ? choose(lost.objects(), lost.chunks(), earlierLayout, random)
                                 : begin(nextRepair(lost, serial, folders, random))));
   }
 

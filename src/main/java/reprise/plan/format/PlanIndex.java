@@ -37,14 +37,11 @@ public final class PlanIndex {
       Arrays.stream(chunk.pages()).forEach(counts::varint);
     }
     chunks.forEach(chunk -> counts.varint(chunk.snapshots()));
-    return new ByteWriter()
-        .int8(earlierLayout ? EARLIER_LAYOUT : VERSION)
-        .raw(Packing.of(counts))
-        .toArray();
+    return new ByteWriter().int8(version(earlierLayout)).raw(Packing.of(counts)).toArray();
   }
 
-  static boolean hasEarlierLayout(byte[] blob) {
-    return new ByteReader(blob).int8() <= EARLIER_LAYOUT;
+  static int version(boolean earlierLayout) {
+    return earlierLayout ? EARLIER_LAYOUT : VERSION;
   }
 
   public static PlanIndex decode(byte[] blob) {

@@ -23,6 +23,7 @@ import reprise.vault.Vault;
 public final class PlanRepair {
   private static final Logger LOG = LoggerFactory.getLogger(PlanRepair.class);
   private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final int TRIES = 5;
 
   private final Env env;
   private final Cluster cluster;
@@ -46,7 +47,7 @@ public final class PlanRepair {
     if (building.isDone()) {
       LOG.warn("part of the plan is lost: building it again");
       building =
-          Futures.retry(env, PATIENCE, () -> buildOrShare(plan))
+          Futures.retry(env, PATIENCE, () -> buildOrShare(plan, TRIES))
               .thenCompose(
                   rebuilt ->
                       rebuilt.digest().equals(plan.digest())
@@ -58,8 +59,11 @@ public final class PlanRepair {
     return building;
   }
 
-  /** Of commands that build it at once, the first to finish may delete the others' builds. */
-  private CompletableFuture<Plan> buildOrShare(Plan plan) {
+  /**
+   * A command that publishes or discards a plan may delete this build. Then its plan is taken, if
+   * that is a new twin, and otherwise the build starts again.
+   */
+  private CompletableFuture<Plan> buildOrShare(Plan plan, int tries) {
     return twin(plan)
         .thenCompose(
             before ->
@@ -68,10 +72,14 @@ public final class PlanRepair {
                         error ->
                             twin(plan)
                                 .thenCompose(
-                                    now ->
-                                        now.isPresent() && !now.equals(before)
-                                            ? completedFuture(now.get())
-                                            : failedFuture(error))));
+                                    now -> {
+                                      if (now.isPresent() && !now.equals(before)) {
+                                        return completedFuture(now.get());
+                                      }
+                                      return Failure.isRejection(error) && tries > 1
+                                          ? buildOrShare(plan, tries - 1)
+                                          : failedFuture(error);
+                                    })));
   }
 
   private CompletableFuture<Optional<Plan>> twin(Plan plan) {

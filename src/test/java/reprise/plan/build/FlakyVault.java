@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import reprise.model.Done;
+import reprise.model.Failure;
 import reprise.vault.MemoryVault;
 import reprise.vault.Vault;
 
@@ -17,6 +18,7 @@ import reprise.vault.Vault;
 public final class FlakyVault implements Vault {
   private final MemoryVault vault = new MemoryVault();
   private final Set<String> lost = new HashSet<>();
+  private final Set<String> deleted = new HashSet<>();
 
   /** Decides, for each recomputable blob that is written, whether it is lost at once. */
   Predicate<String> loses = _ -> false;
@@ -31,6 +33,9 @@ public final class FlakyVault implements Vault {
 
   @Override
   public CompletableFuture<Done> putRecomputable(String folder, Map<String, byte[]> blobs) {
+    if (deleted.contains(folder)) {
+      return CompletableFuture.failedFuture(Failure.refused(folder + " has been deleted"));
+    }
     if (blobs.keySet().stream().anyMatch(hangs)) {
       return new CompletableFuture<>();
     }
@@ -80,6 +85,7 @@ public final class FlakyVault implements Vault {
 
   @Override
   public CompletableFuture<Done> delete(String folder) {
+    deleted.add(folder);
     return vault.delete(folder);
   }
 
