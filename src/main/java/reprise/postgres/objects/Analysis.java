@@ -1,5 +1,6 @@
 package reprise.postgres.objects;
 
+import java.util.List;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -22,6 +23,8 @@ final class Analysis {
       Tokens.words("( select table values with insert update delete");
 
   private static final Pattern NOTIFIES = Pattern.compile("(?i)\\b(pg_)?notify\\b");
+  private static final Pattern RAISES_NOTICE =
+      Pattern.compile("(?i)\\braise\\s+(debug|log|info|notice|warning)\\b");
   private static final Pattern LOOKS_UP_SERVER_OBJECT =
       Pattern.compile("(?i)tablespace|pg_get_object_address");
   private static final Pattern TESTS_LOCKS =
@@ -35,6 +38,7 @@ final class Analysis {
   final Terms terms;
   final Routines routines;
   final Writes writes;
+  final ColumnNames columnNames = new ColumnNames();
   final Calls calls = new Calls(this);
   final Sources sources = new Sources(this);
   final Queries queries = new Queries(this);
@@ -146,6 +150,7 @@ final class Analysis {
   /** Searches a statement or code as text, since dynamic SQL is in its strings. */
   void noteWords(String text) {
     effects.notifies |= NOTIFIES.matcher(text).find();
+    trace.raisesNotices |= RAISES_NOTICE.matcher(text).find();
     looksUpServerObject |= LOOKS_UP_SERVER_OBJECT.matcher(text).find();
     testsLocks |= TESTS_LOCKS.matcher(text).find();
   }
@@ -188,6 +193,14 @@ final class Analysis {
   /** Notes an update, and whether several like it leave the same in any order. */
   void noteUpdate(boolean commutes) {
     trace.overwrites |= !commutes;
+  }
+
+  /** Notes what runs for a row of a source before that row is locked. */
+  void noteComputed(Source source, Trace computed) {
+    if (source.table != null) {
+      effects.recomputed.note(List.of(source.table), computed);
+      effects.recomputed.note(routines.tablesBehind(source.table), computed);
+    }
   }
 
   void noteBadRows(boolean possible) {

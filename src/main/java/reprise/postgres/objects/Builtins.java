@@ -39,8 +39,18 @@ final class Builtins {
           ".*(timestamp|uuid|txid|xact_id|backend_pid).*|timeofday|age|inet_.*|current_query");
   private static final Pattern RETURN_ROWS =
       Pattern.compile(
-          "generate_s(erie|ubscript)s|unnest|regexp_matches|.*_?table|ts_(debug|parse|stat)"
-              + "|jsonb?_(each|array_elements|object_keys|.*_recordset|path_query)(_text|_tz)?");
+          "generate_s(erie|ubscript)s|unnest|regexp_matches|aclexplode|_pg_expandarray|(txid|pg)_snapshot_xip"
+              + "|(regexp_split_to_|string_to_|pg_options_to_|json_|xml)table"
+              + "|ts_(debug|parse|stat|token_type)"
+              + "|jsonb?_(each|array_elements|object_keys|.*_recordset|path_query)(_text|_tz)?"
+              + "|pg_(available_.*|config|cursor|event_trigger_d.*|extension_update_paths"
+              + "|get_(aios|backend_memory_contexts|catalog_foreign_keys|keywords|loaded_modules"
+              + "|multixact_members|publication_tables|replication_slots|shmem_allocations.*"
+              + "|wait_events|wal_resource_managers)|hba_file_rules|ident_file_mappings"
+              + "|listening_channels|lock_status|logical_slot_.*_changes|ls_.*|mcv_list_items"
+              + "|partition_(ancestors|tree)|prepared_(statement|xact)|show_.*"
+              + "|stat_get_(activity|backend_(idset|io)|io|progress_info|recovery_prefetch|slru"
+              + "|subscription|wal_senders)|tablespace_databases|timezone_.*|wal_summary_contents)");
   private static final Set<String> CLOCKS =
       Tokens.words(
           "now transaction_timestamp current_timestamp localtimestamp current_date current_time"

@@ -22,7 +22,7 @@ record Calls(Analysis analysis) {
     List<Term> arguments = analysis.terms.all(followed, scope);
     List<Term> order = analysis.terms.all(call.order(), scope);
     List<Term> filter = analysis.terms.all(call.filter(), scope);
-    Result returned = run(name, scope);
+    run(name, scope);
     analysis.routines.call("::" + name);
     if (name.equals("nullif")) {
       operator("=", scope);
@@ -59,12 +59,12 @@ record Calls(Analysis analysis) {
       if (!analysis.choices.isOrderless(name, arguments)) {
         scope.levels().forEach(level -> level.aggregatesInOrder = true);
       }
+      if (window == null && !call.withinGroup() && analysis.schema.presortsAggregates()) {
+        scope.sorts(scope.sortsOfAggregates, call.distinct() ? arguments : order);
+      }
       scope.checks.add(() -> analysis.choices.aggregate(call, arguments, order, scope));
       String spelling = window == null ? "" : "window " + analysis.nextNumber();
       return Term.of(call, spelling, List.of(term), type).over(scope.bits());
-    }
-    if (!returned.isOneRow()) {
-      scope.sets = scope.sets == null ? returned.order() : scope.sets.then(returned.order());
     }
     return term;
   }
@@ -93,10 +93,13 @@ record Calls(Analysis analysis) {
   }
 
   /** Follows a routine that may run for each row of this level and of the outer ones. */
-  private Result run(String name, Scope scope) {
+  private void run(String name, Scope scope) {
     List<Catalog.Routine> routines = analysis.schema.routines(name);
+    if (Builtins.returnsRows(name)) {
+      scope.returnsSet(Result.Order.FIXED);
+    }
     if (routines.isEmpty()) {
-      return Builtins.returnsRows(name) ? Result.unlisted(Result.Order.FIXED) : Result.ONE_ROW;
+      return;
     }
     Trace trace = analysis.routines.call(name);
     boolean inOrder = trace.dependsOnOrder();
@@ -106,9 +109,9 @@ record Calls(Analysis analysis) {
       level.draws |= trace.draws;
       level.readByCalls.addAll(isVolatile ? trace.reads() : List.of());
     }
-    return routines.stream().anyMatch(Catalog.Routine::mayReturnRows)
-        ? Result.unlisted(trace.rows.order())
-        : Result.ONE_ROW;
+    if (routines.stream().anyMatch(Catalog.Routine::mayReturnRows)) {
+      scope.returnsSet(trace.rows.order());
+    }
   }
 
   private void window(Expr.Call call, Expr.Window window, Scope scope) {
@@ -123,6 +126,7 @@ record Calls(Analysis analysis) {
       part = scope.windows.get(part.base());
     }
     boolean byRows = countsRows;
+    scope.sorts(scope.sortsOfWindows, keys);
     scope.checks.add(() -> analysis.choices.window(call.name(), byRows, keys, scope));
   }
 }

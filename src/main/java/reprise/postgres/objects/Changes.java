@@ -28,6 +28,9 @@ final class Changes {
 
   private final List<Assigned> assigned = new ArrayList<>();
 
+  /** What runs for a row before it is locked. */
+  private final Trace computed = new Trace();
+
   /** The bits of the sources that its RETURNING depends on. */
   private long shownSources;
 
@@ -87,11 +90,9 @@ final class Changes {
   }
 
   Result change(Change change) {
-    Source target = analysis.sources.table(change.target(), scope, Locking.NONE);
+    analysis.trace(computed, () -> compute(change));
+    Source target = scope.sources.getFirst();
     Table table = Objects.requireNonNull(target.table);
-    analysis.sources.from(change.from(), change.where(), scope, Locking.NONE);
-    change.others().forEach(it -> analysis.terms.of(it, scope));
-    change.assignments().forEach(it -> assign(it, target));
     boolean oneRow = new Proofs(scope, List.of()).openSources().stream().noneMatch(target::equals);
     Result returned = returning(change.returning(), target, oneRow ? Order.FIXED : Order.OPEN);
     analysis.noteBadRows(effects.badRows.conclude(scope));
@@ -107,6 +108,7 @@ final class Changes {
     var keys = new Keys(target, scope, analysis);
     Rows rows = keys.selected();
     Trace written = analysis.trace(() -> write(change, target, rows, keys.exposed(rows, own)));
+    analysis.noteComputed(target, computed);
     effects.unordered |= !own && !oneRow && (scope.draws || written.draws);
     if (scope.callsInOrder || written.changesAnyOf(scope.readByCalls)) {
       analysis.repeats.orderedValue();
@@ -117,13 +119,23 @@ final class Changes {
     return returned.ordered(returned.order(), oneRow && joined.isEmpty() ? List.of() : null);
   }
 
+  private void compute(Change change) {
+    Source target = analysis.sources.table(change.target(), scope, Locking.NONE);
+    analysis.sources.from(change.from(), change.where(), scope, Locking.NONE);
+    change.others().forEach(it -> analysis.terms.of(it, scope));
+    change.assignments().forEach(it -> assign(it, target));
+    if (change.kind() != Change.Kind.DELETE) {
+      Objects.requireNonNull(target.table).definitions.forEach(it -> analysis.routines.sql(it.checks(), null));
+    }
+  }
+
   private void write(Change change, Source target, Rows rows, long exposed) {
     Table table = Objects.requireNonNull(target.table);
     switch (change.kind()) {
       case UPDATE -> {
         analysis.noteUpdate(commutes(target, change.returning()));
         writes.update(table, rows, target.used, exposed, changed(table), own);
-        writes.fill(table, columns(Changes::isDefault));
+        analysis.trace(computed, () -> writes.fill(table, columns(Changes::isDefault)));
       }
       case DELETE -> writes.delete(table, rows, target.used, exposed, own);
       case MERGE -> writes.any(table);

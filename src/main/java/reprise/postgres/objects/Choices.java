@@ -1,5 +1,6 @@
 package reprise.postgres.objects;
 
+import java.util.function.BooleanSupplier;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -50,39 +51,55 @@ record Choices(Effects effects, Schema schema) {
     }
     List<Term> values = call.withinGroup() ? order : arguments;
     List<Term> sorted = call.distinct() ? arguments : order;
-    Proofs ties = call.window() == null ? Proofs.inGroup(scope, sorted) : new Proofs(scope, sorted);
-    boolean settled = ties.looksAlike(values) || (call.window() == null && ties.hasOneOrder());
+    Proofs ties = call.window() == null ? Proofs.inGroup(scope, sorted) : Proofs.afterGrouping(scope, sorted);
+    BooleanSupplier inOrder = () -> hasOneOrder(ties, scope, call.window() != null);
+    BooleanSupplier settled = () -> ties.looksAlike(values) || (call.window() == null && inOrder.getAsBoolean());
     ValueType type = ValueType.from(values);
     if (PICK_ONE.contains(name) || (call.distinct() && !name.equals("count"))) {
-      openUnless(!isLoose(type) || ties.hasOneOrder());
+      openUnless(!isLoose(type) || inOrder.getAsBoolean());
     }
     if (SUMS.matcher(name).matches()) {
       // The sum of floating-point numbers depends on their order.
       effects.sums |= type.is(Trait.UNTYPED);
-      openUnless(settled || !(type.is(Trait.FLOAT) || SUM_AS_FLOATS.matcher(name).matches()));
+      openUnless(!(type.is(Trait.FLOAT) || SUM_AS_FLOATS.matcher(name).matches()) || settled.getAsBoolean());
     } else if (name.startsWith("jsonb_object_agg") && call.window() == null) {
       // It sorts its keys, and keeps the last value of each.
       Proofs keyed =
           Proofs.inGroup(
               scope, Stream.concat(order.stream(), arguments.stream().limit(1)).toList());
-      openUnless(keyed.hasOneOrder() || keyed.looksAlike(arguments));
+      openUnless(keyed.looksAlike(arguments) || hasOneOrder(keyed, scope, false));
     } else if (gathers(name)) {
-      openUnless(settled);
+      openUnless(settled.getAsBoolean());
     }
   }
 
   /** {@code keys} are the expressions of its PARTITION BY and ORDER BY. */
   void window(String name, boolean countsRows, List<Term> keys, Scope scope) {
     if (countsRows || BY_POSITION.contains(name)) {
-      var ties = new Proofs(scope, keys);
-      openUnless(ties.hasOneOrder() || (isGrouped(scope) && ties.isOneGroup()));
+      var ties = Proofs.afterGrouping(scope, keys);
+      openUnless((isGrouped(scope) && ties.isOneGroup()) || hasOneOrder(ties, scope, true));
     }
+  }
+
+  /**
+   * Whether rows that tie come to an aggregate, or to a window, in one order.
+   * That order then depends on all that the level's other aggregates, or windows, sort them by.
+   */
+  private static boolean hasOneOrder(Proofs ties, Scope scope, boolean atWindows) {
+    if (ties.isOneRow() || !ties.hasOneOrder()) {
+      return ties.isOneRow();
+    }
+    List<Scope.Sort> sorts = atWindows ? scope.sortsOfWindows : scope.sortsOfAggregates;
+    if (scope.parts != null) {
+      sorts.stream().map(Scope.Sort::check).forEach(scope.parts::dependsOn);
+    }
+    return sorts.stream().allMatch(it -> new Proofs(scope, it.keys()).hasOneOrder());
   }
 
   /** Of values that are equal and look different, merging keeps whichever comes first. */
   void merge(List<Term> merged, Scope scope) {
     if (merged.stream().anyMatch(it -> isLoose(it.type()))) {
-      var ties = new Proofs(scope, merged);
+      var ties = Proofs.afterGrouping(scope, merged);
       openUnless(ties.hasOneOrder() || ties.looksAlike(merged));
     }
   }

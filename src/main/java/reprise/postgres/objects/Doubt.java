@@ -47,6 +47,9 @@ public enum Doubt {
   CURRENT_VALUE("asks for a sequence's current value, whose draw was not recorded"),
   RACED("ran while another session changed what it depends on"),
   RACED_WRITE("wrote while another session changed rows that it had read and not locked"),
+  RECOMPUTED(
+      "met a row that another session had just changed, and so may have drawn, written or raised"
+          + " notices twice"),
   DOUBLED_KEY(
       "may see a unique key twice: in its transaction's own row, and in one that has lost it since"
           + " the snapshot"),

@@ -84,6 +84,7 @@ public final class Effects {
   /** The indexes of the parameters that become dates or times. */
   final Set<Integer> timeParameters = new HashSet<>(0);
 
+  final Recomputed recomputed = new Recomputed();
   public final Channels channels = new Channels();
   public final BadRows badRows = new BadRows();
   Verb verb = Verb.QUERY;

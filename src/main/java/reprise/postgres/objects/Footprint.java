@@ -66,6 +66,9 @@ public final class Footprint {
   /** Those of them whose change its result need not show. */
   public final List<Cells> exposedUnseen = new ArrayList<>(0);
 
+  /** The rows for which it writes, draws or raises twice, if a commit changes them meanwhile. */
+  public final List<Cells> recomputed = new ArrayList<>(0);
+
   public final List<Cells> changes = new ArrayList<>(2);
   public final Set<Doubt> doubts = EnumSet.noneOf(Doubt.class);
   public final Effects effects;
@@ -219,6 +222,11 @@ public final class Footprint {
     return effects.generated.stream().anyMatch(it -> it.sequence().isEmpty())
         ? Difference.OF_MESSAGES
         : Set.of(Difference.MESSAGE_NUMBERS);
+  }
+
+  /** Whether computing a row again does more than raise notices. */
+  public boolean recomputesEffects() {
+    return !effects.recomputed.withEffects.isEmpty();
   }
 
   private boolean wasRaised() {
@@ -440,6 +448,10 @@ public final class Footprint {
         mode == Effects.Mode.SHARE || call.outcome.failed() || effects.skipsConflicts;
     long keys = meetsKeys ? table.keyMask() | table.uniqueMask() : 0;
     boolean isExposed = access.exposed() != 0 && (!keysHit || sortsBeforeLocking());
+    boolean recomputes =
+        (mode == Effects.Mode.UPDATE || mode == Effects.Mode.DELETE || mode == Effects.Mode.LOCK)
+            && (effects.recomputed.withEffects.contains(table)
+                || (call.notices != Raised.NONE && effects.recomputed.withNotices.contains(table)));
     boolean isUnseen = isExposed && !showsItsRows(access);
     for (Touch read : rows) {
       // An insert that succeeds shows only its own rows, and depends on others by their keys alone.
@@ -453,6 +465,9 @@ public final class Footprint {
         if (isUnseen) {
           exposedUnseen.add(exposed.getLast());
         }
+      }
+      if (recomputes) {
+        recomputed.add(new Cells(read, Table.ALL));
       }
       if (access.changes() != 0) {
         changes.add(new Cells(written(read), access.changes()));

@@ -24,6 +24,8 @@ final class PartFinder {
   /** The part that each of the level's checks belongs to. */
   private final List<Trace> checked = new ArrayList<>();
 
+  private Trace borrowed = new Trace();
+
   /** The columns of each source that earlier parts have read. */
   private final Map<Source, Long> used = new HashMap<>();
 
@@ -72,9 +74,16 @@ final class PartFinder {
   void check() {
     decidesRows();
     for (int i = 0; i < scope.checks.size(); i++) {
+      borrowed = new Trace();
       scope.checks.get(i).run();
+      checked.get(i).include(borrowed);
       take(checked.get(i));
     }
+  }
+
+  /** Has the check that is running depend on all that the part of another one does. */
+  void dependsOn(int check) {
+    borrowed.include(checked.get(check));
   }
 
   /** Once all its clauses have been read. The whole goes on to grow until {@link #close}. */
@@ -85,11 +94,12 @@ final class PartFinder {
     return new ResultParts(rows, columns, inputs, whole);
   }
 
-  /** Hands all that the level does to the code that runs it. */
-  void close() {
+  /** Hands all that the level does to the code that runs it, and gives that. */
+  Trace close() {
     whole.include(analysis.cut());
     outer.include(whole);
     analysis.resume(outer);
+    return whole;
   }
 
   private void take(Trace part) {

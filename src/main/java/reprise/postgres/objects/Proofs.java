@@ -22,16 +22,24 @@ final class Proofs {
 
   private final long openBits;
 
+  /** Whether they are the groups of grouping sets, in which a key fixes no other column. */
+  private final boolean ofSets;
+
   Proofs(Scope scope, List<Term> items) {
     this(scope, items, scope.sources);
   }
 
   /** The level's other sources than {@code among} are taken as fixed. */
   Proofs(Scope scope, List<Term> items, List<Source> among) {
+    this(scope, items, among, false);
+  }
+
+  private Proofs(Scope scope, List<Term> items, List<Source> among, boolean ofSets) {
     this.scope = scope;
+    this.ofSets = ofSets;
     equal = items.stream().map(Term::id).collect(Collectors.toSet());
     open = new ArrayList<>(among);
-    while (open.removeAll(open.stream().filter(it -> isFixed(it, items)).toList())) {
+    while (!ofSets && open.removeAll(open.stream().filter(it -> isFixed(it, items)).toList())) {
       // Each source that is fixed may fix others.
     }
     openBits = bitsOf(open);
@@ -43,13 +51,18 @@ final class Proofs {
     return new Proofs(scope, Stream.concat(items.stream(), shared.stream()).toList());
   }
 
+  /** For the rows that are left once the level has grouped them, if it does. */
+  static Proofs afterGrouping(Scope scope, List<Term> items) {
+    return new Proofs(scope, items, scope.sources, scope.groupingSets);
+  }
+
   List<Source> openSources() {
     return open;
   }
 
   /** Whether they are one and the same row. */
   boolean isOneRow() {
-    return open.isEmpty();
+    return open.isEmpty() && !ofSets;
   }
 
   /**
@@ -59,6 +72,7 @@ final class Proofs {
   boolean hasOneOrder() {
     return isOneRow()
         || (scope.groups.isEmpty()
+            && !ofSets
             && !scope.joinsSubquery
             && scope.sources.size() == 1
             && open.getFirst().rows.order() == Result.Order.FIXED
@@ -67,7 +81,7 @@ final class Proofs {
 
   /** Whether they are in one group. */
   boolean isOneGroup() {
-    return scope.groups.stream().allMatch(it -> equal.contains(it.id()) || looksAlike(it));
+    return !ofSets && scope.groups.stream().allMatch(it -> equal.contains(it.id()) || looksAlike(it));
   }
 
   boolean looksAlike(List<Term> values) {
@@ -77,7 +91,7 @@ final class Proofs {
   private boolean looksAlike(Term value) {
     return (value.sources() & openBits) == 0
         || (equal.contains(value.id()) && !value.is(Trait.LOOSE) && !value.is(Trait.FLOAT))
-        || (!value.operands().isEmpty() && looksAlike(value.operands()));
+        || (!ofSets && !value.operands().isEmpty() && looksAlike(value.operands()));
   }
 
   private boolean isFixed(Source source, List<Term> items) {

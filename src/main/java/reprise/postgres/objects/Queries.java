@@ -40,7 +40,10 @@ record Queries(Analysis analysis) {
     if (!select.into().isEmpty()) {
       new Definitions(analysis).selectInto(select.into(), scope);
     }
-    parts.close();
+    Trace whole = parts.close();
+    if (locking.locks()) {
+      scope.sources.forEach(source -> analysis.noteComputed(source, whole));
+    }
     return rows;
   }
 
@@ -189,10 +192,10 @@ record Queries(Analysis analysis) {
     analysis.choices.merge(scope.groups, scope);
     analysis.choices.merge(
         select.distinct() && distinctOn.isEmpty() ? shown.terms : List.of(), scope);
-    var ties = new Proofs(scope, sorted);
-    analysis.choices.openUnless(!scope.callsInOrder || ties.hasOneOrder());
+    var ties = Proofs.afterGrouping(scope, sorted);
+    analysis.choices.openUnless(!scope.callsInOrder || showsInOneOrder(ties, scope));
     boolean counted = analysis.isOwn(query) && !Choices.isGrouped(scope) && !select.distinct();
-    analysis.effects.unordered |= scope.draws && !counted && !ties.hasOneOrder();
+    analysis.effects.unordered |= scope.draws && !counted && !showsInOneOrder(ties, scope);
 
     Order order = order(select, shown, sorted, ties, scope, locking);
     analysis.choices.openUnless(distinctOn.isEmpty() || order == Order.FIXED);
@@ -201,13 +204,18 @@ record Queries(Analysis analysis) {
     }
     ResultParts found = parts.finish();
     if (analysis.isOwn(query)) {
-      analysis.effects.leavesNoChoice = new Proofs(scope, List.of()).hasOneOrder();
+      analysis.effects.leavesNoChoice = showsInOneOrder(Proofs.afterGrouping(scope, List.of()), scope);
     }
     SequencedMap<String, ValueType> columns = shown.columns();
     List<String> key = scope.sets == null ? key(select, shown, columns, distinctOn, scope) : null;
     boolean listed = scope.sources.stream().allMatch(it -> it.rows.listed());
     return new Result(columns, shown.complete, order, key, listed, scope.correlated)
         .with(select.distinct() || scope.sets != null ? null : found);
+  }
+
+  /** Whether its select list is computed in one order of rows, which a window's sort may alter. */
+  private static boolean showsInOneOrder(Proofs ties, Scope scope) {
+    return scope.sortsOfWindows.isEmpty() ? ties.hasOneOrder() : ties.isOneRow();
   }
 
   /** What a query sorts by decides which rows it locks first. */
@@ -232,7 +240,7 @@ record Queries(Analysis analysis) {
     boolean reorders = select.distinct() || scope.hasWindows;
     boolean fixed =
         (grouped
-                ? !select.groupingSets() && ties.isOneGroup()
+                ? ties.isOneGroup()
                 : reorders ? ties.isOneRow() : ties.hasOneOrder())
             || (!locking.locks() && ties.looksAlike(shown.terms));
     if (fixed && (scope.sets == null || scope.sets == Order.FIXED)) {

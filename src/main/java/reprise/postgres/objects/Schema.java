@@ -1,5 +1,6 @@
 package reprise.postgres.objects;
 
+import java.util.Objects;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -178,6 +179,11 @@ public final class Schema {
   /** Whether a comparison may be the database's own, which can call any values equal. */
   boolean hasOwnComparisons() {
     return Stream.of("=", "<", "<=", ">", ">=").anyMatch(routines::containsKey);
+  }
+
+  /** Whether a plan may sort a level's rows for one aggregate, and so for all of them. */
+  boolean presortsAggregates() {
+    return Objects.requireNonNullElse(catalog.majorVersion(), 0) >= 16;
   }
 
   boolean hasTable(String name) {

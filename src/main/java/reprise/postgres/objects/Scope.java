@@ -22,6 +22,13 @@ final class Scope {
     static final Context CLIENT = new Context(false, null, Set.of());
   }
 
+  /**
+   * A sort that a window or an aggregate puts the level's rows through, for all the others too.
+   *
+   * @param check the index of its call's check
+   */
+  record Sort(List<Term> keys, int check) {}
+
   final @Nullable Scope outer;
   final Context context;
   final List<Source> sources = new ArrayList<>();
@@ -55,6 +62,8 @@ final class Scope {
 
   boolean aggregates;
   boolean hasWindows;
+  final List<Sort> sortsOfWindows = new ArrayList<>(0);
+  final List<Sort> sortsOfAggregates = new ArrayList<>(0);
 
   /** Whether it may have an aggregate whose result depends on the order of its rows. */
   boolean aggregatesInOrder;
@@ -102,6 +111,17 @@ final class Scope {
   Result source(List<String> aliases, Supplier<Result> follow) {
     Supplier<Result> named = () -> follow.get().renamed(aliases);
     return parts == null ? named.get() : parts.source(named);
+  }
+
+  /** Notes the sort of the call whose check comes next. */
+  void sorts(List<Sort> kind, List<Term> keys) {
+    if (!keys.isEmpty()) {
+      kind.add(new Sort(keys, checks.size()));
+    }
+  }
+
+  void returnsSet(Result.Order order) {
+    sets = sets == null ? order : sets.then(order);
   }
 
   boolean picksRows() {

@@ -35,7 +35,7 @@ final class SelectList {
       } else {
         Term term = analysis.terms.of(target.value(), scope);
         complete &= !term.symbol().equals(".*");
-        add(target.label().isEmpty() ? nameOf(target.value()) : target.label(), term);
+        add(target.label().isEmpty() ? analysis.columnNames.of(target.value()) : target.label(), term);
       }
     }
   }
@@ -109,29 +109,5 @@ final class SelectList {
     names.add(name);
     terms.add(term);
     placed += complete ? 1 : 0;
-  }
-
-  /** The name that the server gives a column with no label. */
-  private static String nameOf(Expr value) {
-    return switch (value) {
-      case Expr.Name name -> name.parts().isEmpty() ? "" : name.parts().getLast();
-      case Expr.Call call -> call.name();
-      case Expr.Cast cast -> {
-        String inner = nameOf(cast.operand());
-        yield inner.isEmpty() ? cast.type() : inner;
-      }
-      case Expr.Operator(String symbol, _) when symbol.startsWith(".") -> symbol.substring(1);
-      case Expr.Operator(String symbol, List<Expr> operands)
-          when symbol.startsWith("[") || symbol.startsWith("collate") ->
-          nameOf(operands.getFirst());
-      case Expr.Operator(String symbol, List<Expr> operands) when symbol.endsWith("else end") ->
-          nameOf(operands.getLast());
-      case Expr.Subquery(_, Command.Query(_, Command.Select select, _, _, _, _))
-          when !select.targets().isEmpty() -> {
-        Command.Target first = select.targets().getFirst();
-        yield first.label().isEmpty() ? nameOf(first.value()) : first.label();
-      }
-      default -> "";
-    };
   }
 }

@@ -169,6 +169,7 @@ final class Terms {
 
   private Term subquery(Expr.Subquery subquery, Scope scope) {
     Result rows = analysis.run(subquery.query(), scope, Command.Locking.NONE);
+    analysis.columnNames.note(subquery, rows);
     ValueType type =
         rows.columns().size() == 1 ? rows.columns().firstEntry().getValue() : rows.anyType();
     switch (subquery.kind()) {

@@ -21,6 +21,9 @@ final class Trace {
   /** Whether it draws from a sequence, or has a default make up a value. */
   boolean draws;
 
+  /** Whether it may raise a message that is no error. */
+  boolean raisesNotices;
+
   /** As {@link Effects#sums}. */
   boolean sums;
 
@@ -42,6 +45,7 @@ final class Trace {
       doubts.addAll(inner.doubts);
       overwrites |= inner.overwrites;
       draws |= inner.draws;
+      raisesNotices |= inner.raisesNotices;
       mayMeetBadRows |= inner.mayMeetBadRows;
       sums |= inner.sums;
     }

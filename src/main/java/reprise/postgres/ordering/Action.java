@@ -77,6 +77,9 @@ final class Action {
   /** Whether such a commit was visible before it ended. */
   boolean raced;
 
+  /** Whether a commit changed one of its {@link Footprint#recomputed} rows, before it ended. */
+  boolean recomputed;
+
   /** How many transactions had ended when it began. */
   long begunAt;
 
@@ -154,6 +157,7 @@ final class Action {
         && kind() == Request.Kind.WRITE
         && call.before != null
         && footprint.exposed.isEmpty()
+        && footprint.recomputed.isEmpty()
         && !loose
         && !footprint.effects.defers();
   }

@@ -31,10 +31,11 @@ final class Running {
   private final Watchlist<Action> mayWait = new Watchlist<>();
   private final Watchlist<Action> mayRace = new Watchlist<>();
   private final Watchlist<Action> mayRaceUnseen = new Watchlist<>();
+  private final Watchlist<Action> mayRecompute = new Watchlist<>();
   private final Watchlist<Action> withTries = new Watchlist<>();
   private final Watchlist<Action> withTriesForItsRows = new Watchlist<>();
   private final List<Watchlist<Action>> watchlists =
-      List.of(mayWait, mayRace, mayRaceUnseen, withTries, withTriesForItsRows);
+      List.of(mayWait, mayRace, mayRaceUnseen, mayRecompute, withTries, withTriesForItsRows);
 
   void add(Action action, Output.Place start) {
     all.put(action, start);
@@ -87,6 +88,10 @@ final class Running {
       other.overtakenUnseen = true;
       mayRaceUnseen.remove(other);
     }
+    for (Action other : release.reached(mayRecompute, changes)) {
+      other.recomputed = true;
+      mayRecompute.remove(other);
+    }
     Set<Action> disturbed = release.reached(withTries, allColumns(inReplay));
     Set<Action> inItsRows = release.reached(withTriesForItsRows, changes);
     disturbed.addAll(inItsRows);
@@ -126,6 +131,7 @@ final class Running {
     if (action.floats()) {
       mayRace.watch(action, footprint.exposed);
       mayRaceUnseen.watch(action, footprint.exposedUnseen);
+      mayRecompute.watch(action, footprint.recomputed);
     }
     if (action.mayBeTried()) {
       withTries.watch(action, needs);

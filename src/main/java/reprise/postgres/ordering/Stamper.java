@@ -349,6 +349,10 @@ final class Stamper {
     if (runsDeferredCode && deferredCode.isInDoubt(action.transaction)) {
       step.directions.excuses.addAll(Difference.OF_MESSAGES);
     }
+    if (action.recomputed && reasons.isEmpty()) {
+      step.directions.excuses.addAll(Difference.OF_MESSAGES);
+      doubts.count(Doubt.RECOMPUTED, action.call.statement);
+    }
     doubts.relateToRaces(step, action, race);
     doubts.followBeyondRows(action, reasons);
     action.transaction.cursors.follow(
@@ -391,6 +395,9 @@ final class Stamper {
     // Looking up a name that is a value takes no lock, so its object may be gone by the end.
     if (reasons.contains(Doubt.SERVER_STATE) && action.schemaChangesBefore != schemaChanges) {
       reasons.add(Doubt.MET_SCHEMA_CHANGE);
+    }
+    if (action.recomputed && action.footprint.recomputesEffects()) {
+      reasons.add(Doubt.RECOMPUTED);
     }
     if (stalePlans.mayHaveRun(action)) {
       reasons.add(Doubt.RACED);

@@ -1,5 +1,8 @@
 package reprise.postgres.objects;
 
+import tools.jackson.databind.node.ObjectNode;
+import reprise.postgres.syntax.Command;
+import reprise.model.Json;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -51,6 +54,8 @@ final class AnalysisIT {
         AS 'SELECT id FROM job ORDER BY weight';
       CREATE FUNCTION unsorted() RETURNS SETOF int LANGUAGE plpgsql STABLE
         AS 'BEGIN RETURN QUERY SELECT id FROM job; END';
+      CREATE FUNCTION many(part) RETURNS SETOF int LANGUAGE sql
+        AS 'SELECT generate_series(1, (random() * 9)::int)';
       CREATE FUNCTION heaviest() RETURNS int LANGUAGE sql AS 'SELECT max(weight) FROM job';
       CREATE FUNCTION any_job() RETURNS int LANGUAGE plpgsql
         AS 'DECLARE j int; BEGIN SELECT id INTO j FROM job; RETURN j; END';
@@ -60,6 +65,31 @@ final class AnalysisIT {
       CREATE POLICY own ON secret USING (EXISTS (SELECT FROM rate WHERE n = length(owner)));
       """;
 
+  private static final List<String> UNLABELLED =
+      List.of(
+          """
+          job.id; (id); -id; id + 1; 1; 'a'; NULL; id IS NULL; id IN (1); id IN (SELECT 1); NOT id > 0
+          abs(id); pg_catalog.abs(id); count(*); rank() OVER (); xs[1]; xs[1:2]; (job).note; (job).XS[1]
+          note COLLATE "C"; 'a' COLLATE "C"; id::text; (id + 1)::text; CAST(-id AS bigint); 1::int::text
+          1::integer; 1::smallint; 1::real; 1::float; 1::float(24); 1::float(25); 1::double precision
+          1::dec; 1::decimal(3); 1::boolean; 1::char; 1::character(2); 1::char varying; 1::nchar
+          1::national character varying(2); 1::varchar; 1::bit; NULL::bit varying; NULL::int[]
+          NULL::time; NULL::time(1) with time zone; NULL::timestamp without time zone; NULL::public.region
+          NULL::timestamp with time zone; date '2020-01-01'; interval '1' day
+          CASE WHEN true THEN id END; CASE id WHEN 1 THEN 2 ELSE weight END; CASE WHEN true THEN 1 ELSE 2 END
+          CASE WHEN true THEN 1 ELSE 2::int END; CASE WHEN true THEN 1 END::text; ARRAY[id]; ARRAY[id]::text
+          ARRAY(SELECT 1); (ARRAY[id])[1]; ROW(id)::text; (id, 1)::text; EXISTS (SELECT); (SELECT 1)::text
+          (SELECT n FROM rate); (SELECT 1 AS one); (TABLE rate); (VALUES (1)); (SELECT 1 a UNION SELECT 1)
+          coalesce(id, 1); nullif(id, 1); greatest(id, 1); at AT TIME ZONE 'utc'; (at, at) OVERLAPS (at, at)
+          extract(day FROM at); trim(note); trim(LEADING 'a' FROM note); trim(TRAILING FROM note)
+          trim(BOTH FROM note); position('a' IN note); substring(note FROM 1); COLLATION FOR (note)
+          overlay(note PLACING 'a' FROM 1); current_date; localtime(1); current_user; user; current_schema
+          note IS NORMALIZED; note IS NFC NORMALIZED; note IS NOT NORMALIZED; xmlelement(NAME a)"""
+              .split("; |\n"));
+
+  private static List<String> serversNames;
+  private static List<String> setReturning;
+  private static List<String> otherFunctions;
   private static Catalog catalog;
   private static Schema schema;
 
@@ -70,7 +100,18 @@ final class AnalysisIT {
       database.execute(SCHEMA);
       catalog = Catalog.read(database);
       schema = new Schema(catalog);
+      serversNames = UNLABELLED.stream().map(it -> serversName(database, it)).toList();
+      String functions =
+          "SELECT proname FROM pg_proc WHERE oid < 16384 GROUP BY 1 HAVING %s bool_or(proretset)";
+      setReturning = database.column(functions.formatted(""));
+      otherFunctions = database.column(functions.formatted("proname !~ '^_?pg_' AND NOT"));
     }
+  }
+
+  private static String serversName(Database database, String value) {
+    database.execute(
+        "DROP VIEW IF EXISTS shown; CREATE VIEW shown AS SELECT %s FROM job".formatted(value));
+    return database.text("SELECT attname FROM pg_attribute WHERE attrelid = 'shown'::regclass");
   }
 
   @ParameterizedTest
@@ -130,6 +171,10 @@ final class AnalysisIT {
           (TABLE queue) UNION ALL (TABLE queue)                           | unknown
           SELECT at::date, who FROM event ORDER BY at                     | unknown
           SELECT price FROM job ORDER BY price                            | unknown
+          SELECT id, weight FROM job GROUP BY CUBE (id, weight) ORDER BY id | unknown
+          SELECT id, weight FROM job WHERE id = 1 GROUP BY CUBE (1, 2) ORDER BY 1 | unknown
+          SELECT weight, note, count(*) FROM job GROUP BY ((1, 2), 1) ORDER BY 1 | unknown
+          SELECT id, weight FROM job GROUP BY CUBE (id, weight) ORDER BY 1, 2 | fixed
           SELECT id FROM job ORDER BY code                                | unknown
           SELECT p.id FROM job j RIGHT JOIN part p ON p.job = j.id ORDER BY j.id | unknown
           SELECT * FROM job j, LATERAL (SELECT max(n) FROM part WHERE job = j.id) m ORDER BY j.id | fixed
@@ -202,6 +247,16 @@ final class AnalysisIT {
           SELECT json_agg(s) FROM (SELECT * FROM job ORDER BY weight) s   | ARBITRARY
           SELECT row_number() OVER w FROM job WINDOW w AS (ORDER BY id)   |
           SELECT row_number() OVER (w ORDER BY weight) FROM job WINDOW w AS () | ARBITRARY
+          SELECT row_number() OVER (), count(*) OVER () FROM (TABLE job ORDER BY id) s |
+          SELECT row_number() OVER (), rank() OVER (ORDER BY id DESC) FROM (TABLE job ORDER BY id) s |
+          SELECT row_number() OVER (), rank() OVER (ORDER BY weight) FROM (TABLE job ORDER BY id) s | ARBITRARY
+          SELECT row_number() OVER (ORDER BY id), rank() OVER (ORDER BY weight) FROM job |
+          SELECT row_number() OVER (ORDER BY weight) FROM job GROUP BY weight |
+          SELECT row_number() OVER (ORDER BY id) FROM job GROUP BY CUBE (id, weight) | ARBITRARY
+          SELECT row_number() OVER (ORDER BY weight) FROM job GROUP BY ROLLUP (weight) | ARBITRARY
+          SELECT array_agg(weight) OVER (ORDER BY id) FROM job GROUP BY CUBE (id, weight) | ARBITRARY
+          SELECT rank() OVER (ORDER BY weight), sum(count(*)) OVER () FROM job GROUP BY CUBE (weight) |
+          SELECT price FROM job GROUP BY CUBE (id, price)                 | ARBITRARY
           SELECT avg(f * 2) FROM part                                     | ARBITRARY
           SELECT sum(n) FROM part WHERE f > 0                             |
           SELECT any_job()                                                | ARBITRARY
@@ -256,6 +311,14 @@ final class AnalysisIT {
           SELECT * FROM (SELECT fee FROM quote ORDER BY at, id LIMIT 1) s | []
           SELECT * FROM (SELECT DISTINCT fee, at FROM quote) s            | []
           SELECT 1, "case" FROM (SELECT CASE WHEN random() > 0 THEN 1 END) s | [1]
+          SELECT id, rank() OVER (ORDER BY note, id), row_number() OVER () FROM (TABLE job ORDER BY id) s | [1, 2]
+          SELECT rank() OVER (ORDER BY random()), row_number() OVER () FROM generate_series(1, 9) | [0, 1]
+          SELECT rank() OVER (ORDER BY note), row_number() OVER (ORDER BY id) FROM job | [0]
+          SELECT count(*), random() k FROM job GROUP BY ((k, weight), weight) | []
+          SELECT 1, pg_snapshot_xip(pg_current_snapshot())                | []
+          SELECT id, p.many FROM part p                                   | []
+          SELECT id, (p).many FROM part p                                 | []
+          SELECT 1, x FROM (SELECT (SELECT * FROM (SELECT random() x) r)) s, generate_series(1, 2) | [1]
           SELECT 1, 2, random() UNION ALL SELECT 1, random(), 3           | [1, 2]
           SELECT 1, random() UNION SELECT 1, 2                            | []
           WITH RECURSIVE r (a, b) AS (SELECT 0.0, random() UNION ALL SELECT b, a FROM r) SELECT a FROM r | []
@@ -274,6 +337,36 @@ final class AnalysisIT {
             footprint(schema, sql)
                 .doubtedColumns(all -> all.stream().anyMatch(isTainted), Set.of()))
         .hasToString(columns);
+  }
+
+  @Test
+  void anAggregateMaySortTheRowsOfAnotherFromVersion16On() {
+    String sql = "SELECT count(DISTINCT weight), array_agg(id) FROM (TABLE job ORDER BY id) s";
+    assertThat(onVersion(15).effects(sql).doubts).isEmpty();
+    assertThat(onVersion(16).effects(sql).doubts).containsExactly(Doubt.ARBITRARY);
+    assertThat(onVersion(16).effects(sql.replace("DISTINCT", "")).doubts).isEmpty();
+    assertThat(onVersion(16).effects(sql.replace("(id)", "(id ORDER BY id)")).doubts).isEmpty();
+  }
+
+  @Test
+  void knowsTheServersFunctionsThatReturnRows() {
+    assertThat(setReturning).isNotEmpty().allMatch(Builtins::returnsRows);
+    assertThat(otherFunctions).isNotEmpty().noneMatch(Builtins::returnsRows);
+  }
+
+  @Test
+  void namesColumnsAsTheServerDoes() {
+    assertThat(serversNames).hasSameSizeAs(UNLABELLED);
+    for (int i = 0; i < UNLABELLED.size(); i++) {
+      String sql = "SELECT %s FROM job".formatted(UNLABELLED.get(i));
+      Result rows =
+          new Analysis(schema)
+              .run(
+                  schema.parser.statements(sql).steps().getFirst().command(),
+                  new Scope(Scope.Context.CLIENT),
+                  Command.Locking.NONE);
+      assertThat(rows.columns().keySet()).as(sql).containsExactly(serversNames.get(i));
+    }
   }
 
   @Test
@@ -327,6 +420,11 @@ final class AnalysisIT {
                 .collect(
                     Collectors.joining(",", "INSERT INTO job VALUES ", " ON CONFLICT DO NOTHING")))
         .forEach(sql -> assertThat(tablesOf(schema, sql)).isEqualTo("job"));
+  }
+
+  private static Schema onVersion(int version) {
+    ObjectNode json = Json.MAPPER.valueToTree(catalog);
+    return new Schema(Json.MAPPER.treeToValue(json.put("major_version", version), Catalog.class));
   }
 
   private static String tablesOf(Schema schema, String sql) {
