@@ -125,7 +125,9 @@ final class Changes {
     change.others().forEach(it -> analysis.terms.of(it, scope));
     change.assignments().forEach(it -> assign(it, target));
     if (change.kind() != Change.Kind.DELETE) {
-      Objects.requireNonNull(target.table).definitions.forEach(it -> analysis.routines.sql(it.checks(), null));
+      Objects.requireNonNull(target.table)
+          .definitions
+          .forEach(it -> analysis.routines.sql(it.checks(), null));
     }
   }
 

@@ -1,8 +1,8 @@
 package reprise.postgres.objects;
 
-import java.util.function.BooleanSupplier;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import reprise.postgres.objects.ValueType.Trait;
@@ -51,9 +51,11 @@ record Choices(Effects effects, Schema schema) {
     }
     List<Term> values = call.withinGroup() ? order : arguments;
     List<Term> sorted = call.distinct() ? arguments : order;
-    Proofs ties = call.window() == null ? Proofs.inGroup(scope, sorted) : Proofs.afterGrouping(scope, sorted);
+    Proofs ties =
+        call.window() == null ? Proofs.inGroup(scope, sorted) : Proofs.afterGrouping(scope, sorted);
     BooleanSupplier inOrder = () -> hasOneOrder(ties, scope, call.window() != null);
-    BooleanSupplier settled = () -> ties.looksAlike(values) || (call.window() == null && inOrder.getAsBoolean());
+    BooleanSupplier settled =
+        () -> ties.looksAlike(values) || (call.window() == null && inOrder.getAsBoolean());
     ValueType type = ValueType.from(values);
     if (PICK_ONE.contains(name) || (call.distinct() && !name.equals("count"))) {
       openUnless(!isLoose(type) || inOrder.getAsBoolean());
@@ -61,7 +63,9 @@ record Choices(Effects effects, Schema schema) {
     if (SUMS.matcher(name).matches()) {
       // The sum of floating-point numbers depends on their order.
       effects.sums |= type.is(Trait.UNTYPED);
-      openUnless(!(type.is(Trait.FLOAT) || SUM_AS_FLOATS.matcher(name).matches()) || settled.getAsBoolean());
+      openUnless(
+          !(type.is(Trait.FLOAT) || SUM_AS_FLOATS.matcher(name).matches())
+              || settled.getAsBoolean());
     } else if (name.startsWith("jsonb_object_agg") && call.window() == null) {
       // It sorts its keys, and keeps the last value of each.
       Proofs keyed =
@@ -82,8 +86,8 @@ record Choices(Effects effects, Schema schema) {
   }
 
   /**
-   * Whether rows that tie come to an aggregate, or to a window, in one order.
-   * That order then depends on all that the level's other aggregates, or windows, sort them by.
+   * Whether rows that tie come to an aggregate, or to a window, in one order. That order then
+   * depends on all that the level's other aggregates, or windows, sort them by.
    */
   private static boolean hasOneOrder(Proofs ties, Scope scope, boolean atWindows) {
     if (ties.isOneRow() || !ties.hasOneOrder()) {

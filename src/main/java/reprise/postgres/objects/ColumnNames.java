@@ -6,7 +6,9 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 import reprise.postgres.syntax.Expr;
 
-/** The names that the server gives to columns with no label, by which other clauses may use them. */
+/**
+ * The names that the server gives to columns with no label, by which other clauses may use them.
+ */
 final class ColumnNames {
   private static final String NONE = "?column?";
   private static final Pattern SHORT_FLOAT = Pattern.compile("float \\( (1?\\d|2[0-4]) \\).*");
@@ -78,7 +80,8 @@ final class ColumnNames {
             ? last.source()
             : "";
     return switch (call.name()) {
-      case "trim" -> words.startsWith("leading") ? "ltrim" : words.startsWith("trailing") ? "rtrim" : "btrim";
+      case "trim" ->
+          words.startsWith("leading") ? "ltrim" : words.startsWith("trailing") ? "rtrim" : "btrim";
       case "collation" -> "pg_collation_for";
       default -> call.name();
     };
@@ -95,7 +98,8 @@ final class ColumnNames {
       case "float", "double" -> SHORT_FLOAT.matcher(words).matches() ? "float4" : "float8";
       case "dec", "decimal" -> "numeric";
       case "boolean" -> "bool";
-      case "char", "character", "nchar", "national" -> words.contains("varying") ? "varchar" : "bpchar";
+      case "char", "character", "nchar", "national" ->
+          words.contains("varying") ? "varchar" : "bpchar";
       case "bit" -> words.contains("varying") ? "varbit" : "bit";
       case "time", "timestamp" -> cast.type() + (words.contains("with time") ? "tz" : "");
       default -> cast.type();

@@ -81,7 +81,8 @@ final class Proofs {
 
   /** Whether they are in one group. */
   boolean isOneGroup() {
-    return !ofSets && scope.groups.stream().allMatch(it -> equal.contains(it.id()) || looksAlike(it));
+    return !ofSets
+        && scope.groups.stream().allMatch(it -> equal.contains(it.id()) || looksAlike(it));
   }
 
   boolean looksAlike(List<Term> values) {

@@ -204,7 +204,8 @@ record Queries(Analysis analysis) {
     }
     ResultParts found = parts.finish();
     if (analysis.isOwn(query)) {
-      analysis.effects.leavesNoChoice = showsInOneOrder(Proofs.afterGrouping(scope, List.of()), scope);
+      analysis.effects.leavesNoChoice =
+          showsInOneOrder(Proofs.afterGrouping(scope, List.of()), scope);
     }
     SequencedMap<String, ValueType> columns = shown.columns();
     List<String> key = scope.sets == null ? key(select, shown, columns, distinctOn, scope) : null;
@@ -239,9 +240,7 @@ record Queries(Analysis analysis) {
     boolean grouped = Choices.isGrouped(scope) || select.groupingSets();
     boolean reorders = select.distinct() || scope.hasWindows;
     boolean fixed =
-        (grouped
-                ? ties.isOneGroup()
-                : reorders ? ties.isOneRow() : ties.hasOneOrder())
+        (grouped ? ties.isOneGroup() : reorders ? ties.isOneRow() : ties.hasOneOrder())
             || (!locking.locks() && ties.looksAlike(shown.terms));
     if (fixed && (scope.sets == null || scope.sets == Order.FIXED)) {
       return Order.FIXED;

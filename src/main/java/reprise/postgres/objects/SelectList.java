@@ -35,7 +35,9 @@ final class SelectList {
       } else {
         Term term = analysis.terms.of(target.value(), scope);
         complete &= !term.symbol().equals(".*");
-        add(target.label().isEmpty() ? analysis.columnNames.of(target.value()) : target.label(), term);
+        add(
+            target.label().isEmpty() ? analysis.columnNames.of(target.value()) : target.label(),
+            term);
       }
     }
   }

@@ -23,7 +23,12 @@ final class Mender {
   private static final Set<Doubt> MENDABLE =
       Stream.concat(
               Chance.TRACEABLE.stream(),
-              Stream.of(Doubt.RACED, Doubt.RACED_WRITE, Doubt.RECOMPUTED, Doubt.BEFORE_BASE, Doubt.INHERITED))
+              Stream.of(
+                  Doubt.RACED,
+                  Doubt.RACED_WRITE,
+                  Doubt.RECOMPUTED,
+                  Doubt.BEFORE_BASE,
+                  Doubt.INHERITED))
           .collect(Collectors.toUnmodifiableSet());
 
   private static final Set<Verb> VERBS = EnumSet.of(Verb.QUERY, Verb.DATA, Verb.COPY);

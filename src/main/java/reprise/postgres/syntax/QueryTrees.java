@@ -208,7 +208,8 @@ final class QueryTrees {
     return switch (group) {
       case Expr.Call sets when isGroupingSets(sets) ->
           sets.arguments().stream().flatMap(QueryTrees::grouped);
-      case Expr.Operator row when row.symbol().equals("row") -> row.operands().stream().flatMap(QueryTrees::grouped);
+      case Expr.Operator row when row.symbol().equals("row") ->
+          row.operands().stream().flatMap(QueryTrees::grouped);
       default -> Stream.of(group);
     };
   }

@@ -1,8 +1,5 @@
 package reprise.postgres.objects;
 
-import tools.jackson.databind.node.ObjectNode;
-import reprise.postgres.syntax.Command;
-import reprise.model.Json;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -17,10 +14,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import reprise.host.PostgresServer;
+import reprise.model.Json;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.ServerUrl;
+import reprise.postgres.syntax.Command;
 import reprise.sqltext.Template;
+import tools.jackson.databind.node.ObjectNode;
 
 /** What the analysis makes of statements, under a real server's catalog. */
 final class AnalysisIT {
@@ -84,7 +84,8 @@ final class AnalysisIT {
           extract(day FROM at); trim(note); trim(LEADING 'a' FROM note); trim(TRAILING FROM note)
           trim(BOTH FROM note); position('a' IN note); substring(note FROM 1); COLLATION FOR (note)
           overlay(note PLACING 'a' FROM 1); current_date; localtime(1); current_user; user; current_schema
-          note IS NORMALIZED; note IS NFC NORMALIZED; note IS NOT NORMALIZED; xmlelement(NAME a)"""
+          note IS NORMALIZED; note IS NFC NORMALIZED; note IS NOT NORMALIZED; xmlelement(NAME a)\
+          """
               .split("; |\n"));
 
   private static List<String> serversNames;
