@@ -17,7 +17,7 @@
 **Fix.**
 
 - Each life announces itself on the recorders and then looks for open captures (`Enrolment`). A start makes its folder and then looks for lives (`Lives`), so one of the
-  two sees the other. A life that finds a capture marks it at its first client, and the stop goes by those marks (`Roster`).
+  two sees the other. A life that finds a capture marks it at its first request, and the stop goes by those marks (`Roster`).
 - A start or stop whose file lacks a live gateway is refused. On the store, so is a stop that cannot ask an unsealed stream's gateway.
 - `status` compares the unsealed streams with the lives that answer, on both back ends. On PostgreSQL it also reads the raw streams' notes.
 - `up --test` and `up --control` on a running cluster start no production gateway.

@@ -9,6 +9,8 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import reprise.model.Failure;
@@ -46,6 +48,15 @@ final class FolderDisk implements Disk {
     }
     try (Stream<Path> entries = Files.list(path)) {
       return entries.map(entry -> String.valueOf(entry.getFileName())).sorted().toList();
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+  }
+
+  @Override
+  public Instant created(String name) {
+    try {
+      return Files.readAttributes(resolve(name), BasicFileAttributes.class).creationTime().toInstant();
     } catch (IOException error) {
       throw new UncheckedIOException(error);
     }

@@ -1,5 +1,6 @@
 package reprise.runtime;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import reprise.model.Done;
@@ -14,6 +15,9 @@ public interface Disk {
 
   /** The names directly inside a folder, sorted. Empty if there is no such folder. */
   List<String> list(String folder);
+
+  /** When a file was made. A copy has a later time, if the file system keeps such times. */
+  Instant created(String name);
 
   /** Atomic, and replaces the target. */
   void rename(String from, String to);

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -188,6 +189,11 @@ public final class SimDisk {
           files.put(moved, files.remove(name));
         }
       }
+    }
+
+    @Override
+    public Instant created(String name) {
+      throw new UnsupportedOperationException("only gateways in front of PostgreSQL ask");
     }
 
     @Override

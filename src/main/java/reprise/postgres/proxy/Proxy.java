@@ -132,6 +132,11 @@ public final class Proxy implements FrontDoor.Service {
         .answer(Control.ABANDON, this::abandon);
   }
 
+  /** Has each first request to the URL's database wait for this, which any loop may call. */
+  public void requireClearance(Supplier<CompletableFuture<Done>> clearance) {
+    tellAll(worker -> worker.clearance = clearance);
+  }
+
   @Override
   public void admit(FrontDoor.Client arrival) {
     var silent = new Silent();

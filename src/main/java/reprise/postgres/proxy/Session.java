@@ -46,6 +46,7 @@ final class Session {
   private @Nullable Tap tap;
   private @Nullable Screening screening;
   private @Nullable Greeting greeting;
+  private @Nullable CompletableFuture<Done> clearance;
 
   /** A recording that has a gap because of this session, and takes no more from it. */
   private @Nullable Recording spoilt;
@@ -194,7 +195,7 @@ final class Session {
         }
       }
     } catch (Failure malformed) {
-      refuse(Failure.describe(malformed));
+      refuse("08P01", Failure.describe(malformed));
     } catch (RuntimeException | StackOverflowError bug) {
       breakOff(bug);
     }
@@ -260,6 +261,9 @@ final class Session {
       // Requests that are sent ahead wait for the login's end, so that nothing runs unseen.
       return type == 'p' || type == 'X';
     }
+    if (next != null && type != 'X' && login != null && !isCleared()) {
+      return false;
+    }
     if (greeting != null && !greeting.proceed(questions)) {
       return false;
     }
@@ -304,6 +308,22 @@ final class Session {
         || pipe.isCopyingIn()
         || "dcf".indexOf(type) >= 0
         || !(pipe.isIdle() || pipe.awaitsReady());
+  }
+
+  private boolean isCleared() {
+    if (clearance == null) {
+      clearance = worker.clearance.get();
+      clearance.whenCompleteAsync(
+          (_, error) -> {
+            if (error == null) {
+              advance();
+            } else {
+              refuse("57P03", Failure.describe(error));
+            }
+          },
+          worker.env);
+    }
+    return Futures.succeeded(clearance);
   }
 
   /** A session joins a recording only between transactions. */
@@ -461,8 +481,8 @@ final class Session {
     readPast = 0;
   }
 
-  private void refuse(String why) {
-    client.wire().send(Backend.Report.fatal("08P01", why));
+  private void refuse(String sqlState, String why) {
+    client.wire().send(Backend.Report.fatal(sqlState, why));
     waiting.clear();
     server.close();
   }

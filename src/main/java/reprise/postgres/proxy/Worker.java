@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reprise.gateway.FrontDoor;
 import reprise.model.Done;
@@ -32,6 +33,10 @@ final class Worker {
 
   final Env env;
   final Commons commons;
+
+  /** Asked at a session's first request, which waits for it. A failure ends the session. */
+  Supplier<CompletableFuture<Done>> clearance = Futures::done;
+
   private final ServerUrl url;
   private final Dialer dialer;
   private final Set<Session> sessions = new LinkedHashSet<>();

@@ -10,10 +10,13 @@ import reprise.gateway.FrontDoor;
 import reprise.gateway.Incarnation;
 import reprise.model.Codec;
 import reprise.model.Done;
+import reprise.model.Failure;
 import reprise.pgwire.Backend;
 import reprise.pgwire.Frame;
 import reprise.pgwire.Startup;
 import reprise.pgwire.Wire;
+import reprise.postgres.proxy.Proxy;
+import reprise.postgres.server.OffLoop;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Method;
@@ -24,14 +27,14 @@ import reprise.vault.Vault;
 
 /**
  * Stands in front of a production gateway's proxy, and leaves word of its life in {@link Lives}. A
- * life cannot join a capture that began before it, so its first client is that capture's gap.
+ * life cannot join a capture that began before it, so its first request is that capture's gap.
  *
  * <p>After a drain that word is all that a stop has, so clients wait for it. They do so too if the
- * gateway's folder is new, as it may have been drained. After any other end the unsealed stream is
+ * gateway's folder is new or a copy, as it may have been drained. After any other end the unsealed stream is
  * a gap already, and they go on without it.
  */
 public final class Enrolment implements FrontDoor.Service {
-  /** Answers whether the life has had a client of which it has yet to leave word. */
+  /** Answers whether the life has had a request of which it has yet to leave word. */
   static final Method<Done, Boolean> UNREPORTED =
       Method.of("postgres.unreported", Codec.DONE, Codec.json(Boolean.class));
 
@@ -40,18 +43,21 @@ public final class Enrolment implements FrontDoor.Service {
   /** There while the recorders know of a life of this gateway that has not been drained. */
   private static final String KNOWN = STATE + "/known";
 
+  private static final String UNCLEARED =
+      "this gateway is new or was drained, and serves once it reaches two recorders";
+
   private static final Duration BRIEFLY = Duration.ofSeconds(1);
   private static final Duration IF_UNKNOWN = Duration.ofSeconds(15);
 
   private final Env env;
   private final Lives lives;
   private final Lives.Life life;
-  private final FrontDoor.Service proxy;
+  private final Proxy proxy;
 
   /** The folders of the captures that began before this life. */
   private final CompletableFuture<List<String>> earlier;
 
-  /** Completes once clients need not wait any more. */
+  /** Completes once requests need not wait any more. */
   private final CompletableFuture<Done> cleared = new CompletableFuture<>();
 
   private @Nullable CompletableFuture<Done> word;
@@ -64,12 +70,13 @@ public final class Enrolment implements FrontDoor.Service {
       Node node,
       Incarnation incarnation,
       RpcServer control,
-      FrontDoor.Service proxy) {
+      Proxy proxy) {
     this.env = env;
     this.proxy = proxy;
     lives = new Lives(vault);
     life = new Lives.Life(incarnation.name(), node.control());
-    known = !env.disk().list(STATE).isEmpty();
+    List<String> files = env.disk().list(STATE).stream().map(name -> STATE + "/" + name).toList();
+    known = files.contains(KNOWN) && files.contains(stamp());
     earlier =
         persist(
             () -> lives.announce(life).thenCompose(_ -> new Captures(env, vault).openFolders()));
@@ -81,6 +88,8 @@ public final class Enrolment implements FrontDoor.Service {
                 clear();
               }
             }));
+    proxy.requireClearance(
+        () -> cleared.isDone() ? cleared : new OffLoop(env).start(this::leaveWord));
     control
         .answer(Incarnation.METHOD, _ -> incarnation.name())
         .answer(UNREPORTED, _ -> word != null && !Futures.succeeded(word));
@@ -88,6 +97,14 @@ public final class Enrolment implements FrontDoor.Service {
 
   @Override
   public void admit(FrontDoor.Client client) {
+    if (known || earlier.isDone() || proxy.isRecording()) {
+      proxy.admit(client);
+    } else {
+      new Waiting(client).start();
+    }
+  }
+
+  private CompletableFuture<Done> leaveWord() {
     if (word == null) {
       word =
           earlier.thenCompose(
@@ -102,11 +119,9 @@ public final class Enrolment implements FrontDoor.Service {
     if (proxy.isRecording()) {
       clear();
     }
-    if (cleared.isDone()) {
-      proxy.admit(client);
-    } else {
-      new Waiting(client).start();
-    }
+    CompletableFuture<Done> mine = cleared.copy();
+    env.schedule(IF_UNKNOWN, () -> mine.completeExceptionally(Failure.failed(UNCLEARED)));
+    return mine;
   }
 
   @Override
@@ -119,7 +134,7 @@ public final class Enrolment implements FrontDoor.Service {
     retiring = true;
     if (known) {
       known = false;
-      env.disk().delete(KNOWN);
+      env.disk().delete(STATE);
     }
     return (word == null ? Futures.done() : word)
         .thenCompose(_ -> Refusals.orElse(proxy.retire(), Done.DONE))
@@ -150,9 +165,16 @@ public final class Enrolment implements FrontDoor.Service {
   private void clear() {
     if (!known && !retiring) {
       known = true;
+      env.disk().delete(STATE);
       env.disk().open(KNOWN).close();
+      env.disk().open(stamp()).close();
     }
     cleared.complete(Done.DONE);
+  }
+
+  /** Names a file that tells {@link #KNOWN} from a backup's copy of it. */
+  private String stamp() {
+    return KNOWN + "-" + env.disk().created(KNOWN).toEpochMilli();
   }
 
   /** No failure of the recorders may stop a gateway. */
@@ -168,7 +190,7 @@ public final class Enrolment implements FrontDoor.Service {
     return result;
   }
 
-  /** A client until the gateway is cleared to serve it. */
+  /** A client until the gateway has reached the recorders. */
   private final class Waiting implements Wire.Handler {
     private final FrontDoor.Client client;
     private boolean over;
@@ -181,12 +203,11 @@ public final class Enrolment implements FrontDoor.Service {
       client.wire().handTo(this);
       client.wire().pause();
       env.schedule(IF_UNKNOWN, () -> end(this::turnAway));
-      Futures.detach(env, cleared.thenRun(() -> end(() -> proxy.admit(client))));
+      Futures.detach(env, earlier.thenRun(() -> end(() -> proxy.admit(client))));
     }
 
     private void turnAway() {
-      String why = "this gateway is new or was drained, and serves once it reaches two recorders";
-      client.wire().send(Backend.Report.fatal("57P03", why));
+      client.wire().send(Backend.Report.fatal("57P03", UNCLEARED));
       client.wire().close();
       client.ended().run();
     }

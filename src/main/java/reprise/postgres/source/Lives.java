@@ -47,13 +47,13 @@ record Lives(Vault vault) {
                     .toList());
   }
 
-  /** Says that a life which began after the capture's folder was made has taken a client. */
+  /** Says that a life which began after the capture's folder was made has taken a request. */
   CompletableFuture<Done> markLate(String folder, Life life) {
     return Refusals.orElse(
         vault.put(Control.rawFolder(folder), LATE + life.name, new byte[0]), Done.DONE);
   }
 
-  /** The lives that have taken a client, and have no stream on the roster. */
+  /** The lives that have taken a request, and have no stream on the roster. */
   CompletableFuture<List<String>> late(String folder, List<String> roster) {
     return vault
         .keys(Control.rawFolder(folder), LATE)
