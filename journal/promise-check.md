@@ -215,7 +215,7 @@ A script, which is now the job `jumps`, also put jumps at about 30 chosen places
 | 13 | **A paced PostgreSQL replay hung on a row lock**, from the moment that the test server's clock was set back by a day. It was ended after 140 s without progress. This was seen once, with seed 5203. | PostgreSQL times `lock_timeout` by its wall clock. Staging showed the same hang in a wait that a regression makes. | Fixed in f3f4a29. |
 | 14 | **After one matching replay, a write that saw a key twice gave `regressions` under another plan.** | The first fix for [two rows with one key](postgres-races.md#two-rows-with-one-key) treated it as a race, which a matching replay settles. | Fixed in 517d95b. |
 | 15 | A planted bug gave 48 mismatches and 1,696 undecidable reads in two captures with no risk. Before, none was undecidable. This broke no rule, and showed only in the counts. | Keys from sequences and plain writes counted as doubled keys, which nothing settles. | Fixed in c184dca. At 2947e1e none of 7,246 was undecidable. |
-| 16 | With a forward jump every 20 ms, `replay` failed to log in to PostgreSQL: once before its run, and once for the final state, which made it `inconclusive`. | Not proved. The driver may time its login by the wall clock. | Not fixed, and not seen at 86825e6. It costs only time. |
+| 16 | With a forward jump every 20 ms, `replay` failed to log in to PostgreSQL: once before its run, and once for the final state, which made it `inconclusive`. | Java's default socket times its connect by the wall clock. | [Fixed](clock-jump-fails-a-login.md). |
 | 17 | **A clean PostgreSQL replay gives `regressions` if a client's own `statement_timeout` strikes only in the replay.** With a limit of 3 ms, 2 of 4 replays had 123 and 32 mismatches, most of them after the write that was lost. Seeds 7007 and 7010. | The captured timeout is in force, and only a stalled gateway or a jump of the clock excuses it. The case `slow-moment` stages it. | Fixed in 86825e6. There `slow-moment` and all 6 replays of the risk `timeout`, from 3 captures, were `consistent`. |
 
 Findings 8 and 10 broke no rule. They came from reading the causes of gaps and the errors of commands that were run again. Finding 8 now has a rule and a scene.

@@ -6,9 +6,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import reprise.model.Failure;
 import reprise.postgres.server.Database;
+import reprise.postgres.server.LinkWatch;
+import reprise.postgres.server.ServerUrl;
 
 /** A run of pg_dump, for what is not copied as {@link Piece}s. */
 public final class Dump {
@@ -60,11 +63,22 @@ public final class Dump {
                 "--snapshot=" + snapshot));
     command.addAll(selection);
     Passwords passwords = selection.containsAll(ROWS) ? new Passwords(Map.of()) : passwords(source);
-    try (var dump = new Program(source.url(), command);
+    ServerUrl url = source.url().withApplication(source.url().application() + " dump");
+    var reading = new AtomicBoolean();
+    try (var dump = new Program(url, command);
+        var watch =
+            new LinkWatch(url, () -> reading.get() ? dump.work() : LinkWatch.NO_WAIT, dump::close);
         InputStream in = dump.process.getInputStream()) {
+      watch.follow("application_name = " + Database.literal(url.application()));
       byte[] read;
       do {
-        read = in.readNBytes(PART_BYTES);
+        reading.set(true);
+        try {
+          read = in.readNBytes(PART_BYTES);
+        } finally {
+          reading.set(false);
+          watch.requireLink();
+        }
         byte[] part = passwords.blank(read);
         if (part.length > 0) {
           parts.accept(part);

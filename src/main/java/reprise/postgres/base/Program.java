@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import reprise.model.Failure;
+import reprise.postgres.server.LinkWatch;
 import reprise.postgres.server.ServerUrl;
 
 /** One of PostgreSQL's own programs, running against a database. */
@@ -40,6 +42,11 @@ final class Program implements AutoCloseable {
       throw Failure.failed("cannot run " + name + ": put PostgreSQL's client programs on the PATH");
     }
     Thread.startVirtualThread(() -> readErrors(goesOn));
+  }
+
+  /** The processor time that it has used, which stands still while it waits. */
+  long work() {
+    return process.info().totalCpuDuration().map(Duration::toNanos).orElse(LinkWatch.NO_WAIT);
   }
 
   /** Waits for its end, and fails with its own words unless it succeeded. */

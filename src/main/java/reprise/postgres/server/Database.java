@@ -25,6 +25,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 import org.postgresql.copy.CopyManager;
@@ -68,6 +69,7 @@ public final class Database implements AutoCloseable {
 
   private final ServerUrl url;
   private final Connection connection;
+  private final @Nullable LinkWatch watch;
 
   public Database(ServerUrl url) {
     this.url = url;
@@ -81,9 +83,17 @@ public final class Database implements AutoCloseable {
     Properties properties = url.driverProperties();
     // An error's detail may quote a row.
     properties.put("logServerErrorDetail", "false");
+    var waits = new WatchedSockets.Waits();
+    watch = url.isOfACapture() ? new LinkWatch(url, waits::current, waits::cut) : null;
+    properties.put("socketFactory", WatchedSockets.class.getName());
     try {
-      connection = logIn(target, properties);
+      connection =
+          ScopedValue.where(WatchedSockets.WAITS, waits).call(() -> logIn(target, properties));
+      if (watch != null) {
+        watch.follow("pid = " + Pooling.processOf(connection));
+      }
     } catch (SQLException error) {
+      endWatch();
       throw failure(error);
     }
   }
@@ -262,12 +272,27 @@ public final class Database implements AutoCloseable {
             + " FROM pg_control_system()");
   }
 
+  /** Fails if its link was found to be lost, by whichever thread. */
+  public void requireLink() {
+    if (watch != null) {
+      watch.requireLink();
+    }
+  }
+
   @Override
   public void close() {
     try {
       connection.close();
     } catch (SQLException error) {
       throw failure(error);
+    } finally {
+      endWatch();
+    }
+  }
+
+  private void endWatch() {
+    if (watch != null) {
+      watch.close();
     }
   }
 
@@ -301,6 +326,7 @@ public final class Database implements AutoCloseable {
   }
 
   private Failure failure(Exception error) {
+    requireLink();
     return Failure.failed(url + ": " + ServerUrl.explain(error));
   }
 }

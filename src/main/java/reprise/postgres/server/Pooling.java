@@ -43,7 +43,7 @@ final class Pooling {
     BY_SESSION.add(target);
   }
 
-  private static int processOf(Connection connection) throws SQLException {
+  static int processOf(Connection connection) throws SQLException {
     try (var statement = connection.createStatement();
         ResultSet row = statement.executeQuery("SELECT pg_catalog.pg_backend_pid()")) {
       row.next();

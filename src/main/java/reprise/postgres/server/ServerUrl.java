@@ -101,6 +101,11 @@ public record ServerUrl(
     return APPLICATION + " " + folder.substring(folder.lastIndexOf('/') + 1) + " ";
   }
 
+  /** Only the sessions that work on a capture have more than {@link #APPLICATION} as their name. */
+  boolean isOfACapture() {
+    return application.startsWith(APPLICATION + " ");
+  }
+
   public ServerUrl withDatabase(String name) {
     return new ServerUrl(address, user, password, name, sslMode, rootCertificate, application);
   }

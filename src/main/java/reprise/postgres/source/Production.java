@@ -46,7 +46,7 @@ public final class Production implements CaptureSource {
     this.env = env;
     this.vault = vault;
     loop = new OffLoop(env);
-    url = ServerUrl.of(cluster, Node.Side.PRODUCTION);
+    url = ServerUrl.of(cluster, Node.Side.PRODUCTION).withApplication(ServerUrl.APPLICATION + " capture");
     gateways = new Gateways(env, cluster, vault);
     rehearsal = new Rehearsal(loop, vault, ServerUrl.of(cluster, Node.Side.TEST));
   }
@@ -85,9 +85,11 @@ public final class Production implements CaptureSource {
   }
 
   private Opening open(String folder, Tries tries) {
-    try (var reader = tries.reader(url, folder)) {
-      return new Start(loop, vault, gateways, folder, reader, tries).run(patience, rowChanges);
-    }
+    return tries.once(
+        url,
+        folder,
+        reader ->
+            new Start(loop, vault, gateways, folder, reader, tries).run(patience, rowChanges));
   }
 
   @Override

@@ -8,6 +8,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.capture.CaptureSource;
 import reprise.model.Failure;
+import reprise.postgres.server.LinkWatch;
 import reprise.postgres.server.OffLoop;
 import reprise.postgres.server.ServerUrl;
 import reprise.runtime.Futures;
@@ -50,16 +51,20 @@ final class Tries {
   <T> T repeat(ServerUrl url, String folder, Function<SnapshotReader, T> work) {
     while (true) {
       rest();
-      try (var reader = reader(url, folder)) {
-        return work.apply(reader);
+      try {
+        return once(url, folder, work);
       } catch (Overtaken overtaken) {
         count(overtaken);
       }
     }
   }
 
-  SnapshotReader reader(ServerUrl url, String folder) {
-    return new SnapshotReader(url, folder, contended, patience);
+  <T> T once(ServerUrl url, String folder, Function<SnapshotReader, T> work) {
+    try (var reader = new SnapshotReader(url, folder, contended, patience)) {
+      return work.apply(reader);
+    } catch (Failure failure) {
+      throw LinkWatch.isLoss(failure) ? new Overtaken(Failure.describe(failure)) : failure;
+    }
   }
 
   /** Comes before each try. */
