@@ -17,12 +17,7 @@ reported a regression, or the stop crashed.
 The first fix for the disconnect took the time of the last Terminate. A gateway adds two of its own behind the client's, so the first must count,
 and none after a fatal error.
 
-**Left open.** If an idle session holds an advisory lock, and its gateway hears of its end late, the order may have passed the waiter. `Slack` keeps it
-behind by a second, and by up to 60 blocks or 20,000 statements. Beyond that the run is inconclusive: `pg-record/session-end-is-heard-very-late`.
-One try failed. Gateways stored a blob that named each lost session's last record, for the stop to list first. But that record is often a statement sent into the broken link, and so just as late.
-The blob would have to name the last answer, and the order would have to drop what follows it.
-
-**Cost.** The ordering pass holds those requests too, once a capture has taken an advisory lock.
+An idle session's end can be heard of after the order has passed the one that waited for its advisory lock. [That has its own entry](session-end-is-heard-very-late.md).
 
 **Tests.** In `pg-record`: `lost-session-frees-locks-late`, `unheard-session-end-frees-locks-late`, `lost-commit-reply-behind-a-savepoint`,
 `link-breaks-in-a-fetch-is-a-regression`, `broken-link-makes-stop-crash`, `snapshot-too-old-is-a-regression` and `lost-commit-is-named`, and `unheard-session-end-frees-an-advisory-lock`. In `faults`:

@@ -40,6 +40,11 @@ public final class Intake {
     /** Whether the session connects at the capture's start, ahead of this. */
     final boolean joins;
 
+    /** Whether its session has taken an advisory lock by now. */
+    public boolean mayHoldAdvisoryLocks() {
+      return client.advisoryLocks;
+    }
+
     private Arrival(
         Client client, Exchange record, @Nullable Transaction transaction, boolean joins) {
       this.client = client;

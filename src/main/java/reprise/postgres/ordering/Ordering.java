@@ -67,7 +67,6 @@ public final class Ordering {
   private final Stamper stamper;
   private final PendingFailures failures;
   private final Departures departures;
-  private final Slack slack = new Slack();
   private final @Nullable Strays strays;
   private final @Nullable Mender mender;
   private final Set<Client> connected = new LinkedHashSet<>();
@@ -139,7 +138,7 @@ public final class Ordering {
 
   /** Says that every transaction which began before this time, on any gateway, has been added. */
   public void advance(long horizon) {
-    timeline.advance(slack.behind(horizon));
+    timeline.advance(horizon);
   }
 
   /** Ends the order at the last snapshot. What was open then is rolled back. */
@@ -192,7 +191,6 @@ public final class Ordering {
     if (transaction == null) {
       return;
     }
-    slack.count(transaction);
     Client client = transaction.client;
     asItself |= transaction.dependsOnUser && client.state.user().isEmpty();
     for (Action action : transaction.actions) {

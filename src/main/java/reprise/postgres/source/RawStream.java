@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import reprise.postgres.ordering.Intake;
 import reprise.postgres.ordering.Ordering;
 import reprise.postgres.raw.Exchange;
@@ -20,6 +21,7 @@ final class RawStream {
   private record Assembled(List<Intake.Arrival> arrivals, long horizon) {}
 
   private final Iterator<CompletableFuture<List<Exchange>>> blocks;
+  private final RawBlocks stream;
   private final Scout scout;
   private final Intake intake;
   private final long end;
@@ -27,13 +29,16 @@ final class RawStream {
   private CompletableFuture<Assembled> latest =
       CompletableFuture.completedFuture(new Assembled(List.of(), 0));
   private long horizon;
+  private long assembled;
+  private @Nullable LateEnds lateEnds;
 
   /** Transactions that began after {@code end} are of no use. */
-  RawStream(Iterable<CompletableFuture<List<Exchange>>> blocks, Intake intake, long end) {
-    this.blocks = blocks.iterator();
+  RawStream(RawBlocks stream, Intake intake, long end) {
+    this.stream = stream;
+    blocks = stream.iterator();
     this.intake = intake;
     this.end = end;
-    scout = new Scout(blocks.iterator());
+    scout = new Scout(stream.iterator());
     readAhead();
   }
 
@@ -73,6 +78,13 @@ final class RawStream {
     }
     Scout.Stretch stretch = scout.rearrange(block);
     var arrivals = new ArrayList<>(intake.take(stretch.records()));
+    assembled += block.size();
+    if (lateEnds == null && arrivals.stream().anyMatch(Intake.Arrival::mayHoldAdvisoryLocks)) {
+      lateEnds = new LateEnds(stream.records());
+    }
+    if (lateEnds != null) {
+      arrivals.addAll(intake.take(lateEnds.after(assembled)));
+    }
     if (last) {
       arrivals.addAll(intake.finish());
     }

@@ -1,0 +1,18 @@
+# The order passed a lost session's waiter
+
+**Found by** an independent model-run test of clients' records. The server ended an idle session that held an advisory lock, and its gateway heard of that 30,000 statements later.
+The replay waited for the lock, and was inconclusive.
+
+**Cause.** No horizon covers an idle session. The order stayed up to 60 blocks or 20,000 statements behind, in case such news came.
+
+**Fix.** Once a stream has taken an advisory lock, `LateEnds` reads all of it and finds each session that was lost or killed. That end, with a statement that got no answer, is
+ordered right behind the session's last answer. The slack is deleted.
+
+An earlier try had the gateways name each lost session's last record. That record is often a statement sent into the broken link, and so just as late.
+
+**Left open.** A gateway that has not heard by the stop has nothing to record: `pg-record/session-end-is-never-heard`. To let every idle holder leave early would make
+`pg_try_advisory_lock` differ beside a leader's lock, which is ordinary use.
+
+**Cost.** A stop reads the raw streams once more if the capture has advisory locks, and keeps two records for each lost session. It no longer holds 20,000 statements back.
+
+**Test.** `pg-record/session-end-is-heard-very-late`.
