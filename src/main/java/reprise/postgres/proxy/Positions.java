@@ -76,12 +76,19 @@ final class Positions {
     long fewest = Long.MAX_VALUE;
     for (long value : earlier) {
       long steps = (drawn.last() - value) / increment;
-      if (value != UNKNOWN && steps >= drawn.count() && steps < fewest) {
+      long needed = drawn.count() + (gaveBetween(sequence, value, drawn.last()) ? 1 : 0);
+      if (value != UNKNOWN && steps >= needed && steps < fewest) {
         nearest = value;
         fewest = steps;
       }
     }
     return nearest;
+  }
+
+  /** Whether another statement has just drawn a value between these two, and so needs room too. */
+  private boolean gaveBetween(long sequence, long before, long last) {
+    return of(sequence).stream()
+        .anyMatch(value -> value > Math.min(before, last) && value < Math.max(before, last));
   }
 
   private synchronized void forget() {

@@ -43,6 +43,14 @@ class PositionsTest {
     assertThat(before(1, 10, 20)).isEqualTo(10);
   }
 
+  @Test
+  void drawsDoNotFillARoomInWhichAnotherHasDrawn() {
+    var earlier = here.of(1);
+    here.note(1, 14, 0);
+    assertThat(here.before(1, new Probes.Drawn(10, 20), earlier)).isEqualTo(Positions.UNKNOWN);
+    assertThat(here.before(1, new Probes.Drawn(9, 20), earlier)).isEqualTo(10);
+  }
+
   private long before(long sequence, long count, long last) {
     return here.before(sequence, new Probes.Drawn(count, last), here.of(sequence));
   }
