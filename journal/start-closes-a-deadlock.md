@@ -12,8 +12,7 @@ with `NOWAIT` ahead of the dump was dropped, as it would double the dump's share
 A review of that fix found a wide window left: the dump waits for a third client, and meets the waiting one just ahead of its check. So the guard now ends a reader that
 holds a table and waits for, or is locking, any other, as soon as anyone who keeps readers out of a table waits.
 
-**Left open.** The dump would have to take its first lock, meet the migration's and be waited for, all within one look of the guard. Or the failed client is a third one in the cycle.
-Neither was reproduced. `pg_dump` has no `NOWAIT`, and also locks views as it prints them, so locking the tables ahead of it would not close that.
+Two narrower ways were left, and have [their own entry](start-deadlocks-a-third-client.md).
 
 **Cost.** Beside a migration that waits, the dump starts over sooner.
 

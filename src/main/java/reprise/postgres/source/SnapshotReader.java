@@ -50,7 +50,8 @@ final class SnapshotReader implements AutoCloseable {
       SELECT pg_relation_size(relation) FROM locks JOIN pg_class ON oid = relation
       WHERE granted AND mode = 'AccessExclusiveLock' AND relpersistence <> 't'
         AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
-        AND pid IN (SELECT pid FROM locks WHERE NOT granted)
+        AND EXISTS (SELECT FROM locks waiting JOIN pg_stat_activity USING (pid)
+          WHERE NOT waiting.granted AND NOT starts_with(application_name, 'reprise '))
       """;
 
   private static final String BEGIN = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
@@ -190,8 +191,8 @@ final class SnapshotReader implements AutoCloseable {
   }
 
   /**
-   * Waits, with no lock of its own, for those who keep readers out of a relation and wait for a
-   * lock themselves. Work that held other locks meanwhile could come to deadlock them.
+   * Waits, with no lock of its own, for those who keep readers out of a relation while any client
+   * waits for a lock. Work that held other locks meanwhile could come to deadlock them.
    */
   static Done awaitStuckLockers(Database database) {
     return run(database, AWAIT_STUCK_LOCKERS);

@@ -27,17 +27,23 @@ BEGIN
       WITH locks AS MATERIALIZED (
         SELECT pid, database, relation, granted, mode, locktype FROM pg_locks
         WHERE locktype = ANY (shared_kinds) OR NOT granted
+      ), waiting AS (
+        SELECT pid FROM locks WHERE NOT granted
       ), waits AS MATERIALIZED (
         SELECT relation, unnest(pg_blocking_pids(pid)) AS blocker FROM locks
         WHERE NOT granted AND mode <> ALL (weak) AND locktype = ANY (shared_kinds)
         UNION ALL
         -- A reader that holds a table and is asking for more may come to wait for a client who waits too.
-        -- The server could fail that client for a cycle before the next look.
+        -- The server could fail that client, or another whose check is due, for a cycle before the next look.
+        -- A dump that holds no table yet takes them all faster than that.
         SELECT held.relation, reader.pid FROM locks held JOIN pg_class c ON c.oid = held.relation, pg_stat_activity reader
         WHERE held.granted AND held.mode = 'AccessExclusiveLock' AND relpersistence <> 't' AND held.database = reader.datid
-          AND held.pid IN (SELECT pid FROM locks WHERE NOT granted)
-          AND (reader.wait_event = 'relation' OR reader.query ^@ 'LOCK ')
-          AND reader.pid IN (SELECT pid FROM locks WHERE granted AND relation >= 16384)
+          AND CASE WHEN reader.pid NOT IN (SELECT pid FROM locks WHERE granted AND relation >= 16384 AND pid IS NOT NULL)
+              THEN reader.application_name LIKE '% dump' AND held.pid IN (TABLE waiting)
+            WHEN held.pid IN (TABLE waiting) THEN reader.wait_event = 'relation' OR reader.query ^@ 'LOCK '
+            ELSE reader.wait_event = 'relation' AND EXISTS (
+              SELECT FROM waiting JOIN pg_stat_activity USING (pid) WHERE application_name NOT LIKE readers
+                AND (query_start > began - current_setting('deadlock_timeout')::interval / 4) IS NOT TRUE) END
         UNION ALL
         -- A client's VACUUM waits for readers without queueing for a lock.
         SELECT relation, other.pid
