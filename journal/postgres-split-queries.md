@@ -23,6 +23,11 @@ The server discards a cancel that comes while it reads a message, and leaves no 
 
 Any second message opens the window, and a probe needs one or a changed text. So no way keeps both the recording and the client's SQL. A cancel from the session's own client passes a gateway, and always arrives.
 
+## Not changed: a cancel behind `pg_advisory_lock`
+
+A cancel can hit the probe behind that call, so the client gets 57014 and holds the lock. A direct connection gives the same if the cancel comes as the lock is granted: on
+PostgreSQL 15, with the waiter paused while it got both, it did. The probe goes in the same packet, so it widens that moment by its own time only.
+
 ## Not changed: a cancel that a routine catches
 
 If a gateway holds later statements back and no error follows a client's cancel, it fails the next statement. A cancel that a routine has caught looks the same as one

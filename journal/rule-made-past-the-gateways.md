@@ -17,6 +17,14 @@ can come in between. If a table has such a rule that the start did not know, the
 **Left open.** The probe reads the catalog under the client's snapshot, and no function shows a table's rules past that. So a REPEATABLE READ or SERIALIZABLE transaction from before
 the rule misses it: `pg-clients/direct-rule-behind-a-snapshot`. So does an `EXECUTE` that waits for the rule's lock, as its Bind takes none, and any session if PUBLIC may not read the catalog.
 
+These ways to close that were weighed later, and none was built. Each makes all simple writes under those levels worse, for a rule that hardly anyone makes.
+
+| Way | Its price |
+|---|---|
+| Ask on a connection of the gateway's own | Each such write waits for one shared connection, and makes a gap if that fails. |
+| Send the Query as it is | No Bind holds the table ahead of the probes, so inserts of several rows lose the proof of their keys. |
+| Look for catalog rows that others have updated since the snapshot | A `GRANT` looks the same, and a table's second rule updates none. |
+
 **Cost.** While a gateway records, a round trip and a scan of the user's rules and views for each simple `INSERT`, `UPDATE`, `DELETE` or `EXECUTE`. A simple `UPDATE pg_settings` is a gap.
 
 **Test.** `pg-clients/direct-rule-loses-rows`.

@@ -56,7 +56,9 @@ final class FolderDisk implements Disk {
   @Override
   public Instant created(String name) {
     try {
-      return Files.readAttributes(resolve(name), BasicFileAttributes.class).creationTime().toInstant();
+      return Files.readAttributes(resolve(name), BasicFileAttributes.class)
+          .creationTime()
+          .toInstant();
     } catch (IOException error) {
       throw new UncheckedIOException(error);
     }

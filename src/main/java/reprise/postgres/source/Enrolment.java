@@ -30,8 +30,8 @@ import reprise.vault.Vault;
  * life cannot join a capture that began before it, so its first request is that capture's gap.
  *
  * <p>After a drain that word is all that a stop has, so clients wait for it. They do so too if the
- * gateway's folder is new or a copy, as it may have been drained. After any other end the unsealed stream is
- * a gap already, and they go on without it.
+ * gateway's folder is new or a copy, as it may have been drained. After any other end the unsealed
+ * stream is a gap already, and they go on without it.
  */
 public final class Enrolment implements FrontDoor.Service {
   /** Answers whether the life has had a request of which it has yet to leave word. */
@@ -65,12 +65,7 @@ public final class Enrolment implements FrontDoor.Service {
   private boolean retiring;
 
   public Enrolment(
-      Env env,
-      Vault vault,
-      Node node,
-      Incarnation incarnation,
-      RpcServer control,
-      Proxy proxy) {
+      Env env, Vault vault, Node node, Incarnation incarnation, RpcServer control, Proxy proxy) {
     this.env = env;
     this.proxy = proxy;
     lives = new Lives(vault);

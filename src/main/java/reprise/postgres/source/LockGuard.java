@@ -23,8 +23,8 @@ import reprise.postgres.server.ServerUrl;
  *
  * <ul>
  *   <li>{@code waits} holds nothing. When it ends, the guard ends the readers and then itself.
- *   <li>{@code reads GRACE} may block others for that many milliseconds. pg_dump's name
- *       has {@code dump} behind that.
+ *   <li>{@code reads GRACE} may block others for that many milliseconds. pg_dump's name has {@code
+ *       dump} behind that.
  *   <li>{@code guard COUNT RELATION} tells how often readers gave way, and last for which relation.
  * </ul>
  */

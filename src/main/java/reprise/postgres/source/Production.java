@@ -46,7 +46,9 @@ public final class Production implements CaptureSource {
     this.env = env;
     this.vault = vault;
     loop = new OffLoop(env);
-    url = ServerUrl.of(cluster, Node.Side.PRODUCTION).withApplication(ServerUrl.APPLICATION + " capture");
+    url =
+        ServerUrl.of(cluster, Node.Side.PRODUCTION)
+            .withApplication(ServerUrl.APPLICATION + " capture");
     gateways = new Gateways(env, cluster, vault);
     rehearsal = new Rehearsal(loop, vault, ServerUrl.of(cluster, Node.Side.TEST));
   }
