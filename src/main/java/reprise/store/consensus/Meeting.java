@@ -1,11 +1,9 @@
 package reprise.store.consensus;
 
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import reprise.model.Done;
@@ -28,7 +26,7 @@ final class Meeting {
   private final List<Peer> peers;
   private final Supplier<Account> self;
   private final Map<Peer, Account> heard = new LinkedHashMap<>();
-  private final Set<Peer> strangers = new HashSet<>();
+  private final Map<Peer, Account> strangers = new LinkedHashMap<>();
   private final Map<Peer, String> mistakes = new LinkedHashMap<>();
   private final CompletableFuture<List<Account>> met = new CompletableFuture<>();
 
@@ -79,15 +77,22 @@ final class Meeting {
             });
   }
 
+  /** A voter that lags fits both histories, but has voted in only one. */
+  private boolean isOutvoted(Account own) {
+    return strangers.size() == peers.size()
+        || strangers.values().stream()
+            .anyMatch(other -> heard.values().stream().anyMatch(it -> it.sidesWith(other, own)));
+  }
+
   private void hear(Peer peer, Account theirs) {
     Account own = self.get();
     if (own.fits(theirs)) {
       strangers.remove(peer);
       heard.put(peer, theirs);
     } else {
-      strangers.add(peer);
+      strangers.put(peer, theirs);
     }
-    if (strangers.size() == peers.size() || own.wasUndoneBy(theirs)) {
+    if (isOutvoted(own) || own.wasUndoneBy(theirs)) {
       Halt.node(
           env,
           "its log is of another history than the other voters', as from before the store was"

@@ -111,9 +111,17 @@ public final class Messages {
           && !other.wasUndoneBy(this);
     }
 
-    /** Whether the other's later era began without this voter, and without all its commits. */
+    boolean sidesWith(Account one, Account against) {
+      return lineage.knows(one.lineage) && !lineage.knows(against.lineage);
+    }
+
+    /**
+     * Whether the other's history went on from this voter's era without this voter, and without all
+     * its commits. Eras and indexes of histories that parted earlier say nothing about each other.
+     */
     boolean wasUndoneBy(Account other) {
       return other.lineage.mark() > lineage.mark()
+          && other.lineage.knows(new Lineage(Eras.of(term), List.of()))
           && !lineage.knows(other.lineage)
           && committed > other.lastIndex;
     }

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reprise.sim.Machine;
 import reprise.sim.SimDisk;
@@ -59,6 +60,43 @@ class HistoriesTest {
     }
     store.awaitHealthy();
     assertThat(count("kept")).isEqualTo(20);
+    assertThat(count("undone")).isZero();
+  }
+
+  /** The odd disk has the later era, and fewer entries than the others know to be committed. */
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, false", "true, true", "false, true"})
+  void onlyTheOddVoterStops(boolean afresh, boolean thirdLags) {
+    write("undone", 0);
+    List<SimDisk.Image> monday = backUp();
+    for (int i = 0; i < 20; i++) {
+      store.voters.forEach(Machine::restart);
+      store.awaitHealthy();
+    }
+    write("undone", 1);
+    SimDisk.Image tuesday = odd.disk().save();
+    if (afresh) {
+      store.voters.forEach(it -> it.disk().wipe());
+      store.voters.forEach(Machine::start);
+    } else {
+      restore(monday);
+    }
+    sim.runUntil(() -> store.sequencer() != null, Duration.ofSeconds(10));
+    if (thirdLags) {
+      // It has voted in the new era, and holds no entry of it.
+      store.voters.get(store.voters.getLast().equals(store.sequencer()) ? 1 : 2).kill();
+    }
+    write("kept", 60);
+
+    store.machines.forEach(Machine::kill);
+    odd.disk().putBack(tuesday);
+    sim.healAll();
+    sim.runFor(Duration.ofSeconds(5));
+    assertThat(store.voters).filteredOn(it -> !it.isUp()).containsExactly(odd);
+    odd.disk().wipe();
+    odd.start();
+    store.awaitHealthy();
+    assertThat(count("kept")).isEqualTo(60);
     assertThat(count("undone")).isZero();
   }
 

@@ -1,0 +1,19 @@
+# The two good voters stopped for the odd one
+
+**Found by** CI, now and then, in `store/old-disk-from-before-a-fresh-start`.
+
+**How it showed.** A voter came back with a disk from before a fresh start. After that disk had been emptied, the store still had no sequencer.
+
+**Cause.** A voter stops if a peer's log is of a later era that it does not know, and ends before an entry that it knows to be committed. That rule is
+for a disk that went on in a backup's own era. It did not ask whether the peer's history came from that era at all. An unrelated log often has a higher era
+and fewer entries, so a *good* voter stopped if it heard the odd one before that had stopped itself. Its last words told the operator to empty its folder.
+The load only widened that race.
+
+Nobody stopped if the third voter had voted in the new history and held no entry of it, since such a log fits both. The store then waited for ever.
+
+**Fix.** The rule holds only if the peer knows the era of this voter's term. A voter also stops if one peer is of another history, and the other knows
+that peer's era and not this voter's. The recorders have no such rule to get wrong.
+
+**Cost.** None.
+
+**Tests.** `HistoriesTest.onlyTheOddVoterStops`: 11 of its 12 runs failed before.
