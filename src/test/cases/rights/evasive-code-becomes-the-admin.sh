@@ -1,6 +1,6 @@
 # A user's statement resets its session's user within query_to_xml, where no stand-in reaches, and then writes a row.
 # Right: a replayed session never has more rights than its user had. Promises B3 and T6.
-# Cause: a session logs in as the test URL's user. Only a login as the captured user would have the server enforce its rights, and that needs its password.
+# Cause: a session logged in as the test URL's user. Only a login as the captured user has the server enforce its rights.
 . "$CASES_LIB"
 servers
 for url in "$DIRECT" "$SERVER"; do q "$url" -c 'CREATE ROLE clerk LOGIN'; done

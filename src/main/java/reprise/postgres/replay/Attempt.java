@@ -132,8 +132,7 @@ public final class Attempt implements ReplayBackend.Sessions {
   private final @Nullable CompletableFuture<Crossing> crossing;
   private final Env env;
   private final Vault vault;
-  private final Login login;
-  private final boolean asyncCommit;
+  private final Logins logins;
   private final Outages outages;
   private final Runs runs;
   private final Races races;
@@ -151,10 +150,8 @@ public final class Attempt implements ReplayBackend.Sessions {
       Holders holders,
       Ticket ticket,
       boolean asyncCommit) {
-    this.asyncCommit = asyncCommit;
     this.vault = vault;
     this.env = env;
-    this.login = login;
     this.ticket = ticket;
     outages = new Outages(env);
     runs = new Runs(env, vault);
@@ -162,6 +159,9 @@ public final class Attempt implements ReplayBackend.Sessions {
     divergence = new Divergence(this, outages, runs, vault);
     borrowedRoles = new BorrowedRoles(ticket.borrowed, runs, ticket.run);
     ServerUrl restored = url.withDatabase(ticket.database);
+    logins =
+        new Logins(
+            env, restored, login, ticket, outages, new SharedNotes(runs, ticket.run), asyncCommit);
     watchdog =
         new Watchdog(
             env,
@@ -243,12 +243,7 @@ public final class Attempt implements ReplayBackend.Sessions {
   }
 
   CompletableFuture<Login.Opened> logIn(SessionState state) {
-    return migration.thenCompose(
-        _ ->
-            outages.outlast(
-                Outages.SERVER,
-                () ->
-                    login.open(ticket.database, SessionSetup.startup(state, ticket, asyncCommit))));
+    return migration.thenCompose(_ -> logins.open(state));
   }
 
   CompletableFuture<Outcome> judgeRace(

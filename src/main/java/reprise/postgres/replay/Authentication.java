@@ -73,7 +73,7 @@ final class Authentication {
     return changes.isEmpty()
         ? List.of()
         : List.of(
-            "a replay logs in as the test URL's user only, so it cannot judge these changes: "
+            "a replay has no client's credentials, so it cannot judge these changes: "
                 + String.join(", ", changes));
   }
 

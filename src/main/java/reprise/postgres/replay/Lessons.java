@@ -36,5 +36,8 @@ final class Lessons {
     if (spread || (borrowed.isNeeded() && loop.call(borrowed::hasExcused))) {
       notes.add(BorrowedRoles.DOUBT);
     }
+    if (loop.call(() -> runs.hasNote(run, Logins.LOWERED))) {
+      notes.add(Logins.WARNING);
+    }
   }
 }

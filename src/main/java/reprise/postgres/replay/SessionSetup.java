@@ -80,11 +80,16 @@ public final class SessionSetup {
     return new ClientTimeouts(startup, state.settings());
   }
 
-  /** What the client asked for comes before its user's defaults. */
+  /**
+   * What the client asked for comes before its user's defaults.
+   *
+   * @param given the settings that the login gets unasked
+   */
   static Map<String, String> startup(
-      SessionState state, Attempt.Ticket ticket, boolean asyncCommit) {
+      SessionState state, Attempt.Ticket ticket, Map<String, String> given, boolean asyncCommit) {
     var startup = new TreeMap<String, String>(String.CASE_INSENSITIVE_ORDER);
     startup.putAll(ticket.defaults().getOrDefault(state.user(), Map.of()));
+    startup.entrySet().removeIf(it -> it.getValue().equals(given.get(it.getKey())));
     state.options().keySet().forEach(startup::remove);
     startup.putAll(state.startup());
     OWN_SETTINGS.keySet().forEach(startup::remove);
@@ -122,7 +127,7 @@ public final class SessionSetup {
 
   /**
    * The statements that make the connection the captured user's. That drops the role which its
-   * start-up or its defaults gave it. The start-up had a superuser's rights, so what it set is set
+   * start-up or its defaults gave it. The start-up may have had a superuser's rights, so what it set is set
    * again with the user's.
    */
   static List<String> login(SessionState state) {

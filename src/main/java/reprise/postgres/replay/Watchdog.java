@@ -48,7 +48,7 @@ final class Watchdog implements AutoCloseable {
   private static final String TERMINATE =
       """
       SELECT pg_terminate_backend(pid) FROM pg_stat_activity
-      WHERE pid = ANY (?) AND datname = current_database() AND usename = session_user
+      WHERE pid = ANY (?) AND datname = current_database()
       """;
 
   private enum State {

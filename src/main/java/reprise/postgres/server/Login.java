@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import reprise.model.ByteWriter;
@@ -29,7 +30,7 @@ import reprise.pgwire.Startup;
 import reprise.pgwire.Wire;
 import reprise.runtime.Env;
 
-/** Logs connections in as a URL's user. */
+/** Logs connections in with a URL's password. */
 public final class Login {
   /** {@code process} is the server's. */
   public record Opened(Wire wire, int process) {}
@@ -49,30 +50,69 @@ public final class Login {
 
   /** The caller must take the wire over as soon as the future completes. */
   public CompletableFuture<Opened> open(String database, Map<String, String> settings) {
+    return begin(url.user(), database, settings).thenCompose(exchange -> exchange.ready);
+  }
+
+  /** As another user. Empty if the server turns that down. */
+  public CompletableFuture<Optional<Opened>> openAs(
+      String user, String database, Map<String, String> settings) {
+    return begin(user, database, settings).thenCompose(Handshake::unlessRefused);
+  }
+
+  /** Whether the server takes the password for that user's, or asks for none. */
+  public CompletableFuture<Boolean> accepts(String user, String database) {
+    return begin(user, database, Map.of())
+        .thenCompose(
+            exchange ->
+                exchange
+                    .unlessRefused()
+                    .thenApply(
+                        opened -> {
+                          opened.ifPresent(it -> it.wire.send(Frontend.Signal.TERMINATE));
+                          return exchange.authenticated;
+                        }));
+  }
+
+  private CompletableFuture<Handshake> begin(
+      String user, String database, Map<String, String> settings) {
     var parameters = new LinkedHashMap<>(settings);
-    parameters.put("user", url.user());
+    parameters.put("user", user);
     parameters.put("database", database);
     return dialer
         .dial()
-        .thenCompose(
+        .thenApply(
             wire -> {
-              var exchange = new Handshake(wire);
+              var exchange = new Handshake(wire, user);
               wire.handTo(exchange);
               wire.send(new Startup.Hello(Startup.VERSION_3, parameters));
-              return exchange.ready;
+              return exchange;
             });
   }
 
   private final class Handshake implements Wire.Handler {
     final CompletableFuture<Opened> ready = new CompletableFuture<>();
     private final Wire wire;
+    private final String user;
     private final String nonce =
         Long.toHexString(env.random().nextLong()) + Long.toHexString(env.random().nextLong());
     private @Nullable ScramClient scram;
     private int process;
+    private boolean authenticated;
+    private boolean refused;
 
-    Handshake(Wire wire) {
+    Handshake(Wire wire, String user) {
       this.wire = wire;
+      this.user = user;
+    }
+
+    CompletableFuture<Optional<Opened>> unlessRefused() {
+      return ready
+          .thenApply(Optional::of)
+          .exceptionallyCompose(
+              error ->
+                  refused
+                      ? CompletableFuture.completedFuture(Optional.empty())
+                      : CompletableFuture.failedFuture(error));
     }
 
     @Override
@@ -86,6 +126,7 @@ public final class Login {
           }
         }
         case Backend.Report report when report.error() -> {
+          refused = true;
           String why = server() + " refused a connection: " + report.message();
           boolean full = report.sqlState().equals("53300");
           ready.completeExceptionally(full ? Failure.unreachable(why) : Failure.failed(why));
@@ -98,6 +139,7 @@ public final class Login {
 
     @Override
     public void violated(String why) {
+      refused = true;
       ready.completeExceptionally(Failure.failed("could not log in to " + server() + ": " + why));
     }
 
@@ -110,10 +152,16 @@ public final class Login {
       var reply = new ByteWriter();
       String data = new String(request.data(), UTF_8);
       switch (request.code()) {
-        case Backend.Authentication.OK -> {}
-        case Backend.Authentication.CLEARTEXT -> Fields.string(reply, url.password());
+        case Backend.Authentication.OK -> authenticated = true;
+        case Backend.Authentication.CLEARTEXT -> {
+          if (!user.equals(url.user())) {
+            // The server may pass it on to a directory, which locks accounts after wrong guesses.
+            throw Failure.failed("the server wants the password of " + user + " in clear");
+          }
+          Fields.string(reply, url.password());
+        }
         case Backend.Authentication.MD5 -> {
-          byte[] secret = md5((url.password() + url.user()).getBytes(UTF_8)).getBytes(UTF_8);
+          byte[] secret = md5((url.password() + user).getBytes(UTF_8)).getBytes(UTF_8);
           Fields.string(
               reply, "md5" + md5(new ByteWriter().raw(secret).raw(request.data()).toArray()));
         }

@@ -1,0 +1,143 @@
+package reprise.postgres.replay;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import reprise.postgres.base.ServerSettings;
+import reprise.postgres.raw.SessionState;
+import reprise.postgres.server.Database;
+import reprise.postgres.server.Login;
+import reprise.postgres.server.ServerUrl;
+import reprise.runtime.Env;
+
+/**
+ * Logs a run's sessions in as their own users, so that the server keeps them within those users'
+ * rights. One that the server does not let in so logs in as the test URL's user, and lowers itself.
+ */
+final class Logins {
+  /** The note of a run that has such a session. */
+  static final String LOWERED = "login-lowered";
+
+  static final String WARNING =
+      "Some sessions could not log in as their own users, so their SQL could have taken the rights"
+          + " of the test URL's user: see Logins in docs/postgres-restore.md.";
+
+  private static final String DEFAULTS =
+      """
+      SELECT split_part(item, '=', 1), substring(item, '=(.*)')
+      FROM pg_db_role_setting LEFT JOIN pg_database d ON d.oid = setdatabase, unnest(setconfig) AS item
+      WHERE (setrole = 0 OR pg_get_userbyid(setrole) = ?) AND (setdatabase = 0 OR datname = current_database())
+      ORDER BY setrole, setdatabase
+      """;
+
+  /**
+   * How the test server treats a user.
+   *
+   * @param hasAllRights whether the test URL's user has no rights that it lacks
+   * @param given the settings that a login of its own gets
+   * @param restricted the settings that only a superuser may be sure to set
+   */
+  private record Account(
+      boolean hasAllRights,
+      boolean mayLogIn,
+      Map<String, String> given,
+      Set<String> restricted) {}
+
+  private final Env env;
+  private final ServerUrl url;
+  private final Login login;
+  private final Attempt.Ticket ticket;
+  private final Outages outages;
+  private final SharedNotes notes;
+  private final boolean asyncCommit;
+  private final Map<String, CompletableFuture<Account>> accounts = new HashMap<>();
+
+  Logins(
+      Env env,
+      ServerUrl url,
+      Login login,
+      Attempt.Ticket ticket,
+      Outages outages,
+      SharedNotes notes,
+      boolean asyncCommit) {
+    this.env = env;
+    this.url = url;
+    this.login = login;
+    this.ticket = ticket;
+    this.outages = outages;
+    this.notes = notes;
+    this.asyncCommit = asyncCommit;
+  }
+
+  CompletableFuture<Login.Opened> open(SessionState state) {
+    String user = state.user().isEmpty() ? ticket.user() : state.user();
+    if (user.isEmpty() || user.equals(url.user())) {
+      return asUrlsUser(state);
+    }
+    return accounts
+        .computeIfAbsent(user, _ -> outages.outlast(Outages.SERVER, () -> account(user)))
+        .thenCompose(
+            account ->
+                account.hasAllRights
+                    ? asUrlsUser(state)
+                    : asItself(user, account, state)
+                        .thenCompose(
+                            own ->
+                                own.map(CompletableFuture::completedFuture)
+                                    .orElseGet(() -> lowered(state))));
+  }
+
+  private CompletableFuture<Optional<Login.Opened>> asItself(
+      String user, Account account, SessionState state) {
+    if (!account.mayLogIn
+        || state.settings().keySet().stream().anyMatch(account.restricted::contains)
+        || !state.settings().getOrDefault("session_authorization", user).equals(user)) {
+      return completedFuture(Optional.empty());
+    }
+    // The server gives a user defaults which that user may not ask for.
+    Map<String, String> startup = SessionSetup.startup(state, ticket, account.given, asyncCommit);
+    return outages.outlast(Outages.SERVER, () -> login.openAs(user, ticket.database(), startup));
+  }
+
+  private CompletableFuture<Login.Opened> lowered(SessionState state) {
+    return outages
+        .outlast(Outages.RECORDERS, () -> notes.add(LOWERED))
+        .thenCompose(_ -> asUrlsUser(state));
+  }
+
+  private CompletableFuture<Login.Opened> asUrlsUser(SessionState state) {
+    Map<String, String> startup = SessionSetup.startup(state, ticket, Map.of(), asyncCommit);
+    return outages.outlast(Outages.SERVER, () -> login.open(ticket.database(), startup));
+  }
+
+  /** One trial spares the server a failed login for each session. */
+  private CompletableFuture<Account> account(String user) {
+    return env.offload(() -> read(user))
+        .thenCompose(
+            it ->
+                it.hasAllRights || !it.mayLogIn
+                    ? completedFuture(it)
+                    : login
+                        .accepts(user, ticket.database())
+                        .thenApply(accepted -> new Account(false, accepted, it.given, it.restricted)));
+  }
+
+  private Account read(String user) {
+    try (var database = new Database(url)) {
+      var given = new TreeMap<String, String>(String.CASE_INSENSITIVE_ORDER);
+      given.putAll(ServerSettings.of(url));
+      database.rows(DEFAULTS, user).forEach(row -> given.put(row.get(0), row.get(1)));
+      return new Account(
+          !database.rows("SELECT FROM pg_roles WHERE rolname = ? AND rolsuper", user).isEmpty(),
+          // The capture already has what such a trigger wrote on production.
+          database.rows("SELECT FROM pg_event_trigger WHERE evtevent = 'login'").isEmpty(),
+          given,
+          Set.copyOf(database.column(Defaults.RESTRICTED)));
+    }
+  }
+}
