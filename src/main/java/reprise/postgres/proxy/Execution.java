@@ -321,7 +321,8 @@ final class Execution {
     record.end = tap.recording.now();
     record.set(Exchange.Flag.ABANDONED, true);
     Outcome outcome = OutcomeBuilder.failed("08006", "", micros());
-    transcript.complete(record, outcome, tap.secrets.follow(shape, outcome));
+    transcript.complete(
+        record, outcome, tap.secrets.follow(shape, transcript.arguments(record), outcome));
     return record;
   }
 
@@ -555,8 +556,11 @@ final class Execution {
 
   private void finish(Outcome outcome) {
     forgetPositions();
+    var arguments = transcript.arguments(exchange);
     transcript.complete(
-        exchange, tap.secrets.censor(shape, outcome), tap.secrets.follow(shape, outcome));
+        exchange,
+        tap.secrets.censor(shape, arguments, outcome),
+        tap.secrets.follow(shape, arguments, outcome));
     if (batched && !exchange.is(Exchange.Flag.BOUND_EARLY)) {
       exchange.start = batchedStart();
     }

@@ -1,11 +1,14 @@
 package reprise.postgres.proxy;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import reprise.model.Outcome;
 import reprise.postgres.raw.Exposure;
 import reprise.postgres.text.Credentials;
+import reprise.postgres.text.Spliced;
 import reprise.postgres.text.Tokens;
 
 /**
@@ -44,7 +47,10 @@ final class Secrets {
   }
 
   /** Takes each statement as it ends. Returns whether it may hold a password. */
-  boolean follow(Shapes.Shape shape, Outcome outcome) {
+  boolean follow(Shapes.Shape shape, List<byte @Nullable []> arguments, Outcome outcome) {
+    if (reach(shape).mayCompute() && Spliced.of(shape.tokens(), arguments).givesPassword()) {
+      return true;
+    }
     if (shape.tokens().is(0, "prepare")) {
       if (shape.secret()) {
         names.add(shape.tokens().name(1));
@@ -62,9 +68,12 @@ final class Secrets {
   }
 
   /** Takes each statement as it ends. Returns what may be recorded of its outcome. */
-  Outcome censor(Shapes.Shape shape, Outcome outcome) {
+  Outcome censor(Shapes.Shape shape, List<byte @Nullable []> arguments, Outcome outcome) {
     Tokens sql = shape.tokens();
     Exposure exposure = exposure(shape);
+    if (reach(shape).mayCompute()) {
+      exposure = exposure.or(Exposure.of(Spliced.of(sql, arguments).text()));
+    }
     lingering = lingering.or(exposure);
     if (exposure != Exposure.NONE && sql.is(0, "create") && !outcome.failed()) {
       int kind = sql.find(0, DEFINED);
@@ -72,7 +81,11 @@ final class Secrets {
         exposing.merge(sql.name(kind + (sql.is(kind + 2, ".") ? 3 : 1)), exposure, Exposure::or);
       }
     }
-    return (sql.isAny(0, RUN_EARLIER_CODE) ? lingering : exposure).censor(outcome);
+    return exposure.or(reach(shape)).censor(outcome);
+  }
+
+  private Exposure reach(Shapes.Shape shape) {
+    return shape.tokens().isAny(0, RUN_EARLIER_CODE) ? lingering : exposure(shape);
   }
 
   private Exposure exposure(Shapes.Shape shape) {

@@ -75,6 +75,11 @@ final class Transcript {
     return digest().outcome(micros);
   }
 
+  /** Those that were bound, or the literals that were taken out of its text. */
+  List<byte @Nullable []> arguments(Exchange exchange) {
+    return prepared.template == null ? exchange.arguments : prepared.template.arguments();
+  }
+
   /** Writes it all into the record. */
   void complete(Exchange exchange, Outcome outcome, boolean mayHoldPassword) {
     List<Backend.Column> columns = prepared.columnsOrNone();
@@ -93,7 +98,7 @@ final class Transcript {
             parameterFormats,
             resultFormats,
             columns.stream().map(Backend.Column::type).toList());
-    exchange.arguments = template == null ? exchange.arguments : template.arguments();
+    exchange.arguments = arguments(exchange);
     if (secret) {
       exchange.set(unreplayed ? Exchange.Flag.UNREPLAYED : Exchange.Flag.BLANKED, true);
       exchange.arguments = List.of();

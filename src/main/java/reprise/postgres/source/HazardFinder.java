@@ -207,7 +207,7 @@ final class HazardFinder {
 
   private static Map<String, Exposure> exposing(Catalog catalog, Map<String, Set<String>> users) {
     var found = new HashMap<String, Exposure>();
-    for (Exposure kind : List.of(Exposure.IN_TEXT, Exposure.BARE)) {
+    for (Exposure kind : List.of(Exposure.IN_TEXT, Exposure.COMPUTED, Exposure.BARE)) {
       var sources = new ArrayList<>(routines(catalog, body -> Exposure.of(body) == kind));
       catalog.relations().stream()
           .filter(view -> Exposure.of(view.onAccess()) == kind)

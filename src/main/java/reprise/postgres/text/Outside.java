@@ -1,5 +1,6 @@
 package reprise.postgres.text;
 
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
@@ -84,6 +85,7 @@ public final class Outside {
     Tokens code = Tokens.of(text);
     boolean dynamic = code.has("execute");
     return hasUnsafeLanguage(code)
+        || Spliced.of(code, List.of()).givesPassword()
         || IntStream.range(0, code.size())
             .anyMatch(
                 i ->
