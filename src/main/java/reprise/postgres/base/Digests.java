@@ -27,6 +27,9 @@ public final class Digests {
 
   public static final Digest EMPTY = new Digest(0, 0);
 
+  /** The name of the digest of all large objects. */
+  public static final String LARGE = "large objects";
+
   private static final String ROW = "ROW(r.*)::text";
   private static final String VALID_ROW =
       "convert_from(convert_to(%s, getdatabaseencoding()), getdatabaseencoding())".formatted(ROW);
@@ -184,6 +187,10 @@ public final class Digests {
     return digests;
   }
 
+  public static Digest ofLargeObjects(Database database) {
+    return digest(database, LARGE_OBJECTS, ROW);
+  }
+
   public static SortedMap<String, Digest> ofSequences(Database database) {
     var digests = new TreeMap<String, Digest>();
     String sequences =
@@ -228,7 +235,7 @@ public final class Digests {
         WHERE relkind = 'r'
         """
             .formatted(NAME, USERS_OWN);
-    var sources = new ArrayList<>(List.of(new Source("large objects", LARGE_OBJECTS, 0)));
+    var sources = new ArrayList<>(List.of(new Source(LARGE, LARGE_OBJECTS, 0)));
     sources.addAll(sources(database.rows(query, VIEW)));
     return sources;
   }

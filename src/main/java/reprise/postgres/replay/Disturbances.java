@@ -2,7 +2,9 @@ package reprise.postgres.replay;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import reprise.postgres.base.Definitions;
 import reprise.postgres.base.Definitions.Definition;
@@ -48,22 +50,24 @@ record Disturbances(long commits, List<String> notes, String doubt) {
   /** Keeps the definitions and settings with which the run begins. */
   static void begin(Database database) {
     state(database).storeIn(database, "reprise.begun");
+    if (!isWatched(database)) {
+      new Definitions(LeftAlone.outlinesOf(database)).storeIn(database, "reprise.begun");
+    }
   }
 
   /** {@code changesSchema} tells whether the run's own requests may have. */
-  static Disturbances of(Database database, boolean changesSchema) {
+  static Disturbances of(Database database, boolean changesSchema, LeftAlone leftAlone) {
     long writes = database.number("SELECT count(DISTINCT xmin::text) FROM reprise.foreign_writes");
     if (database.text("SELECT to_regclass('reprise.begun')").isEmpty()) {
       // An earlier release began the run.
       return new Disturbances(writes, List.of(), "");
     }
-    Definitions begun = Definitions.stored(database, "reprise.begun");
+    Definitions kept = Definitions.stored(database, "reprise.begun");
+    Definitions begun = kept.only("(?!%s$).*".formatted(LeftAlone.KIND));
     Definitions now = state(database);
     List<Definition> gone = begun.without(now);
-    boolean isWatched =
-        !database.rows("SELECT FROM pg_event_trigger WHERE evtname = 'reprise_commands'").isEmpty();
     List<String> changes =
-        isWatched || changesSchema
+        isWatched(database) || changesSchema
             ? database.column(
                 "SELECT 'ran ' || min(tag) FROM reprise.foreign_commands GROUP BY xmin::text")
             : Stream.concat(gone.stream(), now.without(begun).stream())
@@ -74,11 +78,17 @@ record Disturbances(long commits, List<String> notes, String doubt) {
     return new Disturbances(
         writes + changes.size(),
         changes.stream().distinct().sorted().map("Someone else %s."::formatted).toList(),
-        doubt(database, gone));
+        doubt(database, gone, () -> leftAlone.changedIn(database, kept)));
+  }
+
+  private static boolean isWatched(Database database) {
+    return !database
+        .rows("SELECT FROM pg_event_trigger WHERE evtname = 'reprise_commands'")
+        .isEmpty();
   }
 
   /** What is new among roles and rights turns nobody away. */
-  private static String doubt(Database database, List<Definition> gone) {
+  private static String doubt(Database database, List<Definition> gone, Supplier<Optional<String>> unasked) {
     if (database.number("SELECT count(*) FROM reprise.no_crash") == 0) {
       return "the test server crashed during the replay, which empties unlogged tables and may"
           + " lose commits: see its log, and replay again";
@@ -87,6 +97,14 @@ record Disturbances(long commits, List<String> notes, String doubt) {
         .filter(Disturbances::isOfServer)
         .findFirst()
         .map(it -> "someone changed %s during the replay: replay again".formatted(it.inWords()))
+        .or(
+            () ->
+                unasked
+                    .get()
+                    .map(
+                        ("%s changed during the replay and not on production, so someone else may"
+                                + " have worked on the test database: replay again")
+                            ::formatted))
         .orElse("");
   }
 

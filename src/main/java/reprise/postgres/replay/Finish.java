@@ -167,7 +167,18 @@ record Finish(
   }
 
   private Disturbances disturbances(Database database) {
-    return Disturbances.of(database, Needs.read(loop, vault, capture.folder()).changesSchema());
+    Beginning beginning = Beginning.read(loop, vault, capture.folder());
+    return Disturbances.of(
+        database,
+        Needs.read(loop, vault, capture.folder()).changesSchema(),
+        LeftAlone.of(
+            beginning.moment().catalog(),
+            beginning.format().hasEnd()
+                ? Optional.of(End.read(loop, vault, capture.folder()).moment().catalog())
+                : Optional.empty(),
+            capture.opening().digests(),
+            Objects.requireNonNull(capture.closing()).digests(),
+            ticket.changedCode()));
   }
 
   /** {@code byBadRow} is false if a table differs that no failure on a bad row can reach. */

@@ -12,6 +12,9 @@ import reprise.sqltext.Token;
  */
 final class FencedCode {
   private static final String REFUSE = "reprise.refuse_outside()";
+  private static final String PASS_FAULTS =
+      " WHEN disk_full OR out_of_memory OR io_error OR data_corrupted OR index_corrupted"
+          + " THEN RAISE;";
   private static final Set<String> CONTEXTS = Set.of("pg_context", "pg_exception_context");
 
   private final String text;
@@ -42,6 +45,7 @@ final class FencedCode {
     if (language.equals("plpgsql")) {
       fenced.checkDynamicSql();
       fenced.restoreContexts();
+      fenced.passFaults();
     }
     if (Outside.isInCode(body) && !body.contains(REFUSE)) {
       fenced.refuse(language);
@@ -74,6 +78,17 @@ final class FencedCode {
                 prefix(code.get(end - 1).end(), ")::pg_catalog.text) ");
               }
             });
+  }
+
+  /** What a handler makes of a fault of the test server would look like a regression. */
+  private void passFaults() {
+    for (int i = 0; i < code.size(); i++) {
+      if (code.is(i, "exception", "when")
+          && (code.is(i - 1, ";") || code.is(i - 1, "begin"))
+          && !text.startsWith(PASS_FAULTS, code.get(i).end())) {
+        prefix(code.get(i).end(), PASS_FAULTS);
+      }
+    }
   }
 
   /** An error's context quotes statements, which must read as they do on production. */
