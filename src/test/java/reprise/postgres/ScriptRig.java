@@ -56,6 +56,10 @@ final class ScriptRig implements AutoCloseable {
         }
       }
       addRoles(server);
+      if (isManaged() && !server.equals(rig.production)) {
+        // The harder case: its sessions must borrow its role.
+        execute(server, "ALTER USER shop PASSWORD NULL");
+      }
       execute(server, script.text("servers"));
     }
     rig.reset(

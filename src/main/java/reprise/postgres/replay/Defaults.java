@@ -33,8 +33,7 @@ final class Defaults {
   /** The setting with the user whose role a session has borrowed. */
   static final String BORROWED = "reprise.borrowed";
 
-  static final String RESTRICTED =
-      "SELECT name FROM pg_settings WHERE context ^@ 'superuser'";
+  static final String RESTRICTED = "SELECT name FROM pg_settings WHERE context ^@ 'superuser'";
   private static final String MEMBERSHIP =
       "SELECT FROM pg_roles WHERE pg_has_role(?::name, oid, 'MEMBER') AND rolname = ?";
   private static final String EVERYONE = "";

@@ -88,7 +88,8 @@ record Disturbances(long commits, List<String> notes, String doubt) {
   }
 
   /** What is new among roles and rights turns nobody away. */
-  private static String doubt(Database database, List<Definition> gone, Supplier<Optional<String>> unasked) {
+  private static String doubt(
+      Database database, List<Definition> gone, Supplier<Optional<String>> unasked) {
     if (database.number("SELECT count(*) FROM reprise.no_crash") == 0) {
       return "the test server crashed during the replay, which empties unlogged tables and may"
           + " lose commits: see its log, and replay again";

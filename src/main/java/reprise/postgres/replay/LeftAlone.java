@@ -28,16 +28,20 @@ import reprise.postgres.server.Database;
  * @param largeObjects their digest, unless production changed any
  * @param changedCode as {@link AsRestored#changedCode} gives them
  */
-record LeftAlone(List<String> objects, Optional<TableDigests.Digest> largeObjects, Set<String> changedCode) {
+record LeftAlone(
+    List<String> objects, Optional<TableDigests.Digest> largeObjects, Set<String> changedCode) {
   static final String KIND = "outline";
 
   private static final Pattern WRITES_LARGE_OBJECTS =
-      Pattern.compile(
-          "(?i)\\b(lowrite|lo_(put|create?|from_bytea|unlink|truncate|import|manage))");
+      Pattern.compile("(?i)\\b(lowrite|lo_(put|create?|from_bytea|unlink|truncate|import|manage))");
 
   /** {@code last} is empty if the capture lacks it. */
   static LeftAlone of(
-      Catalog first, Optional<Catalog> last, TableDigests opening, TableDigests closing, Set<String> changedCode) {
+      Catalog first,
+      Optional<Catalog> last,
+      TableDigests opening,
+      TableDigests closing,
+      Set<String> changedCode) {
     var same = new TreeMap<>(outlines(first));
     same.entrySet().retainAll(last.map(LeftAlone::outlines).orElse(Map.of()).entrySet());
     return new LeftAlone(
@@ -70,7 +74,9 @@ record LeftAlone(List<String> objects, Optional<TableDigests.Digest> largeObject
   /** If changed code writes them, that is what the run tests. */
   private boolean hasOtherLargeObjects(Database database, Definitions begun) {
     return largeObjects.isPresent()
-        && begun.all().stream().filter(it -> changedCode.contains(it.name())).noneMatch(it -> WRITES_LARGE_OBJECTS.matcher(it.text()).find())
+        && begun.all().stream()
+            .filter(it -> changedCode.contains(it.name()))
+            .noneMatch(it -> WRITES_LARGE_OBJECTS.matcher(it.text()).find())
         && !Objects.equals(largeObjects.get(), Digests.ofLargeObjects(database));
   }
 

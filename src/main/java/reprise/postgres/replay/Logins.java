@@ -43,10 +43,7 @@ final class Logins {
    * @param restricted the settings that only a superuser may be sure to set
    */
   private record Account(
-      boolean hasAllRights,
-      boolean mayLogIn,
-      Map<String, String> given,
-      Set<String> restricted) {}
+      boolean hasAllRights, boolean mayLogIn, Map<String, String> given, Set<String> restricted) {}
 
   private final Env env;
   private final ServerUrl url;
@@ -124,7 +121,8 @@ final class Logins {
                     ? completedFuture(it)
                     : login
                         .accepts(user, ticket.database())
-                        .thenApply(accepted -> new Account(false, accepted, it.given, it.restricted)));
+                        .thenApply(
+                            accepted -> new Account(false, accepted, it.given, it.restricted)));
   }
 
   private Account read(String user) {

@@ -127,8 +127,8 @@ public final class SessionSetup {
 
   /**
    * The statements that make the connection the captured user's. That drops the role which its
-   * start-up or its defaults gave it. The start-up may have had a superuser's rights, so what it set is set
-   * again with the user's.
+   * start-up or its defaults gave it. The start-up may have had a superuser's rights, so what it
+   * set is set again with the user's.
    */
   static List<String> login(SessionState state) {
     if (state.user().isEmpty()) {
