@@ -392,6 +392,8 @@ class Cases(Staged):
 
     def slow_moment(self):
         """The test server's process stands still for longer than the client's own timeout, as on a busy machine."""
+        stopped = []
+
         def stop_process(done):
             scans = ("SELECT pid FROM pg_stat_activity WHERE state = 'active' AND pid <> pg_backend_pid()"
                      " AND query LIKE '%generate_series(1, 400000)%'")
@@ -399,6 +401,7 @@ class Cases(Staged):
                 while not done.wait(0.3):
                     for pid, in server.execute(scans).fetchall():
                         os.kill(pid, signal.SIGSTOP)
+                        stopped.append(pid)
                         time.sleep(0.7)
                         os.kill(pid, signal.SIGCONT)
 
@@ -407,7 +410,8 @@ class Cases(Staged):
             for _ in range(60):
                 connection.execute("SELECT count(*) FROM generate_series(1, 400000)")
         with beside(stop_process):
-            self.observe("no regression", run=self.replay())
+            self.observe("consistent", run=self.replay())
+        assert stopped, "no process was stopped"
 
     def keep_jumping(self, seconds, done):
         while not done.wait(0.02):
@@ -424,6 +428,4 @@ class Cases(Staged):
                     time.sleep(0.05)
         self.insist("restore", self.case)
         with beside(functools.partial(self.keep_jumping, 3600)):
-            # A jump can fail a login, before there is any run. A user then gives the command again.
-            runs = (self.replay("--no-restore") for _ in range(5))
-            self.observe("no regression", run=next((it for it in runs if it.get("kind") != "failed"), {"code": None}))
+            self.observe("consistent", run=self.replay("--no-restore"))

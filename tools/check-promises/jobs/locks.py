@@ -108,11 +108,7 @@ class Locks(Harm):
         for _ in range(3 if fault == "killed" else 0):
             self.do("capture", verb, self.case, watch=kill)
             time.sleep(2)
-        answer = self.do("capture", verb, self.case, watch=pause if fault == "paused" else None, patience=PATIENCE)
-        # A paused command's own calls time out, and a user then gives it again.
-        if fault == "paused" and answer.get("kind") == "unreachable":
-            answer = self.do("capture", verb, self.case, patience=PATIENCE)
-        return answer
+        return self.do("capture", verb, self.case, watch=pause if fault == "paused" else None, patience=PATIENCE)
 
     def abort(self, verb):
         """The first abort is killed, and the second meets a command that is paused."""

@@ -82,7 +82,7 @@ class User:
 
     def insist(self, *words, final=(0,), **settings):
         for _ in self.attempts(" ".join(map(str, words))):
-            code, output = self.command(*words, **settings)
+            code, output = self.command(*words, final=final, **settings)
             if code in final:
                 return output
 

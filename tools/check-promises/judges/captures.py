@@ -119,11 +119,15 @@ class Capture:
                 self.sent[request["ts"]] = (kind, statement, transaction)
 
 
+def blames_only_the_clock(verdict):
+    return bool(verdict["gaps"]) and all("clock" in it["cause"] for it in verdict["gaps"])
+
+
 def check_gap(run, capture, report):
     starts = run.faults_between(capture.starting[0], capture.stopping[1] + 15)
     lost = [it for it in starts if (it["event"], it["role"], it["side"]) == ("start", "gateway", "production")]
     set_back = [it for it in run.faults_between(capture.starting[0], capture.stopping[1]) if it.get("server_set_back")]
-    blames_clock = any("clock" in it["cause"] for it in capture.verdict["gaps"])
+    blames_clock = blames_only_the_clock(capture.verdict)
     report.check(GAPS, "gaps", lost or set_back and blames_clock or capture.name.startswith(MUST_HAVE_GAPS),
                  f"no fault explains {capture.verdict}")
     report.check(GAPS, "causes", all(it["cause"] for it in capture.verdict["gaps"]) and capture.verdict["gaps"],

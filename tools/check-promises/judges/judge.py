@@ -12,6 +12,8 @@ PROMISES = [isolation.DURABLE, isolation.ISOLATED, isolation.EDGES, captures.EXA
             captures.UNHINDERED, captures.PLANS, graphs.SUFFICIENT, replays.ORDERED, replays.ONCE,
             replays.NO_NOISE, replays.REPORTED, replays.STALLS, replays.STRANGERS, replays.NEWEST, scenes.STEERED,
             scenes.DAMAGE, scenes.CLOCKS, scenes.CAUSES, sql.HONEST, modes.AS_ASKED, *staged.PROMISES, CODES, RECOVERS]
+# Seconds for a node to start and catch up after a fault.
+RECOVERY = 15
 VERDICT_CODES = {"consistent": 0, "regressions": 1, "refused": 3, "inconclusive": 4}
 REPLAY_CODES = {"planted": {1, 4, -9}, "unordered": {4, -9}, "disturbed": {0, 3, 4},
                 "cancelled": {4}, "after cancel": {0, 2, 3, 4}, "stopped early": {4}, "from its plan": {0, 3}}
@@ -96,6 +98,9 @@ def check_commands(run, report):
         if words[0] == "replay" and code >= 0:
             answer = json.loads(call["output"])
             allowed = allowed & {VERDICT_CODES.get(answer.get("verdict"), answer.get("exit_code"))}
+        if code != -9 and code not in call.get("final", [code]):
+            report.check(RECOVERS, "commands that had to be given again",
+                         run.faults_between(call["invoked"] - RECOVERY, call["at"]), f"no fault explains {call}")
         report.check(CODES, f"with {code}" if code >= 0 else "killed", code in allowed, call)
     for stopped in record.having(run.faults, "exit"):
         full = record.having(run.faults_between(stopped["at"] - 10, stopped["at"]), "fill disk", host=stopped["host"])

@@ -298,7 +298,6 @@ WRONG_FACTS = {
     "paced": {"span": [10, 0]},
     "consistent": {"run": {"code": 4}},
     "no noise": {"run": {"code": 1, "mismatches": 1}},
-    "no regression": {"run": {"code": 1, "mismatches": 1}},
     "regressions": {"run": {"code": 0}},
     "lock wait": {"run": {"code": 1, "mismatches": 1}},
     "resumed": {"run": {"code": 4}},

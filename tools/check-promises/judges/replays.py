@@ -131,11 +131,13 @@ def check_planted(run, capture, replay, report):
 
 
 def met_only_lost_agents(run, call):
-    return call["code"] == 0 and {it["role"] for it in run.faults_between(call["invoked"], call["at"])} == {"agent"}
+    """A resumed run also reports the stalls of its earlier parts."""
+    return (call["code"] == 0 and "--resume" not in call["words"]
+            and {it["role"] for it in run.faults_between(call["invoked"], call["at"])} == {"agent"})
 
 
 def check_stall(run, call, report):
-    """For the replay before the storm: its reported stall, and the longest time with no new receipt to be seen."""
+    """Judges the reported stall, and the longest time with no new receipt to be seen."""
     if met_only_lost_agents(run, call):
         changes = {}
         for pulse in run.having("pulse", capture=call["capture"], kind="clean"):
@@ -177,8 +179,8 @@ def check(run, report):
             check_end(run, capture, report)
         elif replay["kind"] == "planted":
             check_planted(run, capture, replay, report)
-    if run.job == "lists":
-        check_stall(run, run.having("returned", kind="clean")[0], report)
+    for call in run.having("returned", kind="clean"):
+        check_stall(run, call, report)
     for call in run.having("returned", kind="disturbed"):
         report.check(STRANGERS, f"runs with exit code {call['code']}", call["code"] != 1, call)
     check_abandoned(run, report)

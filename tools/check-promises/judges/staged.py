@@ -20,7 +20,7 @@ def jumps_in(run, it):
 def is_whole(run, it):
     verdict = it["verdict"]
     if verdict["code"] == 3 and any(by < 0 for by in jumps_in(run, it)):
-        return any("clock" in gap["cause"] for gap in verdict["gaps"])
+        return captures.blames_only_the_clock(verdict)
     return verdict["code"] == 0 and 0 < it["least"] <= verdict["requests"] <= it["most"]
 
 
@@ -50,7 +50,6 @@ RULES = {
     "paced": (scenes.CLOCKS, is_paced),
     "consistent": (replays.NO_NOISE, is_consistent),
     "no noise": (replays.NO_NOISE, has_no_noise),
-    "no regression": (replays.NO_NOISE, lambda _, it: it["run"]["code"] in (0, 4) and it["run"].get("mismatches") == 0),
     "regressions": (replays.REPORTED, lambda _, it: it["run"]["code"] == 1 and it["run"]["mismatches"] > 0),
     "lock wait": (replays.NO_NOISE, names_a_lock_wait),
     "resumed": (RESUMED, lambda run, it: is_consistent(run, it) and it["rows"] == it["production"]),

@@ -11,6 +11,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import reprise.harness.LocalCluster;
 import reprise.harness.Ran;
 import reprise.harness.Running;
@@ -68,8 +70,11 @@ class HonestyIT {
     assertThat(Files.readString(report)).contains("create role").doesNotContain("hunter2");
   }
 
-  @Test
-  void writesThatRaceWithCommitsAreNeverRegressions() throws Exception {
+  /** The maximum of floats is in doubt by itself, and that of integers only by the race. */
+  @ParameterizedTest
+  @CsvSource({"v::int, had read and not locked", "v, order of rows"})
+  void writesThatRaceWithCommitsAreNeverRegressions(String value, String cause) throws Exception {
+    String insert = "INSERT INTO copied SELECT ?, max(%s) + min(%<s) FROM t".formatted(value);
     String capture =
         rig.capture(
             () ->
@@ -81,17 +86,15 @@ class HonestyIT {
                             connection,
                             "UPDATE t SET v = v + 1 WHERE id = ?",
                             1 + (number + i) % 20);
-                        Rig.run(
-                            connection,
-                            "INSERT INTO copied SELECT ?, max(v::int) + min(v::int) FROM t",
-                            i);
+                        Rig.run(connection, insert, i);
                         Rig.run(connection, "SELECT v FROM copied WHERE id = ?", i);
                       }
                     }));
     Ran replay = rig.replay(capture);
-    assertThat(replay.exitCode()).as(replay.out()).isIn(0, 4);
-    assertThat(replay.err()).contains("had read and not locked");
-    assertThat(replay.json().get("mismatches").asLong()).isZero();
+    JsonNode result = rig.expectOnlyUndecidable(replay);
+    assertThat(replay.err()).contains(cause);
+    assertThat(rig.cluster.json("report", result.get("run").asString()).at("/undecidable_statements"))
+        .allSatisfy(it -> assertThat(it.toString()).contains("copied"));
   }
 
   @Test

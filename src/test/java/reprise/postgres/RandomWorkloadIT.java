@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import reprise.harness.Ran;
 import reprise.postgres.server.Database;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Random transactions on a few rows, so that most statements wait, fail or lose a race. Statements
@@ -96,18 +97,19 @@ class RandomWorkloadIT {
   }
 
   /**
-   * Much of this is undecidable. Each round takes a few statements, so that some stay decidable.
+   * Each round takes a few statements. Side by side, their races may leave under 5% of the requests undecidable. In turns, none is.
    */
   @Test
   void neverGivesAFalseMismatchOnWiderSql() throws Exception {
     List<String> wider = Database.script(getClass(), "wide-statements.txt").lines().toList();
+    String schema = SCHEMA + Database.script(getClass(), "wide-schema.sql");
     for (int round = 0; round < Integer.getInteger("rounds", 2); round++) {
       var random = new SplittableRandom(round);
       var mix = new ArrayList<>(ANYWHERE.stream().filter(_ -> random.nextInt(3) == 0).toList());
       int first = random.nextInt(wider.size());
       IntStream.range(first, first + 8).forEach(i -> mix.add(wider.get(i % wider.size())));
       long seed = random.nextLong();
-      rig.reset(SCHEMA + Database.script(getClass(), "wide-schema.sql"));
+      rig.reset(schema);
       Ran replay =
           rig.replay(
               rig.capture(
@@ -120,13 +122,13 @@ class RandomWorkloadIT {
                                   mix,
                                   UNDER_ONE_SNAPSHOT,
                                   new SplittableRandom(seed + n)))));
-      assertThat(replay.exitCode()).as(() -> replay + rig.mismatches(replay)).isIn(0, 4);
-      assertThat(replay.json().get("mismatches").asLong())
-          .as(() -> rig.mismatches(replay))
-          .isZero();
-      assertThat(replay.json().get("final_state").asString())
+      JsonNode result = rig.expectOnlyUndecidable(replay);
+      assertThat(result.get("undecidable").asLong())
           .as(replay.out())
-          .isNotEqualTo("unknown");
+          .isLessThan(result.get("requests").asLong() / 20);
+
+      rig.reset(schema);
+      rig.expectConsistent(rig.capture(() -> takeTurns(mix, random)));
     }
   }
 

@@ -20,6 +20,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Two PostgreSQL servers with a cluster in front, for tests that capture and replay. */
 final class Rig implements AutoCloseable {
+  private static final String TAINTED = "writes that cannot be repeated exactly may be why";
   static final String GATEWAY = "production-gateway-1";
   static final String OTHER_GATEWAY = "production-gateway-2";
   static final String TEST_GATEWAY = "test-gateway-1";
@@ -143,6 +144,19 @@ final class Rig implements AutoCloseable {
   /** Replays, and expects every request to match. */
   JsonNode expectConsistent(String capture) {
     return expectConsistent(replay(capture));
+  }
+
+  /** A run that reached its end with no mismatch, and that only undecidable requests hold back. */
+  JsonNode expectOnlyUndecidable(Ran replay) {
+    JsonNode result = replay.json();
+    if (result.path("undecidable").asLong(0) == 0 && !result.toString().contains(TAINTED)) {
+      return expectConsistent(replay);
+    }
+    System.out.println(result.toString().replaceAll("\\s+", " "));
+    assertThat(result.get("mismatches").asLong()).as(() -> mismatches(replay)).isZero();
+    assertThat(replay.expect(4).json().get("reason").asString())
+        .matches("(" + TAINTED + "|[\\d,]+ requests? (is|are) undecidable and not accepted).*");
+    return result;
   }
 
   JsonNode expectConsistent(Ran replay) {

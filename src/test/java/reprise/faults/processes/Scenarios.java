@@ -3,7 +3,6 @@ package reprise.faults.processes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reprise.faults.processes.Rig.awaitCommits;
 
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -129,25 +128,18 @@ final class Scenarios {
 
   /** Needs three agents. */
   static void agentsFail(Rig rig, String capture) {
-    JsonNode result;
-    Duration machinesOwn;
-    try (var machine = new MachineStall(STALL_LIMIT)) {
-      var replay = new PacedReplay(rig, capture);
-      replay.at(10, () -> rig.cluster.pause("agent-1"));
-      replay.at(40, () -> rig.cluster.resume("agent-1"));
-      replay.at(55, () -> rig.cluster.kill("agent-2"));
-      replay.at(70, () -> rig.cluster.pause("agent-3"));
-      result = replay.finish().expect(0).json();
-      machinesOwn = machine.worst();
-    }
+    var replay = new PacedReplay(rig, capture);
+    replay.at(10, () -> rig.cluster.pause("agent-1"));
+    replay.at(40, () -> rig.cluster.resume("agent-1"));
+    replay.at(55, () -> rig.cluster.kill("agent-2"));
+    replay.at(70, () -> rig.cluster.pause("agent-3"));
+    JsonNode result = replay.finish().expect(0).json();
     rig.assertOnlyTimeWasLost();
     assertThat(result.get("takeovers").asInt()).as("%s", result).isPositive();
 
     Duration stall = Duration.ofMillis(result.get("longest_stall_ms").asLong());
-    rig.note("the longest stall was " + stall + ", and the machine's own " + machinesOwn);
-    var system = ManagementFactory.getOperatingSystemMXBean();
-    boolean overloaded = system.getSystemLoadAverage() > system.getAvailableProcessors();
-    assertThat(overloaded ? stall.minus(machinesOwn) : stall).isLessThan(STALL_LIMIT);
+    rig.note("the longest stall was " + stall);
+    assertThat(stall).isLessThan(STALL_LIMIT);
   }
 
   static void coordinatorFails(Rig rig, String capture) {
