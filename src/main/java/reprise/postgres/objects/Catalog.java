@@ -254,8 +254,15 @@ public record Catalog(
     }
   }
 
-  /** {@code rejects} is true if a row can fail it: by a key, an expression or a value's size. */
-  public record Index(String name, String table, boolean rejects) {}
+  /**
+   * @param rejects true if a row can fail it: by a key, an expression or a value's size
+   * @param columns those that it holds or computes on. None in a capture before format 6.
+   */
+  public record Index(String name, String table, boolean rejects, List<String> columns) {
+    public Index {
+      columns = Objects.requireNonNullElse(columns, List.of());
+    }
+  }
 
   /** One of the database's own types. {@code scalar} is false if its binary form holds OIDs. */
   public record Type(long oid, String qualified, boolean scalar) {}

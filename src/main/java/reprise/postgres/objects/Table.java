@@ -293,7 +293,7 @@ public final class Table {
   }
 
   /** The columns whose names occur in the definitions of constraints. */
-  private long mentioned(String constraints) {
+  long mentioned(String constraints) {
     Tokens sql = Tokens.of(constraints);
     return mask(IntStream.range(0, sql.size()).mapToObj(sql::name).toList());
   }

@@ -34,7 +34,8 @@ public final class Values {
    * @param relation a sequence or a table
    * @param column the table's column, or empty for a sequence
    * @param values in their order. A sequence counts on from the last, which may be {@code
-   *     FIRST:LAST} to say how far production did, or {@code ?} if no value is known.
+   *     FIRST:LAST} to say how far production did, or {@code ?} if no value is known. With {@code
+   *     =} none is known either, and the statement keeps the values that it draws.
    */
   public record Given(String relation, String column, List<String> values) {
     public static final Codec<Given> CODEC =
@@ -139,10 +140,17 @@ public final class Values {
 
   /** Values that are not known are replaced by spare ones, which no captured row has. */
   private void withhold(Effects.Generated value) {
-    schema.sequences(value.sequence()).forEach(sequence -> give(sequence, List.of()));
+    schema.sequences(value.sequence()).forEach(sequence -> give(sequence, value, List.of()));
     noteDraw(value, false);
     Table table = value.table();
-    unknownInCode |= table != null && table.mayReject(value.column());
+    if (table == null) {
+      unknownInCode = true;
+    } else if (value.sequence().isEmpty()) {
+      unknownInCode |= table.mayReject(value.column());
+    } else {
+      var spares = new Spares(schema, table, value.column());
+      unknownInCode |= spares.mayBeRejected() || spares.mayHaveCollided(call.outcome);
+    }
   }
 
   private void recover(Effects.Generated value) {
@@ -160,7 +168,7 @@ public final class Values {
     if (table == null) {
       unknownInCode = true;
     } else if (wroteRows()) {
-      sparesMayFail |= !value.sequence().isEmpty() && table.mayReject(value.column());
+      sparesMayFail |= !value.sequence().isEmpty() && new Spares(schema, table, value.column()).mayBeRejected();
       long columns = table.mask(List.of(value.column())) | table.maskWhere(Catalog.Column::derived);
       // A trigger that reads the value may copy it to any column that it sets.
       var triggers = new Triggers(schema, table);
@@ -219,7 +227,7 @@ public final class Values {
       values = draw.count() > 0 ? writer.drawn(table, value, draw) : allDraws(table, value, step);
     }
     writer.noteGiven(value);
-    give(sequence, values);
+    give(sequence, value, values);
     return !values.isEmpty() && keepsOrder();
   }
 
@@ -300,9 +308,11 @@ public final class Values {
         && (effects.fixedOrder || call.outcome.rowCount() <= 1 || effects.accesses.isEmpty());
   }
 
-  private void give(Catalog.Sequence sequence, List<String> values) {
+  private void give(Catalog.Sequence sequence, Effects.Generated value, List<String> values) {
+    // A spare value that goes to setval would use the sequence up.
+    String none = value.table() == null && effects.peeksAtSequences ? "=" : "?";
     var ended = new ArrayList<>(values);
-    ended.add(ended.isEmpty() ? "?" : ended.removeLast() + ":" + values.getLast());
+    ended.add(ended.isEmpty() ? none : ended.removeLast() + ":" + values.getLast());
     given.add(new Given(sequence.qualified(), "", ended));
   }
 

@@ -137,7 +137,10 @@ WITH RECURSIVE spaces AS (
 ), indexes AS (
   SELECT i.relname AS name, c.relname AS table,
     indisunique OR indisexclusion OR indexprs IS NOT NULL OR indpred IS NOT NULL
-      OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = indexrelid AND attlen < 0) AS rejects
+      OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = indexrelid AND attlen < 0) AS rejects,
+    ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY (indkey::int2[] || ARRAY(
+      SELECT refobjsubid::int2 FROM pg_depend
+      WHERE classid = 'pg_class'::regclass AND objid = indexrelid AND refobjid = indrelid)) ORDER BY attnum) AS columns
   FROM pg_index JOIN pg_class i ON i.oid = indexrelid JOIN pg_class c ON c.oid = indrelid
     JOIN spaces s ON s.oid = c.relnamespace
 ), types AS (

@@ -79,12 +79,12 @@ END $$;
 
 -- Replaces a value that was just drawn, also for currval and lastval. The last of the given values
 -- counts on. It may be FIRST:LAST, where LAST is production's last, or '?' if none is known. Then a
--- statement gets spare ones from the far end, which no captured row has.
+-- statement gets spare ones from the far end, which no captured row has. With '=' it keeps its own.
 CREATE OR REPLACE FUNCTION reprise.redraw(seq regclass, fresh bigint) RETURNS bigint
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog AS $$
 DECLARE
   given text := reprise.take(seq, '');
-  value numeric := nullif(split_part(given, ':', 1), '?');
+  value numeric := nullif(nullif(split_part(given, ':', 1), '?'), '=');
   last numeric := nullif(split_part(given, ':', 2), '');
   step bigint;
   ignored text;
@@ -101,9 +101,11 @@ BEGIN
     PERFORM setval('reprise.extra_draw', seq::oid::bigint) FROM reprise.positions WHERE name = seq::text;
   END IF;
   IF current_setting(reprise.slot(seq, ''), true) = '' AND given IS NOT NULL THEN
-    ignored := set_config(reprise.slot(seq, ''), coalesce(value + step || coalesce(':' || last, ''), '?'), true);
+    ignored := set_config(reprise.slot(seq, ''), coalesce(value + step || coalesce(':' || last, ''), given), true);
   END IF;
-  IF value IS NULL AND current_setting('transaction_read_only')::boolean THEN
+  IF given = '=' THEN
+    RETURN fresh;
+  ELSIF value IS NULL AND current_setting('transaction_read_only')::boolean THEN
     -- The sequence is temporary, and the spare one may not be drawn from.
     RETURN fresh;
   ELSIF value IS NULL THEN
