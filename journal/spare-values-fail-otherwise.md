@@ -17,6 +17,9 @@
 Otherwise the statement is in doubt, whether it failed or not, and so is one that failed on a unique index which holds that column. A duplicate of another column, the common case, stays exact.
 For that the catalog now has each index's columns. A statement that calls `setval` keeps what it draws on the test server, which the directions say with `=`. Both raise PostgreSQL captures to version 6.
 
+**A first try was too wide.** It doubted every failed insert whose trigger reads the key, and `raised-changed.sql` then missed a changed `RAISE 'order % is too big'`. So an error that code raised stays exact
+unless the triggers also set a column. That leaves open a trigger that raises only for some keys: `pg-verdict/trigger-refuses-one-drawn-key`.
+
 **Not taken.** The error's detail has the duplicate key, but it is translated, and hidden from users without rights on the column. Telling the primary key by its name fails for ORMs that choose their own.
 A spare value near the sequence's position would fit every type, but may be one that another session's row gets.
 

@@ -15,8 +15,12 @@ record Spares(Schema schema, Table table, String column) {
 
   private static final Set<String> COLLISIONS = Set.of("23505", "23P01");
 
-  /** Whether a type, a constraint or code may turn it away. */
-  boolean mayBeRejected() {
+  /** Whether a statement with this outcome in production may get another. */
+  boolean mayChange(Outcome outcome) {
+    return mayBeRejected() || mayHaveCollided(outcome) || mayUpsetATrigger(outcome);
+  }
+
+  private boolean mayBeRejected() {
     long mask = table.mask(List.of(column));
     return table.mayReject(column)
         || (table.maskWhere(it -> !ROOMY_TYPES.contains(it.type())) & mask) != 0
@@ -24,18 +28,25 @@ record Spares(Schema schema, Table table, String column) {
         || table.all(Catalog.Relation::foreignKeys).stream()
             .anyMatch(it -> it.columns().contains(column))
         // A domain's check does not say which column it is for.
-        || table.parts.stream().anyMatch(it -> it.checks().contains("VALUE"))
-        || (new Triggers(schema, table).used() & mask) != 0;
+        || table.parts.stream().anyMatch(it -> it.checks().contains("VALUE"));
+  }
+
+  /** A trigger's own error often names the row's key. A doubt would excuse any change to it. */
+  private boolean mayUpsetATrigger(Outcome outcome) {
+    var triggers = new Triggers(schema, table);
+    return (triggers.used() & table.mask(List.of(column))) != 0
+        && (!Raised.isByCode(outcome) || triggers.assigned(Catalog.Trigger.INSERT) != 0);
   }
 
   /** Whether production's own value may have been the duplicate, which a spare one never is. */
-  boolean mayHaveCollided(Outcome error) {
+  private boolean mayHaveCollided(Outcome error) {
+    if (!COLLISIONS.contains(error.sqlState())) {
+      return false;
+    }
     List<Catalog.Index> named =
         schema.catalog().indexes().stream()
             .filter(it -> Raised.ofViolation(error.sqlState(), it.name()) == error.digest())
             .toList();
-    return COLLISIONS.contains(error.sqlState())
-        && (named.isEmpty()
-            || named.stream().anyMatch(it -> it.columns().contains(column)));
+    return named.isEmpty() || named.stream().anyMatch(it -> it.columns().contains(column));
   }
 }

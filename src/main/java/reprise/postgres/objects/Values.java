@@ -148,8 +148,7 @@ public final class Values {
     } else if (value.sequence().isEmpty()) {
       unknownInCode |= table.mayReject(value.column());
     } else {
-      var spares = new Spares(schema, table, value.column());
-      unknownInCode |= spares.mayBeRejected() || spares.mayHaveCollided(call.outcome);
+      unknownInCode |= new Spares(schema, table, value.column()).mayChange(call.outcome);
     }
   }
 
@@ -168,7 +167,7 @@ public final class Values {
     if (table == null) {
       unknownInCode = true;
     } else if (wroteRows()) {
-      sparesMayFail |= !value.sequence().isEmpty() && new Spares(schema, table, value.column()).mayBeRejected();
+      sparesMayFail |= !value.sequence().isEmpty() && new Spares(schema, table, value.column()).mayChange(call.outcome);
       long columns = table.mask(List.of(value.column())) | table.maskWhere(Catalog.Column::derived);
       // A trigger that reads the value may copy it to any column that it sets.
       var triggers = new Triggers(schema, table);
