@@ -93,7 +93,8 @@ class HonestyIT {
     Ran replay = rig.replay(capture);
     JsonNode result = rig.expectOnlyUndecidable(replay);
     assertThat(replay.err()).contains(cause);
-    assertThat(rig.cluster.json("report", result.get("run").asString()).at("/undecidable_statements"))
+    assertThat(
+            rig.cluster.json("report", result.get("run").asString()).at("/undecidable_statements"))
         .allSatisfy(it -> assertThat(it.toString()).contains("copied"));
   }
 

@@ -97,7 +97,8 @@ class RandomWorkloadIT {
   }
 
   /**
-   * Each round takes a few statements. Side by side, their races may leave under 5% of the requests undecidable. In turns, none is.
+   * Each round takes a few statements. Side by side, their races may leave under 5% of the requests
+   * undecidable. In turns, none is.
    */
   @Test
   void neverGivesAFalseMismatchOnWiderSql() throws Exception {

@@ -167,7 +167,9 @@ public final class Values {
     if (table == null) {
       unknownInCode = true;
     } else if (wroteRows()) {
-      sparesMayFail |= !value.sequence().isEmpty() && new Spares(schema, table, value.column()).mayChange(call.outcome);
+      sparesMayFail |=
+          !value.sequence().isEmpty()
+              && new Spares(schema, table, value.column()).mayChange(call.outcome);
       long columns = table.mask(List.of(value.column())) | table.maskWhere(Catalog.Column::derived);
       // A trigger that reads the value may copy it to any column that it sets.
       var triggers = new Triggers(schema, table);
