@@ -318,6 +318,11 @@ final class LiveTransaction {
     }
 
     @Override
+    public boolean isReady() {
+      return client != null && client.isReady();
+    }
+
+    @Override
     public CompletableFuture<Done> ready() {
       if (client == null) {
         return CompletableFuture.failedFuture(Outcomes.aborted());

@@ -269,17 +269,20 @@ final class Portal implements RowSink {
   @Override
   public void sortKey(long hash) {}
 
+  /** As in PostgreSQL, a write has run to its end by the time that its portal is suspended. */
+  @Override
+  public boolean isReady() {
+    return rest != Rest.WAITS
+        || (held.isEmpty() ? connection.writable().isDone() : parsed.kind().writes());
+  }
+
   @Override
   public CompletableFuture<Done> ready() {
-    if (rest != Rest.WAITS) {
+    if (isReady()) {
       return Futures.done();
     }
     if (held.isEmpty()) {
       return connection.writable();
-    }
-    if (parsed.kind().writes()) {
-      // As in PostgreSQL, a write has run to its end by the time that its portal is suspended.
-      return Futures.done();
     }
     var suspension = new CompletableFuture<Done>();
     resumed = suspension;

@@ -28,7 +28,15 @@ public interface RowSink {
    */
   default void witness(long hash) {}
 
-  /** The engine waits for this between pages of rows. Failing it ends the statement. */
+  /** Whether {@link #ready} would complete at once. */
+  default boolean isReady() {
+    return true;
+  }
+
+  /**
+   * The engine waits for this between pages of rows. Failing it ends the statement. It may answer
+   * the client, so the statement must not fail by itself while it waits.
+   */
   default CompletableFuture<Done> ready() {
     return Futures.done();
   }

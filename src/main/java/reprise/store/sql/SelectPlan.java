@@ -224,9 +224,8 @@ final class SelectPlan implements TablePlan {
       long bytes = 0;
       for (int i = first; i < page.size(); i++) {
         if (bytes >= BURST_BYTES) {
-          CompletableFuture<Done> ready = execution.sink.ready();
-          if (!Futures.succeeded(ready)) {
-            return emitAfter(ready, page, i);
+          if (!execution.sink.isReady()) {
+            return emitOnceReady(page, i);
           }
           bytes = 0;
         }
@@ -242,17 +241,16 @@ final class SelectPlan implements TablePlan {
     }
 
     /** A sort has counted its rows, and a range's page is small. A list of keys is neither. */
-    private CompletableFuture<Done> emitAfter(
-        CompletableFuture<Done> ready, List<Match> page, int next) {
+    private CompletableFuture<Done> emitOnceReady(List<Match> page, int next) {
       if (counted || needsSort || access == null || !access.isByKey()) {
-        return ready.thenCompose(_ -> emit(page, next));
+        return execution.sink.ready().thenCompose(_ -> emit(page, next));
       }
       Memory.Share memory = execution.transaction.workspace.memory;
       long bytes =
           KEYED_COPIES * page.stream().mapToLong(row -> Ordering.Sorter.weight(row.values())).sum();
       memory.reserve(bytes);
       counted = true;
-      return ready
+      return execution.sink.ready()
           .thenCompose(_ -> emit(page, next))
           .whenComplete(
               (_, _) -> {
