@@ -1,11 +1,10 @@
 package reprise.postgres.objects;
 
-import java.util.ArrayList;
+import java.util.stream.Stream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -20,12 +19,21 @@ import reprise.postgres.rows.RowIndex;
  * and never if its row changes were recorded: a write past the gateways may have altered its rows.
  */
 public final class Survivors {
-  private static final Row AMBIGUOUS = new Row("", Map.of());
-
   /** {@code command} tells apart the statements of the transaction that wrote it. */
   private record Row(String command, Map<String, String> values) {}
 
-  private record Stored(Map<Long, List<Row>> byXid, Map<Long, Row> byKey) {}
+  /** Each row has its command, and then the columns. */
+  private record Stored(List<String> columns, StoredRows byXid, StoredRows byKey) {
+    List<Row> writtenBy(long xid) {
+      return byXid.withNumber(xid & 0xFFFFFFFFL).stream().map(it -> row(columns, it)).toList();
+    }
+
+    /** It has no values unless exactly one row has the key. */
+    Row withKey(long key) {
+      List<List<String>> found = byKey.withNumber(key);
+      return found.size() == 1 ? row(columns, found.getFirst()) : new Row("", Map.of());
+    }
+  }
 
   /**
    * What to read of a table that has generated values.
@@ -39,7 +47,7 @@ public final class Survivors {
 
   private final Schema schema;
   private final Function<Wanted, List<List<String>>> written;
-  private final Supplier<Set<String>> statements;
+  private final Supplier<Stream<String>> statements;
   private final Map<String, Stored> tables = new HashMap<>();
 
   /** By table, the columns that some statement set itself, and whether any deleted rows. */
@@ -48,12 +56,12 @@ public final class Survivors {
   /**
    * @param written gives a table's rows in the order of their commands and serials, each as its
    *     {@code xmin}, its {@code cmin} and the wanted columns. It gives all or none.
-   * @param statements gives the text of every statement in the capture
+   * @param statements gives the text of every statement in the capture, some more than once
    */
   public Survivors(
       Schema schema,
       Function<Wanted, List<List<String>>> written,
-      Supplier<Set<String>> statements,
+      Supplier<Stream<String>> statements,
       @Nullable RowIndex changes) {
     this.rowChanges = changes;
     this.schema = schema;
@@ -63,7 +71,7 @@ public final class Survivors {
 
   /** One that knows no row. */
   public static Survivors none(Schema schema) {
-    return new Survivors(schema, _ -> List.of(), Set::of, null);
+    return new Survivors(schema, _ -> List.of(), Stream::empty, null);
   }
 
   /** By qualified name, each table whose rows may be asked for. */
@@ -78,7 +86,7 @@ public final class Survivors {
   /** A sequence's values in a transaction's rows, between a draw's bounds, in their order. */
   List<String> drawn(Table table, String column, long xid, Exchange.Draw draw) {
     List<String> found =
-        stored(table).byXid.getOrDefault(xid & 0xFFFFFFFFL, List.of()).stream()
+        stored(table).writtenBy(xid).stream()
             .map(row -> row.values.getOrDefault(column, ""))
             .filter(value -> value.matches("-?[0-9]{1,18}"))
             .mapToLong(Long::parseLong)
@@ -96,7 +104,7 @@ public final class Survivors {
       return List.of();
     }
     return complete(
-        rows.stream().map(row -> stored(table).byKey.getOrDefault(row.low(), AMBIGUOUS)).toList(),
+        rows.stream().map(row -> stored(table).withKey(row.low())).toList(),
         column);
   }
 
@@ -106,7 +114,7 @@ public final class Survivors {
         || isUpdated(table)) {
       return List.of();
     }
-    List<Row> rows = stored(table).byXid.getOrDefault(xid & 0xFFFFFFFFL, List.of());
+    List<Row> rows = stored(table).writtenBy(xid);
     boolean ordered =
         !serials(table).isEmpty()
             || rows.stream().map(Row::command).distinct().count() == rows.size();
@@ -129,18 +137,16 @@ public final class Survivors {
   }
 
   private Stored read(Table table) {
-    var stored = new Stored(new HashMap<>(), new HashMap<>());
+    var byXid = new StoredRows.Builder();
+    var byKey = new StoredRows.Builder();
     Wanted wanted = wanted(schema, table).orElse(null);
     if (wanted == null || hasRowChanges(table)) {
-      return stored;
+      return new Stored(List.of(), byXid.build(), byKey.build());
     }
-    List<String> columns = wanted.columns;
-    for (List<String> cells : written.apply(wanted)) {
-      var row = new Row(cells.get(1), new HashMap<>());
-      for (int i = 0; i < columns.size(); i++) {
-        row.values.put(columns.get(i), cells.get(i + 2));
-      }
-      stored.byXid.computeIfAbsent(Long.parseLong(cells.get(0)), _ -> new ArrayList<>(1)).add(row);
+    for (List<String> found : written.apply(wanted)) {
+      List<String> cells = found.subList(1, found.size());
+      Row row = row(wanted.columns, cells);
+      byXid.add(Long.parseLong(found.getFirst()), cells);
       Touch place =
           table
               .layout()
@@ -150,10 +156,18 @@ public final class Survivors {
                       KeyValues.ofText(
                           family, row.values.getOrDefault(table.key().get(i).name(), "")));
       if (place.isRow()) {
-        stored.byKey.merge(place.low(), row, (_, _) -> AMBIGUOUS);
+        byKey.add(place.low(), cells);
       }
     }
-    return stored;
+    return new Stored(wanted.columns, byXid.build(), byKey.build());
+  }
+
+  private static Row row(List<String> columns, List<String> cells) {
+    var row = new Row(cells.getFirst(), new HashMap<>());
+    for (int i = 0; i < columns.size(); i++) {
+      row.values.put(columns.get(i), cells.get(i + 1));
+    }
+    return row;
   }
 
   private static Optional<Wanted> wanted(Schema schema, Table table) {
@@ -198,10 +212,9 @@ public final class Survivors {
 
   private synchronized Map<String, Long> changes() {
     if (overwritten == null) {
-      overwritten = new HashMap<>();
-      for (String statement : statements.get()) {
-        note(schema.effects(statement), overwritten);
-      }
+      var found = new HashMap<String, Long>();
+      statements.get().forEach(statement -> note(schema.effects(statement), found));
+      overwritten = found;
     }
     return overwritten;
   }

@@ -1,5 +1,6 @@
 package reprise.postgres.rows;
 
+import java.util.Iterator;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -47,7 +48,7 @@ public final class RowIndex {
   private final Snapshot first;
 
   /** For each ID from the first snapshot's lowest on, its first part plus one, or 0. */
-  private final IntArrayList firstParts = new IntArrayList();
+  private final IntArrayList firstParts;
 
   private final Int2ObjectLinkedOpenHashMap<Int2ObjectMap<byte[]>> cache =
       new Int2ObjectLinkedOpenHashMap<>();
@@ -57,29 +58,40 @@ public final class RowIndex {
     this.log = log;
     this.first = first;
     keys = log.keys;
-    int part = 0;
-    for (var blobs = log.blobs().iterator(); blobs.hasNext(); part++) {
+    firstParts = firstParts(log.blobs().iterator(), first);
+  }
+
+  static IntArrayList firstParts(Iterator<byte[]> blobs, Snapshot first) {
+    var found = new IntArrayList();
+    for (int part = 0; blobs.hasNext(); part++) {
       IntList xids = Part.xids(new ByteReader(blobs.next()));
       for (int i = 0; i < xids.size(); i++) {
         long xid = first.widen(xids.getInt(i));
-        if (!first.sees(xid) && !has(xid)) {
-          firstParts.size(Math.max(firstParts.size(), place(xid) + 1));
-          firstParts.set(place(xid), part + 1);
+        if (first.sees(xid)) {
+          continue;
+        }
+        int place = place(first, xid);
+        while (found.size() <= place) {
+          found.add(0);
+        }
+        if (found.getInt(place) == 0) {
+          found.set(place, part + 1);
         }
       }
     }
+    return found;
   }
 
   /** Whether it committed changes to rows. */
   public boolean has(long xid) {
-    return !first.sees(xid) && place(xid) < firstParts.size() && firstParts.getInt(place(xid)) > 0;
+    return !first.sees(xid) && place(first, xid) < firstParts.size() && firstParts.getInt(place(first, xid)) > 0;
   }
 
   /** Empty if it has none, or too many to hold in memory, or one in an unknown form. */
   public Optional<Commit> find(long xid) {
     var changes = new ArrayList<RowChange>();
     for (int i = 0; has(xid) && i < MAX_PARTS_EACH; i++) {
-      byte[] lines = lines(firstParts.getInt(place(xid)) - 1 + i, xid);
+      byte[] lines = lines(firstParts.getInt(place(first, xid)) - 1 + i, xid);
       Part.Piece piece;
       try {
         piece = Part.piece(lines);
@@ -107,7 +119,7 @@ public final class RowIndex {
     return Objects.requireNonNull(pieces.get((int) xid));
   }
 
-  private int place(long xid) {
+  private static int place(Snapshot first, long xid) {
     return Math.toIntExact(xid - first.lowestUnseen());
   }
 }

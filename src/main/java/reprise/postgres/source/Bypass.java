@@ -45,7 +45,7 @@ final class Bypass {
   private final SnapshotReader reader;
   private final Database database;
   private final Ending ending;
-  private final Supplier<Set<String>> statements;
+  private final Supplier<Stream<String>> statements;
   private final boolean minimalLog;
   private final Ledger ledger;
   private final Set<String> decoded;
@@ -68,7 +68,7 @@ final class Bypass {
       SnapshotReader reader,
       Ledger ledger,
       Ending ending,
-      Supplier<Set<String>> statements,
+      Supplier<Stream<String>> statements,
       Set<String> decoded) {
     this.decoded = decoded;
     this.reader = reader;
@@ -142,9 +142,11 @@ final class Bypass {
     } else if (alteredRoles.cardinality() > 1) {
       doubt("a role's attributes may have changed and changed back");
     } else if (!surroundings.otherRoles().isEmpty()) {
-      Set<String> texts = statements.get();
+      var unnamed = new HashMap<String, Predicate<String>>();
+      surroundings.otherRoles().forEach(role -> unnamed.put(role, mentions(role)));
+      statements.get().forEach(text -> unnamed.values().removeIf(role -> role.test(text)));
       surroundings.otherRoles().stream()
-          .filter(role -> texts.stream().anyMatch(mentions(role)))
+          .filter(role -> !unnamed.containsKey(role))
           .forEach(role -> doubt("the role " + role + " was made, renamed or dropped"));
     }
   }
@@ -230,7 +232,7 @@ final class Bypass {
         || xids(mayBeAnalyses).allMatch(xid -> flags.clearedBy().contains(xid & 0xFFFFFFFFL))) {
       return;
     }
-    if (flags.unexplained() || statements.get().stream().anyMatch(MAKES_HEIRS.asPredicate())) {
+    if (flags.unexplained() || statements.get().anyMatch(MAKES_HEIRS.asPredicate())) {
       doubt("a GRANT would look like an ANALYZE of a table that has lost its heirs");
     } else {
       gap = "a transaction changed the catalog" + PAST;

@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -162,6 +162,7 @@ final class Stop {
 
   private CaptureSource.Closing order(
       Beginning beginning, Ending ending, List<RawBlocks> streams, Consumer<String> gap) {
+    report("reading the statements", 0, 0);
     var schema =
         Schema.during(
             beginning.moment().catalog(),
@@ -169,10 +170,10 @@ final class Stop {
             streams.stream().flatMap(RawBlocks::statements));
     var draft = new Draft(loop, vault, folder);
     Snapshot first = beginning.moment().snapshot();
+    report("reading the row changes", 0, 0);
     RowIndex rows =
         gateways.rowChanges(vault, folder).end().map(log -> new RowIndex(log, first)).orElse(null);
-    Supplier<Set<String>> statements =
-        () -> streams.stream().flatMap(RawBlocks::statements).collect(Collectors.toSet());
+    Supplier<Stream<String>> statements = () -> streams.stream().flatMap(RawBlocks::statements);
     var survivors = new Survivors(schema, table -> written(table, first, ending), statements, rows);
     List<String> jumps = loop.call(() -> vault.keys(folder, ClockJumps.KEYS));
     var authors = new Authors(loop, vault, folder);
