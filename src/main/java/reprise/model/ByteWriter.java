@@ -127,7 +127,8 @@ public final class ByteWriter {
     return Arrays.copyOf(buffer, size);
   }
 
-  private void reserve(int bytes) {
+  /** Makes room for that many more bytes. */
+  public void reserve(int bytes) {
     if (bytes > buffer.length - size) {
       buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, bytes), buffer.length * 2));
     }

@@ -10,6 +10,9 @@ final class Frames implements Link.Receiver {
   private static final int MAX_BYTES = 256 << 20;
   private static final int KEPT_BUFFER_BYTES = 4 << 20;
 
+  /** For the start of the next frame, which may come in one read with the end of this one. */
+  private static final int SLACK_BYTES = 1 << 20;
+
   private final Link link;
   private final boolean answers;
   private final Consumer<ByteReader> onFrame;
@@ -59,6 +62,13 @@ final class Frames implements Link.Receiver {
       int used = deliver(bytes, offset, length);
       partial.raw(bytes, offset + used, length - used);
       return;
+    }
+    if (partial.size() >= Integer.BYTES && !broken) {
+      // A buffer that grew by doubling would take up to three times a large frame's size.
+      int size = new ByteReader(partial.array()).int32();
+      if (size > KEPT_BUFFER_BYTES && size <= MAX_BYTES && size > partial.array().length) {
+        partial.reserve(size - partial.size() + SLACK_BYTES);
+      }
     }
     partial.raw(bytes, offset, length);
     deliverBuffered();

@@ -28,9 +28,6 @@ import reprise.store.kv.LogRecord;
  * log's end and handed to a {@link Sequencer}.
  */
 final class Replica implements Voter.Listener {
-  /** A commit is copied for the log, and for each voter and shard, beside the rows. */
-  private static final int HEAP_PER_COMMIT_BYTE = 12;
-
   private final Env env;
   private final Layout layout;
   private final Tuning tuning;
@@ -83,7 +80,7 @@ final class Replica implements Voter.Listener {
     ask(SequencerCalls.CLOSE_WINDOW, Ledger::closeWindow);
     ask(SequencerCalls.BEGIN_ATTEMPT, (it, a) -> it.beginAttempt(a.run(), a.first(), a.fault()));
     ask(SequencerCalls.END_RUN, (it, end) -> it.endRun(end.run(), end.attempt()));
-    ask(SequencerCalls.LARGEST_COMMIT, (_, _) -> env.heapBytes() / HEAP_PER_COMMIT_BYTE);
+    server.on(SequencerCalls.ADMIT, ask -> serving().admit(ask));
     ask(SequencerCalls.WRITE_AHEAD, (_, _) -> tuning.runAheadBytes());
     server.answer(SequencerCalls.CROWDED, crowded::during);
     tell(SequencerCalls.UNPIN, Ledger::unpin);

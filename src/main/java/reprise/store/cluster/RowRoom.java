@@ -89,6 +89,16 @@ final class RowRoom {
     Futures.detach(env, turn);
   }
 
+  /** The heap that the fullest node's rows take, once the shards have all decisions so far. */
+  CompletableFuture<Long> fullestHeap() {
+    if (stopped != null) {
+      throw stopped;
+    }
+    return shards
+        .measure(timestamp.getAsLong(), NOTHING)
+        .thenApply(partitions -> RowSizes.heapFor(fullest(byNode(partitions))));
+  }
+
   /** Fails those who wait. */
   void stop(Failure why) {
     stopped = why;
@@ -138,15 +148,24 @@ final class RowRoom {
     asked = shards.measure(timestamp.getAsLong(), writes);
     return asked.thenApply(
         partitions -> {
-          var nodes = new ArrayList<>(partitions);
-          for (int partition = 0; partition < partitions.size(); partition++) {
-            int second = shards.layout.holder(partition, 1);
-            nodes.set(second, nodes.get(second).plus(partitions.get(partition)));
-          }
-          long fullest = nodes.stream().mapToLong(RowSizes::bytes).max().orElseThrow();
+          List<RowSizes> nodes = byNode(partitions);
+          long fullest = fullest(nodes);
           safeUntil = before + limit - fullest;
           overfull = fullest > limit;
           return nodes;
         });
+  }
+
+  private List<RowSizes> byNode(List<RowSizes> partitions) {
+    var nodes = new ArrayList<>(partitions);
+    for (int partition = 0; partition < partitions.size(); partition++) {
+      int second = shards.layout.holder(partition, 1);
+      nodes.set(second, nodes.get(second).plus(partitions.get(partition)));
+    }
+    return nodes;
+  }
+
+  private static long fullest(List<RowSizes> nodes) {
+    return nodes.stream().mapToLong(RowSizes::bytes).max().orElseThrow();
   }
 }

@@ -49,6 +49,7 @@ final class Sequencer {
   private final Holds holds;
   private final Batcher batcher;
   private final RowRoom room;
+  private final LargeCommits largeCommits;
 
   /** The window whose roster each gateway is durably on. */
   private final Map<String, Window> enrolled = new HashMap<>();
@@ -73,6 +74,7 @@ final class Sequencer {
     this.ledger = ledger;
     this.windowClock = windowClock;
     this.shards = shards;
+    this.largeCommits = new LargeCommits(env);
     this.tuning = tuning;
     this.runAhead = new RunAhead(0, tuning.runAheadBytes());
     this.batcher = new Batcher(env, leader, log, ledger.timestamp());
@@ -129,6 +131,10 @@ final class Sequencer {
             });
   }
 
+  CompletableFuture<Boolean> admit(LargeCommits.Ask ask) {
+    return room.fullestHeap().thenApply(rows -> largeCommits.admit(ask, rows));
+  }
+
   CompletableFuture<CommitResult> commit(Commit commit) {
     // It may come long after its client was last heard, who has yet to ask how it ended.
     holds.lower(commit.client(), commit.snapshot());
@@ -142,7 +148,8 @@ final class Sequencer {
                 () ->
                     fits && !ledger.isFenced(commit.transaction())
                         ? decide(commit)
-                        : refuse(commit)));
+                        : refuse(commit)))
+        .whenComplete((_, _) -> largeCommits.ended(commit.transaction()));
   }
 
   /** A repeat gets the first answer. The fence makes that hold for a refusal too. */

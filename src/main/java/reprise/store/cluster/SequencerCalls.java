@@ -103,8 +103,13 @@ final class SequencerCalls {
       Method.of("store.openWindow", Codec.STRING, SNAPSHOT_CODEC);
   static final Method<Done, String> OPEN_FOLDER =
       Method.of("store.openFolder", Codec.DONE, Codec.STRING);
-  static final Method<Done, Long> LARGEST_COMMIT =
-      Method.of("store.largestCommit", Codec.DONE, Codec.LONG);
+  static final Method<LargeCommits.Ask, Boolean> ADMIT =
+      Method.of(
+          "store.admit",
+          new Codec<>(
+              (it, out) -> out.int64(it.transaction()).varint(it.bytes()).varint(it.rows()),
+              in -> new LargeCommits.Ask(in.int64(), in.varint(), in.varint())),
+          new Codec<>((it, out) -> out.bool(it), in -> in.bool()));
   static final Method<Done, Long> WRITE_AHEAD =
       Method.of("store.writeAhead", Codec.DONE, Codec.LONG);
   static final Method<String, String> CROWDED =

@@ -30,6 +30,8 @@ import reprise.store.kv.WriteSet;
  * gateway reports even while idle, which tells the voters who could serve it.
  */
 final class SequencerClient {
+  private static final Duration ADMISSION_PAUSE = Duration.ofMillis(50);
+
   private static final Duration REPORT_PAUSE = Duration.ofMillis(100);
   private static final Duration SEARCH_PAUSE = Duration.ofMillis(10);
 
@@ -137,6 +139,17 @@ final class SequencerClient {
               }
               throw new CompletionException(Failure.unwrap(error));
             });
+  }
+
+  CompletableFuture<Done> awaitAdmission(LargeCommits.Ask ask) {
+    return Futures.repeat(
+        () ->
+            call(SequencerCalls.ADMIT, ask)
+                .thenCompose(
+                    admitted ->
+                        admitted
+                            ? CompletableFuture.completedFuture(false)
+                            : Futures.sleep(env, ADMISSION_PAUSE).thenApply(_ -> true)));
   }
 
   /** A voter that misses this may only call a needless election, so nothing waits for answers. */

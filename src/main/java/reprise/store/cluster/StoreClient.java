@@ -85,33 +85,21 @@ public final class StoreClient implements Storage, StoreAdmin {
   public SentCommit send(Snapshot snapshot, WriteSet writes) {
     long transaction = sequencer.newRequest();
     return new SentCommit(
-        sized(
-            sequencer,
-            writes,
-            () ->
-                Futures.then(
-                    requireRoomFor(writes),
-                    _ -> sequencer.commit(transaction, snapshot.timestamp(), writes))),
+        sized(sequencer, writes, () -> commitInTurn(transaction, snapshot, writes)),
         () -> sequencer.settle(transaction, snapshot.timestamp()));
   }
 
-  /** It asks first, since a commit that is too large for a node would kill it by arriving. */
-  private CompletableFuture<Done> requireRoomFor(WriteSet writes) {
+  /** The voters are warned again once a large one has room, which may take a while. */
+  private CompletableFuture<CommitResult> commitInTurn(
+      long transaction, Snapshot snapshot, WriteSet writes) {
+    Supplier<CompletableFuture<CommitResult>> commit =
+        () -> sequencer.commit(transaction, snapshot.timestamp(), writes);
     long bytes = writes.bytes(LENGTH_BYTES_PER_ROW);
-    if (bytes <= STALLING_BYTES) {
-      return Futures.done();
-    }
-    return sequencer
-        .call(SequencerCalls.LARGEST_COMMIT, Done.DONE)
-        .thenApply(
-            largest -> {
-              if (bytes > largest) {
-                throw Failure.badInput(
-                    "a transaction may write at most %d MiB to this store. Use smaller transactions, or raise its nodes' heap_mib"
-                        .formatted(Math.max(largest, STALLING_BYTES) >> 20));
-              }
-              return Done.DONE;
-            });
+    return bytes <= STALLING_BYTES
+        ? commit.get()
+        : sequencer
+            .awaitAdmission(new LargeCommits.Ask(transaction, bytes, writes.rows()))
+            .thenCompose(_ -> sized(sequencer, writes, commit));
   }
 
   /** Refuses a commit that is too large, and warns the voters of one that is large. */

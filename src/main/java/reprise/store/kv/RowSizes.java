@@ -30,6 +30,11 @@ public record RowSizes(long bytes, long growth) {
     return heapBytes / 5 * 4;
   }
 
+  /** The inverse of {@link #fitting}. */
+  public static long heapFor(long rowBytes) {
+    return rowBytes / 4 * 5;
+  }
+
   public long after() {
     return bytes + growth;
   }

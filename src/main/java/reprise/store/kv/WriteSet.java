@@ -16,6 +16,14 @@ public record WriteSet(List<TableWrites> tables) {
     return bytes;
   }
 
+  public int rows() {
+    int rows = 0;
+    for (TableWrites table : tables) {
+      rows += table.changes.size();
+    }
+    return rows;
+  }
+
   /** What happens to a table as a whole, before its row changes. */
   public enum Scope {
     ROWS,
