@@ -45,6 +45,8 @@ public enum HeapShare {
 
   /** The changes and sorts of a gateway's transactions, and what their sessions keep. */
   TRANSACTIONS(64),
+  /** Small prepared statements that found that share full. */
+  STATEMENTS(4),
   /** Rows that are on their way from the shards. */
   READS(8),
   /** Rows that clients have yet to read. */
@@ -83,7 +85,7 @@ public enum HeapShare {
         EnumSet.of(ROWS, REPLAY_ROWS, VERSIONS, KEYS, LOG, CACHE, CUT_KEYS, CUT_ROUND, CUT_LOAD));
     requireFit(
         "a gateway",
-        EnumSet.of(TRANSACTIONS, READS, UNSENT, CACHE, CAPTURED_REQUESTS, CAPTURED_CHANGES, PLANS));
+        EnumSet.of(TRANSACTIONS, STATEMENTS, READS, UNSENT, CACHE, CAPTURED_REQUESTS, CAPTURED_CHANGES, PLANS));
   }
 
   private final int parts;
@@ -98,6 +100,11 @@ public enum HeapShare {
 
   public long of(Env env) {
     return of(env.heapBytes());
+  }
+
+  /** Its size where the other share has that many bytes. */
+  public long beside(HeapShare other, long bytes) {
+    return bytes / other.parts * parts;
   }
 
   private static void requireFit(String node, Set<HeapShare> shares) {

@@ -11,7 +11,7 @@ final class Backlog implements ReadQueue.Pressure {
   static final int BEHIND_BYTES = 64 << 10;
 
   private static final int SMALL_READ_BYTES = 32 << 10;
-  private static final int PAGE_BYTES = 1 << 20;
+  static final int PAGE_BYTES = 1 << 20;
 
   private static final Duration PATIENCE = Duration.ofSeconds(15);
 

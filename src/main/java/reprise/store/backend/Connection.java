@@ -27,7 +27,7 @@ final class Connection implements Wire.Handler {
   /** The types of Query, FunctionCall and Sync. */
   private static final String ANSWERED_WITH_READY = "QFS";
 
-  private static final char COPY_DATA = 'd';
+  static final char COPY_DATA = 'd';
 
   final Wire wire;
   final Session session;
@@ -36,7 +36,7 @@ final class Connection implements Wire.Handler {
   final Memory.Share memory;
 
   /** For its named statements, which must not use up what a small transaction is always given. */
-  private final Memory.Share named;
+  private final Memory.Statements named;
 
   /** The rows that its portals hold. */
   long heldRowBytes;
@@ -50,6 +50,7 @@ final class Connection implements Wire.Handler {
   private CompletableFuture<Done> drained = Futures.done();
   private @Nullable CopyReceiver copy;
   private @Nullable LargeMessage arriving;
+  private long unsentBytes;
   private boolean answering;
   private boolean copyBusy;
   private boolean skippingToSync;
@@ -58,7 +59,7 @@ final class Connection implements Wire.Handler {
 
   Connection(Env env, Wire wire, Session session, Backlog backlog, Memory pool, Runnable ended) {
     memory = pool.new Share();
-    named = pool.new Share();
+    named = pool.new Statements();
     this.backlog = backlog;
     this.env = env;
     this.wire = wire;
@@ -70,7 +71,7 @@ final class Connection implements Wire.Handler {
   void start(Backend.KeyData key) {
     wire.handTo(this);
     wire.limitUnsent(Backlog.BEHIND_BYTES);
-    wire.limit(LargeMessage.FROM_BYTES);
+    wire.limit(LargeMessage.IN_PARTS_FROM_BYTES);
     wire.limitInParts(Wire.MAX_MESSAGE_BYTES);
     wire.send(key);
     ready();
@@ -94,6 +95,30 @@ final class Connection implements Wire.Handler {
     return drained;
   }
 
+  /**
+   * Counts a row that was sent, until the client has caught up. The {@link Backlog} covers the
+   * first pages. Returns the error if there is no room.
+   */
+  @Nullable SqlError countUnsent(int bytes) {
+    if (wire.writable()) {
+      return null;
+    }
+    long before = unsentMemory();
+    unsentBytes += bytes;
+    try {
+      if (unsentMemory() > before) {
+        memory.take(unsentMemory() - before);
+      }
+      return null;
+    } catch (SqlError noRoom) {
+      return noRoom;
+    }
+  }
+
+  private long unsentMemory() {
+    return Math.max(0, unsentBytes - 2L * Backlog.PAGE_BYTES);
+  }
+
   boolean isClosed() {
     return closed;
   }
@@ -109,7 +134,7 @@ final class Connection implements Wire.Handler {
 
   @Override
   public void message(Frame frame) {
-    if (arriving == null && frame.missingBytes() == 0) {
+    if (arriving == null && frame.missingBytes() == 0 && !LargeMessage.isLarge(frame)) {
       take(frame, () -> {});
       return;
     }
@@ -159,13 +184,28 @@ final class Connection implements Wire.Handler {
 
   @Override
   public void drained() {
+    memory.giveBack(unsentMemory());
+    unsentBytes = 0;
     noteBacklog();
     drained.complete(Done.DONE);
     flow();
   }
 
-  Memory.Share memoryOf(String statement) {
-    return statement.isEmpty() ? memory : named;
+  /** Counts a statement's memory, or throws. */
+  void keep(String name, Prepared statement) {
+    if (name.isEmpty()) {
+      memory.reserve(statement.bytes());
+    } else {
+      named.reserve(statement.bytes());
+    }
+  }
+
+  void release(String name, Prepared statement) {
+    if (name.isEmpty()) {
+      memory.giveBack(statement.bytes());
+    } else {
+      named.giveBack(statement.bytes());
+    }
   }
 
   @Override

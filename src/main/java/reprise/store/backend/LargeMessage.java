@@ -11,10 +11,10 @@ import reprise.pgwire.Frame;
 import reprise.sqltext.Lexer;
 import reprise.store.sql.table.Memory;
 
-/** A client's message that arrives in parts. It is read to its end and dropped if it cannot fit. */
+/** A client's message that may arrive in parts. It is read to its end and dropped if it cannot fit. */
 final class LargeMessage {
-  /** Smaller messages come whole, and are not counted. */
-  static final int FROM_BYTES = 64 << 10;
+  /** Smaller messages come whole. */
+  static final int IN_PARTS_FROM_BYTES = 64 << 10;
 
   /** The bytes, and what they are decoded to. */
   private static final int COPIES = 2;
@@ -41,6 +41,11 @@ final class LargeMessage {
     this.memory = memory;
     type = first.type();
     size = first.length() + first.missingBytes();
+  }
+
+  /** Whether a message that came whole is counted. A COPY takes one piece at a time. */
+  static boolean isLarge(Frame whole) {
+    return whole.length() > Memory.ALWAYS_BYTES && whole.type() != Connection.COPY_DATA;
   }
 
   /** Returns whether it was the last. */

@@ -151,7 +151,8 @@ final class Portal implements RowSink {
     while (wanted > 0 && !held.isEmpty()) {
       byte[] row = held.remove();
       count(-1, -row.length);
-      row(row, 0, row.length);
+      // Its memory was counted already, so it is no reason to fail.
+      send(row, 0, row.length);
     }
     if (!held.isEmpty()) {
       return completedFuture(Optional.empty());
@@ -220,13 +221,23 @@ final class Portal implements RowSink {
   public void row(byte[] body, int offset, int length) {
     if (wanted == 0) {
       hold(body, offset, length);
-    } else if (parsed.kind() == Parsed.Kind.COPY_OUT) {
+      return;
+    }
+    SqlError noRoom = send(body, offset, length);
+    if (noRoom != null) {
+      session.interrupt(noRoom);
+    }
+  }
+
+  private @Nullable SqlError send(byte[] body, int offset, int length) {
+    if (parsed.kind() == Parsed.Kind.COPY_OUT) {
       wire.send('d', body, offset + COPY_LINE, length - COPY_LINE);
     } else {
       wanted--;
       sent++;
       wire.send('D', body, offset, length);
     }
+    return connection.countUnsent(length);
   }
 
   private void hold(byte[] body, int offset, int length) {

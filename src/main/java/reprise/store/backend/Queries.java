@@ -116,7 +116,7 @@ final class Queries {
         .thenAccept(
             description -> {
               var prepared = new Prepared(parsed, parse.text(), description);
-              connection.memoryOf(name).reserve(prepared.bytes());
+              connection.keep(name, prepared);
               statements.put(name, prepared);
               statementChars += prepared.size();
               wire.send(Backend.Signal.PARSE_COMPLETE);
@@ -277,7 +277,7 @@ final class Queries {
     Prepared forgotten = statements.remove(name);
     if (forgotten != null) {
       statementChars -= forgotten.size();
-      connection.memoryOf(name).giveBack(forgotten.bytes());
+      connection.release(name, forgotten);
     }
   }
 

@@ -11,7 +11,7 @@ import reprise.runtime.HeapShare;
  */
 public final class Memory {
   /** A transaction may always have this much, so that a large one does not stop the small ones. */
-  static final long ALWAYS_BYTES = 16 << 10;
+  public static final long ALWAYS_BYTES = 16 << 10;
 
   /** How the error begins that a transaction gets if there is no room. */
   public static final String NO_ROOM = "out of memory: the node has ";
@@ -22,6 +22,8 @@ public final class Memory {
   private final long limit;
   private final long limitOfAll;
   private final AtomicLong used = new AtomicLong();
+  private final long limitOfReserve;
+  private final AtomicLong usedOfReserve = new AtomicLong();
 
   public Memory(long limit) {
     this(limit, limit);
@@ -30,6 +32,7 @@ public final class Memory {
   private Memory(long limit, long limitOfAll) {
     this.limit = limit;
     this.limitOfAll = limitOfAll;
+    limitOfReserve = HeapShare.STATEMENTS.beside(HeapShare.TRANSACTIONS, limit);
   }
 
   public static Memory ofHeap() {
@@ -47,6 +50,41 @@ public final class Memory {
 
   public long used() {
     return used.get();
+  }
+
+  /**
+   * A session's named statements. Drivers prepare them in the middle of small transactions, so
+   * those that find no room have a reserve, which no transaction's rows can fill.
+   */
+  public final class Statements {
+    private final Share share = new Share();
+    private long inReserve;
+
+    /** Throws if there is no room, and then holds no more than before. */
+    public void reserve(long bytes) {
+      share.requireOpen();
+      try {
+        share.reserve(bytes);
+      } catch (SqlError noRoom) {
+        if (bytes > ALWAYS_BYTES || usedOfReserve.get() + bytes > limitOfReserve) {
+          throw noRoom;
+        }
+        usedOfReserve.addAndGet(bytes);
+        inReserve += bytes;
+      }
+    }
+
+    public void giveBack(long bytes) {
+      long toReserve = Math.min(bytes, inReserve);
+      inReserve -= toReserve;
+      usedOfReserve.addAndGet(-toReserve);
+      share.giveBack(bytes - toReserve);
+    }
+
+    public void close() {
+      giveBack(inReserve);
+      share.close();
+    }
   }
 
   /** One transaction's part, or one session's. */

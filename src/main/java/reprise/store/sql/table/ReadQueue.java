@@ -1,5 +1,7 @@
 package reprise.store.sql.table;
 
+import java.util.function.ToIntFunction;
+import java.util.function.Consumer;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -62,7 +64,7 @@ public final class ReadQueue {
   }
 
   private record Waiting(
-      long position, long age, long bytes, Runnable start, CompletableFuture<?> answer) {}
+      long position, long age, long bytes, Runnable start, Consumer<SqlError> giveUp) {}
 
   /** The size to expect of a table's rows. It follows large rows at once, and small ones slowly. */
   static final class RowSize {
@@ -137,16 +139,27 @@ public final class ReadQueue {
 
   /** Completes once there is room for a write of about that many bytes. */
   CompletableFuture<Done> awaitRoom(Workspace writer, long bytes) {
-    return admit(writer, 0, writer.memory.held() + bytes, Futures::done);
+    return admit(writer, 0, writer.memory.held() + bytes, Futures::done, null);
   }
 
-  /** Runs a read of about that many bytes, once there is room. */
-  <T> CompletableFuture<T> read(Workspace reader, long bytes, Supplier<CompletableFuture<T>> read) {
-    return admit(reader, bytes, reader.memory.held(), read);
+  /**
+   * Runs a read of about that many bytes, once there is room. {@code size} is for a read of one
+   * row, which cannot be made smaller. That fails for want of room only if it does turn out large.
+   */
+  <T> CompletableFuture<T> read(
+      Workspace reader,
+      long bytes,
+      Supplier<CompletableFuture<T>> read,
+      @Nullable ToIntFunction<T> size) {
+    return admit(reader, bytes, reader.memory.held(), read, size);
   }
 
   private <T> CompletableFuture<T> admit(
-      Workspace reader, long bytes, long held, Supplier<CompletableFuture<T>> read) {
+      Workspace reader,
+      long bytes,
+      long held,
+      Supplier<CompletableFuture<T>> read,
+      @Nullable ToIntFunction<T> size) {
     if (env == null || pressure.spares(bytes, held)) {
       return read.get();
     }
@@ -158,18 +171,31 @@ public final class ReadQueue {
     }
     var answer = new CompletableFuture<T>();
     long since = env.nanoTime();
-    Runnable start =
+    Supplier<CompletableFuture<T>> begin =
         () -> {
           reader.waitedNanos += env.nanoTime() - since;
-          counted(
-              bytes,
-              Futures.done().thenRun(reader.memory::requireOpen).thenCompose(_ -> read.get()),
-              answer);
+          return Futures.done().thenRun(reader.memory::requireOpen).thenCompose(_ -> read.get());
         };
-    waiting.add(new Waiting(position, reader.age, bytes, start, answer));
+    Consumer<SqlError> giveUp =
+        size == null
+            ? answer::completeExceptionally
+            : noRoom -> counted(bytes, ifSmall(begin.get(), size, noRoom), answer);
+    waiting.add(
+        new Waiting(position, reader.age, bytes, () -> counted(bytes, begin.get(), answer), giveUp));
     // Not at once: the caller has yet to say what becomes of the rows.
     env.execute(this::drain);
     return answer;
+  }
+
+  private <T> CompletableFuture<T> ifSmall(
+      CompletableFuture<T> reading, ToIntFunction<T> size, SqlError noRoom) {
+    return reading.thenApply(
+        rows -> {
+          if (size.applyAsInt(rows) > pressure.pieceBytes()) {
+            throw noRoom;
+          }
+          return rows;
+        });
   }
 
   /** The bytes count until the statement has dealt with them. */
@@ -209,7 +235,7 @@ public final class ReadQueue {
         pollSoon();
         break;
       }
-      waiting.remove().answer.completeExceptionally(noRoom);
+      waiting.remove().giveUp.accept(noRoom);
     }
     draining = false;
   }

@@ -90,7 +90,7 @@ public final class TableView {
       return read(keys.subList(0, now))
           .thenCompose(
               first -> {
-                first.forEach(value -> workspace.noteInPiece(value == null ? 0 : value.length));
+                first.forEach(value -> workspace.noteInPiece(lengthOf(value)));
                 return read(keys.subList(now, keys.size())).thenApply(rest -> joined(first, rest));
               });
     }
@@ -98,7 +98,8 @@ public final class TableView {
         workspace.reads.read(
             workspace,
             (long) keys.size() * rowSize.bytes,
-            () -> workspace.storage.get(workspace.snapshot, name, keys));
+            () -> workspace.storage.get(workspace.snapshot, name, keys),
+ keys.size() > 1 ? null : values -> lengthOf(values.getFirst()));
     if (!Futures.succeeded(reading)) {
       return reading.thenApply(values -> noted(keys, values));
     }
@@ -111,7 +112,7 @@ public final class TableView {
     for (int i = 0; i < keys.size(); i++) {
       byte[] value = values.get(i);
       remember(keys.get(i), value);
-      largest = Math.max(largest, value == null ? 0 : value.length);
+      largest = Math.max(largest, lengthOf(value));
     }
     rowSize.note(largest);
     return values;
@@ -171,7 +172,8 @@ public final class TableView {
             () ->
                 integerKeys
                     ? storage.scanIntegers(workspace.snapshot, name, from, to, now)
-                    : storage.scanPage(workspace.snapshot, name, from, to, now));
+                    : storage.scanPage(workspace.snapshot, name, from, to, now),
+ now > 1 ? null : rows -> rows.isEmpty() ? 0 : rows.getFirst().value().length);
     if (now == limit) {
       return reading;
     }
@@ -195,7 +197,7 @@ public final class TableView {
   /** Writes a row, or deletes it if the value is null. */
   public void put(byte[] key, byte @Nullable [] value) {
     noteWritten();
-    rowSize.note(value == null ? 0 : value.length);
+    rowSize.note(lengthOf(value));
     var change = new Change(key, value);
     int before = changes.size();
     Change replaced = cleared && value == null ? changes.remove(key) : changes.put(key, change);
@@ -291,6 +293,10 @@ public final class TableView {
       change = pending.hasNext() ? pending.next() : null;
     }
     return new Page(rows, stored.next());
+  }
+
+  private static int lengthOf(byte @Nullable [] value) {
+    return value == null ? 0 : value.length;
   }
 
   private static long weight(@Nullable Change change) {
