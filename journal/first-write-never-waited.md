@@ -10,4 +10,4 @@ Found by an independent model-run test of the replay's core. 300 uploads of 1 MB
 
 **Test.** `replay-core/undone-uploads-run-at-once`.
 
-The same test found two bugs that are open: `store-sql/large-row-fails-a-small-read` and `replay-core/narrow-rows-end-the-replay`. Each case gives its cause.
+The same test found `store-sql/large-row-fails-a-small-read` and `replay-core/narrow-rows-end-the-replay`.

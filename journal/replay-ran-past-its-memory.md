@@ -26,8 +26,6 @@ The first version of the second pass at a cut sent no deletions. Blocks overlap,
 **Cost.** None of this was timed. A replay reads the capture's seals at its start, and the keys of a few blocks for each stretch. Large commits run one at a time, a heartbeat apart.
 Reaching a cut reads the row changes twice. A large page may be fetched twice. Plans of captures with large requests have more pages and another digest.
 
-**Left.** An earlier release's capture without row changes has no sizes, so its first replay still goes by the estimate: `replay-core/old-capture-without-sizes`.
-
 **Tests.** In `replay-core`: `batch-after-a-quiet-time-ends-the-replay`, `batch-without-row-changes`, `batch-jobs-run-at-once`, `reloads-run-at-once`, `undone-loads-run-at-once`,
 `sliced-replay-kills-the-recorders`, `rewinding-a-tail-kills-the-test-store`, `cut-adds-rows-before-it-deletes`, `later-uploads-fill-the-test-store` and `pooled-uploads-fill-an-agent`.
 Also `store-record/sliced-replay-kills-the-test-store` and `PausedCallerTest`.

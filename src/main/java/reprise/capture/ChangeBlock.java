@@ -36,11 +36,11 @@ public record ChangeBlock(String key, long lowest, long highest, int commits, in
   }
 
   /** Stands for commits whose rows were given up. It tells only how much they wrote. */
-  static ChangeBlock givenUp(long lowest, long highest, long plainBytes) {
+  public static ChangeBlock givenUp(long lowest, long highest, long plainBytes) {
     return new ChangeBlock("", lowest, highest, 0, (int) Math.min(Integer.MAX_VALUE, plainBytes));
   }
 
-  boolean isKept() {
+  public boolean isKept() {
     return commits > 0;
   }
 

@@ -24,6 +24,10 @@ import reprise.runtime.HeapShare;
 public final class ChangeWriter {
   private static final Logger LOG = LoggerFactory.getLogger(ChangeWriter.class);
   private static final int BLOCK_BYTES = 1 << 20;
+
+  /** A replay takes a block as a whole, and each row costs the store some eighty bytes. */
+  private static final int BLOCK_ROWS = 16_384;
+
   private static final Duration CUT_AFTER = Duration.ofSeconds(5);
 
   /** One commit may fill the buffer, and its block must fit in a message. */
@@ -39,6 +43,7 @@ public final class ChangeWriter {
   private Env.Timer timer = () -> {};
   private CompletableFuture<Done> uploads = Futures.done();
   private long blocks;
+  private long rowsInBlock;
   private long heldBytes;
   private long storedBytes;
   private boolean givenUp;
@@ -52,8 +57,9 @@ public final class ChangeWriter {
     bufferBytes = Math.min(LARGEST_BUFFER_BYTES, HeapShare.CAPTURED_CHANGES.of(env));
   }
 
-  /** Copies a commit's rows in, which take about {@code bytes}. It never waits. */
-  public <T> void add(long number, int hash, T rows, Codec<T> codec, long bytes) {
+  /** Copies a commit's {@code count} rows in, which take about {@code bytes}. It never waits. */
+  public <T> void add(long number, int hash, T rows, Codec<T> codec, int count, long bytes) {
+    rowsInBlock += count;
     if (heldBytes + bytes > bufferBytes) {
       giveUp("they do not fit in the buffer of " + (bufferBytes >> 20) + " MiB");
     }
@@ -66,7 +72,7 @@ public final class ChangeWriter {
       timer = env.schedule(CUT_AFTER, this::cut);
     }
     open.add(number, hash, rows, codec);
-    if (open.size() >= BLOCK_BYTES) {
+    if (open.size() >= BLOCK_BYTES || rowsInBlock >= BLOCK_ROWS) {
       cut();
     }
   }
@@ -99,7 +105,8 @@ public final class ChangeWriter {
                 Math.min(unkept.lowest(), number),
                 Math.max(unkept.highest(), number),
                 unkept.plainBytes() + bytes);
-    if (unkept.plainBytes() >= BLOCK_BYTES) {
+    if (unkept.plainBytes() >= BLOCK_BYTES || rowsInBlock >= BLOCK_ROWS) {
+      rowsInBlock = 0;
       confirmed.add(unkept);
       unkept = null;
     }
@@ -110,6 +117,7 @@ public final class ChangeWriter {
       return;
     }
     timer.cancel();
+    rowsInBlock = 0;
     ChangeBlock block = open.describe(Layout.numbered(prefix, ++blocks));
     heldBytes += block.plainBytes();
     CompletableFuture<byte[]> encoded =

@@ -1,5 +1,6 @@
 package reprise.replay;
 
+import reprise.capture.BlockInfo;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -31,6 +32,7 @@ import reprise.vault.Vault;
 public final class RowChanges {
   private static final int READS_AT_ONCE = 8;
   private static final int BYTES_AT_ONCE = 16 << 20;
+  private static final int GUESSED_BYTES = 8 << 20;
 
   /**
    * Where all of a capture's row changes are.
@@ -125,17 +127,41 @@ public final class RowChanges {
   }
 
   public CompletableFuture<Sizes> sizes(Manifest capture) {
-    return find(capture)
+    return captures
+        .blocks(capture)
         .thenCompose(
-            kept ->
-                kept.isPresent()
-                    ? completedFuture(kept.get())
-                    : captures
-                        .changeSizes(capture)
-                        .thenApply(blocks -> new Index(capture.folder(), false, blocks)))
-        .thenCombine(
-            captures.blocks(capture),
-            (index, blocks) -> new Sizes(capture, new Opened(new Ranks(blocks), index)));
+            blocks -> {
+              var ranks = new Ranks(blocks);
+              return find(capture)
+                  .thenCompose(
+                      kept ->
+                          kept.isPresent()
+                              ? completedFuture(kept.get())
+                              : sizesAlone(capture, blocks, ranks))
+                  .thenApply(index -> new Sizes(capture, new Opened(ranks, index)));
+            });
+  }
+
+  /**
+   * An earlier release noted no sizes once it had given row changes up. Then each block of
+   * requests, which spans a second of one gateway at most, is taken to have written much.
+   */
+  private CompletableFuture<Index> sizesAlone(
+      Manifest capture, List<BlockInfo> requests, Ranks ranks) {
+    return captures
+        .changeSizes(capture)
+        .thenApply(
+            noted ->
+                noted.stream().anyMatch(block -> !block.isKept())
+                    ? new Index(capture.folder(), false, noted)
+                    : new Index(
+                        capture.folder(),
+                        true,
+                        requests.stream()
+                            .map(block -> ranks.possiblyUpTo(block.highest()))
+                            .distinct()
+                            .map(end -> ChangeBlock.givenUp(end, end, GUESSED_BYTES))
+                            .toList()));
   }
 
   /** The number up to which commits come before this position. */

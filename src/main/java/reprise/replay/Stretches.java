@@ -11,14 +11,21 @@ import reprise.capture.ChangeBlock;
  * large commit ends its block of row changes, and so its stretch.
  */
 public final class Stretches {
-  /** A replay runs two at once, and rows take more room in the store than in a block. */
-  private static final int PER_WRITE_AHEAD = 4;
+  /**
+   * The store has three times its write-ahead for the two that run at once, and a narrow row takes
+   * nine times as much there as in a block.
+   */
+  private static final int PAIRS_PER_WRITE_AHEAD = 3;
 
+  private static final int PER_WRITE_AHEAD = 8;
+
+  private final long writeAhead;
   private final long[] ends;
   private final LongArrayList sizes = new LongArrayList();
 
   /** For a database with that {@link TestDatabase#writeAhead}. */
   public Stretches(List<ChangeBlock> blocks, long writeAhead) {
+    this.writeAhead = writeAhead;
     var found = new LongArrayList();
     long bytes = 0;
     for (ChangeBlock block :
@@ -50,7 +57,8 @@ public final class Stretches {
     return ends[stretch];
   }
 
-  public long bytes(int stretch) {
-    return sizes.getLong(stretch);
+  /** Whether there is a next one, and room for both. */
+  public boolean runsWithNext(int stretch) {
+    return !isLast(stretch) && sizes.getLong(stretch) + sizes.getLong(stretch + 1) <= writeAhead / PAIRS_PER_WRITE_AHEAD;
   }
 }

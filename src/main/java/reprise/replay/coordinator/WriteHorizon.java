@@ -96,11 +96,9 @@ final class WriteHorizon {
         .thenCompose(
             last -> {
               int first = all.of(last + 1);
-              boolean both =
-                  !all.isLast(first) && all.bytes(first) + all.bytes(first + 1) <= writeAhead;
               CompletableFuture<Long> end = endOf(known, all, first);
               return end.thenCombine(
-                  both ? endOf(known, all, first + 1) : end,
+                  all.runsWithNext(first) ? endOf(known, all, first + 1) : end,
                   (near, far) -> {
                     currentEnd = near;
                     horizon = Math.max(horizon, far);
