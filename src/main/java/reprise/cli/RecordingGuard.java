@@ -18,6 +18,7 @@ import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Node;
 import reprise.runtime.RpcClient;
+import reprise.runtime.RpcServer;
 
 /** Keeps {@code down} from costing a capture, which a gateway that stops unsealed would. */
 record RecordingGuard(ClusterFolder folder, boolean allowGap) {
@@ -132,8 +133,19 @@ record RecordingGuard(ClusterFolder folder, boolean allowGap) {
   private static CompletableFuture<Boolean> isRecording(
       Env env, Deployment deployment, Node gateway) {
     var processes = new NodeProcesses(deployment.folder(), deployment.settings());
-    return new RpcClient(env, gateway.control())
+    var client = new RpcClient(env, gateway.control());
+    var early = new EarlyGateway(env, gateway, client, GATEWAY_PATIENCE);
+    return client
         .callPatiently(FrontDoor.RECORDING, Done.DONE, GATEWAY_PATIENCE)
+        .exceptionallyCompose(
+            error -> {
+              if (!RpcServer.isUnknownMethod(error)) {
+                return CompletableFuture.failedFuture(error);
+              }
+              return deployment.cluster().usesPostgres()
+                  ? early.isRecording()
+                  : early.recordsAfterDraining();
+            })
         .exceptionally(
             error -> {
               if (!processes.showsStopped(gateway, error)) {

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import reprise.cli.ClusterCommand.Context;
@@ -75,19 +76,21 @@ final class StatusCommand extends BaseCommand {
                 .thenCompose(lines -> withSections(context, deployment, lines)));
   }
 
-  /** If no node answers, it may be this command that was slow, while it loaded its code. */
   static CompletableFuture<List<Line>> survey(Env env, Deployment deployment) {
-    return askAll(env, deployment)
+    List<NodeSettings> nodes = deployment.settings().entries();
+    return againIfSilent(
+        () -> Futures.all(nodes.stream().map(it -> survey(env, deployment, it)).toList()));
+  }
+
+  /** If no node answers, it may be this command that was slow, while it loaded its code. */
+  static CompletableFuture<List<Line>> againIfSilent(Supplier<CompletableFuture<List<Line>>> ask) {
+    return ask.get()
         .thenCompose(
             lines ->
                 lines.stream().anyMatch(line -> line.state == State.RUNNING)
+                        || lines.stream().allMatch(line -> line.state == State.STOPPED)
                     ? completedFuture(lines)
-                    : askAll(env, deployment));
-  }
-
-  private static CompletableFuture<List<Line>> askAll(Env env, Deployment deployment) {
-    return Futures.all(
-        deployment.settings().entries().stream().map(e -> survey(env, deployment, e)).toList());
+                    : ask.get());
   }
 
   static CompletableFuture<Line> survey(Env env, Deployment deployment, NodeSettings entry) {

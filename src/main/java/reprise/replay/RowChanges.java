@@ -1,6 +1,5 @@
 package reprise.replay;
 
-import reprise.capture.BlockInfo;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -13,6 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import reprise.capture.BlockInfo;
 import reprise.capture.Captures;
 import reprise.capture.ChangeBlock;
 import reprise.capture.Manifest;

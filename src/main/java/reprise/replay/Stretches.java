@@ -59,6 +59,8 @@ public final class Stretches {
 
   /** Whether there is a next one, and room for both. */
   public boolean runsWithNext(int stretch) {
-    return !isLast(stretch) && sizes.getLong(stretch) + sizes.getLong(stretch + 1) <= writeAhead / PAIRS_PER_WRITE_AHEAD;
+    return !isLast(stretch)
+        && sizes.getLong(stretch) + sizes.getLong(stretch + 1)
+            <= writeAhead / PAIRS_PER_WRITE_AHEAD;
   }
 }

@@ -85,7 +85,15 @@ public enum HeapShare {
         EnumSet.of(ROWS, REPLAY_ROWS, VERSIONS, KEYS, LOG, CACHE, CUT_KEYS, CUT_ROUND, CUT_LOAD));
     requireFit(
         "a gateway",
-        EnumSet.of(TRANSACTIONS, STATEMENTS, READS, UNSENT, CACHE, CAPTURED_REQUESTS, CAPTURED_CHANGES, PLANS));
+        EnumSet.of(
+            TRANSACTIONS,
+            STATEMENTS,
+            READS,
+            UNSENT,
+            CACHE,
+            CAPTURED_REQUESTS,
+            CAPTURED_CHANGES,
+            PLANS));
   }
 
   private final int parts;

@@ -86,6 +86,11 @@ public final class RpcServer {
     return Failure.describe(error).contains(MISTAKEN);
   }
 
+  /** Whether a call that is meant for any build reached one that does not have it. */
+  public static boolean isUnknownMethod(Throwable error) {
+    return Failure.describe(error).equals(UNKNOWN);
+  }
+
   public CompletableFuture<Done> listen(Address address) {
     return env.network().listen(address, Network.Trust.CLUSTER, Caller::new);
   }

@@ -98,7 +98,9 @@ final class Peers {
     if (!misfit.isEmpty()) {
       met.remove(peer);
       strangers.put(peer, peer.name + " " + misfit);
-      if (strangers.size() == all.size()) {
+      // One that has yet to serve may only be the first to have been given a new cluster.toml.
+      boolean waits = !vouchedFor && !mistaken.isEmpty();
+      if (strangers.size() == all.size() && !waits) {
         Halt.node(
             env,
             String.join(", and ", strangers.values()) + ". See \"Backups\" in docs/capture.md");

@@ -87,7 +87,8 @@ final class StoredRows {
 
   private static ByteBuffer mapped(ByteWriter out) {
     try (var file =
-        FileChannel.open(Files.createTempFile("reprise-rows", null), READ, WRITE, DELETE_ON_CLOSE)) {
+        FileChannel.open(
+            Files.createTempFile("reprise-rows", null), READ, WRITE, DELETE_ON_CLOSE)) {
       for (var rest = ByteBuffer.wrap(out.array(), 0, out.size()); rest.hasRemaining(); ) {
         file.write(rest);
       }

@@ -1,6 +1,5 @@
 package reprise.postgres.objects;
 
-import java.util.stream.Stream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +7,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Touch;
 import reprise.postgres.raw.Exchange;
@@ -103,9 +103,7 @@ public final class Survivors {
     if (!rows.stream().allMatch(Touch::isRow) || (overwritten(table) & mask) != 0) {
       return List.of();
     }
-    return complete(
-        rows.stream().map(row -> stored(table).withKey(row.low())).toList(),
-        column);
+    return complete(rows.stream().map(row -> stored(table).withKey(row.low())).toList(), column);
   }
 
   /** A column's values in all that a transaction added to a table which is only added to. */

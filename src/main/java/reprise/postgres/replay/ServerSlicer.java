@@ -245,8 +245,11 @@ final class ServerSlicer implements Slicer {
     String folder = capture.folder();
     if (RowUse.read(loop, vault, folder).isEmpty()) {
       throw NetChanges.noCut(
-          "it has no row changes, which production records only with wal_level = logical. `capture"
-              + " start` names what else it lacks");
+          RowLog.whyLost(loop, vault, folder)
+              .map(why -> "its row changes were lost: " + why)
+              .orElse(
+                  "it has no row changes, which production records only with wal_level = logical."
+                      + " `capture start` names what else it lacks"));
     }
     CutIndex index =
         CutIndex.open(loop, vault, folder)

@@ -1,6 +1,5 @@
 package reprise.postgres.rows;
 
-import java.util.Iterator;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -9,6 +8,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -84,7 +84,9 @@ public final class RowIndex {
 
   /** Whether it committed changes to rows. */
   public boolean has(long xid) {
-    return !first.sees(xid) && place(first, xid) < firstParts.size() && firstParts.getInt(place(first, xid)) > 0;
+    return !first.sees(xid)
+        && place(first, xid) < firstParts.size()
+        && firstParts.getInt(place(first, xid)) > 0;
   }
 
   /** Empty if it has none, or too many to hold in memory, or one in an unknown form. */

@@ -61,10 +61,18 @@ public final class RowLog {
 
   /** Empty if the capture has none, or not all. */
   public static Optional<RowLog> open(OffLoop loop, Vault vault, String folder) {
-    return loop.call(() -> vault.get(folder, SEAL))
-        .map(Seal.CODEC::decode)
+    return seal(loop, vault, folder)
         .filter(seal -> seal.lost.isEmpty())
         .map(seal -> new RowLog(loop, vault, folder, seal));
+  }
+
+  /** Empty unless the capture began to record them, and does without. */
+  public static Optional<String> whyLost(OffLoop loop, Vault vault, String folder) {
+    return seal(loop, vault, folder).map(Seal::lost).filter(why -> !why.isEmpty());
+  }
+
+  private static Optional<Seal> seal(OffLoop loop, Vault vault, String folder) {
+    return loop.call(() -> vault.get(folder, SEAL)).map(Seal.CODEC::decode);
   }
 
   /** Gives the seal back if each of its parts has two good copies. */

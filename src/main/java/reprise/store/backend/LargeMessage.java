@@ -11,7 +11,9 @@ import reprise.pgwire.Frame;
 import reprise.sqltext.Lexer;
 import reprise.store.sql.table.Memory;
 
-/** A client's message that may arrive in parts. It is read to its end and dropped if it cannot fit. */
+/**
+ * A client's message that may arrive in parts. It is read to its end and dropped if it cannot fit.
+ */
 final class LargeMessage {
   /** Smaller messages come whole. */
   static final int IN_PARTS_FROM_BYTES = 64 << 10;

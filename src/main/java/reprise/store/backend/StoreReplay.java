@@ -347,7 +347,12 @@ public final class StoreReplay {
       if (attempt.kept != null && !trial) {
         // If it loses, the run is not consistent, and nothing that it has kept is used.
         attempt.kept.add(
-            position, RowHashes.ofCommit(writes), writes, Codecs.WRITES, writes.rows(), writes.bytes(0));
+            position,
+            RowHashes.ofCommit(writes),
+            writes,
+            Codecs.WRITES,
+            writes.rows(),
+            writes.bytes(0));
       }
       return open.begun()
           .thenCompose(

@@ -33,7 +33,13 @@ public interface Tape {
       public void changed(long timestamp, WriteSet writes) {
         stream
             .changes()
-            .add(timestamp, RowHashes.ofCommit(writes), writes, Codecs.WRITES, writes.rows(), writes.bytes(0));
+            .add(
+                timestamp,
+                RowHashes.ofCommit(writes),
+                writes,
+                Codecs.WRITES,
+                writes.rows(),
+                writes.bytes(0));
       }
 
       @Override

@@ -142,13 +142,13 @@ final class Sequencer {
       throw Failure.unreachable("the store's log is full until its checkpoint ends");
     }
     return room.commit(
-        commit.writes(),
-        fits ->
-            durably(
-                () ->
-                    fits && !ledger.isFenced(commit.transaction())
-                        ? decide(commit)
-                        : refuse(commit)))
+            commit.writes(),
+            fits ->
+                durably(
+                    () ->
+                        fits && !ledger.isFenced(commit.transaction())
+                            ? decide(commit)
+                            : refuse(commit)))
         .whenComplete((_, _) -> largeCommits.ended(commit.transaction()));
   }
 

@@ -250,7 +250,9 @@ final class SelectPlan implements TablePlan {
           KEYED_COPIES * page.stream().mapToLong(row -> Ordering.Sorter.weight(row.values())).sum();
       memory.reserve(bytes);
       counted = true;
-      return execution.sink.ready()
+      return execution
+          .sink
+          .ready()
           .thenCompose(_ -> emit(page, next))
           .whenComplete(
               (_, _) -> {

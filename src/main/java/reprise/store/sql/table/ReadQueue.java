@@ -1,7 +1,5 @@
 package reprise.store.sql.table;
 
-import java.util.function.ToIntFunction;
-import java.util.function.Consumer;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -9,7 +7,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
 import reprise.pgtypes.SqlError;
@@ -181,7 +181,8 @@ public final class ReadQueue {
             ? answer::completeExceptionally
             : noRoom -> counted(bytes, ifSmall(begin.get(), size, noRoom), answer);
     waiting.add(
-        new Waiting(position, reader.age, bytes, () -> counted(bytes, begin.get(), answer), giveUp));
+        new Waiting(
+            position, reader.age, bytes, () -> counted(bytes, begin.get(), answer), giveUp));
     // Not at once: the caller has yet to say what becomes of the rows.
     env.execute(this::drain);
     return answer;

@@ -99,7 +99,7 @@ public final class TableView {
             workspace,
             (long) keys.size() * rowSize.bytes,
             () -> workspace.storage.get(workspace.snapshot, name, keys),
- keys.size() > 1 ? null : values -> lengthOf(values.getFirst()));
+            keys.size() > 1 ? null : values -> lengthOf(values.getFirst()));
     if (!Futures.succeeded(reading)) {
       return reading.thenApply(values -> noted(keys, values));
     }
@@ -173,7 +173,7 @@ public final class TableView {
                 integerKeys
                     ? storage.scanIntegers(workspace.snapshot, name, from, to, now)
                     : storage.scanPage(workspace.snapshot, name, from, to, now),
- now > 1 ? null : rows -> rows.isEmpty() ? 0 : rows.getFirst().value().length);
+            now > 1 ? null : rows -> rows.isEmpty() ? 0 : rows.getFirst().value().length);
     if (now == limit) {
       return reading;
     }
