@@ -9,8 +9,8 @@ Found by an independent model-run test of verdicts on PostgreSQL. Each gave `reg
 | `set_config('lock_timeout', NULL, false)` gave the replay's own timeout. | It was not taken for a read. | It counts as one. |
 | `current_setting` had a computed name of a server's setting. | Only whole names were known. | A computed name is in doubt unless a constant or an argument has a custom setting's dot. |
 
-**Left.** A stored text `now` that a statement casts to a time. A doubt on every such cast lost, since applications cast times out of JSON all day.
+Stored text that is cast to a time is in [stored-time-words.md](stored-time-words.md).
 
 **Cost.** A recording gateway reads each byte of a textual `COPY FROM` once more.
 
-**Tests.** `pg-verdict/copied-now-is-a-regression`, `caught-error-names-another-bad-row`, `CopiedTimesTest` and `AnalysisIT.doubts`. `stored-now-is-cast` is expected to fail.
+**Tests.** `pg-verdict/copied-now-is-a-regression`, `caught-error-names-another-bad-row`, `CopiedTimesTest` and `AnalysisIT.doubts`.

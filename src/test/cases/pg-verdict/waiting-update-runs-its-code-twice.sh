@@ -3,7 +3,7 @@
 # once after such a wait is still judged. Promises B3 and V1.
 # Cause: a statement that had waited for its own row was taken to do just what it does with no wait.
 . "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
-servers "-c wal_level=${WAL_LEVEL:-replica}"
+servers "-c wal_level=${WAL_LEVEL:-replica} -c max_slot_wal_keep_size=1GB"
 setup <<'SQL'
 CREATE SEQUENCE edition;
 CREATE TABLE parcel (id int PRIMARY KEY, n int, edition bigint DEFAULT nextval('edition'));

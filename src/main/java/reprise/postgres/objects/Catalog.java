@@ -199,6 +199,8 @@ public record Catalog(
    *
    * @param firstRow true for a SQL function that returns no set
    * @param parameters their names. Captures before format 5 have none.
+   * @param settings the names in its SET clauses, and {@code lock_timeout=VALUE}. Captures before
+   *     format 6 have none.
    */
   public record Routine(
       String name,
@@ -206,12 +208,34 @@ public record Catalog(
       String volatility,
       boolean firstRow,
       String body,
-      List<String> parameters) {
+      List<String> parameters,
+      List<String> settings) {
     private static final Pattern RETURNS_ROWS = Pattern.compile("(?i)return\\s+(query|next)");
 
     public Routine {
       body = isCutOff(language) ? Credentials.mask(body) : Credentials.maskIfOutgoing(body);
       parameters = Objects.requireNonNullElse(parameters, List.of());
+      // Any other value may be a secret.
+      settings =
+          Objects.requireNonNullElse(settings, List.<String>of()).stream()
+              .map(it -> it.startsWith("lock_timeout=") ? it : it.split("=", 2)[0])
+              .toList();
+    }
+
+    /** For one that no catalog shows. */
+    public Routine(
+        String name,
+        String language,
+        String volatility,
+        boolean firstRow,
+        String body,
+        List<String> parameters) {
+      this(name, language, volatility, firstRow, body, parameters, List.of());
+    }
+
+    /** Those that stay defined after a call, with an empty value. */
+    Stream<String> customSettings() {
+      return settings.stream().filter(it -> it.matches("[^=]*\\.[^=]*"));
     }
 
     boolean isReadable() {

@@ -5,10 +5,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -83,6 +85,24 @@ public final class Effects {
 
   /** The indexes of the parameters that become dates or times. */
   final Set<Integer> timeParameters = new HashSet<>(0);
+
+  /** The database's own that it may call. */
+  final Set<Catalog.Routine> routines = Collections.newSetFromMap(new IdentityHashMap<>(0));
+
+  /** For each table, the columns whose text it may cast to a time. */
+  final Map<Table, Long> castToTime = new HashMap<>(0);
+
+  /** It may cast any text that it reads to a time. */
+  boolean castsAnyToTime;
+
+  /** It has a constant with a word such as {@code now}. */
+  boolean hasTimeWord;
+
+  /** Its own text has a time whose meaning depends on the session's time zone. */
+  boolean hasZonedTime;
+
+  /** So has a routine that it calls. */
+  boolean callsZonedTime;
 
   final Recomputed recomputed = new Recomputed();
   public final Channels channels = new Channels();
@@ -285,6 +305,10 @@ public final class Effects {
   public boolean handlesConflicts(Table table) {
     return mayDropRows.contains(table)
         || (count(table, Mode.INSERT) > 0 && count(table, Mode.UPDATE) > 0);
+  }
+
+  public Set<Catalog.Routine> routines() {
+    return routines;
   }
 
   public boolean mayWrite() {

@@ -16,6 +16,7 @@ import reprise.postgres.raw.CopyData;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.server.Raised;
 import reprise.postgres.server.Warnings;
+import reprise.postgres.text.CopiedTimes;
 import reprise.postgres.text.Sums;
 import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
@@ -80,6 +81,9 @@ public final class Footprint {
   /** Whether it has a doubt that its text alone does not give. */
   private final boolean executionInDoubt;
 
+  /** Whether it may store a word such as {@code now} as text. */
+  final boolean storesTimeWord;
+
   private boolean allKeysHit;
 
   public Footprint(Schema schema, Effects effects, Exchange call, Writer writer) {
@@ -136,6 +140,7 @@ public final class Footprint {
       locks.lock(EVERYTHING);
     }
     writer.noteWritten(changes);
+    storesTimeWord = !changes.isEmpty() && !call.outcome.failed() && hasTimeWord();
     if (effects.defersCode) {
       deferred.addAll(reads);
       // No probe sees what a commit draws.
@@ -227,6 +232,18 @@ public final class Footprint {
   /** Whether computing a row again does more than raise notices. */
   public boolean recomputesEffects() {
     return !effects.recomputed.withEffects.isEmpty();
+  }
+
+  /** Whether its session may keep one of its times, as the time zone of the moment gives it. */
+  public boolean cachesZonedTime() {
+    return (effects.callsZonedTime && !effects.routines.isEmpty())
+        || (effects.hasZonedTime && (call.is(Exchange.Flag.PREPARED) || effects.isExecute()));
+  }
+
+  private boolean hasTimeWord() {
+    return effects.hasTimeWord
+        || (effects.verb == Verb.COPY && CopyData.decode(call.copyData).relativeTime())
+        || call.arguments.stream().anyMatch(it -> it != null && CopiedTimes.isIn(it));
   }
 
   private boolean wasRaised() {

@@ -12,11 +12,22 @@ final class RelativeTimes {
   private static final Pattern ALONE =
       Pattern.compile("(?i)%2$s*+%1$s(%2$s|%1$s)*+".formatted(WORD, FILLER));
 
+  private static final Pattern DATE =
+      Pattern.compile(
+          "(?i)\\d[-/.]\\d+[-/.]\\d|\\d{8}|\\b(jan|feb|ma[ry]|apr|ju[nl]|aug|sep|oct|nov|dec).*\\d{4}");
+  private static final Pattern ZONE =
+      Pattern.compile("(?i):\\d\\d(\\.\\d+)?\\s*([-+]\\d|z\\b)|\\b(utc|gmt)\\b");
+
   private RelativeTimes() {}
 
   /** For a string that is known to become a time, or something that holds one. */
   static boolean isInTime(String text) {
     return IN_TIME.matcher(text).find();
+  }
+
+  /** Whether such a string has a date, and leaves its zone to the session. */
+  static boolean lacksZone(String text) {
+    return DATE.matcher(text).find() && !ZONE.matcher(text).find();
   }
 
   /** For a string of any type: whether it has such a word, and no other that a time lacks. */

@@ -38,6 +38,12 @@ public record Residue(Footprint footprint) {
         && !(effects.notifies || effects.usesAdvisoryLocks() || effects.manySnapshots);
   }
 
+  /** Whether it may call a routine whose SET clause leaves a custom setting defined. */
+  public boolean definesSetting() {
+    return footprint.effects.routines.stream()
+        .anyMatch(it -> it.customSettings().findAny().isPresent());
+  }
+
   /** Whether it may lock rows as FOR UPDATE does. */
   public boolean locksRows() {
     return footprint.effects.accesses.stream().anyMatch(it -> it.mode() == Effects.Mode.LOCK);

@@ -145,6 +145,7 @@ final class Routines {
     String name = routine.name();
     boolean isVolatile = routine.volatility().equals("v");
     boolean immutable = routine.volatility().equals("i");
+    effects.routines.add(routine);
     if (routine.isReadable()) {
       var order = new Order[1];
       Trace trace =

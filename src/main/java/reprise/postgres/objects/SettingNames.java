@@ -47,6 +47,7 @@ public final class SettingNames {
             .toList();
     code.forEach(text -> spelt.addAll(found(NAMED, text)));
     for (Catalog.Routine routine : catalog.routines()) {
+      routine.customSettings().forEach(spelt::add);
       List<String> calls =
           COMPUTES.matcher(routine.body()).results().map(MatchResult::group).toList();
       if (calls.isEmpty()) {

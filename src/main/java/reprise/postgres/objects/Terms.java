@@ -1,11 +1,14 @@
 package reprise.postgres.objects;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import reprise.postgres.objects.ValueType.Trait;
 import reprise.postgres.syntax.Command;
 import reprise.postgres.syntax.Expr;
+import reprise.postgres.text.CopiedTimes;
 import reprise.postgres.text.Tokens;
 
 /** Follows an expression: resolves it, and notes what it reads, calls and may fail on. */
@@ -23,6 +26,9 @@ final class Terms {
       Pattern.compile("(=|<>|not in|in|is|isnull|notnull)( .*)?");
 
   private static final Set<String> GIVE_TEXT = Tokens.words("->> #>>");
+
+  /** Date, time and timestamp, and the ranges of those. */
+  private static final Set<Long> UNZONED = Set.of(1082L, 1083L, 1114L, 3908L, 3912L);
 
   private final Analysis analysis;
   private final Effects effects;
@@ -70,8 +76,12 @@ final class Terms {
       effects.doubts.add(Doubt.SERVER_STATE);
     }
     if (to.is(Trait.TIME)) {
-      asTime(value, scope);
+      asTime(value, mayBeZoned(to), scope);
     }
+  }
+
+  private static boolean mayBeZoned(ValueType type) {
+    return !UNZONED.contains(type.oid());
   }
 
   private static boolean isNumber(Term value) {
@@ -88,16 +98,19 @@ final class Terms {
         || operands.stream().anyMatch(it -> isNumber(it) || it.expr() instanceof Expr.Parameter);
   }
 
-  private void asTime(Term value, Scope scope) {
+  private void asTime(Term value, boolean zoned, Scope scope) {
     if (value.expr() instanceof Expr.Parameter(int number) && !scope.context.nested()) {
       effects.timeParameters.add(number - 1);
     } else if (value.expr() instanceof Expr.Constant constant) {
       if (RelativeTimes.isInTime(constant.source())) {
         effects.doubts.add(Doubt.VOLATILE);
+      } else if (zoned && RelativeTimes.lacksZone(constant.source())) {
+        effects.hasZonedTime |= !scope.context.nested();
+        effects.callsZonedTime |= scope.context.nested();
       }
     } else if (!value.is(Trait.VARIES)
         && (value.symbol().matches("row|array") || value.type().isText())) {
-      value.operands().forEach(operand -> asTime(operand, scope));
+      value.operands().forEach(operand -> asTime(operand, zoned, scope));
     }
   }
 
@@ -105,6 +118,8 @@ final class Terms {
     if (constant.isString() && RelativeTimes.isAlone(constant.source())) {
       effects.doubts.add(Doubt.VOLATILE);
     }
+    effects.hasTimeWord |=
+        constant.isString() && CopiedTimes.isIn(constant.source().getBytes(UTF_8));
     return Term.fixed(constant, constant.source(), ValueType.PLAIN);
   }
 
@@ -124,11 +139,36 @@ final class Terms {
     analysis.routines.call("::" + cast.type());
     analysis.routines.call("::" + cast.spelling());
     convert(operand, type, scope);
+    if (type.is(Trait.TIME) && !type.is(Trait.UNTYPED) && mayBeText(operand)) {
+      castToTime(operand);
+    }
     Term term = Term.of(cast, cast.spelling(), List.of(operand), type);
     if (!type.isText()) {
       BadRows.mayFail(term, scope);
     }
     return term;
+  }
+
+  private static boolean mayBeText(Term value) {
+    return value.type().isText() || !value.is(Trait.TIME) || value.is(Trait.UNTYPED);
+  }
+
+  /** Notes the stored text that a value comes from. */
+  private void castToTime(Term value) {
+    if (value.field() instanceof Term.Field(Source source, String column)
+        && source.table != null
+        && !source.table.hasKind("v")) {
+      effects.castToTime.merge(
+          source.table, source.table.maskOrAll(List.of(column)), (a, b) -> a | b);
+    } else if (value.operands().isEmpty()) {
+      effects.castsAnyToTime |= value.is(Trait.VARIES) || value.is(Trait.QUERY);
+    } else {
+      // A routine may read the text itself.
+      effects.castsAnyToTime |=
+          value.expr() instanceof Expr.Call call
+              && !analysis.schema.routines(call.name()).isEmpty();
+      value.operands().forEach(this::castToTime);
+    }
   }
 
   private Term operator(Expr.Operator operator, Scope scope) {
@@ -142,7 +182,8 @@ final class Terms {
     boolean isTest = TESTS.matcher(symbol).matches();
     ValueType type = ValueType.from(operands);
     if (type.is(Trait.TIME)) {
-      operands.forEach(operand -> asTime(operand, scope));
+      boolean zoned = operands.stream().map(Term::type).allMatch(Terms::mayBeZoned);
+      operands.forEach(operand -> asTime(operand, zoned, scope));
     }
     if (usesObjectId(symbol, operands)) {
       effects.doubts.add(Doubt.SERVER_STATE);

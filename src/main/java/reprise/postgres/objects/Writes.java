@@ -213,6 +213,7 @@ final class Writes {
     }
     effects.doubts.addAll(made.doubts);
     effects.readsSettings |= made.readsSettings;
+    effects.routines.addAll(made.routines);
     effects.readsUser |= made.readsUser;
     effects.asksBeforeDrawing.addAll(made.asksBeforeDrawing);
     effects.manySnapshots |= made.manySnapshots;

@@ -37,6 +37,9 @@ final class Action {
   private static final Pattern OUTSIDE =
       Pattern.compile("(08|53|57|58|72|XX|26|34|2D).*|40P01|55P03|25(?!P02|006).*|42P0[235]|428C9");
 
+  private static final Set<String> SETS = Tokens.words("set reset");
+  private static final Pattern NO_SAVEPOINT =
+      Pattern.compile("(?i)transaction_(isolation|read_only|deferrable)|pg_export_snapshot");
   private static final Set<String> KEEPS_CATALOG =
       Tokens.words("vacuum analyze analyse checkpoint");
   private static final Set<String> KEEPS_ROWS =
@@ -79,6 +82,9 @@ final class Action {
 
   /** Whether a commit changed one of its {@link Footprint#recomputed} rows, before it ended. */
   boolean recomputed;
+
+  /** As {@link CachedTimes} finds. */
+  boolean mayHaveStaleTime;
 
   /** How many transactions had ended when it began. */
   long begunAt;
@@ -258,6 +264,18 @@ final class Action {
   boolean leavesRowsAlone() {
     return (mayBeTried() && !insertedNothing)
         || (footprint.onlyUsesAdvisoryLocks() && !failed && !isSkipped());
+  }
+
+  /**
+   * Whether it succeeded and locked nothing, and can run under a savepoint. A transaction's own
+   * settings cannot be set under one.
+   */
+  boolean onlyUsesItsSession() {
+    Tokens sql = footprint.effects.command();
+    return (verb == Verb.QUERY || verb == Verb.SESSION)
+        && !(failed || tooLate || sql.isAny(0, SETS))
+        && footprint.releases.isEmpty()
+        && !NO_SAVEPOINT.matcher(call.statement.text()).find();
   }
 
   /** Whether it is a failure that a replay repeats, which needs the right state. */

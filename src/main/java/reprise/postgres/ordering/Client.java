@@ -11,6 +11,7 @@ import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.text.AccessMode;
 import reprise.postgres.text.PreparedTexts;
+import reprise.postgres.text.ZoneChanges;
 
 /** A captured session, while its records are being put in order. */
 final class Client {
@@ -20,6 +21,7 @@ final class Client {
 
   final UsageMeter meter = new UsageMeter();
   final PreparedTexts prepared;
+  final ZoneChanges zones;
   final SessionRoutines routines = new SessionRoutines();
   final CurrentValues currentValues = new CurrentValues();
 
@@ -66,6 +68,8 @@ final class Client {
   Client(long id, SessionState state) {
     this.id = id;
     this.state = state;
+    // Only a session that was open at the start has settings.
+    zones = new ZoneChanges(!state.settings().isEmpty(), state.changedZone());
     prepared = new PreparedTexts(state.prepared());
   }
 }

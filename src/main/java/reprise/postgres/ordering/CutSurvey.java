@@ -37,6 +37,7 @@ final class CutSurvey {
   private static final String ROW_LOCK = "a row lock that made another transaction fail";
   private static final String UNREPEATABLE =
       "a setting or a sequence's value that cannot be set again";
+  private static final long NEVER = Long.MAX_VALUE;
   private static final int MAX_LOCKERS = 200_000;
 
   private final Schema schema;
@@ -104,6 +105,12 @@ final class CutSurvey {
 
     /** Whether its transaction has changed a setting, maybe only for as long as that lasts. */
     private boolean hasSet;
+
+    /** The first place of its first transaction that may have left a custom setting defined. */
+    private long definedSetting = NEVER;
+
+    /** The same for one that may have left a time in its cached code. */
+    private long cachedTime = NEVER;
 
     Session(Client client) {
       this.client = client;
@@ -176,6 +183,7 @@ final class CutSurvey {
       Effects effects = action.footprint.effects;
       boolean wrote = wrote(action.transaction);
       followSequences(action, residue);
+      followCode(action, residue);
       if (residue.keepsLock()) {
         hold("an advisory lock");
       } else if (effects.takesAdvisoryLocks()) {
@@ -197,6 +205,10 @@ final class CutSurvey {
       }
       if (hasSet && effects.command().is(0, "prepare")) {
         hold("a statement that was prepared under its transaction's settings");
+      }
+      if ((effects.command().has("from", "current") && action.verb == Verb.SESSION)
+          || (hasSet && SessionChanges.computesValue(action))) {
+        hold(UNREPEATABLE);
       }
       hasSet |= effects.changesSession() || effects.command().is(0, "set", "local");
       if (wrote && action.verb == Verb.SCHEMA) {
@@ -220,6 +232,22 @@ final class CutSurvey {
       }
       if (effects.command().is(0, "declare") && effects.command().has("with", "hold")) {
         hold("a cursor WITH HOLD");
+      }
+    }
+
+    /** Follows what calls leave in the session. */
+    private void followCode(Action action, Residue residue) {
+      if (residue.definesSetting()) {
+        definedSetting = Math.min(definedSetting, first);
+      }
+      if (definedSetting != NEVER && action.footprint.effects.readsSettings()) {
+        index.pin(definedSetting, first, "a setting that a routine's SET clause has defined");
+      }
+      if (action.footprint.cachesZonedTime()) {
+        cachedTime = Math.min(cachedTime, first);
+        if (action.mayHaveStaleTime) {
+          index.pin(cachedTime, first, "code that it read under another time zone");
+        }
       }
     }
 

@@ -18,6 +18,7 @@ import reprise.postgres.objects.Effects;
 import reprise.postgres.objects.Footprint;
 import reprise.postgres.objects.Residue;
 import reprise.postgres.objects.Schema;
+import reprise.postgres.objects.StoredTimes;
 import reprise.postgres.objects.Table;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.replay.Directions;
@@ -59,6 +60,7 @@ final class Doubts {
   private final AdvisoryKeys advisoryKeys = new AdvisoryKeys();
   private final LockTimeouts lockTimeouts;
   private final EarlierSettings earlierSettings;
+  private final StoredTimes storedTimes;
   private final Taints taints;
   private final UnreplayedCommands unreplayed;
   private final Map<Doubt, Tally> tallies = new EnumMap<>(Doubt.class);
@@ -69,7 +71,8 @@ final class Doubts {
   /** Which objects a replay may lack. They widen what the doubts of later requests excuse. */
   private final Set<Doubt> aboutObjects = EnumSet.noneOf(Doubt.class);
 
-  Doubts(Schema schema, UnseenLockers unseen, LockTimeouts lockTimeouts) {
+  Doubts(Schema schema, UnseenLockers unseen, LockTimeouts lockTimeouts, StoredTimes storedTimes) {
+    this.storedTimes = storedTimes;
     this.lockTimeouts = lockTimeouts;
     lockers = new Lockers(unseen);
     earlierSettings = new EarlierSettings(schema.catalog());
@@ -111,6 +114,13 @@ final class Doubts {
     }
     if (earlierSettings.follow(action)) {
       doubts.add(Doubt.EARLIER_SETTING);
+    }
+    action.mayHaveStaleTime = CachedTimes.follow(action);
+    if (action.mayHaveStaleTime) {
+      doubts.add(Doubt.EARLIER_ZONE);
+    }
+    if (storedTimes.follow(footprint)) {
+      doubts.add(Doubt.STORED_TIME);
     }
     if (Prelude.putsInDoubt(action)) {
       doubts.add(Doubt.BEFORE_BASE);

@@ -3,6 +3,7 @@ package reprise.postgres.ordering;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import reprise.postgres.objects.Catalog;
@@ -20,6 +21,8 @@ import reprise.postgres.text.Verb;
 final class LockTimeouts {
   private static final String NAME = "lock_timeout";
 
+  private static final Set<String> ROUTINES = Tokens.words("function procedure routine");
+
   /** Stands for a value that is computed. */
   private static final String SHORTEST = "1ms";
 
@@ -30,6 +33,9 @@ final class LockTimeouts {
 
   /** The shortest that a routine may set. */
   private final long ofRoutines;
+
+  /** The shortest in a definition that the capture has run, which neither catalog need show. */
+  private long ofDefinitions = Long.MAX_VALUE;
 
   private final Map<String, String> serverDefaults;
 
@@ -64,13 +70,23 @@ final class LockTimeouts {
       client.shortestLockTimeout =
           Math.min(client.shortestLockTimeout, Math.min(ofRoutines, inBlock));
     }
+    if (action.verb == Verb.SCHEMA && sql.hasAny(ROUTINES)) {
+      ofDefinitions = Math.min(ofDefinitions, setBy(call.statement.text()));
+    }
     if (action.verb == Verb.SAVEPOINT || !action.footprint.effects.maySubcommit()) {
       return false;
     }
     Exchange end = action.footprint.effects.defersCode() ? action.transaction.end : null;
     long millis = Math.max(millis(call), end == null ? 0 : millis(end));
     return millis >= client.shortestLockTimeout
+        || action.footprint.effects.routines().stream().anyMatch(it -> millis >= ofClauses(it))
         || initial(client.state).map(LockTimeouts::limit).anyMatch(it -> millis >= it);
+  }
+
+  private long ofClauses(Catalog.Routine routine) {
+    return routine.settings().stream()
+        .mapToLong(LockTimeouts::setBy)
+        .reduce(ofDefinitions, Math::min);
   }
 
   private static long millis(Exchange call) {

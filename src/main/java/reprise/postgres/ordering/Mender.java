@@ -27,6 +27,8 @@ final class Mender {
                   Doubt.RACED,
                   Doubt.RACED_WRITE,
                   Doubt.RECOMPUTED,
+                  Doubt.EARLIER_ZONE,
+                  Doubt.STORED_TIME,
                   Doubt.BEFORE_BASE,
                   Doubt.INHERITED))
           .collect(Collectors.toUnmodifiableSet());

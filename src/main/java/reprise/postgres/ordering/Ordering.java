@@ -25,6 +25,7 @@ import reprise.postgres.cuts.CutIndexWriter;
 import reprise.postgres.objects.Footprint;
 import reprise.postgres.objects.Mends;
 import reprise.postgres.objects.Schema;
+import reprise.postgres.objects.StoredTimes;
 import reprise.postgres.raw.ClockJumps;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.SessionState;
@@ -93,6 +94,7 @@ public final class Ordering {
       List<String> jumps,
       @Nullable Rows rows,
       UnseenLockers lockers,
+      StoredTimes storedTimes,
       Consumer<Supplier<List<Request>>> batches) {
     this.schema = schema;
     this.first = first;
@@ -104,7 +106,9 @@ public final class Ordering {
             rows == null ? null : rows.authors,
             rows == null ? null : new CutSurvey(schema, rows.index, rows.cuts),
             batches);
-    doubts = new Doubts(schema, lockers, new LockTimeouts(schema.catalog(), serverDefaults));
+    doubts =
+        new Doubts(
+            schema, lockers, new LockTimeouts(schema.catalog(), serverDefaults), storedTimes);
     mender =
         rows != null && rows.mends ? new Mender(new Mends(schema, rows.index.keys), doubts) : null;
     stamper = new Stamper(output, doubts, ledger, mender);

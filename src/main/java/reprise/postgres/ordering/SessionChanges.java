@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -38,7 +39,10 @@ final class SessionChanges {
     Kind set = action.transaction.committed ? Kind.SET : Kind.SET_AND_ROLL_BACK;
     if (action.verb == Verb.QUERY && new Residue(action.footprint).onlySets()) {
       return change(
-          action, place, set, nameOf(action, withoutLiteralValues(sql), parameterValuesIn(sql)));
+          action,
+          place,
+          set,
+          unlessInPart(action, nameOf(action, withoutLiteralValues(sql), parameterValuesIn(sql))));
     }
     if (action.verb != Verb.SESSION || !sql.isAny(0, Set.of("set", "reset")) || isPassing(action)) {
       return Optional.empty();
@@ -48,7 +52,23 @@ final class SessionChanges {
         action,
         place,
         set,
-        value < sql.size() ? sql.slice(0, value).text() : nameOf(action, sql.text(), Set.of()));
+        value < sql.size()
+            ? unlessInPart(action, sql.slice(0, value).text())
+            : nameOf(action, sql.text(), Set.of()));
+  }
+
+  /** Whether it gives {@code set_config} a value that other settings may alter, as a cast's is. */
+  static boolean computesValue(Action action) {
+    Tokens sql = action.footprint.effects.command();
+    return secondArguments(sql)
+        .anyMatch(it -> it.size() > 1 && !(it.size() == 3 && it.is(1, "::", "text")));
+  }
+
+  /** A value of DateStyle may set only a part of it, so only the same value supersedes one. */
+  private static String unlessInPart(Action action, String name) {
+    return name.toLowerCase(Locale.ROOT).contains("datestyle")
+        ? nameOf(action, action.footprint.effects.command().text(), Set.of())
+        : name;
   }
 
   /** Whether a rollback to a savepoint could make a difference to what the change leaves. */
@@ -84,12 +104,14 @@ final class SessionChanges {
 
   /** The values of its calls of {@code set_config} that are one token of this kind. */
   private static Stream<Token> valuesIn(Tokens sql, Token.Kind kind) {
+    return secondArguments(sql).filter(it -> it.size() == 1 && it.is(0, kind)).map(it -> it.get(0));
+  }
+
+  private static Stream<Tokens> secondArguments(Tokens sql) {
     return IntStream.range(0, sql.size())
         .filter(i -> sql.is(i, "set_config", "("))
         .boxed()
-        .flatMap(i -> sql.inside(i + 1).split(",").stream().skip(1).limit(1))
-        .filter(it -> it.size() == 1 && it.is(0, kind))
-        .map(it -> it.get(0));
+        .flatMap(i -> sql.inside(i + 1).split(",").stream().skip(1).limit(1));
   }
 
   private static String nameOf(Action action, String text, Set<String> ignoredParameters) {

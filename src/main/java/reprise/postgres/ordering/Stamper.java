@@ -367,6 +367,12 @@ final class Stamper {
       step.directions.flags.add(
           action.transaction.block ? Directions.Flag.UNDONE : Directions.Flag.LONE_READ);
     }
+    if (step.directions.action == Directions.Action.RUN
+        && step.check == Request.Check.UNDECIDABLE
+        && action.transaction.block
+        && action.onlyUsesItsSession()) {
+      step.directions.flags.add(Directions.Flag.UNDONE);
+    }
     if (footprint.mayMeetBadRow() && !action.mayBeTried()) {
       doubts.aftermath.include(action.transaction, Needs.Causes.BAD_ROWS);
     }

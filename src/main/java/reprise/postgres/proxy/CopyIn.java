@@ -3,6 +3,7 @@ package reprise.postgres.proxy;
 import reprise.model.ByteWriter;
 import reprise.pgwire.Frame;
 import reprise.postgres.raw.CopyData;
+import reprise.postgres.text.CopiedTimes;
 
 /** Records the data of one COPY FROM, of any size, in bounded memory. */
 final class CopyIn {

@@ -35,7 +35,7 @@ final class Greeting {
   boolean proceed(Questions questions) {
     Probes.Held held = known.held();
     if (held == null && tries++ < MAX_TRIES) {
-      questions.ask(failed -> known.ask(tap.recording.hints, failed));
+      questions.ask(failed -> known.ask(tap.recording.hints, tap.recording.hazards, failed));
       return false;
     }
     if (held == null) {
@@ -67,7 +67,8 @@ final class Greeting {
             held.settings(),
             prepares,
             held.hidden() || tap.recording.advisoryLockers.contains(process),
-            unsure);
+            unsure,
+            tap.memory.zones.changed());
     hello.arguments = List.of(SessionState.CODEC.encode(state));
     tap.recording.append(hello);
     if (!tap.early) {

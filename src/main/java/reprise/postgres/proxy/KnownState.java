@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import reprise.pgwire.Frame;
+import reprise.postgres.raw.Hazards;
 import reprise.postgres.raw.Hints;
 
 /**
@@ -47,16 +48,17 @@ final class KnownState {
   }
 
   /** Call it in one of the {@link Questions}. */
-  void ask(Hints hints, Consumer<Frame> failed) {
+  void ask(Hints hints, Hazards hazards, Consumer<Frame> failed) {
     var names = new ArrayList<>(List.of("session_authorization", "role"));
     names.addAll(memory.customSettings);
-    names.addAll(hints.settings());
     // A question that failed has not looked at the locks.
     askedOfLocks = locksInDoubt || (held == null && askedOfLocks);
     locksInDoubt = false;
     held = null;
     current = true;
-    probes.state(names, askedOfLocks, failed, answer -> held = answer);
+    // The probes that count draws call set_config too.
+    boolean mayReset = hazards.sequences().countable();
+    probes.state(names, hints.settings(), mayReset, askedOfLocks, failed, answer -> held = answer);
   }
 
   /**

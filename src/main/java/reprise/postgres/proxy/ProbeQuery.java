@@ -85,55 +85,21 @@ public enum ProbeQuery {
    * given, changed or reset since. Amounts have too many spellings, and alter no result. An
    * extension's settings are no custom ones, and may be closed to the user.
    */
-  STATE(
-      """
-      WITH today AS (
-        SELECT DISTINCT ON (1) pg_catalog.lower(pg_catalog.split_part(item, '=', 1)) AS key,
-          pg_catalog.substring(item, '=(.*)') AS given
-        FROM pg_catalog.pg_db_role_setting, pg_catalog.unnest(setconfig) AS item
-        WHERE (setrole = '0' OR setrole = pg_catalog.to_regrole(
-            pg_catalog.quote_ident(session_user))::pg_catalog.oid)
-          AND (setdatabase = '0' OR setdatabase = (SELECT oid FROM pg_catalog.pg_database
-            WHERE datname = pg_catalog.current_database()))
-        ORDER BY 1, setrole DESC, setdatabase DESC
-      ), listed AS (
-        SELECT name, source, reset_val, (context = 'user' OR name = ANY (
-            '{session_replication_role,lo_compat_privileges,plpgsql.variable_conflict}')) AND CASE
-          WHEN source = ANY ('{client,override}') THEN false
-          WHEN source <> ALL ('{global,database,user,database user,session}') THEN given IS NOT NULL
-          WHEN given IS NULL THEN source <> 'session'
-          WHEN vartype = 'bool' THEN given::boolean <> reset_val::boolean
-          WHEN name = 'DateStyle' THEN pg_catalog.strpos(pg_catalog.lower(reset_val),
-            pg_catalog.lower(given)) = 0
-          ELSE unit IS NULL AND pg_catalog.lower(given) <> pg_catalog.lower(reset_val) END AS older
-        FROM pg_catalog.pg_settings LEFT JOIN today ON key = pg_catalog.lower(name)
-        WHERE name !~~ 'transaction%'
-      ), custom AS (
-        SELECT key, given, pg_catalog.current_setting(key, true) AS value FROM today
-        WHERE pg_catalog.strpos(key, '.') > 0
-          AND pg_catalog.split_part(key, '.', 1) <> ALL (
-            SELECT pg_catalog.lower(pg_catalog.split_part(name, '.', 1)) FROM listed
-            UNION ALL SELECT extname::pg_catalog.text FROM pg_catalog.pg_extension))
-      SELECT pg_catalog.convert_to(pg_catalog.json_build_object(
-        'settings', (SELECT coalesce(pg_catalog.json_object_agg(name, value), '{}') FROM (
-          SELECT name, pg_catalog.current_setting(name, true) AS value FROM (
-            SELECT name FROM listed WHERE source = 'session'
-            UNION ALL SELECT key FROM custom WHERE value <> given
-            UNION ALL SELECT pg_catalog.unnest(pg_catalog.string_to_array($1, ','))) AS names
-          ) AS known WHERE value IS NOT NULL),
-        'defaults', (SELECT coalesce(pg_catalog.json_object_agg(name, reset_val), '{}')
-          FROM listed WHERE older AND reset_val IS NOT NULL),
-        'unset', ARRAY(SELECT key FROM custom WHERE value IS NULL),
-        'prepared', (SELECT coalesce(pg_catalog.json_object_agg(statement, names), '{}') FROM (
-          SELECT statement, pg_catalog.array_agg(name) AS names
-          FROM pg_catalog.pg_prepared_statements WHERE from_sql GROUP BY statement) AS queries),
-        'hidden', EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable)
-          OR CASE WHEN $2 THEN EXISTS (SELECT FROM pg_catalog.pg_locks
-            WHERE locktype = 'advisory' AND pid = pg_catalog.pg_backend_pid()) ELSE false END
-          OR pg_catalog.pg_my_temp_schema() <> '0' AND EXISTS (SELECT FROM pg_catalog.pg_depend
-            WHERE refclassid = 'pg_catalog.pg_namespace'::pg_catalog.regclass::pg_catalog.oid
-              AND refobjid = pg_catalog.pg_my_temp_schema()))::pg_catalog.text, 'UTF8')
-      """);
+  STATE(Texts.STATE.replace("OLDER_CUSTOM", "")),
+  /**
+   * The same, where every user may call {@code set_config}. Only a reset shows the default of a
+   * custom setting, so one that may have been set is reset and put back, within the transaction.
+   */
+  STATE_WITH_CUSTOM_DEFAULTS(
+      Texts.STATE.replace(
+          "OLDER_CUSTOM",
+          """
+          UNION ALL SELECT key, first FROM (
+            SELECT key, given, (ARRAY[pg_catalog.set_config(key, NULL, true),
+              pg_catalog.set_config(key, value, true)])[1] AS first
+            FROM custom WHERE value IS NOT NULL AND (named OR value <> given)) AS reset
+          WHERE first <> coalesce(given, '')
+          """));
 
   private static final Pattern FUNCTION = Pattern.compile("pg_catalog\\.(\\w+)\\(");
 
@@ -163,6 +129,65 @@ public enum ProbeQuery {
   }
 
   private static final class Texts {
+    static final String STATE =
+        """
+        WITH today AS (
+          SELECT DISTINCT ON (1) pg_catalog.lower(pg_catalog.split_part(item, '=', 1)) AS key,
+            pg_catalog.substring(item, '=(.*)') AS given
+          FROM pg_catalog.pg_db_role_setting, pg_catalog.unnest(setconfig) AS item
+          WHERE (setrole = '0' OR setrole = pg_catalog.to_regrole(
+              pg_catalog.quote_ident(session_user))::pg_catalog.oid)
+            AND (setdatabase = '0' OR setdatabase = (SELECT oid FROM pg_catalog.pg_database
+              WHERE datname = pg_catalog.current_database()))
+          ORDER BY 1, setrole DESC, setdatabase DESC
+        ), listed AS (
+          SELECT name, source, reset_val, (context = 'user' OR name = ANY (
+              '{session_replication_role,lo_compat_privileges,plpgsql.variable_conflict}')) AND CASE
+            WHEN source = ANY ('{client,override}') THEN false
+            WHEN source <> ALL ('{global,database,user,database user,session}') THEN given IS NOT NULL
+            WHEN given IS NULL THEN source <> 'session'
+            WHEN vartype = 'bool' THEN given::boolean <> reset_val::boolean
+            WHEN name = 'DateStyle' THEN pg_catalog.strpos(pg_catalog.lower(reset_val),
+              pg_catalog.lower(given)) = 0
+            ELSE unit IS NULL AND pg_catalog.lower(given) <> pg_catalog.lower(reset_val) END AS older
+          FROM pg_catalog.pg_settings LEFT JOIN today ON key = pg_catalog.lower(name)
+          WHERE name !~~ 'transaction%'
+        ), asked AS (
+          SELECT pg_catalog.unnest(pg_catalog.string_to_array($1, ',')) AS name, true AS own
+          UNION ALL SELECT pg_catalog.unnest(pg_catalog.string_to_array($3, ',')), false
+        ), custom AS MATERIALIZED (
+          SELECT key, given, named, pg_catalog.current_setting(key, true) AS value
+          FROM (SELECT key, pg_catalog.max(given) AS given, pg_catalog.bool_or(named) AS named FROM (
+              SELECT key, given, false AS named FROM today
+              UNION ALL SELECT pg_catalog.lower(name), NULL, true FROM asked) AS keys
+            GROUP BY key) AS once
+          WHERE pg_catalog.strpos(key, '.') > 0
+            AND pg_catalog.split_part(key, '.', 1) <> ALL (
+              SELECT pg_catalog.lower(pg_catalog.split_part(name, '.', 1)) FROM listed
+              UNION ALL SELECT extname::pg_catalog.text FROM pg_catalog.pg_extension))
+        SELECT pg_catalog.convert_to(pg_catalog.json_build_object(
+          'settings', (SELECT coalesce(pg_catalog.json_object_agg(name, value), '{}') FROM (
+            SELECT name, pg_catalog.current_setting(name, true) AS value FROM (
+              SELECT name FROM listed WHERE source = 'session'
+              UNION ALL SELECT key FROM custom WHERE value <> given
+              UNION ALL SELECT name FROM asked WHERE own
+                OR pg_catalog.lower(name) <> ALL (SELECT key FROM custom WHERE value = given)) AS names
+            ) AS known WHERE value IS NOT NULL),
+          'defaults', (SELECT coalesce(pg_catalog.json_object_agg(name, reset_val), '{}')
+            FROM (SELECT name, reset_val FROM listed WHERE older AND reset_val IS NOT NULL
+              OLDER_CUSTOM) AS logged_in_with),
+          'unset', ARRAY(SELECT key FROM custom WHERE value IS NULL AND given IS NOT NULL),
+          'prepared', (SELECT coalesce(pg_catalog.json_object_agg(statement, names), '{}') FROM (
+            SELECT statement, pg_catalog.array_agg(name) AS names
+            FROM pg_catalog.pg_prepared_statements WHERE from_sql GROUP BY statement) AS queries),
+          'hidden', EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable)
+            OR CASE WHEN $2 THEN EXISTS (SELECT FROM pg_catalog.pg_locks
+              WHERE locktype = 'advisory' AND pid = pg_catalog.pg_backend_pid()) ELSE false END
+            OR pg_catalog.pg_my_temp_schema() <> '0' AND EXISTS (SELECT FROM pg_catalog.pg_depend
+              WHERE refclassid = 'pg_catalog.pg_namespace'::pg_catalog.regclass::pg_catalog.oid
+                AND refobjid = pg_catalog.pg_my_temp_schema()))::pg_catalog.text, 'UTF8')
+        """;
+
     static final String READING =
         """
         SELECT pg_catalog.pg_current_snapshot(), pg_catalog.pg_current_xact_id_if_assigned(),

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -215,10 +216,19 @@ final class Probes {
         });
   }
 
-  void state(List<String> settings, boolean locks, Consumer<Frame> failed, Consumer<Held> found) {
+  /**
+   * {@code own} are the settings that the client has set, and {@code inCode} those that code names.
+   */
+  void state(
+      List<String> own,
+      Collection<String> inCode,
+      boolean mayReset,
+      boolean locks,
+      Consumer<Frame> failed,
+      Consumer<Held> found) {
     ask(
-        ProbeQuery.STATE,
-        List.of(String.join(",", settings), Boolean.toString(locks)),
+        mayReset ? ProbeQuery.STATE_WITH_CUSTOM_DEFAULTS : ProbeQuery.STATE,
+        List.of(String.join(",", own), Boolean.toString(locks), String.join(",", inCode)),
         failed,
         row -> found.accept(Json.MAPPER.readValue(row.getFirst(), Held.class)));
   }

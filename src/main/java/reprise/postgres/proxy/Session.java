@@ -172,7 +172,7 @@ final class Session {
         .ask(
             failed -> {
               // Even if it has run nothing, the defaults may have changed since it logged in.
-              known.ask(survey.hints(), failed);
+              known.ask(survey.hints(), survey.hazards(), failed);
               if (reported.isAtLeast(14) && memory.checkInterval.isDue()) {
                 memory.checkInterval.ask(probes, failed);
               }

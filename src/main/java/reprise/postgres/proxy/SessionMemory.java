@@ -21,6 +21,7 @@ import reprise.pgwire.Frontend;
 import reprise.postgres.server.Pipe;
 import reprise.postgres.text.Sql;
 import reprise.postgres.text.Tokens;
+import reprise.postgres.text.ZoneChanges;
 import reprise.sqltext.Lexer;
 
 /**
@@ -41,6 +42,8 @@ final class SessionMemory {
   private static final Pattern SETS_COMPUTED_NAME =
       Pattern.compile("(?i)set_config\\s*\\(\\s*+(?!('[\\w.]+'|\\$\\d+)(::\\w+)?\\s*,)");
 
+  private static final Pattern SETS_UP = Pattern.compile("(?i)\\s*(set|show|begin|start)\\b");
+
   private final Map<String, Prepared> confirmed = new HashMap<>();
 
   /** Parsed statements whose answer is still due. Later requests may already use them. */
@@ -51,6 +54,7 @@ final class SessionMemory {
   /** Whether its own SQL may have set others too. */
   boolean computesSettings;
 
+  final ZoneChanges zones = new ZoneChanges(false, false);
   final CheckInterval checkInterval = new CheckInterval();
 
   /** Taken for the text of any Execute, since drivers parse each DEALLOCATE afresh. */
@@ -253,6 +257,11 @@ final class SessionMemory {
 
   void noteSettings(String text) {
     checkInterval.note(text);
+    if (!zones.changed() && ZoneChanges.mayBeIn(text)) {
+      zones.set(text, text.contains("$"));
+    } else if (!zones.hasCode() && !SETS_UP.matcher(text).lookingAt()) {
+      zones.noteCode();
+    }
     usesTimeout |= text.contains("ent_timeout") || text.contains("ENT_TIMEOUT");
     computesSettings |=
         (text.contains("_config") || text.contains("_CONFIG"))
@@ -272,7 +281,7 @@ final class SessionMemory {
       List<byte @Nullable []> values = bind.arguments();
       byte[] name = number >= 1 && number <= values.size() ? values.get(number - 1) : null;
       if (name != null) {
-        noteSettings("SET " + new String(name, UTF_8));
+        noteSettings("SET " + new String(name, UTF_8) + " = $1");
       }
     }
   }

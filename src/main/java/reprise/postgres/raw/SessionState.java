@@ -17,6 +17,8 @@ import reprise.model.Codec;
  * @param prepared its PREPARE statements
  * @param hidden true if it held what cannot be copied: a temporary table, a cursor or a lock
  * @param unsure the custom settings that a replay may give other values. None before format 5.
+ * @param changedZone true if it had changed its time zone after it read code. Never before format
+ *     6.
  */
 public record SessionState(
     String user,
@@ -24,7 +26,8 @@ public record SessionState(
     Map<String, String> settings,
     List<String> prepared,
     boolean hidden,
-    List<String> unsure) {
+    List<String> unsure,
+    Boolean changedZone) {
   /** Stands for the custom settings whose names are not known. */
   public static final String ANY_SETTING = "*";
 
@@ -35,6 +38,7 @@ public record SessionState(
 
   public SessionState {
     unsure = Objects.requireNonNullElse(unsure, List.of());
+    changedZone = Objects.requireNonNullElse(changedZone, false);
   }
 
   public SessionState(
@@ -43,7 +47,7 @@ public record SessionState(
       Map<String, String> settings,
       List<String> prepared,
       boolean hidden) {
-    this(user, startup, settings, prepared, hidden, List.of());
+    this(user, startup, settings, prepared, hidden, List.of(), false);
   }
 
   /** All that the client's start-up set. */
@@ -65,6 +69,6 @@ public record SessionState(
   }
 
   public SessionState as(String other) {
-    return new SessionState(other, startup, settings, prepared, hidden, unsure);
+    return new SessionState(other, startup, settings, prepared, hidden, unsure, changedZone);
   }
 }

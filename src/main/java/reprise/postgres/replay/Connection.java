@@ -114,7 +114,8 @@ final class Connection implements Wire.Handler {
     if (!directions.describedParameters.isEmpty()) {
       pipe.send(new Frontend.Describe(false, named.name), answer::noteParameters);
     }
-    List<byte @Nullable []> arguments = statement.inline() ? List.of() : call.arguments();
+    List<byte @Nullable []> arguments =
+        statement.inline() ? List.of() : portals.translate(call.arguments());
     pipe.send(
         new Frontend.Bind(
             "", named.name, statement.parameterFormats(), arguments, statement.resultFormats()),

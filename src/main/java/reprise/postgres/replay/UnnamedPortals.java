@@ -47,6 +47,19 @@ public final class UnnamedPortals {
         : NAME.matcher(sql).replaceAll(name -> names.getOrDefault(name.group(), name.group()));
   }
 
+  /** The arguments with the test server's names. */
+  List<byte @Nullable []> translate(List<byte @Nullable []> arguments) {
+    if (names.isEmpty()) {
+      return arguments;
+    }
+    var translated = new ArrayList<byte @Nullable []>();
+    for (byte[] value : arguments) {
+      String name = value == null ? null : names.get(new String(value, ISO_8859_1));
+      translated.add(name == null ? value : name.getBytes(ISO_8859_1));
+    }
+    return translated;
+  }
+
   /** Passes a result on with production's names, which are {@code captured} in their order. */
   Pipe.Listener renaming(List<String> captured, Pipe.Listener next) {
     var unpaired = new ArrayDeque<>(captured);

@@ -15,15 +15,20 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.capture.CaptureSource;
+import reprise.capture.Captures;
 import reprise.capture.Gap;
 import reprise.model.Codec;
 import reprise.model.Failure;
+import reprise.postgres.base.Archive;
 import reprise.postgres.base.Beginning;
 import reprise.postgres.base.End;
 import reprise.postgres.base.Needs;
+import reprise.postgres.base.Parts;
 import reprise.postgres.base.Sequences;
+import reprise.postgres.base.TimeWords;
 import reprise.postgres.cuts.CutIndexWriter;
 import reprise.postgres.objects.Schema;
+import reprise.postgres.objects.StoredTimes;
 import reprise.postgres.objects.Survivors;
 import reprise.postgres.ordering.Intake;
 import reprise.postgres.ordering.Ordering;
@@ -195,6 +200,7 @@ final class Stop {
             jumps,
             forOrdering,
             unseenLockers(first, ending, streams),
+            new StoredTimes(schema, timeWords(beginning)::in),
             draft::append);
     long blocks = streams.stream().mapToLong(stream -> stream.keys().size()).sum();
     RawStream.merge(
@@ -237,6 +243,15 @@ final class Stop {
         summary.caveats(),
         null,
         bypass.doubt());
+  }
+
+  private TimeWords timeWords(Beginning beginning) {
+    Parts parts = beginning.parts();
+    return new TimeWords(
+        parts == null ? List.of() : parts.loads(),
+        new Archive(
+            opening.baseParts() - 1,
+            part -> loop.require(vault, folder, Captures.baseKey(part + 1))));
   }
 
   private UnseenLockers unseenLockers(Snapshot first, Ending ending, List<RawBlocks> streams) {

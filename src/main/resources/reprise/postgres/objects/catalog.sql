@@ -122,12 +122,12 @@ WITH RECURSIVE spaces AS (
       pg_get_expr(proargdefaults, 0),
       (SELECT string_agg(concat_ws(';', casts, checks), ';') FROM type_code
         WHERE type = prorettype OR type = ANY (coalesce(proallargtypes, proargtypes::oid[])))
-    ) AS body, coalesce(proargnames, '{}') AS parameters
+    ) AS body, coalesce(proargnames, '{}') AS parameters, coalesce(proconfig, '{}') AS settings
   FROM pg_proc p JOIN spaces s ON s.oid = pronamespace JOIN pg_language l ON l.oid = prolang,
   LATERAL (SELECT proname UNION SELECT oprname FROM pg_operator
            WHERE oprcode = p.oid AND lanname NOT IN ('c', 'internal')) AS names (name)
   UNION ALL
-  SELECT '::' || name, 'sql', 's', false, concat_ws(';', casts, checks), '{}'
+  SELECT '::' || name, 'sql', 's', false, concat_ws(';', casts, checks), '{}', '{}'
   FROM type_code JOIN pg_type t ON t.oid = type,
     LATERAL (SELECT typname::text UNION SELECT format_type(type, NULL)) AS names (name)
 ), sequences AS (

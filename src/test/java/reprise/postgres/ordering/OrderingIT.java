@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -15,6 +16,7 @@ import reprise.model.Request;
 import reprise.model.Statement;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.objects.Schema;
+import reprise.postgres.objects.StoredTimes;
 import reprise.postgres.objects.Survivors;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.SessionState;
@@ -65,6 +67,7 @@ class OrderingIT {
             null,
             new UnseenLockers(
                 new Snapshot(XID, new long[0], 0), XID, Stream::empty, LongStream::empty),
+            new StoredTimes(schema, _ -> Set.of()),
             batch -> requests.addAll(batch.get()));
     new Intake(schema, Survivors.none(schema), new Snapshot(XID, new long[0], 0))
         .take(List.of(hello(1), hello(2), hello(3), write, loser, commit, seen))

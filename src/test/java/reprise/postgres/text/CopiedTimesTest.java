@@ -1,4 +1,4 @@
-package reprise.postgres.proxy;
+package reprise.postgres.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,11 +1,11 @@
-package reprise.postgres.proxy;
+package reprise.postgres.text;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.regex.Pattern;
 
 /** Looks through a COPY's data for a field that reads the clock as a time, such as {@code now}. */
-final class CopiedTimes {
+public final class CopiedTimes {
   private static final int MAX_FIELD = 48;
   private static final String BINARY = "PGCOPY";
   private static final String WORD = "(now|today|tomorrow|yesterday)";
@@ -31,7 +31,13 @@ final class CopiedTimes {
   private boolean binary;
   private boolean found;
 
-  void add(byte[] data, int offset, int count) {
+  public static boolean isIn(byte[] value) {
+    var times = new CopiedTimes();
+    times.add(value, 0, value.length);
+    return times.found();
+  }
+
+  public void add(byte[] data, int offset, int count) {
     for (int i = offset; i < offset + count && !found && !binary; i++) {
       byte b = data[i];
       if (ENDS_FIELD[b & 0xFF]) {
@@ -44,7 +50,7 @@ final class CopiedTimes {
   }
 
   /** Call it at the data's end. */
-  boolean found() {
+  public boolean found() {
     endField();
     return found;
   }
