@@ -37,7 +37,6 @@ final class Batcher {
   private @Nullable CompletableFuture<Done> batchConfirmed;
   private boolean flushDue;
   private Env.@Nullable Timer gathering;
-  private long lastOrigin;
   private boolean stopped;
 
   /** {@code completedOrigin}, unless 0, is where the log may begin once this is confirmed. */
@@ -61,7 +60,6 @@ final class Batcher {
   void add(LogRecord record) {
     if (record instanceof LogRecord.Origin) {
       flush();
-      lastOrigin = log.lastIndex() + 1;
     }
     Records.write(record, batch);
     if (record instanceof LogRecord.Timed timed) {
@@ -74,15 +72,15 @@ final class Batcher {
     boolean origin = last instanceof LogRecord.Origin;
     if (last instanceof LogRecord.ImagesComplete
         || (last instanceof LogRecord.Origin it && it.empty())) {
-      append(origin, lastOrigin);
+      append(origin, origin ? log.lastIndex() + 1 : log.lastOrigin());
     } else if (origin || batch.size() >= BATCH_BYTES) {
       append(origin, 0);
     }
   }
 
-  /** The index of this term's latest origin, or 0. */
-  long lastOrigin() {
-    return lastOrigin;
+  /** The origin and all its images must be confirmed. */
+  void dropBefore(long origin) {
+    leader.dropBefore(origin);
   }
 
   /** {@code onConfirmed} hears each entry's last timestamp before those who wait for the entry. */
@@ -93,7 +91,7 @@ final class Batcher {
       entryNanos.add(env.nanoTime() - entry.began());
       onConfirmed.accept(entry.timestamp());
       if (entry.completedOrigin() > 0) {
-        leader.dropBefore(entry.completedOrigin());
+        dropBefore(entry.completedOrigin());
       }
       entry.confirmed().complete(Done.DONE);
     }

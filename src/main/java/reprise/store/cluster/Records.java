@@ -1,9 +1,13 @@
 package reprise.store.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.function.Consumer;
 import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
+import reprise.model.Codec;
 import reprise.store.consensus.Entry;
+import reprise.store.kv.Checkpoint.Place;
 import reprise.store.kv.Codecs;
 import reprise.store.kv.LogRecord;
 import reprise.store.kv.Retention;
@@ -11,6 +15,11 @@ import reprise.store.kv.RowPack;
 
 /** The stored form of log records: a type byte, then the fields. An entry holds several. */
 final class Records {
+  private static final Codec<Place> PLACE =
+      new Codec<>(
+          (it, out) -> out.varint(it.partitions()).varint(it.partition()).value(it.cursor(), Codecs.CURSOR),
+          in -> new Place(in.smallVarint(), in.smallVarint(), in.value(Codecs.CURSOR)));
+
   private Records() {}
 
   static void write(LogRecord record, ByteWriter out) {
@@ -19,7 +28,8 @@ final class Records {
         out.int8(0).varint(it.timestamp()).bool(it.empty());
         writeRetention(it.retention(), out).bytes(it.ledger());
       }
-      case LogRecord.Image it -> out.int8(1).list(it.pages(), Codecs.PAGE);
+      case LogRecord.Image it ->
+          out.int8(20).list(it.pages(), Codecs.PAGE).value(requireNonNull(it.next()), PLACE);
       case LogRecord.ImagesComplete _ -> out.int8(2);
       case LogRecord.Elected _ -> out.int8(3);
       case LogRecord.Committed it -> {
@@ -56,7 +66,7 @@ final class Records {
     int type = in.int8();
     return switch (type) {
       case 0 -> new LogRecord.Origin(in.varint(), in.bool(), readRetention(in), in.bytes());
-      case 1 -> new LogRecord.Image(in.list(Codecs.PAGE));
+      case 1 -> new LogRecord.Image(in.list(Codecs.PAGE), null);
       case 2 -> new LogRecord.ImagesComplete();
       case 3 -> new LogRecord.Elected();
       case 4 ->
@@ -76,6 +86,7 @@ final class Records {
       case 17 -> new LogRecord.Fenced(in.signed());
       case 18 -> new LogRecord.WindowAged(in.varint(), in.varint());
       case 19 -> new LogRecord.Loaded(in.varint(), new RowPack(in.bytes()));
+      case 20 -> new LogRecord.Image(in.list(Codecs.PAGE), in.value(PLACE));
       default -> throw new IllegalStateException("the log holds a record of unknown type " + type);
     };
   }

@@ -27,8 +27,8 @@ final class ShardCalls {
   private static final Codec<Walk> WALK =
       new Codec<>(
           (it, out) ->
-              writeCursor(it.from, out.varint(it.partition).varint(it.timestamp).varint(it.budget)),
-          in -> new Walk(in.smallVarint(), in.varint(), in.smallVarint(), readCursor(in)));
+              out.varint(it.partition).varint(it.timestamp).varint(it.budget).value(it.from, Codecs.CURSOR),
+          in -> new Walk(in.smallVarint(), in.varint(), in.smallVarint(), in.value(Codecs.CURSOR)));
 
   private static final Codec<Get> KEYS =
       new Codec<>(
@@ -160,10 +160,10 @@ final class ShardCalls {
           Cursor next = step.next();
           out.bool(next != null);
           if (next != null) {
-            writeCursor(next, out);
+            out.value(next, Codecs.CURSOR);
           }
         },
-        in -> new Step<>(in.value(found), in.bool() ? readCursor(in) : null));
+        in -> new Step<>(in.value(found), in.bool() ? in.value(Codecs.CURSOR) : null));
   }
 
   private static void writeValues(Values found, ByteWriter out) {
@@ -186,14 +186,6 @@ final class ShardCalls {
     boolean held = in.bool();
     var fetched = new Fetched(since, in.nullableBytes());
     return held ? fetched : Fetched.NOTHING;
-  }
-
-  private static void writeCursor(Cursor cursor, ByteWriter out) {
-    out.string(cursor.table()).varint(cursor.clearedAt()).bytes(cursor.key());
-  }
-
-  private static Cursor readCursor(ByteReader in) {
-    return new Cursor(in.string(), in.varint(), in.bytes());
   }
 
   private static void writeDigests(SortedMap<String, Digest> digests, ByteWriter out) {

@@ -30,6 +30,7 @@ import reprise.store.kv.RowSizes;
 import reprise.store.kv.RowSource;
 import reprise.store.kv.Snapshot;
 import reprise.store.kv.VersionedRows.Cursor;
+import reprise.store.kv.VersionedRows.Image;
 import reprise.store.kv.VersionedRows.Scanned;
 import reprise.store.kv.VersionedRows.Step;
 import reprise.store.kv.WriteSet;
@@ -166,6 +167,10 @@ final class ShardClient {
                             return use.apply(step.found()).thenApply(_ -> next != null);
                           }));
         });
+  }
+
+  CompletableFuture<Step<Image>> image(Walk step) {
+    return read(step.partition(), step.timestamp(), ShardCalls.IMAGE, step);
   }
 
   /** The sizes of each partition, from that timestamp on. */

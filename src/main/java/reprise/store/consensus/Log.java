@@ -126,6 +126,11 @@ public final class Log {
     return lastIndex;
   }
 
+  /** The index of the latest origin, or 0. */
+  public long lastOrigin() {
+    return segments.isEmpty() ? 0 : segmentOf(lastIndex).origin;
+  }
+
   public long bytes() {
     return segments.values().stream().mapToLong(Segment::bytes).sum();
   }

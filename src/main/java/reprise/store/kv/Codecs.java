@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import reprise.model.Codec;
+import reprise.store.kv.VersionedRows.Cursor;
 import reprise.store.kv.WriteSet.Change;
 import reprise.store.kv.WriteSet.Scope;
 import reprise.store.kv.WriteSet.TableWrites;
@@ -41,6 +42,11 @@ public final class Codecs {
       new Codec<>(
           (it, out) -> out.string(it.table()).varint(it.clearedAt()).bytes(it.packed()),
           in -> new RowPage(in.string(), in.varint(), in.bytes()));
+
+  public static final Codec<Cursor> CURSOR =
+      new Codec<>(
+          (it, out) -> out.string(it.table()).varint(it.clearedAt()).bytes(it.key()),
+          in -> new Cursor(in.string(), in.varint(), in.bytes()));
 
   /** Each sequence's last value. */
   public static final Codec<Map<String, Long>> SEQUENCES =

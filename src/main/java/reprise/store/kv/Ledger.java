@@ -29,6 +29,8 @@ public final class Ledger {
   private long timestamp;
   private long lastReset;
   private long bulkBytes;
+  private long originBytes;
+  private @Nullable Checkpoint checkpoint;
   private long oldestWriter;
   private Retention retention = Retention.EVERYTHING;
   private long attempt;
@@ -221,7 +223,6 @@ public final class Ledger {
       throw overtaken(run);
     }
     lastReset = request;
-    bulkBytes = 0;
     oldestWriter = ++timestamp;
     retention = new Retention(timestamp, false);
     attemptLive = false;
@@ -230,7 +231,9 @@ public final class Ledger {
     windows = new Windows();
     sequences.clear();
     schemaChanges = new SchemaChanges(List.of(timestamp));
-    log.accept(origin(true));
+    LogRecord.Origin origin = origin(true);
+    beginAt(origin);
+    log.accept(origin);
   }
 
   /** A restore that wakes from a pause must not write under the run that overtook it. */
@@ -316,7 +319,7 @@ public final class Ledger {
     if (origin.ledger().length > maxBytes) {
       return false;
     }
-    bulkBytes = 0;
+    beginAt(origin);
     log.accept(origin);
     return true;
   }
@@ -326,9 +329,9 @@ public final class Ledger {
     advance(Math.max(oldestWriter, horizon), horizon);
   }
 
-  public void addImage(VersionedRows.Image image) {
+  public void addImage(VersionedRows.Image image, Checkpoint.Place next) {
     giveUpBelow(image.horizon());
-    decide(new LogRecord.Image(image.pages()));
+    decide(new LogRecord.Image(image.pages(), next));
   }
 
   public void completeCheckpoint() {
@@ -340,11 +343,25 @@ public final class Ledger {
     return bulkBytes;
   }
 
+  /** The size of the last origin. */
+  public long originBytes() {
+    return originBytes;
+  }
+
+  /** Null once the last origin has all its images. */
+  public @Nullable Checkpoint checkpoint() {
+    return checkpoint;
+  }
+
   public void apply(LogRecord record) {
     switch (record) {
       case LogRecord.Origin origin -> restore(origin);
-      case LogRecord.Image image -> image.pages().forEach(it -> bulkBytes += it.packed().length);
-      case LogRecord.ImagesComplete _, LogRecord.WindowAged _ -> {}
+      case LogRecord.Image image -> {
+        image.pages().forEach(it -> bulkBytes += it.packed().length);
+        checkpoint = Objects.requireNonNull(checkpoint).at(image.next());
+      }
+      case LogRecord.ImagesComplete _ -> checkpoint = null;
+      case LogRecord.WindowAged _ -> {}
       case LogRecord.Elected _ -> attemptLive = false;
       case LogRecord.Committed commit -> {
         keptKeys.add(commit.timestamp(), conflicts.add(commit));
@@ -460,10 +477,18 @@ public final class Ledger {
     return new LogRecord.Origin(timestamp, empty, retention, out.toArray());
   }
 
+  private void beginAt(LogRecord.Origin origin) {
+    long prior = checkpoint == null ? bulkBytes : checkpoint.priorBulkBytes();
+    checkpoint =
+        origin.empty() ? null : new Checkpoint(origin.timestamp(), prior, Checkpoint.Place.START);
+    bulkBytes = 0;
+    originBytes = origin.ledger().length;
+  }
+
   private void restore(LogRecord.Origin origin) {
     var in = new ByteReader(origin.ledger());
     retention = origin.retention();
-    bulkBytes = 0;
+    beginAt(origin);
     identity = in.string();
     lastReset = in.int64();
     oldestWriter = in.varint();

@@ -1,6 +1,7 @@
 package reprise.store.kv;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A decision of the sequencer. The records, applied in order, are the store's whole state. */
 public sealed interface LogRecord {
@@ -20,8 +21,8 @@ public sealed interface LogRecord {
   record Origin(long timestamp, boolean empty, Retention retention, byte[] ledger)
       implements Timed {}
 
-  /** Some of the rows at the last origin. */
-  record Image(List<RowPage> pages) implements LogRecord {}
+  /** Some of the rows at the last origin. Before version 4 of the log, {@code next} is null. */
+  record Image(List<RowPage> pages, Checkpoint.@Nullable Place next) implements LogRecord {}
 
   /** The last origin has all its images, so the log before it can go. */
   record ImagesComplete() implements LogRecord {}
