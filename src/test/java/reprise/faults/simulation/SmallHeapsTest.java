@@ -12,6 +12,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import reprise.capture.Captures;
 import reprise.capture.Gap;
@@ -89,8 +90,9 @@ class SmallHeapsTest {
         .contains("the stop was held up");
   }
 
-  @Test
-  void aPausedReplayWaitsAndCanStillRepeatItsRequests() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPausedReplayWaitsAndCanStillRepeatItsRequests(boolean sameSequencer) {
     sim.await(start());
     run(writer, "select count(*) from small");
     rewrite();
@@ -98,13 +100,12 @@ class SmallHeapsTest {
     CompletableFuture<RunResult> result = replay(sim.await(stop()));
     pauseCommandOnce(timestampMoves(Side.TEST, 100));
     sim.runFor(Duration.ofSeconds(40));
-    restartGate();
-    command.resume();
-    assertConsistentAfterRepeats(result);
+    assertConsistentAfterLosingTheGate(result, sameSequencer);
   }
 
-  @Test
-  void idleTransactionsGiveWayAndTheirReplaySurvivesALostGate() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void idleTransactionsGiveWayAndTheirReplaySurvivesALostGate(boolean sameSequencer) {
     sim.await(start());
     SqlConnection reading = connect();
     SqlConnection writing = connect();
@@ -118,8 +119,7 @@ class SmallHeapsTest {
     assertThat(sim.await(late.query("select n from big")).sqlState()).isEqualTo("72000");
     CompletableFuture<RunResult> result = replay(sim.await(stop()));
     sim.runUntil(timestampMoves(Side.TEST, WRITES / 2), Duration.ofMinutes(5));
-    restartGate();
-    assertConsistentAfterRepeats(result);
+    assertConsistentAfterLosingTheGate(result, sameSequencer);
   }
 
   @Test
@@ -252,6 +252,26 @@ class SmallHeapsTest {
   /** The gate is in the sequencer's process. */
   private void restartGate() {
     world.sequencers(Side.TEST).getFirst().restart();
+  }
+
+  /** A sequencer that stays collects old versions at once, and a new one only after a while. */
+  private void assertConsistentAfterLosingTheGate(
+      CompletableFuture<RunResult> replay, boolean sameSequencer) {
+    Machine sequencer = world.sequencers(Side.TEST).getFirst();
+    long term = sequencer.metric("store_term");
+    if (sameSequencer) {
+      sim.network().partition(List.of(sequencer), List.of(command));
+      sim.network().partition(List.of(sequencer), world.machines(Role.AGENT, null));
+    } else {
+      restartGate();
+    }
+    command.resume();
+    if (sameSequencer) {
+      sim.runFor(Duration.ofSeconds(20));
+      sim.network().heal();
+    }
+    assertConsistentAfterRepeats(replay);
+    assertThat(sequencer.metric("store_term") == term).isEqualTo(sameSequencer);
   }
 
   private void assertConsistentAfterRepeats(CompletableFuture<RunResult> replay) {
