@@ -87,6 +87,7 @@ class DifferentialIT {
       boolean failed = false;
       for (int left = 1 + random.nextInt(4); left > 0 && !failed; left--, done++) {
         store.inline = random.nextBoolean();
+        postgres.run(Query.of("savepoint statement"));
         Answer answer = agree(store, sql.next(), context);
         same = answer != null;
         failed = !same || answer.failed();
@@ -120,8 +121,8 @@ class DifferentialIT {
           Integer::sum);
       return actual;
     }
-    // Of several bad values or rows in one statement, which is reported first is not defined.
-    if (isAboutData(expected) && isAboutData(actual)) {
+    // Of several bad rows in one statement, which is reported first is not defined.
+    if (isAboutData(expected) && isAboutData(actual) && someRowGives(query, actual)) {
       outcomes.merge("another error first", 1, Integer::sum);
       return actual;
     }
@@ -140,6 +141,21 @@ class DifferentialIT {
                 actual,
                 actual.failed() ? store.message : ""));
     return null;
+  }
+
+  /** Whether PostgreSQL fails in that way when the table has only one of its rows. */
+  private static boolean someRowGives(Query query, Answer failure) throws IOException {
+    Query undo = Query.of("rollback to statement");
+    postgres.run(undo);
+    for (String row : postgres.run(Query.of("select ctid::text from orders")).rows()) {
+      postgres.run(Query.of("delete from orders where ctid <> '" + row + "'"));
+      Answer alone = postgres.run(query);
+      postgres.run(undo);
+      if (alone.equals(failure)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean isAboutData(Answer answer) {
