@@ -65,7 +65,10 @@ final class Checkpoints {
     shrunk |= ofShard;
   }
 
-  /** Call it while the sequencer serves. One overdue by an eighth of the spare log waits for no pause. */
+  /**
+   * Call it while the sequencer serves. One overdue by an eighth of the spare log waits for no
+   * pause.
+   */
   void tick() {
     // The last sequencer may have been lost just as it completed a checkpoint.
     batcher.dropBefore(inheritedOrigin);

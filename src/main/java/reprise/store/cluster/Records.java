@@ -17,7 +17,8 @@ import reprise.store.kv.RowPack;
 final class Records {
   private static final Codec<Place> PLACE =
       new Codec<>(
-          (it, out) -> out.varint(it.partitions()).varint(it.partition()).value(it.cursor(), Codecs.CURSOR),
+          (it, out) ->
+              out.varint(it.partitions()).varint(it.partition()).value(it.cursor(), Codecs.CURSOR),
           in -> new Place(in.smallVarint(), in.smallVarint(), in.value(Codecs.CURSOR)));
 
   private Records() {}

@@ -27,7 +27,10 @@ final class ShardCalls {
   private static final Codec<Walk> WALK =
       new Codec<>(
           (it, out) ->
-              out.varint(it.partition).varint(it.timestamp).varint(it.budget).value(it.from, Codecs.CURSOR),
+              out.varint(it.partition)
+                  .varint(it.timestamp)
+                  .varint(it.budget)
+                  .value(it.from, Codecs.CURSOR),
           in -> new Walk(in.smallVarint(), in.varint(), in.smallVarint(), in.value(Codecs.CURSOR)));
 
   private static final Codec<Get> KEYS =

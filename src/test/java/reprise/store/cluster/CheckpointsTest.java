@@ -32,7 +32,16 @@ class CheckpointsTest {
   private static final long PROMISED = HEAP + 5L * ROWS * VALUE.length() / 2;
 
   private static final Tuning SIZES =
-      new Tuning(new Log.Sizes(HEAP / 32, HEAP / 32, 384 << 20), HEAP / 32 * 25, 8 << 10, SimStore.CLIENT_TIMEOUT, 64 << 20, 128 << 20, 1 << 30, 32 << 20, true);
+      new Tuning(
+          new Log.Sizes(HEAP / 32, HEAP / 32, 384 << 20),
+          HEAP / 32 * 25,
+          8 << 10,
+          SimStore.CLIENT_TIMEOUT,
+          64 << 20,
+          128 << 20,
+          1 << 30,
+          32 << 20,
+          true);
 
   private final SimStore store;
   private final Simulation sim;
