@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import reprise.harness.Ran;
@@ -55,7 +56,7 @@ class StoredPostgresCaptureIT {
     assertThat(rig.cluster.run("capture", "export", capture).expect(0).out())
         .isEqualTo(Files.readString(CAPTURES.resolve(capture).resolve("export.jsonl")));
     JsonNode result =
-        capture.equals("postgres-3") ? judgeChanges(capture) : rig.expectConsistent(capture);
+        capture.equals("postgres-3") ? judgeChanges(capture) : expectMatching(rig, capture);
     assertThat(result.get("reads_compared").asLong()).isGreaterThanOrEqualTo(30);
     int version = versionOf(capture);
     String reason = result.get("reason").asString();
@@ -63,12 +64,35 @@ class StoredPostgresCaptureIT {
     assertThat(reason.contains("raised messages")).as(reason).isEqualTo(version < 4);
   }
 
+  @Test
+  void anEarlyFormatIsConsistentOnItsOwnVersion() throws IOException {
+    try (var same = new Rig(false)) {
+      StoredCaptures.load(same.cluster, List.of(CAPTURES.resolve("postgres-3")));
+      expectMatching(same, "postgres-3");
+    }
+  }
+
+  /** An early format lacks much that another version than the captured one may change. */
+  private static JsonNode expectMatching(Rig on, String capture) {
+    String server = on.cluster.psql(Rig.TEST_GATEWAY, "SHOW server_version_num").out().strip();
+    if (versionOf(capture) >= 4 || server.startsWith("15")) {
+      return on.expectConsistent(capture);
+    }
+    JsonNode result = on.replay(capture).expect(4).json();
+    assertThat(result.get("mismatches").asLong()).isZero();
+    assertThat(result.get("undecidable").asLong()).isZero();
+    assertThat(result.get("final_state").asString()).isEqualTo("equal");
+    assertThat(result.get("reason").asString())
+        .contains("too old to vouch for these changes: the server's version");
+    return result;
+  }
+
   /** Returns an unchanged run, before which an early format's mismatch proves nothing. */
   private static JsonNode judgeChanges(String capture) {
     String breaking = "ALTER TABLE stock ADD CHECK (id < 5)";
     assertThat(rig.replayAfter(capture, breaking).expect(4).json().get("reason").asString())
         .contains("order of requests may be why the replay differs");
-    JsonNode unchanged = rig.expectConsistent(capture);
+    JsonNode unchanged = expectMatching(rig, capture);
     rig.replayAfter(capture, breaking).expect(1);
     String unseen = "ALTER TABLE stock ALTER name TYPE text COLLATE \"C\"";
     assertThat(rig.replayAfter(capture, unseen).expect(4).json().get("reason").asString())

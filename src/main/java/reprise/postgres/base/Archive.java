@@ -14,8 +14,12 @@ import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import reprise.capture.Captures;
+import reprise.capture.Manifest;
 import reprise.model.Failure;
+import reprise.postgres.server.OffLoop;
 import reprise.postgres.server.ServerUrl;
+import reprise.vault.Vault;
 
 /** A dump's parts, as pg_restore reads them. */
 public record Archive(int count, IntFunction<byte[]> parts) {
@@ -28,6 +32,9 @@ public record Archive(int count, IntFunction<byte[]> parts) {
       Comparator.comparing(it -> Long.toString(it.oid()));
 
   private static final Pattern DATABASE = Pattern.compile("(?m)^; +dbname: (.*)$");
+
+  private static final Pattern VERSION =
+      Pattern.compile("(?m)^;\\s+Dumped from database version: (\\d+)");
 
   /** What a dump holds, and the name of the database that it is of. */
   record Listing(String database, List<Entry> entries) {}
@@ -56,6 +63,20 @@ public record Archive(int count, IntFunction<byte[]> parts) {
     }
     return new Listing(
         DATABASE.matcher(listed).results().findFirst().orElseThrow().group(1), entries);
+  }
+
+  /** A capture's whole base. */
+  public static Archive of(OffLoop loop, Vault vault, Manifest capture) {
+    var captures = new Captures(loop.env(), vault);
+    return new Archive(
+        capture.opening().baseParts() - 1,
+        part -> loop.call(() -> captures.readBase(capture, part + 1)));
+  }
+
+  /** That of the server which was dumped. */
+  public int majorVersion(ServerUrl url) {
+    String listed = print(url, List.of(), List.of("--list"));
+    return Integer.parseInt(VERSION.matcher(listed).results().findFirst().orElseThrow().group(1));
   }
 
   /** Some parts of a whole base, by their numbers there. Its first is not in any archive. */

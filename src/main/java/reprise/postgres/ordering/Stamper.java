@@ -451,6 +451,9 @@ final class Stamper {
     step.statement = commit ? Statement.COMMIT : Statement.ROLLBACK;
     step.outcome = outcome;
     step.directions.notices = end != null ? end.notices : transaction.commitNotices;
+    if (how == Directions.Action.COMMIT && end != null) {
+      step.directions.warnings = end.warnings;
+    }
     if (deferredCode.isInDoubt(transaction)) {
       step.directions.excuses.addAll(Difference.OF_MESSAGES);
     }

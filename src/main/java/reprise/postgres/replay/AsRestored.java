@@ -42,9 +42,13 @@ final class AsRestored {
   AsRestored(Database database) {
     this.database = database;
     var restored = new HashSet<>(Definitions.stored(database, KEPT).all());
+    definitions = Definitions.of(database);
+    if (restored.stream().noneMatch(AsRestored::isBuiltIn)) {
+      // An earlier release made the restore.
+      definitions.all().stream().filter(AsRestored::isBuiltIn).forEach(restored::add);
+    }
     restored.forEach(it -> changed.put(key(it), it));
     original = new Definitions(List.copyOf(changed.values()));
-    definitions = Definitions.of(database);
     for (Definition now : definitions.all()) {
       changed.compute(key(now), (_, _) -> restored.contains(now) ? null : now);
     }
@@ -172,6 +176,10 @@ final class AsRestored {
 
   private static void note(Database database, List<Definition> definitions) {
     new Definitions(definitions).storeIn(database, KEPT);
+  }
+
+  private static boolean isBuiltIn(Definition definition) {
+    return definition.kind().equals("text search") && !definition.id().contains(".");
   }
 
   private static List<String> key(Definition definition) {

@@ -16,6 +16,7 @@ import reprise.capture.CaptureSource;
 import reprise.capture.Manifest;
 import reprise.model.TableDigests;
 import reprise.model.Touch;
+import reprise.postgres.base.Archive;
 import reprise.postgres.base.Beginning;
 import reprise.postgres.base.End;
 import reprise.postgres.base.Format;
@@ -118,7 +119,12 @@ record Finish(
     if (!ticket.changes().isEmpty()) {
       notes.add("Unlike on production, " + String.join("; ", ticket.changes()) + ".");
     }
-    String untested = untested(positions, rows, contents, last, catalog);
+    Integer version =
+        format.needsMigration()
+            ? Integer.valueOf(Archive.of(loop, vault, capture).majorVersion(database.url()))
+            : last.majorVersion();
+    boolean upgraded = !Objects.equals(version, catalog.majorVersion());
+    String untested = untested(positions, rows, contents, last, catalog, upgraded);
     notes.addAll(notifications.notes());
     return new FinalState(
         contents.digests(),
@@ -209,7 +215,12 @@ record Finish(
   }
 
   private String untested(
-      Positions positions, RowFindings rows, Contents contents, Catalog production, Catalog test) {
+      Positions positions,
+      RowFindings rows,
+      Contents contents,
+      Catalog production,
+      Catalog test,
+      boolean upgraded) {
     var untested = new ArrayList<>(positions.findings());
     var changed = new HashSet<>(ticket.changedCode());
     if (ticket.changes().stream().anyMatch(it -> it.startsWith("session_replication_role"))) {
@@ -226,14 +237,14 @@ record Finish(
     untested.addAll(ticket.overrides().untested());
     untested.addAll(ticket.borrowed().untested());
     untested.addAll(rows.untested);
-    Integer version = production.majorVersion();
-    boolean upgraded = version != null && !version.equals(test.majorVersion());
+    Optional<String> changes =
+        ticket
+            .untested()
+            .reach()
+            .fromAnywhere()
+            .or(() -> Optional.of("the server's version").filter(_ -> upgraded));
     if (!contents.unknown().isEmpty()) {
-      ticket
-          .untested()
-          .reach()
-          .fromAnywhere()
-          .or(() -> Optional.of("the server's version").filter(_ -> upgraded))
+      changes
           .map(
               it ->
                   "the capture lacks the last rows of %s, which may differ after these changes: %s"
@@ -241,12 +252,8 @@ record Finish(
           .ifPresent(untested::add);
     }
     if (format().needsMigration()) {
-      ticket
-          .untested()
-          .reach()
-          .fromAnywhere()
-          .ifPresent(
-              it -> untested.add("the capture is too old to vouch for these changes: " + it));
+      changes.ifPresent(
+          it -> untested.add("the capture is too old to vouch for these changes: " + it));
     }
     untested.addAll(loop.call(() -> new Runs(loop.env(), vault).remarks(ticket.run())));
     return String.join("; ", untested);

@@ -86,7 +86,8 @@ final class Judge {
             ? Optional.empty()
             : notices
                 .contrastOthers(directions, attempt.ticket.overrides().hasNotices())
-                .or(this::lacksNotices);
+                .or(this::lacksNotices)
+                .or(() -> minorNotice(notices));
     noticesInDoubt = remark.isPresent() && directions.excuses.contains(Difference.MESSAGE_WORDS);
     return remark.isEmpty() || noticesInDoubt
         ? compareAnswer(outcome, notices)
@@ -96,6 +97,12 @@ final class Judge {
                     attempt
                         .remark("request " + position + ": " + remark.get())
                         .thenApply(_ -> compared));
+  }
+
+  private Optional<String> minorNotice(Notices notices) {
+    return notices.hasMinor() && attempt.ticket.isChangedCodeIn(text)
+        ? Optional.of("it uses changed code, and got a notice of a kind that no capture keeps")
+        : Optional.empty();
   }
 
   /** Only a notice tells whether such a command has done anything, or what else it dropped. */

@@ -13,15 +13,23 @@ final class Notices {
   private int count;
   private String first = "";
   private List<String> warnings = List.of();
+  private boolean hasMinor;
 
   void add(Frame notice) {
     var report = (Backend.Report) Backend.parse(notice);
     long raised = Raised.of(report);
     warnings = Warnings.with(warnings, report);
+    // What a statement's own text causes is the same on both sides.
+    hasMinor |= Warnings.isMinor(report) && report.fields().containsKey('W');
     if (raised != Raised.NONE) {
       digest = Raised.both(digest, raised);
       first = count++ == 0 ? report.message() : first;
     }
+  }
+
+  /** Whether the database's code has made the server send a notice that no capture keeps. */
+  boolean hasMinor() {
+    return hasMinor;
   }
 
   long digest() {

@@ -22,8 +22,8 @@ final class Preparations {
   private static final int SHOWN_CHARS = 100;
   private static final String LOCK_TIMED_OUT = "55P03";
 
-  /** The table or schema may have been one that only its transaction could see. */
-  private static final Set<String> NOT_FOUND = Set.of("42P01", "3F000");
+  /** The table or schema may have been one that only its transaction could see or use. */
+  private static final Set<String> NOT_FOUND = Set.of("42P01", "3F000", "42501");
 
   private final Attempt attempt;
 

@@ -283,11 +283,7 @@ public final class TestServer implements TestDatabase {
   }
 
   private Definitions definitionsOf(Manifest capture, Beginning beginning) {
-    var captures = new Captures(env, vault);
-    var archive =
-        new Archive(
-            capture.opening().baseParts() - 1,
-            part -> loop.call(() -> captures.readBase(capture, part + 1)));
+    Archive archive = Archive.of(loop, vault, capture);
     try (var server = new Database(url)) {
       return new Restore(server, Restore.scratchName(), beginning, archive).definitions(trusted);
     }

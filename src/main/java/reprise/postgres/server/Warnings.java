@@ -62,6 +62,13 @@ public final class Warnings {
     return both(warnings, List.of(ofText ? state + OF_TEXT : state));
   }
 
+  /** Whether it is one of the server's notices of which a capture keeps nothing. */
+  public static boolean isMinor(Backend.Report notice) {
+    return "NOTICE".equals(notice.fields().get('V'))
+        && Raised.of(notice) == Raised.NONE
+        && with(List.of(), notice).isEmpty();
+  }
+
   public static List<String> both(List<String> first, List<String> second) {
     return second.isEmpty()
         ? first

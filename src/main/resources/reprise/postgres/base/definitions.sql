@@ -49,6 +49,8 @@ SELECT 'check', format('%s.%I', conrelid::regclass, conname), relname, pg_get_ex
 FROM pg_constraint JOIN relations c ON c.oid = conrelid WHERE contype = 'c'
 UNION ALL
 SELECT 'constraint', format('%s.%s%s', relname, conname, place), '', pg_get_constraintdef(k.oid)
+  || coalesce(' -- triggers ' || (SELECT string_agg(tgenabled::text, '' ORDER BY tgname) FROM pg_trigger
+    WHERE tgconstraint = k.oid HAVING bool_or(tgenabled <> 'O')), '')
 FROM pg_constraint k JOIN relations c ON c.oid = conrelid WHERE contype IN ('c', 'f', 'p', 'u', 'x')
 UNION ALL
 SELECT 'parent', format('%s of %s', inhparent::regclass, inhrelid::regclass), c.relname,
@@ -80,7 +82,7 @@ UNION ALL
 SELECT 'text search', oid::regconfig::text, cfgname, ARRAY(
   SELECT concat_ws(' ', maptokentype, d.dictname, dicttemplate, dictinitoption)
   FROM pg_ts_config_map JOIN pg_ts_dict d ON d.oid = mapdict WHERE mapcfg = c.oid ORDER BY maptokentype, mapseqno)::text
-FROM pg_ts_config c WHERE cfgnamespace IN (TABLE spaces)
+FROM pg_ts_config c WHERE cfgnamespace IN (TABLE spaces) OR cfgnamespace = 'pg_catalog'::regnamespace
 UNION ALL
 SELECT 'role', rolname, '', concat_ws(' ', rolsuper, rolinherit, rolbypassrls, rolcanlogin,
   ARRAY(SELECT roleid FROM pg_auth_members WHERE member = r.oid ORDER BY 1),
