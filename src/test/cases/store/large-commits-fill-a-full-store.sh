@@ -20,7 +20,7 @@ for first in range(0, rows, rows // 100):
 batch = rows // 7
 while True:
     try:
-        rewrite(app, 0, batch, "y")
+        rewrite(app, rows - batch, batch, "y")
         break
     except psycopg.errors.ProgramLimitExceeded:
         batch = batch * 9 // 10
