@@ -8,6 +8,8 @@ Found by measuring the live heap of stops, after full collections. The loads had
 | Without them, the heap was 160 MB at 1.2 million requests and 620 MB at 12 million. | `Survivors` kept 500 bytes for each written row with a generated value, up to 1 GB a table. | Those rows lie in a mapped temporary file (`StoredRows`). Only the table that is being loaded is on the heap. |
 | Statements with a trace ID in a comment were all kept. | Their texts were gathered in a set. | They are streamed. |
 
+Afterwards 10 million requests with row changes took 100 s and 210 MB. The large capture without them was not stopped again.
+
 The progress line also stayed at "digesting production's tables" through all of this.
 
 A budget on the heap for the written rows was rejected. Which tables lost their values would have depended on the order of threads.
