@@ -1,0 +1,11 @@
+# As reset-of-an-older-custom-default, where PUBLIC may not call set_config: `regressions` on an unchanged server. Right: no mismatch. Promise: B3, T11.
+# Cause: a gateway needs set_config to learn a custom setting's older default.
+. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+servers; setup -c "ALTER DATABASE app SET app.region = 'north'"
+trigger setup -c 'REVOKE EXECUTE ON FUNCTION set_config FROM PUBLIC'
+clients <<'PY'
+run(b, "ALTER DATABASE app SET app.region = 'south'")
+start()
+run(a, 'RESET app.region', "SELECT current_setting('app.region')")
+PY
+unchanged
