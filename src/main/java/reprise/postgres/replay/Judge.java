@@ -171,7 +171,10 @@ final class Judge {
     }
     boolean differs = !outcome.sameResultAs(work.expected());
     Outcome judged = differs && areCausedBy(excuses()) ? outcome.undecided() : outcome;
-    if (differs && !judged.isUndecided() && ServerObjects.isMissing(answer.errorFields())) {
+    if (differs
+        && !judged.isUndecided()
+        && ServerObjects.isMissing(
+            answer.errorFields(), attempt.ticket.databaseName().production())) {
       return completedFuture(
           ServerObjects.excuse(position, outcome, answer.errorFields(), lostNothing()));
     }
