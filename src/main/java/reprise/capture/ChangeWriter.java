@@ -22,10 +22,12 @@ import reprise.runtime.HeapShare;
  * up, and readers find too few commits. It then still notes their sizes, which a replay needs.
  */
 public final class ChangeWriter {
-  private static final Logger LOG = LoggerFactory.getLogger(ChangeWriter.class);
-  private static final int BLOCK_BYTES = 1 << 20;
+  /** The commit that reaches this size ends its block. */
+  public static final int BLOCK_BYTES = 1 << 20;
 
-  /** A replay takes a block as a whole, and each row costs the store some eighty bytes. */
+  private static final Logger LOG = LoggerFactory.getLogger(ChangeWriter.class);
+
+  /** A replay knows only its size, and each row costs the store some eighty bytes. */
   private static final int BLOCK_ROWS = 16_384;
 
   private static final Duration CUT_AFTER = Duration.ofSeconds(5);

@@ -2,13 +2,17 @@ package reprise.replay;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.TreeMap;
 import reprise.capture.ChangeBlock;
+import reprise.capture.ChangeWriter;
 
 /**
- * Divides a capture's commits, by their numbers, into stretches that wrote about equally much. A
- * large commit ends its block of row changes, and so its stretch.
+ * Divides a capture's commits, by their numbers, into stretches that wrote about equally much.
+ * Blocks of row changes overlap, one for each gateway, so each one's size is spread over its
+ * numbers. What it has beyond the usual size is of the large commit that ended it, which also ends
+ * its stretch.
  */
 public final class Stretches {
   /**
@@ -26,19 +30,37 @@ public final class Stretches {
   /** For a database with that {@link TestDatabase#writeAhead}. */
   public Stretches(List<ChangeBlock> blocks, long writeAhead) {
     this.writeAhead = writeAhead;
+    var slopes = new TreeMap<Long, Double>();
+    var lumps = new HashMap<Long, Long>();
+    for (ChangeBlock block : blocks) {
+      long spread = Math.min(block.plainBytes(), ChangeWriter.BLOCK_BYTES);
+      double slope = (double) spread / (block.highest() - block.lowest() + 1);
+      slopes.merge(block.lowest() - 1, slope, Double::sum);
+      slopes.merge(block.highest(), -slope, Double::sum);
+      lumps.merge(block.highest(), block.plainBytes() - spread, Long::sum);
+    }
+    long full = writeAhead / PER_WRITE_AHEAD;
     var found = new LongArrayList();
-    long bytes = 0;
-    for (ChangeBlock block :
-        blocks.stream().sorted(Comparator.comparingLong(ChangeBlock::highest)).toList()) {
-      bytes += block.plainBytes();
-      if (bytes >= writeAhead / PER_WRITE_AHEAD) {
-        found.add(block.highest());
-        sizes.add(bytes);
-        bytes = 0;
+    long at = -1;
+    double slope = 0;
+    double bytes = 0;
+    for (var change : slopes.entrySet()) {
+      while (at < change.getKey()) {
+        long left = change.getKey() - at;
+        long step =
+            slope > 0 ? Math.clamp((long) Math.ceil((full - bytes) / slope), 1, left) : left;
+        at += step;
+        bytes += step * slope + lumps.getOrDefault(at, 0L);
+        if (bytes >= full) {
+          found.add(at);
+          sizes.add((long) bytes);
+          bytes = 0;
+        }
       }
+      slope += change.getValue();
     }
     found.add(Long.MAX_VALUE);
-    sizes.add(bytes);
+    sizes.add((long) bytes);
     ends = found.toLongArray();
   }
 

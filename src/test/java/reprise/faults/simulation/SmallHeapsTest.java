@@ -184,6 +184,22 @@ class SmallHeapsTest {
         .isLessThan(World.SMALL_HEAP_BYTES / 2);
   }
 
+  /** The whole capture is one block of row changes, and its quiet start misleads the estimate. */
+  @Test
+  void aTransactionBehindABurstInOneBlockWaitsForItsTurn() {
+    sim.await(start());
+    for (int i = 0; i < 2000; i++) {
+      run(writer, "select count(*) from small");
+    }
+    for (int i = 0; i < 80; i++) {
+      run(writer, BigRows.update(i));
+    }
+    run(writer, "select count(*) from small");
+    run(connect(), "insert into small values (1)");
+    RunResult result = sim.await(replay(sim.await(stop())));
+    assertThat(result.verdict()).as(result.reason()).isEqualTo(RunResult.Verdict.CONSISTENT);
+  }
+
   @Test
   void largeArgumentsDoNotFillTheSequencer() {
     sim.await(start());
