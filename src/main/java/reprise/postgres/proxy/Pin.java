@@ -1,7 +1,10 @@
 package reprise.postgres.proxy;
 
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import reprise.pgwire.Frame;
 import reprise.pgwire.Frontend;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.Snapshot;
@@ -130,8 +133,8 @@ final class Pin {
       tap.binding = null;
       return;
     }
-    tap.probes.planned(
-        error -> execution.fail(again, error),
+    Consumer<Frame> failed = error -> execution.fail(again, error);
+    LongConsumer answered =
         now -> {
           tap.recording.planned = now;
           if (now == planned) {
@@ -139,7 +142,8 @@ final class Pin {
           } else {
             tap.binding = null;
           }
-        });
+        };
+    CatalogReads.send(tap, failed, () -> tap.probes.planned(failed, answered));
     tap.pipe.flush();
   }
 

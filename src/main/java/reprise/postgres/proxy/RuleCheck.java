@@ -1,5 +1,7 @@
 package reprise.postgres.proxy;
 
+import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import reprise.pgwire.Frame;
 
@@ -27,25 +29,25 @@ final class RuleCheck {
   }
 
   void ask(Consumer<Frame> failed, Consumer<Probes.Timing> timed) {
-    tap.probes.anyRuleAnswers(
-        failed,
+    BiConsumer<Probes.Timing, Boolean> answered =
         (timing, any) -> {
           timed.accept(timing);
           if (any) {
             compareNames(failed);
           }
-        });
+        };
+    CatalogReads.send(tap, failed, () -> tap.probes.anyRuleAnswers(failed, answered));
   }
 
   private void compareNames(Consumer<Frame> failed) {
-    tap.probes.answering(
-        failed,
+    Consumer<List<String>> answered =
         names -> {
           found = !tap.recording.hazards.answering().containsAll(names);
           if (found) {
             tap.recording.gap("a rule that returns rows, or a way to reach one, was made");
           }
-        });
+        };
+    CatalogReads.send(tap, failed, () -> tap.probes.answering(failed, answered));
     tap.pipe.flush();
   }
 }

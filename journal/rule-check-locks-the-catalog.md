@@ -1,0 +1,14 @@
+# A probe kept its lock on a catalog
+
+**Found by** an independent model-run test of PostgreSQL's clients. `VACUUM FULL pg_rewrite` waited for an idle transaction, and other clients' writes waited behind it.
+
+**Cause.** The check for new rules reads that catalog in the client's transaction, which keeps the lock. So does the check of a slow Bind's plan, with three other catalogs.
+
+**Fix.** In a block, those probes run in a savepoint that is rolled back (`CatalogReads`).
+
+**Left open.** Outside a block there are no savepoints, so the lock lasts as long as the statement: `pg-clients/long-write-locks-the-catalog`. A block of the gateway's own would
+add two round trips to every such write. No function shows a table's rules without a query.
+
+**Cost.** Three small statements for each simple write in a block, in the same round trip.
+
+**Test.** `pg-clients/rule-check-locks-the-catalog`.
