@@ -82,7 +82,12 @@ final class Positions {
         fewest = steps;
       }
     }
-    return nearest;
+    // With no bound, the draws that end at their count pass for the sequence's first.
+    boolean wentBack =
+        nearest == UNKNOWN
+            && drawn.last() == drawn.count() * increment
+            && earlier.stream().anyMatch(value -> value != UNKNOWN);
+    return wentBack ? drawn.last() : nearest;
   }
 
   /** Whether another statement has just drawn a value between these two, and so needs room too. */

@@ -215,7 +215,7 @@ final class Shapes {
         verb,
         drawn,
         drawn.isEmpty() ? null : ListedRows.of(tokens, sequences.serials()),
-        verb.isProbed() && peeks(tokens, SET_BACK),
+        verb.isProbed() && setsBack(tokens),
         tokens.isAny(0, Set.of("call", "do")) && Hints.mayCommit(tokens, atomic),
         Hints.mayDeallocate(text, hints.deallocating())
             || (tokens.is(0, "execute") && !hints.deallocating().isEmpty()),
@@ -256,6 +256,10 @@ final class Shapes {
   List<Long> drawsIn(Tokens code) {
     List<Long> found = sequences.countable() ? sequences(code) : List.of();
     return found.isEmpty() || peeks(code) ? List.of() : found;
+  }
+
+  boolean setsBack(Tokens sql) {
+    return peeks(sql, SET_BACK);
   }
 
   boolean peeks(Tokens sql) {

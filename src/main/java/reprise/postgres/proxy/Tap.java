@@ -64,6 +64,7 @@ final class Tap {
   long statementsSent;
 
   private final Wire client;
+  private final SetBacks setBacks;
   private final PendingCancel cancel;
   private final CopySyncs copySyncs;
   private final HeldSettings settings;
@@ -102,6 +103,7 @@ final class Tap {
     this.reported = reported;
     this.cancel = cancel;
     this.probes = probes;
+    setBacks = new SetBacks(recording);
     copySyncs = new CopySyncs(pipe);
     settings = new HeldSettings(reported);
     secrets = new Secrets(recording.shapes, recording.hazards.exposing(), memory);
@@ -163,6 +165,7 @@ final class Tap {
   }
 
   void notePrepare(String text) {
+    setBacks.prepared(Tokens.of(text));
     preparedAnswers |= SimpleQuery.mayWriteTo(text, recording.hazards.answering());
   }
 
@@ -216,6 +219,7 @@ final class Tap {
     if (unanswered != null) {
       unanswered.lose();
     }
+    setBacks.undone();
     diary.close(ended);
   }
 
@@ -232,6 +236,7 @@ final class Tap {
 
   void showError(Frame error) {
     heldTag = null;
+    setBacks.undone();
     // A cancel may also hit the rollback that follows a query's error.
     if (restatement == null || !restatement.hasFailed()) {
       client.forward(error);
@@ -276,6 +281,7 @@ final class Tap {
     copySyncs.succeeded();
     memory.tagged(tag, shape.tokens());
     diary.tagged(shape, tag, exchange);
+    setBacks.tagged(shape, tag);
     if (tag.equals("DEALLOCATE ALL") || tag.equals("DISCARD ALL")) {
       probes.forget();
     }
@@ -294,6 +300,7 @@ final class Tap {
     }
     if (frame.type() == 'Z') {
       diary.ready(pipe.status());
+      setBacks.ready(pipe.status());
     }
   }
 

@@ -1,0 +1,26 @@
+# A client sets a sequence back with an EXECUTE. Then two loads draw as in direct-setval-beside-a-longer-load.
+# Right: no mismatch. Promise: B3. CONTROL=1 leaves the sequence alone.
+# Cause: the gateway looked for setval only in the text of the statement that ran.
+. "$CASES_LIB"
+servers '-c wal_level=logical -c max_slot_wal_keep_size=1GB'
+setup -c "CREATE TABLE staging (id serial PRIMARY KEY, depot text, n int)"
+cluster
+start
+q "$GW" >/dev/null <<SQL
+PREPARE back AS SELECT setval('staging_id_seq', 1, false);
+INSERT INTO staging (depot, n) SELECT 'old', generate_series(1, 10);
+TRUNCATE staging;
+$(trigger echo 'EXECUTE back;')
+SQL
+sessions "$GW" <<'PY' || fail "set-up: the clients failed"
+def load(session, depot, rows, waits_at, seconds):
+    session.execute("INSERT INTO staging (depot, n) SELECT %s, n FROM generate_series(1, %s) AS n WHERE pg_sleep(CASE n WHEN %s THEN %s ELSE 0 END) IS NOT NULL", [depot, rows, waits_at, seconds])
+first = threading.Thread(target=load, args=(a, "north", 10, 2, 4))
+first.start()
+time.sleep(2)
+load(b, "south", 11, 11, 4)
+first.join()
+a.execute("SELECT * FROM staging ORDER BY id")
+PY
+stop
+no_false_alarm
