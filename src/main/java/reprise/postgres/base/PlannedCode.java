@@ -27,6 +27,16 @@ public final class PlannedCode {
 
   private static final Set<String> CHOOSE_BY_FIRST = Tokens.words("coalesce nullif");
 
+  /** Of constants that are not null, these make none that is. Some are parts of types' names. */
+  private static final Set<String> KEEP_A_VALUE =
+      Tokens.words(
+          "abs all any bit char character chr decimal for from interval length like lower"
+              + " make_interval numeric power repeat sqrt time timestamp to_tsvector upper varchar"
+              + " varying zone");
+
+  private static final Set<String> MAY_FIND_NOTHING =
+      Set.of("->", "->>", "#>", "#>>", "@?", "@@", "#", "##", "<->");
+
   private record Routine(String sqlBody, String defaults, Set<String> parameters) {}
 
   private final Map<String, List<Routine>> routines = new HashMap<>();
@@ -99,7 +109,7 @@ public final class PlannedCode {
     return Optional.empty();
   }
 
-  private static boolean varies(Tokens argument, Set<String> varying) {
+  private boolean varies(Tokens argument, Set<String> varying) {
     boolean found = false;
     for (int i = 0; i < argument.size(); i++) {
       boolean choice = argument.is(i, "case");
@@ -114,13 +124,42 @@ public final class PlannedCode {
         i = argument.find(first, Set.of());
       } else if (argument.is(i, "is", "null") || argument.is(i, "is", "not", "null")) {
         i += argument.is(i + 1, "not") ? 2 : 1;
-      } else if (argument.isAny(i, SHORTCUTS)) {
+      } else if (argument.isAny(i, SHORTCUTS) || mayBeNull(argument, i, varying, found)) {
         return false;
       } else {
         found |= isOneOf(argument, i, varying);
       }
     }
     return found;
+  }
+
+  /**
+   * Whether a part that begins here may come out as a constant null. The planner then makes that of
+   * any strict operator that it is given to.
+   */
+  private boolean mayBeNull(Tokens code, int index, Set<String> varying, boolean behindAColumn) {
+    if (!code.is(index, "(")) {
+      return !behindAColumn && findsNothing(code, index);
+    }
+    Tokens inner = code.inside(index);
+    String called = code.name(index - 1);
+    if (IntStream.range(0, inner.size()).anyMatch(i -> isOneOf(inner, i, varying))) {
+      return routines.getOrDefault(called, List.of()).stream().anyMatch(PlannedCode::mayIgnore);
+    }
+    return !(called.isEmpty() || KEEP_A_VALUE.contains(called))
+        || code.isAny(index + inner.size() + 2, Set.of("[", "."))
+        || IntStream.range(0, inner.size()).anyMatch(i -> findsNothing(inner, i));
+  }
+
+  /** Whether the server may put a constant in the place of its call. */
+  private static boolean mayIgnore(Routine routine) {
+    Tokens body = Tokens.of(routine.sqlBody);
+    return body.size() > 0
+        && IntStream.range(0, body.size()).noneMatch(i -> isOneOf(body, i, routine.parameters));
+  }
+
+  private static boolean findsNothing(Tokens code, int index) {
+    return code.is(index, Token.Kind.SYMBOL) && MAY_FIND_NOTHING.contains(code.get(index).text());
   }
 
   private static boolean isOneOf(Tokens code, int index, Set<String> values) {
