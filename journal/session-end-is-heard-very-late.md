@@ -10,9 +10,9 @@ ordered right behind the session's last answer. The slack is deleted.
 
 An earlier try had the gateways name each lost session's last record. That record is often a statement sent into the broken link, and so just as late.
 
-**Left open.** A gateway that has not heard by the stop has nothing to record: `pg-record/session-end-is-never-heard`. To let every idle holder leave early would make
-`pg_try_advisory_lock` differ beside a leader's lock, which is ordinary use.
+A gateway may not have heard by the stop. So it then sends each idle recorded session a Sync, and one that gets no answer in two seconds counts as lost. To let every idle holder leave early
+would make `pg_try_advisory_lock` differ beside a leader's lock, which is ordinary use.
 
-**Cost.** A stop reads the raw streams once more if the capture has advisory locks, and keeps two records for each lost session. It no longer holds 20,000 statements back.
+**Cost.** A stop reads the raw streams once more if the capture has advisory locks, and keeps two records for each lost session. It no longer holds 20,000 statements back. It restarts each recorded session's `idle_session_timeout` once.
 
-**Test.** `pg-record/session-end-is-heard-very-late`.
+**Tests.** `pg-record/session-end-is-heard-very-late` and `session-end-is-never-heard`.

@@ -1,6 +1,6 @@
 # The server ends an idle session that holds an advisory lock, and another gets the lock. The first one's link is dead, so its gateway has not heard of that by the stop.
 # Right: `consistent`, or a gap. Promises B2, V1.
-# Cause: the capture has the session alive to its end, so the replay's other session waits for ever, and the run is inconclusive.
+# Cause: the capture had the session alive to its end, so the replay's other session waited for ever.
 . "$CASES_LIB"
 . "$(dirname "$0")/_shared.sh"
 servers

@@ -19,6 +19,9 @@ final class Diary {
   /** Whether a BEGIN is in force. The pipe's status tells that only after a Sync. */
   boolean inBlock;
 
+  /** Whether it was idle as the recording ended, and the server has not answered for it since. */
+  boolean silent;
+
   final UnrunStatements unrun;
 
   private final Recording recording;
@@ -113,6 +116,8 @@ final class Diary {
     if (statement != null && (statement.verb().commitsUnseen() || statement.verb().isProbed())) {
       appendLast();
       recording.append(statement.unanswered());
+    } else if (silent) {
+      sayGoodbye(true);
     }
   }
 
@@ -201,11 +206,19 @@ final class Diary {
 
   /** A session that has not {@code ended} goes on unrecorded. */
   void close(boolean ended) {
+    sayGoodbye(ended);
+    recording.leave(this);
+  }
+
+  boolean isEnding() {
+    return ending;
+  }
+
+  private void sayGoodbye(boolean ended) {
     appendLast();
     Exchange goodbye = newExchange(Exchange.Type.GOODBYE);
     goodbye.closing = ended ? endsAfter : 0;
     recording.append(goodbye);
-    recording.leave(this);
   }
 
   private void endTransaction() {

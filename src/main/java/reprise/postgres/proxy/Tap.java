@@ -76,6 +76,7 @@ final class Tap {
   private Piece lastSync = CLIENT_SYNC;
   private boolean flushed;
   private boolean timeoutKnown;
+  private boolean sawTheEnd;
 
   /** Whether a statement from PREPARE may write to a table whose rules return rows. */
   private boolean preparedAnswers;
@@ -138,6 +139,18 @@ final class Tap {
     }
     if (!isRestating() && !pipe.awaitsReady()) {
       copySyncs.answer(client);
+    }
+    if (recording.isEnding() && !sawTheEnd) {
+      sawTheEnd = true;
+      requireSignOfLife();
+    }
+  }
+
+  /** The server may have ended an idle session unheard, and given its advisory locks to others. */
+  private void requireSignOfLife() {
+    if (isQuiet() && pipe.isIdle() && !diary.isEnding()) {
+      diary.silent = true;
+      pipe.send(Frontend.Signal.SYNC, Pipe.muted(_ -> diary.silent = false));
     }
   }
 
