@@ -58,6 +58,9 @@ final class KnownState {
     current = true;
     // The probes that count draws call set_config too.
     boolean mayReset = hazards.sequences().countable();
+    if (mayReset) {
+      probes.withoutJit(failed);
+    }
     probes.state(names, hints.settings(), mayReset, askedOfLocks, failed, answer -> held = answer);
   }
 

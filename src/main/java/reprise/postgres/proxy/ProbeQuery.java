@@ -10,6 +10,9 @@ import reprise.postgres.raw.Hazards;
 /**
  * The text of each probe. It runs under the client's search path, so every name is qualified, and
  * the constructor does that for each operator between spaces. Those then bind from left to right.
+ *
+ * <p>It also runs under the client's planner settings. A plan with a step that those turn off seems
+ * so costly that the server compiles it each time, so the frequent probes have no join.
  */
 public enum ProbeQuery {
   SNAPSHOT(Texts.READING),
@@ -67,7 +70,8 @@ public enum ProbeQuery {
               OR (last::numeric + increment::numeric >= minimum_value::numeric
                 AND last::numeric + increment::numeric <= maximum_value::numeric)
             THEN pg_catalog.currval(s) END
-          FROM pg_catalog.pg_sequence_parameters(s), pg_catalog.pg_sequence_last_value(s) AS last) END
+          FROM ROWS FROM (pg_catalog.pg_sequence_parameters(s), pg_catalog.pg_sequence_last_value(s))
+            AS p (first, minimum_value, maximum_value, increment, cycle_option, cache, type, last)) END
       FROM (SELECT s, file, CASE WHEN pg_catalog.current_setting('track_counts') = 'on'
           THEN pg_catalog.pg_stat_get_xact_blocks_fetched(s) - reads END AS n
         FROM ROWS FROM (pg_catalog.unnest($1::pg_catalog.oid[]),
@@ -78,6 +82,8 @@ public enum ProbeQuery {
           .formatted(Texts.noted("reads"), Texts.noted("files"))),
   /** Under a session's own default, a question could wait for a safe snapshot. */
   READ_COMMITTED("SET transaction_isolation TO 'read committed'"),
+  /** For the rest of such a transaction. {@link #STATE} leaves this setting out. */
+  NO_JIT("SELECT pg_catalog.set_config('jit_expressions', 'off', true)"),
   /** SHOW takes no snapshot. */
   CHECK_INTERVAL("SHOW client_connection_check_interval"),
   /**
@@ -151,7 +157,7 @@ public enum ProbeQuery {
               pg_catalog.lower(given)) = 0
             ELSE unit IS NULL AND pg_catalog.lower(given) <> pg_catalog.lower(reset_val) END AS older
           FROM pg_catalog.pg_settings LEFT JOIN today ON key = pg_catalog.lower(name)
-          WHERE name !~~ 'transaction%'
+          WHERE name !~~ 'transaction%' AND name <> 'jit_expressions'
         ), asked AS (
           SELECT pg_catalog.unnest(pg_catalog.string_to_array($1, ',')) AS name, true AS own
           UNION ALL SELECT pg_catalog.unnest(pg_catalog.string_to_array($3, ',')), false

@@ -154,6 +154,11 @@ final class Probes {
     ask(ProbeQuery.READ_COMMITTED, List.of(), failed, _ -> {});
   }
 
+  /** For the rest of a transaction of the gateway's own. It needs {@code set_config}. */
+  void withoutJit(Consumer<Frame> failed) {
+    ask(ProbeQuery.NO_JIT, List.of(), failed, _ -> {});
+  }
+
   /** Notes the present transaction with no Execute, which would begin a pipeline. */
   void markTransaction(Consumer<Frame> failed) {
     prepared.remove(ProbeQuery.SAME_TRANSACTION);

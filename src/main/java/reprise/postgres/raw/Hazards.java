@@ -54,7 +54,7 @@ public record Hazards(
   public static final String PLANNED =
       checksum(
           """
-          SELECT xmin FROM pg_catalog.pg_inherits
+          SELECT xmin FROM pg_catalog.pg_inherits WHERE inhrelid OPERATOR(pg_catalog.>=) '16384'
           UNION ALL (SELECT xmin FROM pg_catalog.pg_class
             WHERE relkind OPERATOR(pg_catalog.=) 'r' AND relpersistence OPERATOR(pg_catalog.<>) 't'
             ORDER BY oid DESC LIMIT 1)
