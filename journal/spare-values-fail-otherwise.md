@@ -20,6 +20,9 @@ For that the catalog now has each index's columns. A statement that calls `setva
 **A first try was too wide.** It doubted every failed insert whose trigger reads the key, and `raised-changed.sql` then missed a changed `RAISE 'order % is too big'`. So an error that code raised stays exact
 unless the triggers also set a column. That leaves open a trigger that raises only for some keys: `pg-verdict/trigger-refuses-one-drawn-key`.
 
+An independent model-run test of this fix found it still too wide: an audit trigger, or a domain on any column, turned a loosened check from a regression into a doubt.
+`AFTER` triggers no longer count for a row that a constraint rejected, and the catalog says which columns have a domain's check. `pg-verdict/audit-trigger-hides-a-loosened-check` shows it.
+
 **Not taken.** The error's detail has the duplicate key, but it is translated, and hidden from users without rights on the column. Telling the primary key by its name fails for ORMs that choose their own.
 A spare value near the sequence's position would fit every type, but may be one that another session's row gets.
 

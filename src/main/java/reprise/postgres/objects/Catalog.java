@@ -109,10 +109,18 @@ public record Catalog(
    * @param deterministic false if values that look different may be equal, as 1.0 and 1.00 are
    * @param fill its default or generating expression, or empty
    * @param derived true if it is computed from other columns
+   * @param checked true if its type has a domain's check. Captures before format 6 do not say.
    */
   public record Column(
-      String name, int number, long type, boolean deterministic, String fill, boolean derived) {
+      String name,
+      int number,
+      long type,
+      boolean deterministic,
+      String fill,
+      boolean derived,
+      Boolean checked) {
     public Column {
+      checked = Objects.requireNonNullElse(checked, false);
       fill = Credentials.maskIfOutgoing(fill);
     }
   }

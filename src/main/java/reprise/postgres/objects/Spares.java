@@ -15,6 +15,9 @@ record Spares(Schema schema, Table table, String column) {
 
   private static final Set<String> COLLISIONS = Set.of("23505", "23P01");
 
+  /** The server raises these before it fires a row's AFTER triggers. */
+  private static final Set<String> REJECTED_ROW = Set.of("23502", "23505", "23514", "23P01");
+
   /** Whether a statement with this outcome in production may get another. */
   boolean mayChange(Outcome outcome) {
     return mayBeRejected() || mayHaveCollided(outcome) || mayUpsetATrigger(outcome);
@@ -23,18 +26,17 @@ record Spares(Schema schema, Table table, String column) {
   private boolean mayBeRejected() {
     long mask = table.mask(List.of(column));
     return table.mayReject(column)
-        || (table.maskWhere(it -> !ROOMY_TYPES.contains(it.type())) & mask) != 0
+        || (table.maskWhere(it -> it.checked() || !ROOMY_TYPES.contains(it.type())) & mask) != 0
         || table.maskWhere(it -> it.derived() && (table.mentioned(it.fill()) & mask) != 0) != 0
         || table.all(Catalog.Relation::foreignKeys).stream()
-            .anyMatch(it -> it.columns().contains(column))
-        // A domain's check does not say which column it is for.
-        || table.parts.stream().anyMatch(it -> it.checks().contains("VALUE"));
+            .anyMatch(it -> it.columns().contains(column));
   }
 
   /** A trigger's own error often names the row's key. A doubt would excuse any change to it. */
   private boolean mayUpsetATrigger(Outcome outcome) {
     var triggers = new Triggers(schema, table);
-    return (triggers.used() & table.mask(List.of(column))) != 0
+    long used = REJECTED_ROW.contains(outcome.sqlState()) ? triggers.usedEarly() : triggers.used();
+    return (used & table.mask(List.of(column))) != 0
         && (!Raised.isByCode(outcome) || triggers.assigned(Catalog.Trigger.INSERT) != 0);
   }
 

@@ -24,8 +24,17 @@ record Triggers(Schema schema, Table table) {
 
   /** The columns that they read. */
   long used() {
+    return used(of(0));
+  }
+
+  /** The columns that they read before a row is stored. */
+  long usedEarly() {
+    return used(of(Catalog.Trigger.BEFORE)) | used(of(Catalog.Trigger.INSTEAD));
+  }
+
+  private long used(List<Catalog.Trigger> triggers) {
     long used = 0;
-    for (Catalog.Trigger trigger : of(0)) {
+    for (Catalog.Trigger trigger : triggers) {
       if (isCompiled(trigger) || trigger.seesAllRows()) {
         return Table.ALL;
       }

@@ -211,7 +211,7 @@ final class WindowCatalog {
   }
 
   private static Catalog.Column column(String name, String fill, boolean derived) {
-    return new Catalog.Column(name, 0, 0, true, fill, derived);
+    return new Catalog.Column(name, 0, 0, true, fill, derived, false);
   }
 
   private static <C, T> List<T> clauses(

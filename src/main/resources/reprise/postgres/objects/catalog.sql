@@ -46,7 +46,7 @@ WITH RECURSIVE spaces AS (
 ), column_lists AS (
   SELECT attrelid AS listed, json_agg(json_build_object('name', attname, 'number', attnum,
       'type', type::bigint, 'deterministic', deterministic, 'fill', fill,
-      'derived', attgenerated <> '') ORDER BY attnum) AS column_list,
+      'derived', attgenerated <> '', 'checked', checks IS NOT NULL) ORDER BY attnum) AS column_list,
     string_agg(DISTINCT casts, ';') AS column_casts, string_agg(DISTINCT checks, ';') AS column_checks
   FROM columns GROUP BY 1
 ), ancestor_lists AS (

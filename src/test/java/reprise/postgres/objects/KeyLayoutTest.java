@@ -56,6 +56,7 @@ class KeyLayoutTest {
 
   private static KeyLayout layout(int size) {
     return new KeyLayout(
-        Collections.nCopies(size, new Catalog.Column("c", 1, ValueType.BIGINT, true, "", false)));
+        Collections.nCopies(
+            size, new Catalog.Column("c", 1, ValueType.BIGINT, true, "", false, false)));
   }
 }
