@@ -12,3 +12,7 @@ test store's heap. Within it only the average of the writes so far held a transa
 **Cost.** Not timed. Test stores of under 512 MiB, or captures from many gateways, have more stretches, each of which may wait for a heartbeat. A slice reads a block once for each of its stretches.
 
 **Test.** `SmallHeapsTest.aTransactionBehindABurstInOneBlockWaitsForItsTurn`, and the seed.
+
+**Left.** With these stretches seed 621 ends in the same way, the only one of 1 to 1,000, and it passes without them. A read waited 0.9 s for a paused shard in production, and has the position of its end.
+`WriteHorizon` holds it back until then, although its transaction is open, so its snapshot is given up. Whole blocks hid that at the simulation's heaps. At real heaps it takes
+7/64 of the heap written during one read, with or without this change. The fix is to let an open transaction's reads pass the horizon, as they pass `Admission`.
