@@ -64,6 +64,7 @@ final class Assembler {
 
     transaction.closing = transaction.committed ? last.closing : last.start;
     transaction.commitNotices = last.commitNotices;
+    transaction.commitWarnings = last.commitWarnings;
     transaction.block = records.size() > 1;
     var statements = new ArrayList<Effects>(records.size());
     var schemas = new ArrayList<Schema>(records.size());

@@ -451,8 +451,8 @@ final class Stamper {
     step.statement = commit ? Statement.COMMIT : Statement.ROLLBACK;
     step.outcome = outcome;
     step.directions.notices = end != null ? end.notices : transaction.commitNotices;
-    if (how == Directions.Action.COMMIT && end != null) {
-      step.directions.warnings = end.warnings;
+    if (how == Directions.Action.COMMIT) {
+      step.directions.warnings = end != null ? end.warnings : transaction.commitWarnings;
     }
     if (deferredCode.isInDoubt(transaction)) {
       step.directions.excuses.addAll(Difference.OF_MESSAGES);

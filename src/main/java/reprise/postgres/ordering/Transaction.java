@@ -27,6 +27,9 @@ final class Transaction {
   /** What its commit raised, if the client sent none. */
   long commitNotices;
 
+  /** The server's own warnings at such a commit. */
+  List<String> commitWarnings = List.of();
+
   long xid;
   long closing;
 

@@ -173,7 +173,7 @@ final class Diary {
     pipelined = false;
     long atSync = notices;
     notices = Raised.NONE;
-    warnings = List.of();
+    List<String> warnedAtSync = takeWarnings();
     if (inBlock) {
       transaction.setAborted(status == 'E');
       appendLast();
@@ -184,6 +184,7 @@ final class Diary {
       last.set(failed ? Exchange.Flag.ROLLS_BACK : Exchange.Flag.COMMITS, true);
       last.closing = Math.max(last.end, syncedAt);
       last.commitNotices = atSync;
+      last.commitWarnings = warnedAtSync;
     }
     endTransaction();
     unrun.flush();

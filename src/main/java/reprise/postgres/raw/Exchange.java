@@ -51,7 +51,8 @@ public final class Exchange {
           .with(Codecs.NATURAL, e -> e.endedWhileBinding, (e, v) -> e.endedWhileBinding = v)
           .with(Codec.LONG, e -> e.loggedFrom, (e, v) -> e.loggedFrom = v)
           .with(Codec.LONG, e -> e.loggedTo, (e, v) -> e.loggedTo = v)
-          .with(Codec.BYTES, e -> e.columnSums, (e, v) -> e.columnSums = v);
+          .with(Codec.BYTES, e -> e.columnSums, (e, v) -> e.columnSums = v)
+          .with(Codecs.listOf(Codec.STRING), e -> e.commitWarnings, (e, v) -> e.commitWarnings = v);
 
   /** What a record stands for. */
   public enum Type {
@@ -188,6 +189,9 @@ public final class Exchange {
 
   /** What the commit raised, if its transaction ended with it and no COMMIT. */
   public long commitNotices;
+
+  /** The server's own {@link Warnings} at that commit. */
+  public List<String> commitWarnings = List.of();
 
   /** If it was bound again, how many transactions ended between its first Bind and its last. */
   public int endedWhileBinding;

@@ -52,7 +52,8 @@ final class Notices {
 
   /**
    * Says how the server's other messages differ: a statement's notices, and a commit's warnings.
-   * They prove no regression, since versions differ in them and a capture may lack a commit's.
+   * They prove no regression, since versions differ in them and an earlier capture lacks a
+   * commit's.
    */
   Optional<String> contrastOthers(Directions directions, boolean hasNotices) {
     boolean commits = directions.action == Directions.Action.COMMIT;
