@@ -19,3 +19,6 @@ Both sides are compared by the same outline of the catalog, so a captured change
 **Left open.** Work on what production changed too, or on what the outline lacks: `foreign-revoke-beside-captured-changes`. Large objects that production wrote are in doubt anyway.
 
 **Cost.** One more read of the large objects at a run's end, and without event triggers two of the catalog. Code that raises and catches one of the five faults itself ends a run as `inconclusive`.
+
+An independent model-run test of this fix found a repeated `SET DEFAULT` taken for someone else's, so outlines leave defaults out: `rights/repeated-default-is-taken-for-foreign-work`.
+It also found that the added handler shows in a read of the routine's text, which is then undecidable. That is open: `rights/handler-shows-in-a-routines-text`.

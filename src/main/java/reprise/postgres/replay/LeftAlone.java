@@ -80,11 +80,18 @@ record LeftAlone(
         && !Objects.equals(largeObjects.get(), Digests.ofLargeObjects(database));
   }
 
+  /** A replay alters them, so a captured command that repeats one would look like a change. */
+  private static String withoutDefaults(Record entry) {
+    return entry.toString().replaceAll("(?s), fill=.*?, derived=", "");
+  }
+
   private static Map<String, String> outlines(Catalog catalog) {
     return Stream.<Map.Entry<String, Record>>concat(
             catalog.relations().stream().map(it -> Map.entry("the table " + it.qualified(), it)),
             catalog.routines().stream().map(it -> Map.entry("the routine " + it.name(), it)))
-        .map(it -> Map.entry(it.getKey(), Long.toHexString(Hashes.of(it.getValue().toString()))))
+        .map(
+            it ->
+                Map.entry(it.getKey(), Long.toHexString(Hashes.of(withoutDefaults(it.getValue())))))
         .sorted(Map.Entry.comparingByValue())
         .collect(groupingBy(Map.Entry::getKey, mapping(Map.Entry::getValue, joining(" "))));
   }

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import reprise.postgres.base.ServerSettings;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.server.Database;
@@ -40,7 +41,8 @@ final class Logins {
    *
    * @param hasAllRights whether the test URL's user has no rights that it lacks
    * @param given the settings that a login of its own gets
-   * @param restricted the settings that only a superuser may be sure to set
+   * @param restricted the settings that only a superuser may be sure to set, and the prefixes of
+   *     extensions' settings
    */
   private record Account(
       boolean hasAllRights, boolean mayLogIn, Map<String, String> given, Set<String> restricted) {}
@@ -98,6 +100,11 @@ final class Logins {
     }
     // The server gives a user defaults which that user may not ask for.
     Map<String, String> startup = SessionSetup.startup(state, ticket, account.given, asyncCommit);
+    if (Stream.concat(startup.keySet().stream(), state.settings().keySet().stream())
+        .anyMatch(it -> account.restricted.contains(it.substring(0, it.indexOf('.') + 1)))) {
+      // Until its library is loaded, the server takes any such setting, and may drop it then.
+      return completedFuture(Optional.empty());
+    }
     return outages.outlast(Outages.SERVER, () -> login.openAs(user, ticket.database(), startup));
   }
 
@@ -135,7 +142,9 @@ final class Logins {
           // The capture already has what such a trigger wrote on production.
           database.rows("SELECT FROM pg_event_trigger WHERE evtevent = 'login'").isEmpty(),
           given,
-          Set.copyOf(database.column(Defaults.RESTRICTED)));
+          Set.copyOf(
+              database.column(
+                  Defaults.RESTRICTED + " UNION SELECT extname || '.' FROM pg_extension")));
     }
   }
 }

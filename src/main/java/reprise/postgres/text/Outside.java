@@ -85,7 +85,8 @@ public final class Outside {
     Tokens code = Tokens.of(text);
     boolean dynamic = code.has("execute");
     return hasUnsafeLanguage(code)
-        || Spliced.of(code, List.of()).givesPassword()
+        || (dynamic ? List.of(code) : code.split(";"))
+            .stream().anyMatch(it -> Spliced.of(it, List.of()).givesPassword())
         || IntStream.range(0, code.size())
             .anyMatch(
                 i ->
