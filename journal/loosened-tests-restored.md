@@ -14,6 +14,12 @@ A model-made review listed tests that were changed after they failed. This page 
 | `RandomWorkloadIT` on wider SQL | Any exit 4, with any number of undecidable requests | Exit 4 only for undecidable requests or the tables that they write, and for under 5% of the requests. Ten runs had at most 1.3%. The same statements then run in turns, and must be `consistent`. |
 | `HonestyIT`'s racing writes | Any exit 4. 021c870 had replaced its floats by integers. | Both inputs, the same rule for exit 4, and only statements on the raced table may be undecidable. |
 
+A model that wrote none of these changes read them, and ran nothing. It found them as strict or stricter, but for these:
+
+- The rule for failed commands does not cover the loops that resume a replay, or a command that is killed for outlasting its patience.
+- d069716 also kept the rule that clients never wait for a recorder to the first capture of `lists`. That is not restored.
+- `HonestyIT`'s floats name the order of rows as their cause, and no longer the race. Its rule for exit 4 takes any tainted table.
+
 ## Left as they are
 
 | Change | Why the old test was wrong |

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import reprise.model.Failure;
 import reprise.postgres.server.LinkWatch;
 import reprise.postgres.server.ServerUrl;
@@ -44,9 +45,13 @@ final class Program implements AutoCloseable {
     Thread.startVirtualThread(() -> readErrors(goesOn));
   }
 
-  /** The processor time that it has used, which stands still while it waits. */
+  /** The processor time that it and its children have used, which stands still while they wait. */
   long work() {
-    return process.info().totalCpuDuration().map(Duration::toNanos).orElse(LinkWatch.NO_WAIT);
+    return Stream.concat(Stream.of(process.toHandle()), process.descendants())
+        .flatMap(it -> it.info().totalCpuDuration().stream())
+        .reduce(Duration::plus)
+        .map(Duration::toNanos)
+        .orElse(LinkWatch.NO_WAIT);
   }
 
   /** Waits for its end, and fails with its own words unless it succeeded. */

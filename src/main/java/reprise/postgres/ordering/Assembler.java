@@ -194,7 +194,10 @@ final class Assembler {
     if (action.kind() != Request.Kind.AUXILIARY) {
       transaction.lastRequest = action;
     }
-    client.advisoryLocks |= effects.takesAdvisoryLocks();
+    if (effects.takesAdvisoryLocks()) {
+      client.advisoryLocks = true;
+      client.lockCalls.note(action);
+    }
     aborted = failed;
   }
 

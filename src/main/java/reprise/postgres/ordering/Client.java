@@ -40,6 +40,7 @@ final class Client {
   boolean arrived;
 
   boolean advisoryLocks;
+  final LockCalls lockCalls = new LockCalls();
 
   /** That of its latest whole transaction. */
   long lastEnd;

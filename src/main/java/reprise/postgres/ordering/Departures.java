@@ -1,6 +1,7 @@
 package reprise.postgres.ordering;
 
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
 import java.util.function.ObjLongConsumer;
 
@@ -31,8 +32,13 @@ final class Departures {
    * Takes a statement that has ended. One that a replay does not run may never have got its locks.
    */
   void before(Action action) {
-    while (!due.isEmpty() && !action.isForced() && action.footprint.effects.awaitsAdvisoryLocks()) {
-      hasLeft(due.getFirst(), action.call.end);
+    if (due.isEmpty() || action.isForced() || !action.footprint.effects.awaitsAdvisoryLocks()) {
+      return;
+    }
+    for (Client client : List.copyOf(due)) {
+      if (!client.advisoryLocks || client.lockCalls.mayShareAKeyWith(action)) {
+        hasLeft(client, action.call.end);
+      }
     }
   }
 }

@@ -25,6 +25,10 @@ public final class LinkWatch implements AutoCloseable {
       " FROM pg_stat_activity WHERE starts_with(application_name, '%s ') AND "
           .formatted(ServerUrl.APPLICATION);
 
+  /** Between the short queries of a distant client, a session nearly always waits for it. */
+  private static final String WORKS =
+      " AND (wait_event_type IS DISTINCT FROM 'Client' OR state_change > now() - interval '3 s')";
+
   private final ServerUrl url;
   private final LongSupplier wait;
   private final Runnable cut;
@@ -90,7 +94,7 @@ public final class LinkWatch implements AutoCloseable {
     for (long look = 1; wait.getAsLong() == stuck; look++) {
       long number = look;
       Boolean works =
-          ask("SELECT" + SESSION + session + " AND wait_event_type IS DISTINCT FROM 'Client'")
+          ask("SELECT" + SESSION + session + WORKS)
               .whenComplete((_, error) -> answeredLook = error == null ? number : answeredLook)
               .exceptionally(_ -> true)
               .completeOnTimeout(null, LOOK.toMillis(), TimeUnit.MILLISECONDS)
