@@ -46,12 +46,13 @@ final class LockCalls {
   private static Optional<Call> of(Action action) {
     Effects effects = action.footprint.effects;
     Statement statement = action.call.statement;
-    List<byte[]> arguments = action.call.arguments;
+    List<ByteBuffer> arguments =
+        action.call.arguments.stream().filter(Objects::nonNull).map(ByteBuffer::wrap).toList();
     if (!effects.command().is(0, "select")
         || effects.command().has("from")
         || !effects.routines().isEmpty()
         || arguments.isEmpty()
-        || arguments.stream().anyMatch(Objects::isNull)) {
+        || arguments.size() < action.call.arguments.size()) {
       return Optional.empty();
     }
     var form =
@@ -60,6 +61,6 @@ final class LockCalls {
             statement.parameterTypes(),
             statement.parameterFormats(),
             arguments.size());
-    return Optional.of(new Call(form, arguments.stream().map(ByteBuffer::wrap).toList()));
+    return Optional.of(new Call(form, arguments));
   }
 }
