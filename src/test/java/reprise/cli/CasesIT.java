@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -76,13 +77,16 @@ class CasesIT {
 
   private static void expectFailure(Ran ran, Path marker) throws IOException {
     assertThat(ran.exitCode()).as("the bug is gone, so delete %s", marker).isNotZero();
-    String lastLine = ran.out().lines().reduce("", (_, later) -> later);
-    assertThat(lastLine).as("%s did not get to its bug", ran).doesNotContain("set-up");
+    assertThat(lastLine(ran)).as("%s did not get to its bug", ran).doesNotContain("set-up");
     String issue = Files.readString(marker).strip();
     String readme = Files.readString(Path.of("README.md"));
     assertThat(issue).as("%s", marker).isNotEmpty();
     assertThat(readme.substring(readme.indexOf("## Known issues"))).contains(issue);
     abort("known issue: " + issue);
+  }
+
+  private static String lastLine(Ran ran) {
+    return ran.out().lines().reduce("", (_, later) -> later);
   }
 
   private static Ran untilItFails(Path script, int runs) {
@@ -95,7 +99,15 @@ class CasesIT {
       var environment =
           Map.of("PORT", "" + ports.first(), "CASES_LIB", CASES.toAbsolutePath() + "/lib.sh");
       var command = List.of("timeout", LIMIT_SECONDS, "bash", script.toString());
-      return new Running(command, Path.of("."), environment).await();
+      Instant start = Instant.now();
+      Ran ran = new Running(command, Path.of("."), environment).await();
+      System.out.printf(
+          "%s: exit %d after %d s: %s%n",
+          CASES.relativize(script),
+          ran.exitCode(),
+          start.until(Instant.now()).toSeconds(),
+          lastLine(ran));
+      return ran;
     }
   }
 }
