@@ -158,6 +158,29 @@ class SlicesIT {
     assertThat(stretch.get("requests").asLong()).isBetween(300L, 1000L);
   }
 
+  /** The direct writes are steps of one session, and none of them opens a client's transaction. */
+  @Test
+  void aStretchStartsAtAWritePastTheGateways() throws Exception {
+    rig.reset("CREATE TABLE t (id int PRIMARY KEY)");
+    String capture =
+        rig.capture(
+            () -> {
+              try (Connection direct = rig.production.connect()) {
+                for (int i = 0; i < 40; i++) {
+                  Rig.run(direct, "INSERT INTO t VALUES (?)", i);
+                }
+              }
+              rig.cluster.psql(Rig.GATEWAY, "SELECT count(*) FROM t").expect(0);
+            });
+
+    for (long from : new long[] {30, 31}) {
+      JsonNode stretch = rig.expectConsistent(rig.replay(capture, "--from", "" + from));
+
+      assertThat(stretch.at("/stretch/from").asLong()).isEqualTo(from);
+      assertThat(stretch.get("reads_compared").asLong()).isEqualTo(1);
+    }
+  }
+
   /** The first changes some reads. The second changes only rows, in a column that nobody reads. */
   @ParameterizedTest
   @CsvSource({"transform_null_equals, on, equal", "array_nulls, off, different"})

@@ -32,6 +32,8 @@ class LoginIT {
       var login = new Login(loop.env(), ServerUrl.parse(server.url()));
       assertThat(catchThrowable(() -> loop.call(() -> login.open("postgres", Map.of()))))
           .hasMessageContainingAll("the server at 127.0.0.1:" + server.port(), "shutting down");
+      // Once the session has closed, the server would end by itself amid its removal.
+      server.crash();
     }
   }
 
