@@ -33,6 +33,8 @@ public final class Reservation {
   private static final String GRANTED = "granted";
   private static final String FREED = "freed/";
   private static final String BEATS = "beat/";
+  private static final String HOW_TO_STOP =
+      ", interrupt its command, or `reprise cancel` it once it replays";
   private static final Duration BEAT = Duration.ofSeconds(1);
   private static final Duration POLL = Duration.ofMillis(250);
   private static final Duration TO_RELEASE = Duration.ofSeconds(3);
@@ -224,8 +226,7 @@ public final class Reservation {
           && (keys.contains(GRANTED) || path.compareTo(folder) < 0)) {
         throw Failure.refused(
             "%s is using %s; wait for it%s"
-                .formatted(
-                    its.holder, contested.get(), its.run == null ? "" : ", or stop it first"));
+                .formatted(its.holder, contested.get(), its.run == null ? "" : HOW_TO_STOP));
       }
       return quietPolls > QUIET_POLLS
           ? vault.delete(path).thenApply(_ -> false)

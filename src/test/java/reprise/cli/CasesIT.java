@@ -33,8 +33,8 @@ class CasesIT {
   private static final Path CASES = Path.of("src/test/cases");
   private static final String LIMIT_SECONDS = "400";
 
-  /** Some bugs depend on timing, so one pass does not show that a bug is gone. */
-  private static final int PASSES_OF_A_FIXED_BUG = 4;
+  /** Some bugs show in only every other run, so a few passes do not show that one is gone. */
+  private static final int PASSES_OF_A_FIXED_BUG = 12;
 
   @AutoClose
   private final ExecutorService pool =

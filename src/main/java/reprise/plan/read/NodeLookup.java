@@ -14,7 +14,7 @@ final class NodeLookup implements GraphSweep.Walker {
 
   String statement = "";
 
-  /** The request that opened the transaction. */
+  /** The request that opened the transaction, or the node itself if its session has opened none. */
   long opener;
 
   /** The transaction's first request with a stamp, which took its snapshot. */
@@ -53,9 +53,9 @@ final class NodeLookup implements GraphSweep.Walker {
   private boolean findOpener(ChunkGraph graph, int from) {
     for (int i = from; i >= 0; i--) {
       if (graph.session[i] == session) {
-        opener = graph.first + i;
-        snapshot = graph.has(i, ChunkGraph.STAMPED) ? opener : snapshot;
+        snapshot = graph.has(i, ChunkGraph.STAMPED) ? graph.first + i : snapshot;
         if (graph.has(i, ChunkGraph.OPENS)) {
+          opener = graph.first + i;
           return true;
         }
       }

@@ -64,6 +64,7 @@ public final class Database implements AutoCloseable {
           "transaction_timeout", 17);
 
   private static final String IDLE_SESSION_TIMEOUT = "57P05";
+  private static final String DEADLOCK = "40P01";
   private static final int LOGIN_TRIES = 3;
   private static final int LOGIN_SECONDS = 5;
 
@@ -272,6 +273,15 @@ public final class Database implements AutoCloseable {
             + " FROM pg_control_system()");
   }
 
+  /**
+   * Whether the server ended a read to break a deadlock. pg_dump prints no code, but the error's
+   * detail names the lock that it waited for, alike in every language.
+   */
+  public static boolean isDeadlock(Failure failure) {
+    String words = Failure.describe(failure);
+    return words.contains(DEADLOCK) || words.contains("AccessShareLock");
+  }
+
   /** Fails if its link was found to be lost, by whichever thread. */
   public void requireLink() {
     if (watch != null) {
@@ -327,6 +337,8 @@ public final class Database implements AutoCloseable {
 
   private Failure failure(Exception error) {
     requireLink();
-    return Failure.failed(url + ": " + ServerUrl.explain(error));
+    boolean deadlock = error instanceof SQLException it && DEADLOCK.equals(it.getSQLState());
+    return Failure.failed(
+        url + ": " + ServerUrl.explain(error) + (deadlock ? " (" + DEADLOCK + ")" : ""));
   }
 }

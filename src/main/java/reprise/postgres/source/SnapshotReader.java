@@ -162,7 +162,7 @@ final class SnapshotReader implements AutoCloseable {
     return exported;
   }
 
-  /** Runs the work under the snapshot, and again if it had to give way. */
+  /** Runs the work under the snapshot, and again if the guard or the server made it give way. */
   <T> T read(Function<Database, T> work) {
     long wanted = 0;
     for (Duration grace : GRACES) {
@@ -180,10 +180,10 @@ final class SnapshotReader implements AutoCloseable {
         guard.requireRunning();
         requireSnapshot();
         Optional<Long> gaveWay = guard.gaveWay(yields);
-        if (gaveWay.isEmpty()) {
+        if (gaveWay.isEmpty() && !Database.isDeadlock(failure)) {
           throw blame(failure);
         }
-        wanted = gaveWay.get();
+        wanted = gaveWay.orElse(0L);
         contended.add(wanted);
       }
     }
