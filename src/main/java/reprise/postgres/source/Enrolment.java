@@ -1,10 +1,12 @@
 package reprise.postgres.source;
 
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import reprise.capture.Captures;
 import reprise.gateway.FrontDoor;
 import reprise.gateway.Incarnation;
@@ -31,7 +33,8 @@ import reprise.vault.Vault;
  *
  * <p>After a drain that word is all that a stop has, so clients wait for it. They do so too if the
  * gateway's folder is new or a copy, as it may have been drained. After any other end the unsealed
- * stream is a gap already, and they go on without it.
+ * stream is a gap already, and they go on without it. A disk that was rolled back looks the same,
+ * so the word is then owed, by later lives too.
  */
 public final class Enrolment implements FrontDoor.Service {
   /** Answers whether the life has had a request of which it has yet to leave word. */
@@ -42,6 +45,9 @@ public final class Enrolment implements FrontDoor.Service {
 
   /** There while the recorders know of a life of this gateway that has not been drained. */
   private static final String KNOWN = STATE + "/known";
+
+  /** There from a request that went on without word, until some life has left it. */
+  private static final String OWED = "word-owed";
 
   private static final String UNCLEARED =
       "this gateway is new or was drained, and serves once it reaches two recorders";
@@ -88,6 +94,9 @@ public final class Enrolment implements FrontDoor.Service {
     control
         .answer(Incarnation.METHOD, _ -> incarnation.name())
         .answer(UNREPORTED, _ -> word != null && !Futures.succeeded(word));
+    if (env.disk().list("").contains(OWED)) {
+      beginWord();
+    }
   }
 
   @Override
@@ -101,14 +110,7 @@ public final class Enrolment implements FrontDoor.Service {
 
   private CompletableFuture<Done> leaveWord() {
     if (word == null) {
-      word =
-          earlier.thenCompose(
-              folders ->
-                  Futures.forEach(folders, 1, it -> persist(() -> lives.markLate(it, life))));
-      Futures.detach(env, word.thenRun(this::clear));
-      if (known) {
-        env.schedule(BRIEFLY, this::clear);
-      }
+      beginWord();
     }
     // One capture records at a time.
     if (proxy.isRecording()) {
@@ -117,6 +119,44 @@ public final class Enrolment implements FrontDoor.Service {
     CompletableFuture<Done> mine = cleared.copy();
     env.schedule(IF_UNKNOWN, () -> mine.completeExceptionally(Failure.failed(UNCLEARED)));
     return mine;
+  }
+
+  private void beginWord() {
+    word =
+        earlier
+            .thenCompose(
+                folders ->
+                    Futures.forEach(folders, 1, it -> persist(() -> lives.markLate(it, life))))
+            .thenApply(
+                done -> {
+                  noteOwed(false);
+                  return done;
+                });
+    Futures.detach(env, word.thenRun(this::clear));
+    if (known) {
+      env.schedule(BRIEFLY, this::goOnWithoutWord);
+    }
+  }
+
+  private void goOnWithoutWord() {
+    if (!cleared.isDone()) {
+      noteOwed(true);
+      clear();
+    }
+  }
+
+  /** A full disk must not keep production's clients out. */
+  private void noteOwed(boolean owed) {
+    try {
+      if (owed) {
+        env.disk().open(OWED).close();
+      } else {
+        env.disk().delete(OWED);
+      }
+    } catch (UncheckedIOException error) {
+      LoggerFactory.getLogger(Enrolment.class)
+          .warn("cannot change {}: {}", OWED, Failure.describe(error));
+    }
   }
 
   @Override
