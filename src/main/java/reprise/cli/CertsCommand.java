@@ -19,7 +19,7 @@ final class CertsCommand extends BaseCommand {
 
   @Override
   Reply reply() {
-    ClusterFolder folder = clusterFolder();
+    ClusterFolder folder = clusterFolder().forWriting();
     List<String> hosts = folder.settings().nodes().stream().map(Node::host).distinct().toList();
     folder.keepSecrets(Map.of());
     var files = new Certificates(folder.path());

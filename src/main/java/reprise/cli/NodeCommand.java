@@ -17,7 +17,7 @@ final class NodeCommand extends BaseCommand {
   /** The role decides the heap and the collector, so this JVM makes way for one that has them. */
   @Override
   Reply reply() {
-    Deployment deployment = clusterFolder().load();
+    Deployment deployment = clusterFolder().forWriting().load();
     var processes = new NodeProcesses(deployment.folder(), deployment.settings());
     throw Exec.replaceProcess(
         processes.command(NodeMain.class, deployment.settings().entry(name), java.flags()));

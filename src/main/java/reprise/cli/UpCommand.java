@@ -103,7 +103,7 @@ final class UpCommand extends BaseCommand {
 
   @Override
   Reply reply() {
-    ClusterFolder folder = clusterFolder();
+    ClusterFolder folder = clusterFolder().forWriting();
     var layout =
         new Layout(gateways, shards, planners, agents, testDatabases(folder), basePort, servers());
     if (layout.servers().size() == 1 && !folder.hasSettings()) {

@@ -61,6 +61,26 @@ public record ClusterFolder(Path path) {
     return !Files.notExists(settingsFile());
   }
 
+  /**
+   * What root wrote in another user's cluster, that user's nodes could not read. No one else can
+   * read its secrets, and so get that far.
+   */
+  public ClusterFolder forWriting() {
+    Path owned = Files.exists(secretsFile()) ? secretsFile() : path;
+    try {
+      if (System.getProperty("user.name").equals("root")
+          && Files.exists(owned)
+          && !Files.getAttribute(owned, "unix:uid").equals(0)) {
+        throw Failure.badInput(
+            "%s belongs to %s, who could not read root's files: run this command as that user"
+                .formatted(owned, Files.getOwner(owned).getName()));
+      }
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+    return this;
+  }
+
   public Settings settings() {
     if (!hasSettings()) {
       throw Failure.badInput(
