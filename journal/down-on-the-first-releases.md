@@ -6,6 +6,6 @@
 
 **Fix.** In front of PostgreSQL their metric `gateway_recording` tells. In front of the store nothing does, so `down` drains a gateway that has no clients, which seals whatever it recorded.
 
-**Cost.** If another of the store's gateways then makes `down` refuse, the first stays drained.
+**Cost.** If another of the store's gateways then makes `down` refuse, the first stays drained. That was [fixed later](refused-down-drained-a-gateway.md).
 
 **Tests.** `operations/down-refuses-the-first-releases-idle-nodes` and `operations/down-stops-an-early-releases-recording`.

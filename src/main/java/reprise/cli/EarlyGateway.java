@@ -33,21 +33,22 @@ record EarlyGateway(Env env, Node node, RpcClient client, Duration patience) {
             env);
   }
 
-  /**
-   * In front of the store nothing tells, but a drained gateway has sealed what it recorded. One
-   * with clients is left alone.
-   */
-  CompletableFuture<Boolean> recordsAfterDraining() {
+  CompletableFuture<Done> requireNoClients() {
     return client
         .callPatiently(NodeStatus.DETAIL, Done.DONE, patience)
         .thenCompose(
             detail ->
                 FrontDoor.sessionsIn(detail) > 0
                     ? CompletableFuture.failedFuture(Failure.refused("it has clients"))
-                    : Futures.retry(env, patience, this::drain));
+                    : Futures.done());
   }
 
-  private CompletableFuture<Boolean> drain() {
+  /** In front of the store nothing tells, but a drained gateway has sealed what it recorded. */
+  CompletableFuture<Done> awaitDrained() {
+    return Futures.retry(env, patience, this::drain);
+  }
+
+  private CompletableFuture<Done> drain() {
     return client
         .call(Drain.METHOD, Done.DONE, patience)
         .thenApply(
@@ -55,7 +56,7 @@ record EarlyGateway(Env env, Node node, RpcClient client, Duration patience) {
               if (!drain.finished()) {
                 throw Failure.unreachable("it has not sealed its streams");
               }
-              return false;
+              return Done.DONE;
             });
   }
 }

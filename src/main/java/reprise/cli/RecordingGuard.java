@@ -1,9 +1,11 @@
 package reprise.cli;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
 import reprise.capture.Captures;
 import reprise.capture.Manifest;
@@ -17,6 +19,7 @@ import reprise.model.Failure;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Node;
+import reprise.runtime.NodeStatus;
 import reprise.runtime.RpcClient;
 import reprise.runtime.RpcServer;
 
@@ -98,22 +101,15 @@ record RecordingGuard(ClusterFolder folder, boolean allowGap) {
     List<Node> gateways = deployment.cluster().nodes(Node.Role.GATEWAY, Node.Side.PRODUCTION);
     return allowGap
         ? Futures.done()
-        : Futures.all(gateways.stream().map(it -> isRecording(env, deployment, it)).toList());
+        : Futures.all(
+            gateways.stream().map(it -> isRecording(env, deployment, it, _ -> {})).toList());
   }
 
   /** A phrase for each production gateway that records, or cannot say that it does not. */
   private List<String> risks() {
     try {
       Deployment deployment = folder.load();
-      List<Node> gateways = deployment.cluster().nodes(Node.Role.GATEWAY, Node.Side.PRODUCTION);
-      return CommandLoop.runWithAnyBuild(
-              deployment,
-              context ->
-                  Futures.all(
-                      gateways.stream().map(it -> risk(context.env(), deployment, it)).toList()))
-          .stream()
-          .flatMap(Optional::stream)
-          .toList();
+      return CommandLoop.runWithAnyBuild(deployment, context -> risks(context.env(), deployment));
     } catch (Failure _) {
       // The cluster's files are at fault, so no node can be asked.
       return folder.pidFiles().running().isEmpty()
@@ -122,16 +118,58 @@ record RecordingGuard(ClusterFolder folder, boolean allowGap) {
     }
   }
 
+  /** A drain cannot be undone, so it comes only once nothing else is in the way. */
+  private static CompletableFuture<List<String>> risks(Env env, Deployment deployment) {
+    List<Node> gateways = deployment.cluster().nodes(Node.Role.GATEWAY, Node.Side.PRODUCTION);
+    var toDrain = new ArrayList<EarlyGateway>();
+    return phrases(gateways.stream().map(it -> risk(env, deployment, it, toDrain::add)).toList())
+        .thenCompose(
+            risks ->
+                risks.isEmpty() && !toDrain.isEmpty()
+                    ? canSeal(env, deployment)
+                        .thenCompose(
+                            can -> phrases(toDrain.stream().map(it -> drainIf(can, it)).toList()))
+                    : CompletableFuture.completedFuture(risks));
+  }
+
+  private static CompletableFuture<List<String>> phrases(
+      List<CompletableFuture<Optional<String>>> risks) {
+    return Futures.all(risks).thenApply(all -> all.stream().flatMap(Optional::stream).toList());
+  }
+
+  /** Whether two recorders serve. An early release's has no detail unless it is catching up. */
+  private static CompletableFuture<Boolean> canSeal(Env env, Deployment deployment) {
+    return Futures.all(
+            deployment.cluster().nodes(Node.Role.RECORDER).stream()
+                .map(it -> new RpcClient(env, it.control()))
+                .map(it -> it.callPatiently(NodeStatus.DETAIL, Done.DONE, PATIENCE))
+                .map(detail -> detail.thenApply(String::isEmpty).exceptionally(_ -> false))
+                .toList())
+        .thenApply(serving -> serving.stream().filter(yes -> yes).count() >= 2);
+  }
+
+  private static CompletableFuture<Optional<String>> drainIf(
+      boolean canSeal, EarlyGateway gateway) {
+    String risk = gateway.node().name() + " may be recording";
+    return canSeal
+        ? gateway
+            .awaitDrained()
+            .thenApply(_ -> Optional.<String>empty())
+            .exceptionally(_ -> Optional.of(risk + " (it was told to drain, and did not finish)"))
+        : CompletableFuture.completedFuture(Optional.of(risk));
+  }
+
   private static CompletableFuture<Optional<String>> risk(
-      Env env, Deployment deployment, Node gateway) {
-    return isRecording(env, deployment, gateway)
+      Env env, Deployment deployment, Node gateway, Consumer<EarlyGateway> toDrain) {
+    return isRecording(env, deployment, gateway, toDrain)
         .thenApply(
             recording -> Optional.of(gateway.name() + " is recording").filter(_ -> recording))
         .exceptionally(_ -> Optional.of(gateway.name() + " may be recording"));
   }
 
+  /** {@code toDrain} takes one for which "no" holds only once it is drained. */
   private static CompletableFuture<Boolean> isRecording(
-      Env env, Deployment deployment, Node gateway) {
+      Env env, Deployment deployment, Node gateway, Consumer<EarlyGateway> toDrain) {
     var processes = new NodeProcesses(deployment.folder(), deployment.settings());
     var client = new RpcClient(env, gateway.control());
     var early = new EarlyGateway(env, gateway, client, GATEWAY_PATIENCE);
@@ -144,7 +182,13 @@ record RecordingGuard(ClusterFolder folder, boolean allowGap) {
               }
               return deployment.cluster().usesPostgres()
                   ? early.isRecording()
-                  : early.recordsAfterDraining();
+                  : early
+                      .requireNoClients()
+                      .thenApply(
+                          _ -> {
+                            toDrain.accept(early);
+                            return false;
+                          });
             })
         .exceptionally(
             error -> {
