@@ -12,7 +12,7 @@
     <fileSet>
       <directory>${project.basedir}</directory>
       <outputDirectory>.</outputDirectory>
-      <includes><include>README.md</include><include>docs/**</include></includes>
+      <includes><include>README.md</include><include>CHANGELOG.md</include><include>docs/**</include><include>journal/**</include></includes>
     </fileSet>
     <fileSet>
       <directory>${project.build.directory}</directory>

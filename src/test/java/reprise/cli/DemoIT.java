@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +38,14 @@ class DemoIT {
     var tar = List.of("tar", "xzf", System.getProperty("archive"), "--strip-components=1");
     new Running(tar, home, Map.of()).await().expect(0);
     return Files.createSymbolicLink(into.resolve("reprise"), home.resolve("reprise"));
+  }
+
+  @Test
+  void theArchiveHasAllThatItsReadmeLinks() throws IOException {
+    Path readme = shared.toRealPath().resolveSibling("README.md");
+    assertThat(Pattern.compile("]\\(([^)#:]+)[)#]").matcher(Files.readString(readme)).results())
+        .isNotEmpty()
+        .allSatisfy(link -> assertThat(readme.resolveSibling(link.group(1))).exists());
   }
 
   private Running start(String... arguments) {
