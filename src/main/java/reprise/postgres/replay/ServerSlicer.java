@@ -248,8 +248,8 @@ final class ServerSlicer implements Slicer {
           RowLog.whyLost(loop, vault, folder)
               .map(why -> "its row changes were lost: " + why)
               .orElse(
-                  "it has no row changes, which production records only with wal_level = logical."
-                      + " `capture start` names what else it lacks"));
+                  "it has no row changes: it was started with --no-row-changes, or production did"
+                      + " not allow them. docs/postgres-row-changes.md lists what they need"));
     }
     CutIndex index =
         CutIndex.open(loop, vault, folder)
