@@ -1,8 +1,8 @@
 # A store with heaps of 256 MiB is filled to nine tenths of its share. Eight clients rewrite its rows in commits that it takes, and a checkpoint lasts
 # 30 s, since the followers are slow. A busy machine can do the same. As it ends, store nodes run out of heap, in about one run of three.
 # Right: commits wait for each other, and no node runs out of memory. Promises S5, S10. With CONTROL=1 there is one client.
-# Cause: probably that while the log is full, an admitted commit is sent again and again but never asks again. Its place in LargeCommits lapses after 7 s, the next is
-# admitted, and all of them are taken at once when the checkpoint ends.
+# Cause: while the log was full, an admitted commit was sent again and again but never asked again. Its place in LargeCommits lapsed after 7 s, the next was
+# admitted, and all of them were taken at once when the checkpoint ended.
 . "$CASES_LIB"
 store
 heap 256 production-store

@@ -1,15 +1,18 @@
 package reprise.store.cluster;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import reprise.model.Failure;
 import reprise.runtime.Env;
 import reprise.runtime.HeapShare;
 
 /**
  * Gives large commits the heap that a node's rows and other shares leave, in the order in which
- * they asked. A commit asks before it is sent, since its arrival alone could fill the heap.
+ * they asked. A commit asks before each sending, since its arrival alone could fill the heap.
  */
 final class LargeCommits {
   /** A commit is copied for the log, and for each voter and shard. */
@@ -36,6 +39,9 @@ final class LargeCommits {
   private final Env env;
   private final Map<Long, Place> queue = new LinkedHashMap<>();
 
+  /** The transactions of the commits that are in the heap. Their places do not lapse. */
+  private final Set<Long> arrived = new HashSet<>();
+
   LargeCommits(Env env) {
     this.env = env;
   }
@@ -45,17 +51,23 @@ final class LargeCommits {
    * ask again. Throws if it would not fit alone.
    */
   boolean admit(Ask ask, long rowHeapBytes) {
+    if (arrived.contains(ask.transaction)) {
+      return false;
+    }
     long taken = HeapShare.VERSIONS.of(env) + HeapShare.KEYS.of(env) + HeapShare.LOG.of(env);
     long room = (env.heapBytes() - taken - rowHeapBytes) / COPIES;
     long most = Math.min(env.heapBytes() / HEAP_PER_COMMIT_BYTE, room * ask.bytes / ask.weight());
     if (ask.bytes > most) {
-      ended(ask.transaction);
+      queue.remove(ask.transaction);
       throw Failure.badInput(
           "a transaction may write at most %d MiB of such rows to this store, as full as it is. Use smaller transactions, or raise its nodes' heap_mib"
               .formatted(most >> 20));
     }
     long now = env.nanoTime();
-    queue.values().removeIf(place -> now - place.untilNanos > 0);
+    queue
+        .entrySet()
+        .removeIf(
+            place -> now - place.getValue().untilNanos > 0 && !arrived.contains(place.getKey()));
     long until = now + PATIENCE.toNanos() + ask.weight() * SLOWEST_NANOS_PER_BYTE;
     queue.put(ask.transaction, new Place(ask.weight(), until));
     long ahead =
@@ -66,9 +78,15 @@ final class LargeCommits {
     return ahead + ask.weight() <= room;
   }
 
-  void ended(long transaction) {
-    if (!queue.isEmpty()) {
-      queue.remove(transaction);
+  /** Keeps a commit's place, if it has one, just until it is answered. */
+  void keepUntil(long transaction, CompletableFuture<?> answer) {
+    if (!queue.isEmpty() && queue.containsKey(transaction)) {
+      arrived.add(transaction);
+      answer.whenComplete(
+          (_, _) -> {
+            arrived.remove(transaction);
+            queue.remove(transaction);
+          });
     }
   }
 }

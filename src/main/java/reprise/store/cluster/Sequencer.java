@@ -132,7 +132,8 @@ final class Sequencer {
   }
 
   CompletableFuture<Boolean> admit(LargeCommits.Ask ask) {
-    return room.fullestHeap().thenApply(rows -> largeCommits.admit(ask, rows));
+    return room.fullestHeap()
+        .thenApply(rows -> largeCommits.admit(ask, rows) && !checkpoints.isBehind());
   }
 
   CompletableFuture<CommitResult> commit(Commit commit) {
@@ -141,15 +142,17 @@ final class Sequencer {
     if (checkpoints.isBehind()) {
       throw Failure.unreachable("the store's log is full until its checkpoint ends");
     }
-    return room.commit(
+    CompletableFuture<CommitResult> answer =
+        room.commit(
             commit.writes(),
             fits ->
                 durably(
                     () ->
                         fits && !ledger.isFenced(commit.transaction())
                             ? decide(commit)
-                            : refuse(commit)))
-        .whenComplete((_, _) -> largeCommits.ended(commit.transaction()));
+                            : refuse(commit)));
+    largeCommits.keepUntil(commit.transaction(), answer);
+    return answer;
   }
 
   /** A repeat gets the first answer. The fence makes that hold for a refusal too. */

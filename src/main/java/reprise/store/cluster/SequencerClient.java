@@ -1,5 +1,8 @@
 package reprise.store.cluster;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -115,19 +118,48 @@ final class SequencerClient {
     open.release(snapshot.timestamp());
   }
 
-  /** The sequencer knows a repeat for as long as the snapshot is held, so a lost reply is safe. */
   CompletableFuture<CommitResult> commit(long transaction, long snapshot, WriteSet writes) {
     var commit = new Commit(id, incarnation, transaction, snapshot, writes);
+    Supplier<CompletableFuture<CommitResult>> send = () -> callOnce(SequencerCalls.COMMIT, commit);
+    return untilAnswered(snapshot, send, send);
+  }
+
+  /** Each sending waits for room first, and then calls {@code admitted}. */
+  CompletableFuture<CommitResult> commitLarge(
+      LargeCommits.Ask ask, long snapshot, WriteSet writes, Runnable admitted) {
+    var commit = new Commit(id, incarnation, ask.transaction(), snapshot, writes);
+    Supplier<CompletableFuture<CommitResult>> send =
+        () -> {
+          admitted.run();
+          return callOnce(SequencerCalls.COMMIT, commit);
+        };
+    Supplier<CompletableFuture<CommitResult>> repeat =
+        () ->
+            awaitAdmission(ask)
+                .thenCompose(_ -> send.get())
+                .exceptionallyCompose(error -> unlessCommitted(commit, error));
+    return awaitAdmission(ask).thenCompose(_ -> untilAnswered(snapshot, send, repeat));
+  }
+
+  /** A repeat may find no room although an earlier sending has committed, or still could. */
+  private CompletableFuture<CommitResult> unlessCommitted(Commit commit, Throwable error) {
+    if (!Failure.is(Failure.Kind.BAD_INPUT, error)) {
+      return failedFuture(error);
+    }
+    var settle = new SequencerCalls.Settle(incarnation, commit.snapshot(), commit.transaction());
+    return callOnce(SequencerCalls.SETTLE, settle)
+        .thenCompose(first -> first.committed() ? completedFuture(first) : failedFuture(error));
+  }
+
+  /** The sequencer knows a repeat for as long as the snapshot is held, so a lost reply is safe. */
+  private CompletableFuture<CommitResult> untilAnswered(
+      long snapshot,
+      Supplier<CompletableFuture<CommitResult>> send,
+      Supplier<CompletableFuture<CommitResult>> repeat) {
     int[] sends = {0};
     open.hold(snapshot);
     return Futures.retry(
-            env,
-            StoreClient.PATIENCE,
-            this::found,
-            () -> {
-              sends[0]++;
-              return callOnce(SequencerCalls.COMMIT, commit);
-            })
+            env, StoreClient.PATIENCE, this::found, () -> (++sends[0] == 1 ? send : repeat).get())
         .handle(
             (result, error) -> {
               open.release(snapshot);
@@ -141,14 +173,14 @@ final class SequencerClient {
             });
   }
 
-  CompletableFuture<Done> awaitAdmission(LargeCommits.Ask ask) {
+  private CompletableFuture<Done> awaitAdmission(LargeCommits.Ask ask) {
     return Futures.repeat(
         () ->
             call(SequencerCalls.ADMIT, ask)
                 .thenCompose(
                     admitted ->
                         admitted
-                            ? CompletableFuture.completedFuture(false)
+                            ? completedFuture(false)
                             : Futures.sleep(env, ADMISSION_PAUSE).thenApply(_ -> true)));
   }
 

@@ -92,14 +92,14 @@ public final class StoreClient implements Storage, StoreAdmin {
   /** The voters are warned again once a large one has room, which may take a while. */
   private CompletableFuture<CommitResult> commitInTurn(
       long transaction, Snapshot snapshot, WriteSet writes) {
-    Supplier<CompletableFuture<CommitResult>> commit =
-        () -> sequencer.commit(transaction, snapshot.timestamp(), writes);
     long bytes = writes.bytes(LENGTH_BYTES_PER_ROW);
     return bytes <= STALLING_BYTES
-        ? commit.get()
-        : sequencer
-            .awaitAdmission(new LargeCommits.Ask(transaction, bytes, writes.rows()))
-            .thenCompose(_ -> sized(sequencer, writes, commit));
+        ? sequencer.commit(transaction, snapshot.timestamp(), writes)
+        : sequencer.commitLarge(
+            new LargeCommits.Ask(transaction, bytes, writes.rows()),
+            snapshot.timestamp(),
+            writes,
+            () -> sequencer.announceStall(bytes / SLOWEST_BYTES_PER_MILLI));
   }
 
   /** Refuses a commit that is too large, and warns the voters of one that is large. */

@@ -1,0 +1,16 @@
+# Large commits arrived together as a checkpoint ended
+
+**Found by** an independent model-run test of the fixes to the store's memory.
+
+**How it showed.** Eight clients' large commits ran a nearly full store's nodes out of heap as a slow checkpoint ended, in 2 of 5 runs. Once, two nodes died again as they started.
+
+**Cause.** A large commit asked for room once. While the log was full it was sent again and again, its place in `LargeCommits` lapsed, and the next was admitted. An election or a slow answer did the same.
+
+**Fix.** Each sending asks for room. None is given while the log is full, and a place does not lapse while its commit is in the sequencer.
+A repeat can now be told that it is too large, if its own first sending took the room. So the client then asks how that ended, and reports 54000 only if it did not commit.
+
+**Cost.** A repeat waits its turn again. A large commit that meets a full log waits for the checkpoint, and no longer gets 40003 after 30 s.
+
+**What remains.** In 1 of 14 runs since, at five times the load that the machine has cores for, one follower ran out of heap before any checkpoint. The others served on. The cause is not known.
+
+**Tests.** `LargeCommitsTest`, and `store/_large-commits-meet-a-checkpoint.sh` by hand.
