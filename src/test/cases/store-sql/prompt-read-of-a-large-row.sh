@@ -1,6 +1,6 @@
 # Other sessions' open transactions fill the gateway's memory. A session that has written nothing reads one row of 3 MB, as fast as it comes, and gets 53200.
 # Right: it gets its row, as in release fc28437. A transaction under 16 KiB never gets 53200. Promise S11. With CONTROL=1 nobody else holds memory.
-# Cause: Connection.countUnsent counts a row as unread as soon as it is queued, and Portal.row then fails the statement, though the row is sent all the same.
+# Cause: what a row had beyond 2 MiB counted as its session's memory as soon as it was queued.
 . "$CASES_LIB"
 store
 heap 256 production-gateway

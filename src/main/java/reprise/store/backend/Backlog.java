@@ -5,7 +5,10 @@ import org.jspecify.annotations.Nullable;
 import reprise.pgtypes.SqlError;
 import reprise.store.sql.table.ReadQueue;
 
-/** Counts a gateway's clients that are behind in reading. Each can keep a page of rows unsent. */
+/**
+ * Counts a gateway's clients that are behind in reading, each of which can keep a page of rows
+ * unsent, and the bytes that do wait for them.
+ */
 final class Backlog implements ReadQueue.Pressure {
   /** A client is behind once this much waits for it. The kernel's buffer comes on top. */
   static final int BEHIND_BYTES = 64 << 10;
@@ -15,15 +18,28 @@ final class Backlog implements ReadQueue.Pressure {
 
   private static final Duration PATIENCE = Duration.ofSeconds(15);
 
-  private final long most;
+  private final long limit;
+  private final long arrivingBytes;
   private long behind;
+  private long unsentBytes;
 
-  Backlog(long bytes) {
-    most = Math.max(1, bytes / PAGE_BYTES);
+  /** Reads wait beyond {@code limit}. Up to {@code arrivingBytes} are on their way by then. */
+  Backlog(long limit, long arrivingBytes) {
+    this.limit = Math.max(limit, PAGE_BYTES);
+    this.arrivingBytes = arrivingBytes;
   }
 
-  void add(int clients) {
+  void addClients(int clients) {
     behind += clients;
+  }
+
+  void addBytes(long bytes) {
+    unsentBytes += bytes;
+  }
+
+  /** Whether it takes one more row, of any size. */
+  boolean hasRoom() {
+    return unsentBytes <= limit + arrivingBytes;
   }
 
   @Override
@@ -38,7 +54,7 @@ final class Backlog implements ReadQueue.Pressure {
 
   @Override
   public boolean holdsBack(long position) {
-    return behind > most;
+    return Math.max(behind * PAGE_BYTES, unsentBytes) > limit;
   }
 
   /** The clients that are behind may be waiting for the very read that waits for them. */

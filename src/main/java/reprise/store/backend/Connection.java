@@ -38,6 +38,8 @@ final class Connection implements Wire.Handler {
   /** For its named statements, which must not use up what a small transaction is always given. */
   private final Memory.Statements named;
 
+  final UnsentRows unsent;
+
   /** The rows that its portals hold. */
   long heldRowBytes;
 
@@ -50,7 +52,6 @@ final class Connection implements Wire.Handler {
   private CompletableFuture<Done> drained = Futures.done();
   private @Nullable CopyReceiver copy;
   private @Nullable LargeMessage arriving;
-  private long unsentBytes;
   private boolean answering;
   private boolean copyBusy;
   private boolean skippingToSync;
@@ -60,6 +61,7 @@ final class Connection implements Wire.Handler {
   Connection(Env env, Wire wire, Session session, Backlog backlog, Memory pool, Runnable ended) {
     memory = pool.new Share();
     named = pool.new Statements();
+    unsent = new UnsentRows(wire, backlog, memory);
     this.backlog = backlog;
     this.env = env;
     this.wire = wire;
@@ -93,30 +95,6 @@ final class Connection implements Wire.Handler {
       drained = new CompletableFuture<>();
     }
     return drained;
-  }
-
-  /**
-   * Counts a row that was sent, until the client has caught up. The {@link Backlog} covers the
-   * first pages. Returns the error if there is no room.
-   */
-  @Nullable SqlError countUnsent(int bytes) {
-    if (wire.writable()) {
-      return null;
-    }
-    long before = unsentMemory();
-    unsentBytes += bytes;
-    try {
-      if (unsentMemory() > before) {
-        memory.take(unsentMemory() - before);
-      }
-      return null;
-    } catch (SqlError noRoom) {
-      return noRoom;
-    }
-  }
-
-  private long unsentMemory() {
-    return Math.max(0, unsentBytes - 2L * Backlog.PAGE_BYTES);
   }
 
   boolean isClosed() {
@@ -184,8 +162,7 @@ final class Connection implements Wire.Handler {
 
   @Override
   public void drained() {
-    memory.giveBack(unsentMemory());
-    unsentBytes = 0;
+    unsent.release();
     noteBacklog();
     drained.complete(Done.DONE);
     flow();
@@ -211,6 +188,7 @@ final class Connection implements Wire.Handler {
   @Override
   public void closed() {
     closed = true;
+    unsent.release();
     noteBacklog();
     if (copy != null) {
       copy.abandon(Session.clientLost());
@@ -273,7 +251,7 @@ final class Connection implements Wire.Handler {
   private void noteBacklog() {
     if (behind != (!closed && !wire.writable())) {
       behind = !behind;
-      backlog.add(behind ? 1 : -1);
+      backlog.addClients(behind ? 1 : -1);
     }
   }
 

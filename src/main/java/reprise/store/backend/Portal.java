@@ -151,8 +151,7 @@ final class Portal implements RowSink {
     while (wanted > 0 && !held.isEmpty()) {
       byte[] row = held.remove();
       count(-1, -row.length);
-      // Its memory was counted already, so it is no reason to fail.
-      send(row, 0, row.length);
+      send(row, 0, row.length, true);
     }
     if (!held.isEmpty()) {
       return completedFuture(Optional.empty());
@@ -223,21 +222,21 @@ final class Portal implements RowSink {
       hold(body, offset, length);
       return;
     }
-    SqlError noRoom = send(body, offset, length);
-    if (noRoom != null) {
+    try {
+      send(body, offset, length, false);
+    } catch (SqlError noRoom) {
       session.interrupt(noRoom);
     }
   }
 
-  private @Nullable SqlError send(byte[] body, int offset, int length) {
+  private void send(byte[] body, int offset, int length, boolean wasHeld) {
     if (parsed.kind() == Parsed.Kind.COPY_OUT) {
-      wire.send('d', body, offset + COPY_LINE, length - COPY_LINE);
+      connection.unsent.send('d', body, offset + COPY_LINE, length - COPY_LINE, wasHeld);
     } else {
+      connection.unsent.send('D', body, offset, length, wasHeld);
       wanted--;
       sent++;
-      wire.send('D', body, offset, length);
     }
-    return connection.countUnsent(length);
   }
 
   private void hold(byte[] body, int offset, int length) {

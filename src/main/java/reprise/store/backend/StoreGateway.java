@@ -62,7 +62,7 @@ final class StoreGateway implements FrontDoor.Service {
     this.memory = memory;
     Clock clock = Clock.of(env);
     recordings = new Recordings(clock, tapes);
-    backlog = new Backlog(HeapShare.UNSENT.of(env));
+    backlog = new Backlog(HeapShare.UNSENT.of(env), HeapShare.READS.of(env));
     var reads = new ReadQueue(env, HeapShare.READS.of(env), backlog);
     sessions =
         new Sessions(
