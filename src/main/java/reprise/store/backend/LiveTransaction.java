@@ -228,6 +228,9 @@ final class LiveTransaction {
       this.client = client;
       preparedMicros = 0;
       running = this;
+      if (stamper != null) {
+        stamper.statementBegins();
+      }
     }
 
     CompletableFuture<T> await(CompletableFuture<T> work) {

@@ -30,6 +30,10 @@ final class Stamper {
   private final long snapshotTimestamp;
   private final Footprint footprint = new Footprint();
   private @Nullable Request opener;
+
+  /** The latest timestamp that the gateway knew of when the current statement began. */
+  private long begunAfter;
+
   private boolean several;
   private boolean ended;
 
@@ -37,11 +41,17 @@ final class Stamper {
     this.recording = recording;
     this.session = session;
     this.snapshotTimestamp = snapshotTimestamp;
+    begunAfter = snapshotTimestamp;
   }
 
   /** Whether it has had no request yet. */
   boolean isEmpty() {
     return opener == null;
+  }
+
+  /** A statement is placed where it began. By its end, its snapshot may be too old to read. */
+  void statementBegins() {
+    begunAfter = recording.latest();
   }
 
   void statement(
@@ -51,7 +61,7 @@ final class Stamper {
     }
     footprint.read(reads);
     boolean opens = opener == null;
-    OrderKey key = recording.keyAfter(opens ? snapshotTimestamp : recording.latest());
+    OrderKey key = recording.keyAfter(opens ? snapshotTimestamp : begunAfter);
     var request =
         new Request(
             key,

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code tools/simulate} runs more seeds, or narrates one. */
 class SimulatedFaultsTest {
@@ -26,6 +28,12 @@ class SimulatedFaultsTest {
             "mismatches")) {
       assertThat(sweep.reached.get(branch)).as(branch).isPositive();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {621, 1455})
+  void aSeedThatOnceFailedPasses(long seed) {
+    new Trial(seed).run();
   }
 
   @Test

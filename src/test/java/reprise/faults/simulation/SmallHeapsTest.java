@@ -20,6 +20,8 @@ import reprise.capture.Manifest;
 import reprise.faults.SqlConnection;
 import reprise.faults.WireConnection;
 import reprise.node.Roles;
+import reprise.pgwire.Frontend;
+import reprise.pgwire.WireClient;
 import reprise.plan.build.Planning;
 import reprise.plan.format.Plan;
 import reprise.replay.coordinator.Replays;
@@ -196,6 +198,27 @@ class SmallHeapsTest {
     }
     run(writer, "select count(*) from small");
     run(connect(), "insert into small values (1)");
+    RunResult result = sim.await(replay(sim.await(stop())));
+    assertThat(result.verdict()).as(result.reason()).isEqualTo(RunResult.Verdict.CONSISTENT);
+  }
+
+  /** It has read its rows by the time that it waits for its client to fetch the rest. */
+  @Test
+  void aSlowReadIsReplayedBeforeTheWritesBesideIt() {
+    for (int k = 0; k < 1100; k++) {
+      run(writer, "insert into small values (" + k + ")");
+    }
+    sim.await(start());
+    var reading = (WireConnection) connect();
+    run(reading, "begin; select n from big");
+    List<Frontend> firstRow =
+        WireClient.extended("select k from small order by k desc").stream()
+            .<Frontend>map(
+                it -> it instanceof Frontend.Execute ? new Frontend.Execute("", 1) : (Frontend) it)
+            .toList();
+    assertThat(sim.await(reading.client().pipeline(firstRow)).rows()).hasSize(1);
+    rewrite();
+    run(reading, "commit");
     RunResult result = sim.await(replay(sim.await(stop())));
     assertThat(result.verdict()).as(result.reason()).isEqualTo(RunResult.Verdict.CONSISTENT);
   }
