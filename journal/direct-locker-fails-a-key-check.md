@@ -1,0 +1,9 @@
+# A lock past the gateways that failed a key check is lost
+
+Found by an independent model-run test of recording and replay.
+
+**How it shows.** A job past the gateways locks a row with `FOR UPDATE` and updates it. A client's older `REPEATABLE READ` insert that refers to the row gets 40001. It succeeds in the replay, which is a false regression.
+
+**Cause.** `Strays` applies the commit as a plain update, which is no update of the key. `CutSurvey.keepLockersBetween` handles this for cuts, and nothing does for writes past the gateways.
+
+**Test.** `src/test/cases/pg-record/direct-locker-fails-a-key-check.sh`.
