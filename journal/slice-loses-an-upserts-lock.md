@@ -1,0 +1,9 @@
+# A slice loses an upsert's lock
+
+Found by an independent model-run test of recording and replay.
+
+**How it shows.** An upsert assigns a unique column its old value, and a `REPEATABLE READ` insert that refers to the row then gets 40001. With a cut inside the upsert's transaction the insert succeeds, which is a false regression.
+
+**Cause.** `Residue.locksRows` knows only locking queries. `ON CONFLICT DO UPDATE` that assigns a unique column locks in the same way, so `CutSurvey` should keep cuts away from it.
+
+**Test.** `src/test/cases/false-alarms/slice-loses-an-upserts-lock.sh`.
