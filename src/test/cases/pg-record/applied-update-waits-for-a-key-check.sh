@@ -16,7 +16,7 @@ cluster; start
 sessions "$GW" <<'PY' || fail "set-up: the clients failed"
 a.execute("BEGIN"); a.execute("UPDATE users SET n = 1 WHERE id = 1")
 b.execute("TABLE marker")
-b.execute("BEGIN"); b.execute("INSERT INTO orders VALUES (1, 1)")
+b.execute("BEGIN"); b.execute("INSERT INTO orders VALUES (1, 1)"); b.execute("SELECT n FROM users WHERE id = 1")
 a.execute("COMMIT")
 b.execute("SELECT n FROM users WHERE id = 1"); b.execute("COMMIT")
 PY
