@@ -104,28 +104,28 @@ public final class NetChanges {
         "CASE WHEN jsonb_exists(reprise_row->'cells', %2$s) THEN"
             + " (reprise_row->'cells'->>%2$s)::%3$s ELSE gone.%1$s END";
     // The count in the WHERE clause makes all the deletes come before the first insert.
-    long found =
-        database.number(
-            """
-            WITH gone AS (
-              DELETE FROM ONLY %1$s AS t
-              USING jsonb_array_elements(?::jsonb) WITH ORDINALITY AS k (reprise_key, reprise_number)
-              WHERE %2$s RETURNING t.*, reprise_number),
-            made AS (
-              INSERT INTO %1$s (%3$s) OVERRIDING SYSTEM VALUE SELECT %4$s
-              FROM jsonb_array_elements(?::jsonb) AS r (reprise_row)
-                LEFT JOIN gone ON reprise_number = (reprise_row->>'origin')::bigint
-              WHERE (SELECT count(*) FROM gone) >= 0)
-            SELECT count(*) FROM gone
-            """
-                .formatted(
-                    table,
-                    match,
-                    stored.stream().map(Database::quote).collect(joining(", ")),
-                    stored.stream().map(it -> fill(cell, it, types)).collect(joining(", "))),
-            Json.MAPPER.writeValueAsString(gone),
-            Json.MAPPER.writeValueAsString(left.values()));
-    if (found != gone.size()) {
+    String command =
+        """
+        WITH gone AS (
+          DELETE FROM ONLY %1$s AS t
+          USING jsonb_array_elements(%5$s::jsonb) WITH ORDINALITY AS k (reprise_key, reprise_number)
+          WHERE %2$s RETURNING t.*, reprise_number),
+        made AS (
+          INSERT INTO %1$s (%3$s) OVERRIDING SYSTEM VALUE SELECT %4$s
+          FROM jsonb_array_elements(%6$s::jsonb) AS r (reprise_row)
+            LEFT JOIN gone ON reprise_number = (reprise_row->>'origin')::bigint
+          WHERE (SELECT count(*) FROM gone) >= 0)
+        SELECT set_config('reprise.gone', count(*)::text, false) FROM gone
+        """
+            .formatted(
+                table,
+                match,
+                stored.stream().map(Database::quote).collect(joining(", ")),
+                stored.stream().map(it -> fill(cell, it, types)).collect(joining(", ")),
+                Database.literal(Json.MAPPER.writeValueAsString(gone)),
+                Database.literal(Json.MAPPER.writeValueAsString(left.values())));
+    database.rows("SELECT reprise.as_owner(?::regclass, ?)", table, command);
+    if (database.number("SHOW reprise.gone") != gone.size()) {
       throw Failure.failed("the capture's row changes are of rows that " + table + " lacks");
     }
   }

@@ -1,12 +1,16 @@
 package reprise.postgres.objects;
 
 import java.util.Set;
+import java.util.stream.IntStream;
 import reprise.postgres.text.Tokens;
 import reprise.sqltext.Token;
 
 /** Finds what code does with the particulars of an error that it catches. */
 final class CaughtErrors {
   private static final Set<String> PARTICULARS = Tokens.words("sqlerrm sqlstate stacked");
+  private static final Set<String> HANDLERS = Tokens.words("when or sqlstate");
+  private static final Set<String> CONFLICTS =
+      Tokens.words("others serialization_failure transaction_rollback 40001 40000");
 
   enum Use {
     NONE,
@@ -16,6 +20,13 @@ final class CaughtErrors {
   }
 
   private CaughtErrors() {}
+
+  /** Whether the code has a handler for serialization failures. */
+  static boolean includeConflicts(Tokens code) {
+    return IntStream.range(1, code.size())
+        .anyMatch(
+            i -> code.isAny(i - 1, HANDLERS) && CONFLICTS.contains(code.name(i) + code.string(i)));
+  }
 
   static Use useIn(Tokens code) {
     Use use = Use.NONE;

@@ -148,6 +148,7 @@ public final class Effects {
   boolean defersCode;
 
   boolean maySubcommit;
+  boolean catchesConflicts;
 
   /** It takes table locks that keep readers out. */
   boolean exclusive;
@@ -326,6 +327,11 @@ public final class Effects {
 
   public boolean readsClock() {
     return readsClock;
+  }
+
+  /** Whether its code may catch a serialization failure. */
+  public boolean catchesConflicts() {
+    return catchesConflicts;
   }
 
   /** Whether it may open subtransactions, whose IDs no probe shows. */

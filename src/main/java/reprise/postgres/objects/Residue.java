@@ -44,8 +44,17 @@ public record Residue(Footprint footprint) {
         .anyMatch(it -> it.customSettings().findAny().isPresent());
   }
 
-  /** Whether it may lock rows as FOR UPDATE does. */
-  public boolean locksRows() {
+  /** Whether it may lock rows as FOR UPDATE does, which assigning a unique column may do too. */
+  public boolean locksKeys() {
+    return locksRows()
+        || footprint.effects.accesses.stream()
+            .anyMatch(
+                it ->
+                    it.mode() == Effects.Mode.UPDATE
+                        && (it.changes() & (it.table().keyMask() | it.table().uniqueMask())) != 0);
+  }
+
+  private boolean locksRows() {
     return footprint.effects.accesses.stream().anyMatch(it -> it.mode() == Effects.Mode.LOCK);
   }
 

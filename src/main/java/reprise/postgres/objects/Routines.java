@@ -183,6 +183,7 @@ final class Routines {
     noteText(text);
     effects.maySubcommit |= code.catches();
     effects.loose |= code.catches();
+    effects.catchesConflicts |= code.catches() && CaughtErrors.includeConflicts(Tokens.of(text));
     var order = new Order[1];
     Trace trace = analysis.trace(() -> order[0] = steps(code, triggeredBy, firstRow));
     if (code.catches() && trace.mayMeetBadRows) {

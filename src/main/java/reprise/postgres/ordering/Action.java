@@ -307,9 +307,12 @@ final class Action {
 
   /** Once a row's newer version is committed, a write under the old snapshot always fails. */
   boolean lostOneRow() {
-    return call.outcome.sqlState().equals(CONFLICT)
-        && !Raised.isByCode(call.outcome)
-        && needsOneRow();
+    return metConflict() && needsOneRow();
+  }
+
+  /** Whether the server gave it a serialization failure. */
+  boolean metConflict() {
+    return call.outcome.sqlState().equals(CONFLICT) && !Raised.isByCode(call.outcome);
   }
 
   boolean needsOneRow() {
@@ -371,9 +374,14 @@ final class Action {
     return Collections.nCopies(call.arguments.size(), blank);
   }
 
-  /** SERIALIZABLE's own failures depend on timing. A lost race for a row does not. */
+  /**
+   * SERIALIZABLE's own failures depend on timing, and so does READ COMMITTED's for a row that moves
+   * while it waits. A snapshot's lost race for a row does not.
+   */
   private boolean isSerializationHazard() {
     return call.outcome.sqlState().equals(CONFLICT)
-        && (call.is(Exchange.Flag.SERIALIZABLE) || footprint.needs.isEmpty());
+        && (call.is(Exchange.Flag.SERIALIZABLE)
+            || !transaction.oneSnapshot
+            || footprint.needs.isEmpty());
   }
 }

@@ -155,7 +155,7 @@ final class CutSurvey {
         transaction.actions.stream().filter(it -> !it.tooLate).forEach(this::follow);
         if (wrote(transaction)
             && transaction.actions.stream()
-                .anyMatch(it -> !it.tooLate && new Residue(it.footprint).locksRows())) {
+                .anyMatch(it -> !it.tooLate && new Residue(it.footprint).locksKeys())) {
           noteLocker();
         }
       }

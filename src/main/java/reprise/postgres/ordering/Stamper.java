@@ -39,6 +39,7 @@ final class Stamper {
   private final DeferredCode deferredCode = new DeferredCode();
   private final DoubledKeys doubledKeys = new DoubledKeys();
   private final StalePlans stalePlans = new StalePlans();
+  private final SerializationFailures serializationFailures = new SerializationFailures();
 
   private long schemaChanges;
 
@@ -173,6 +174,7 @@ final class Stamper {
   void close(Transaction transaction) {
     deferrals.releaseOf(transaction.client);
     doubledKeys.closed(transaction);
+    serializationFailures.closed(transaction);
     if (transaction.committed) {
       schemaChanges += transaction.mayDrop ? 1 : 0;
       lateCauses.committed(transaction);
@@ -241,6 +243,7 @@ final class Stamper {
     if (transaction.started == 0) {
       doubledKeys.opened(transaction);
       deferredCode.opened(transaction);
+      serializationFailures.opened(transaction);
     }
     open.advance(transaction);
   }
@@ -405,7 +408,7 @@ final class Stamper {
     if (action.recomputed && action.footprint.recomputesEffects()) {
       reasons.add(Doubt.RECOMPUTED);
     }
-    if (stalePlans.mayHaveRun(action)) {
+    if (stalePlans.mayHaveRun(action) || serializationFailures.mayHaveMetOne(action)) {
       reasons.add(Doubt.RACED);
     }
     return reasons;

@@ -187,6 +187,23 @@ BEGIN
   RETURN places;
 END $$;
 
+-- The columns that an update need not assign, and must not. Under a BEFORE UPDATE row trigger, even one that
+-- is off, the server locks out foreign keys' checks for any unique column that is assigned.
+CREATE OR REPLACE FUNCTION reprise.unchanged_keys(edit jsonb, columns text[]) RETURNS text[] LANGUAGE plpgsql AS $$
+DECLARE
+  relation regclass := edit->>'table';
+  before_update_of_row CONSTANT int := 19;
+  old jsonb := edit->'key';
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND tgtype & before_update_of_row = before_update_of_row) THEN
+    RETURN '{}';
+  ELSIF (edit->'unique')::boolean THEN
+    old := (reprise.find(relation, edit->'key', true, columns)).cells;
+  END IF;
+  RETURN ARRAY(SELECT attname::text FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY (indkey)
+    WHERE indrelid = relation AND indisunique AND old->attname::text = edit->'row'->attname::text);
+END $$;
+
 -- The place is that of the row to update or delete, if it has no unique key.
 CREATE OR REPLACE FUNCTION reprise.make(edit jsonb, place tid) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
@@ -208,7 +225,9 @@ BEGIN
   ELSIF edit->>'kind' = 'delete' THEN
     PERFORM reprise.as_owner(relation, format('DELETE FROM ONLY %s WHERE ctid = %L', relation, place));
   ELSE
-    PERFORM reprise.set_columns(edit, place, columns);
+    -- An update that changes nothing must still make a new version of its row.
+    PERFORM reprise.set_columns(edit, place, coalesce(nullif(
+      ARRAY(SELECT unnest(columns) EXCEPT SELECT unnest(reprise.unchanged_keys(edit, columns))), '{}'), columns));
   END IF;
 END $$;
 
