@@ -6,4 +6,6 @@ Found by an independent model-run test of recording and replay.
 
 **Cause.** `reprise.make` and `set_columns` in replay/rows.sql assign every column, the key too. With a `BEFORE UPDATE` row trigger, even one that does not fire, PostgreSQL picks the lock from the assigned columns and not from their values, so it locks as `FOR UPDATE` does.
 
+**Fix.** On a table with such a trigger, `reprise.make` leaves out the unique columns that keep their values. That costs one more read of the row.
+
 **Test.** `src/test/cases/pg-record/applied-update-locks-its-key.sh`, `src/test/cases/pg-record/applied-update-waits-for-a-key-check.sh`.

@@ -6,4 +6,6 @@ Found by an independent model-run test of clients and connectors on PostgreSQL.
 
 **Cause.** `syntax/Statements` ignores COPY's options, so a listed column counts as given. Its default is neither recorded nor in doubt.
 
+**Fix.** With that option, each listed column counts as given in some rows and left to its default in others, as `DEFAULT` in `VALUES` does.
+
 **Test.** `pg-clients/copy-asks-for-defaults`.

@@ -6,4 +6,6 @@ Found by an independent model-run test of recording and replay.
 
 **Cause.** `NetChanges.applyTo` writes the table as the test URL's user, with every schema on its path, and not through `reprise.as_owner`.
 
+**Fix.** The statement runs through `reprise.as_owner`, as every other applied write does. The session no longer has the users' schemas on its path.
+
 **Test.** `src/test/cases/guards/cut-runs-a-users-code-as-the-admin.sh`.

@@ -6,4 +6,6 @@ Found by an independent model-run test of recording and replay.
 
 **Cause.** `Strays` applies the commit as a plain update, which is no update of the key. `CutSurvey.keepLockersBetween` handles this for cuts, and nothing does for writes past the gateways.
 
+**Fix.** Row changes show no locks, so the failure cannot be repeated. `SerializationFailures` doubts a 40001 of a statement that shares rows, if a write past the gateways changed what it reads since its transaction began.
+
 **Test.** `src/test/cases/pg-record/direct-locker-fails-a-key-check.sh`.

@@ -6,4 +6,6 @@ Found by an independent model-run test of clients and connectors on PostgreSQL.
 
 **Cause.** A suspended portal's row count is what was fetched, not what was written. `objects/Values` takes the one returned value for all of them, and then calls that known.
 
+**Fix.** A suspended write's result counts as whole only if the statement lists that many rows, or gives one at most. Otherwise the values come from the row changes or the surviving rows, or are in doubt.
+
 **Test.** `pg-clients/first-row-of-an-insert-loses-keys`.

@@ -6,4 +6,6 @@ Found by an independent model-run test of clients and connectors on PostgreSQL.
 
 **Cause.** `objects/Values` turns the returned bytes into input text with `Display.binary`, which gives hex for any type that it does not know.
 
+**Fix.** `InputText` takes a returned value only if it can be written exactly. Otherwise it comes from the row changes or the surviving rows, or is in doubt.
+
 **Test.** `pg-clients/returned-default-in-binary`.

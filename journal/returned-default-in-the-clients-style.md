@@ -6,4 +6,6 @@ Found by an independent model-run test of clients and connectors on PostgreSQL.
 
 **Cause.** `objects/Values` takes the text that the client saw as input text in UTF-8. The bytes may be in another encoding, and PostgreSQL 15 reads `IST` as Israel's zone.
 
+**Fix.** `InputText` takes no returned text that is not UTF-8, and no time with a zone that is not in ISO style. Such a value comes from the row changes or the surviving rows, or is in doubt.
+
 **Test.** `pg-clients/returned-default-in-the-clients-style`.

@@ -6,4 +6,6 @@ Found by an independent model-run test of recording and replay.
 
 **Cause.** `Residue.locksRows` knows only locking queries. `ON CONFLICT DO UPDATE` that assigns a unique column locks in the same way, so `CutSurvey` should keep cuts away from it.
 
+**Fix.** `Residue.locksKeys` also counts any update that may assign a unique column. That moves a cut only near a serialization failure.
+
 **Test.** `src/test/cases/false-alarms/slice-loses-an-upserts-lock.sh`.

@@ -6,4 +6,6 @@ Found by an independent model-run test of recording and replay.
 
 **Cause.** `Action.lostOneRow` takes any 40001 on one row for a lost snapshot, whatever the isolation level. So `Stamper.endTries` adds no `Doubt.RACED`.
 
+**Fix.** The server's own 40001 outside a one-snapshot transaction depends on timing, as SERIALIZABLE's does. A replay forces it, and counts it as interrupted.
+
 **Test.** `src/test/cases/pg-record/waiter-for-a-moved-row-is-a-regression.sh`.

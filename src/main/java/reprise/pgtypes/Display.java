@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.ByteBuffer;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.Optional;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Shows values to people. It knows some common types that the store lacks. */
 public final class Display {
@@ -21,16 +23,21 @@ public final class Display {
 
   /** A binary value as text, in UTC. It is in hex if the type is unknown or the value malformed. */
   public static String binary(int typeOid, byte[] value) {
+    return exactly(typeOid, value).orElseGet(() -> Byteas.format(value));
+  }
+
+  /** The same, and empty in those cases. */
+  public static Optional<String> exactly(int typeOid, byte[] value) {
     try {
       return PgType.of(typeOid)
           .map(type -> new String(type.toText(type.fromBinary(value), () -> ZoneOffset.UTC), UTF_8))
-          .orElseGet(() -> other(typeOid, value));
+          .or(() -> Optional.ofNullable(other(typeOid, value)));
     } catch (SqlError _) {
-      return Byteas.format(value);
+      return Optional.empty();
     }
   }
 
-  private static String other(int oid, byte[] value) {
+  private static @Nullable String other(int oid, byte[] value) {
     var in = ByteBuffer.wrap(value);
     if (oid == NAME || oid == JSON) {
       return new String(Utf8.check(value), UTF_8);
@@ -45,6 +52,6 @@ public final class Display {
     } else if (oid == UUID_TYPE && value.length == 16) {
       return new UUID(in.getLong(), in.getLong()).toString();
     }
-    return Byteas.format(value);
+    return null;
   }
 }

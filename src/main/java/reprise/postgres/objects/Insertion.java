@@ -37,9 +37,9 @@ final class Insertion {
   boolean mayOmit(String column) {
     int index = columns.indexOf(column);
     if (insert.rows() == null && insert.columns().isEmpty()) {
-      return false;
+      return insert.marksDefaults();
     }
-    if (index < 0 || insert.overridesUser()) {
+    if (index < 0 || insert.overridesUser() || insert.marksDefaults()) {
       return true;
     }
     return rows.isEmpty()
@@ -50,7 +50,8 @@ final class Insertion {
   /** Whether some of the rows that it lists give a column a value. */
   boolean givesSometimes(String column) {
     int index = columns.indexOf(column);
-    return rows.stream().anyMatch(row -> !isPlaced(row, index) || gives(row, index));
+    return (insert.marksDefaults() && index >= 0)
+        || rows.stream().anyMatch(row -> !isPlaced(row, index) || gives(row, index));
   }
 
   /** The values that it gives some of its columns, as keys of the given types. */

@@ -1,7 +1,5 @@
 package reprise.postgres.objects;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -15,9 +13,7 @@ import java.util.function.BiFunction;
 import java.util.stream.LongStream;
 import reprise.model.ByteReader;
 import reprise.model.Codec;
-import reprise.model.Statement;
 import reprise.model.Touch;
-import reprise.pgtypes.Display;
 import reprise.pgwire.Fields;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.rows.RowChange;
@@ -306,7 +302,17 @@ public final class Values {
   /** Whether a replay will ask for the values in the order in which production made them. */
   private boolean keepsOrder() {
     return !effects.unordered
-        && (effects.fixedOrder || call.outcome.rowCount() <= 1 || effects.accesses.isEmpty());
+        && (effects.fixedOrder
+            || (call.outcome.rowCount() <= 1 && !mayHaveUnfetchedRows())
+            || effects.accesses.isEmpty());
+  }
+
+  /** A write runs to its end, however few of its rows the client takes. */
+  private boolean mayHaveUnfetchedRows() {
+    return call.is(Exchange.Flag.SUSPENDED)
+        && effects.changesRows()
+        && !effects.givesOneRow()
+        && effects.listedRows != call.outcome.rowCount();
   }
 
   private void give(Catalog.Sequence sequence, Effects.Generated value, List<String> values) {
@@ -322,7 +328,11 @@ public final class Values {
     Table table = value.table();
     Catalog.Relation root = table == null ? null : target(table).orElse(null);
     boolean skipped = effects.skipsConflicts && call.outcome.rowCount() != effects.listedRows;
-    if (root == null || skipped || !effects.fixedOrder || effects.given.contains(value)) {
+    if (root == null
+        || skipped
+        || mayHaveUnfetchedRows()
+        || !effects.fixedOrder
+        || effects.given.contains(value)) {
       return List.of();
     }
     return column(resultColumn(root, value.column()));
@@ -386,13 +396,12 @@ public final class Values {
     var values = new ArrayList<String>();
     for (var rows = new ByteReader(call.outcome.sample()); index >= 0 && rows.hasMore(); ) {
       byte[] cell = Fields.values(rows).get(index);
-      if (cell == null) {
+      Optional<String> text =
+          cell == null ? Optional.empty() : InputText.of(call.statement, index, cell);
+      if (text.isEmpty()) {
         return List.of();
       }
-      values.add(
-          Statement.isBinary(call.statement.resultFormats(), index)
-              ? Display.binary(call.statement.columnTypes().get(index), cell)
-              : new String(cell, UTF_8));
+      values.add(text.get());
     }
     return values.size() == call.outcome.rowCount() ? values : List.of();
   }

@@ -80,6 +80,7 @@ public sealed interface Command {
    * An INSERT, or a COPY FROM.
    *
    * @param columns empty if it names none
+   * @param marksDefaults whether it is a COPY with the DEFAULT option
    * @param rows null for COPY
    * @param conditions those of ON CONFLICT, or of COPY's WHERE
    */
@@ -87,6 +88,7 @@ public sealed interface Command {
       With with,
       From.Relation target,
       List<String> columns,
+      boolean marksDefaults,
       boolean overridesUser,
       @Nullable Command rows,
       OnConflict onConflict,

@@ -138,6 +138,7 @@ final class Statements {
                     Command.With.NONE,
                     table,
                     columns,
+                    sql.from(direction).has("default"),
                     false,
                     null,
                     Command.OnConflict.FAIL,

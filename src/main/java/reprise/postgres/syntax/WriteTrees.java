@@ -53,6 +53,7 @@ record WriteTrees(QueryTrees queries) {
         Nodes.below(node.insert_columns(), Indirection_identifierContext.class).stream()
             .map(column -> Nodes.name(column.identifier()))
             .toList(),
+        false,
         node.USER() != null,
         node.select_stmt() == null
             ? new Command.Query(new Command.Values(List.of(List.of())))
